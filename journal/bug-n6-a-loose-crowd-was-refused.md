@@ -33,3 +33,7 @@ No scrambled partition that failed before this passes now.
 **Cost.** The code version is 67. Only a partition whose verdict changes gets other bits, and the pinned digests are the same.
 
 **Limits.** On a crowd's continued night most partitions with scrambled anchors pass, as they always did: nearly all of its anchors have the same vector.
+
+**Open.** Of 60 crowds with only 40% or 70% of their edges to 2 to 12 hubs, one had its continued night refused. Arcs placed four of a partition's anchors, and they scored .65.
+Accepting up to .85 let 19 more of 755 scrambled partitions pass, 5 of them in ordinary graphs. Accepting up to .7 where a perfect partition scores over 1.3 let none pass, but those limits would be fitted to this one case.
+`test_a_crowd_is_published_though_few_of_its_held_out_anchors_have_arcs_to_others` is expected to fail.

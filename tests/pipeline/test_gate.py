@@ -274,6 +274,20 @@ def test_a_clump_is_no_excuse_for_scrambled_anchors_if_arcs_tie_them_to_each_oth
         assert any(first_error(second, partition) > THRESHOLD for partition in range(3))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its few links by arcs give no clear verdict")
+def test_a_crowd_is_published_though_few_of_its_held_out_anchors_have_arcs_to_others(tmp_path):
+    rng = np.random.default_rng(2)
+    within = edge_table(rng.integers(0, 1500, 200), rng.integers(0, 1500, 200))
+    to_hubs = np.stack([np.arange(1500).repeat(12), np.tile(np.arange(12), 1500)])
+    previous = None
+    for night in range(2):
+        some = edge_table(*to_hubs[:, rng.choice(18_000, 12_600, replace=False)], dst_type="b")
+        graph = write_graph(tmp_path / f"night-{night}", some, within)
+        done = run(*prepare(graph, tmp_path / "blobs", previous, "full", partitions=3, seed=2))
+        assert done.refusal is None
+        previous = done.manifest
+
+
 def test_a_frame_of_one_or_two_directions_fails_no_sound_partition_and_still_shows_a_turned_one(tmp_path):
     edges = edge_table(*SHAPES["noise"](1000))
     done = embed(tmp_path, edges, partitions=1, nodes_per_landmark=200, seed=7, until="train")
