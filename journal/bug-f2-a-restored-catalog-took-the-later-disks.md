@@ -13,4 +13,6 @@ is treated like one that was passed over: it is set aside for good, and `cluster
 
 **The cost.** One key, which each member reads every five seconds, and one small file. 0.3 ignores both. After such a restart a disk that has nothing more may be set aside too, such as an older backup.
 We tried to spare those that were in place at the restart, by their counts of heartbeats, but a restored disk takes on the count of the later one.
-A restore that nobody can notice, of whole volumes and of all their witnesses, begins no era.
+
+**Still open.** A restore of whole volumes, and of all their witnesses, looks like a power cut and begins no era. `test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk` is expected to fail.
+One idea has not been tried: note the revision at which each restart without a quorum went on, and have each disk note the last revision that it saw. A disk that saw more is a later one.

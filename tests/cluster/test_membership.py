@@ -339,6 +339,40 @@ def test_a_restored_catalog_keeps_a_later_disk_that_is_put_back(
     assert disk.folders_set_aside() == kept
 
 
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
+def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    """As with snapshots of whole volumes, the seals stay as they are."""
+    everyone = [*MEMBERS, *members.names("store")]
+    folders = [members.home.data_dir(name) / "heartbeats" for name in everyone]
+    folders += [(disk := disk_of(members, name)).folder / disk.slot() for name in MEMBERS]
+    for name in everyone:
+        members.pause(name)
+    for number, folder in enumerate(folders):
+        shutil.copytree(folder, tmp_path / str(number))
+    for name in everyone:
+        members.resume(name)
+    write(members, "precious", through=A)
+    members.kill(*everyone)
+    mine = disk_of(members, A).folder
+    shutil.copytree(mine, tmp_path / "later")
+    for number, folder in enumerate(folders):
+        shutil.rmtree(folder)
+        (tmp_path / str(number)).rename(folder)
+    members.start(*everyone)
+    assert_whole(members, set())
+
+    members.kill(A)
+    shutil.rmtree(mine)
+    (tmp_path / "later").rename(mine)
+    members.start(A)
+    assert_whole(members, set())
+    members.restart(A)
+    if not any(b"precious" in log.read_bytes() for log in mine.rglob("*.wal")):
+        raise KnownIssueError("the later disk was deleted")
+
+
 def test_empty_machines_found_nothing_without_the_token(idle_cluster: LocalCluster) -> None:
     idle_cluster.home.founding_token.unlink()
     idle_cluster.start(*MEMBERS, *idle_cluster.names("store"))
