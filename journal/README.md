@@ -138,7 +138,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Found by attacking the fixes | [n1](bug-n1-deleted-rows-excused-a-backfill.md), [n2](bug-n2-wrong-dates-in-a-table-that-never-changes.md), [n3](bug-n3-an-escaped-quote-closed-a-field.md), [n4](bug-n4-a-refresh-that-moved-the-window-was-held.md), [n5](bug-n5-a-dated-table-excused-a-backfill.md), [n6](bug-n6-a-loose-crowd-was-refused.md) |
 | Found through the clients | [c1](bug-c1-an-undated-table-excused-a-backfill.md), [c2](bug-c2-equal-dates-turned-the-checks-off.md), [c3](bug-c3-a-killed-export-took-the-next-place.md), [c7](bug-c7-a-fresh-night-hid-a-backfill.md), [c8](bug-c8-a-corrected-delta-table-was-held.md), [c5](bug-c5-refreshes-had-sound-nights-held.md), [c6](bug-c6-a-paused-reader-lost-its-run.md) |
 | Found through the clients | [c1](bug-c1-an-undated-table-excused-a-backfill.md), [c2](bug-c2-equal-dates-turned-the-checks-off.md), [c3](bug-c3-a-killed-export-took-the-next-place.md) |
-| Found with the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md) |
+| Found with the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o6b](bug-o6b-a-swapped-disk-looked-whole.md), [o6c](bug-o6c-no-warning-of-copies-beside-0-3.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md) |
 | The catalog's members, after those fixes | [f2](bug-f2-a-restored-catalog-took-the-later-disks.md), [f3](bug-f3-another-clusters-counts-condemned-disks.md), [f4](bug-f4-a-foreign-disk-counted-as-a-voter.md) |
 | Storage nodes | [s1](bug-s1-verify-covered-one-run.md), [s1b](bug-s1b-verify-passed-over-lost-blobs.md), [s2](bug-s2-upload-with-lost-blobs.md), [s2b](bug-s2b-partition-saved-with-no-copy.md), [s3](bug-s3-requeued-run-was-not-repaired.md), [s4](bug-s4-late-sweep-of-a-snapshot.md), [s5](bug-s5-busy-stores-taken-for-lost.md), [s5b](bug-s5b-vanished-volume.md), [s6](bug-s6-dead-disk-counted.md), [s7](bug-s7-verify-read-the-cache.md), [s8](bug-s8-one-lost-part.md), [s9](bug-s9-silent-stores-hung-a-read.md), [s10](bug-s10-scrub-multiplied-copies.md), [s11](bug-s11-surplus-copies.md), [s12](bug-s12-another-catalog-took-a-store.md), [s13](bug-s13-removed-graph-stayed.md), [s14](bug-s14-unsynced-copy-counted.md), [s15](bug-s15-slow-disk-held-up-repairs.md) |
 | The catalog, and security | [x1](bug-x1-iceberg-runs-code.md), [x2](bug-x2-current-folder.md), [x3](bug-x3-dasks-folder.md), [x4](bug-x4-a-flipped-bit-in-one-member.md), [x4b](bug-x4b-reads-failed-under-a-sick-leader.md), [x5](bug-x5-one-voter.md), [x6](bug-x6-two-voters.md), [x6b](bug-x6b-racing-rejoins.md), [x7](bug-x7-snapshot-of-a-stopped-machine.md), [x7b](bug-x7b-the-only-listener-is-lost.md), [x7c](bug-x7c-clients-that-reach-only-etcd.md), [x7d](bug-x7d-a-snapshot-with-memory.md), [x7e](bug-x7e-a-witness-from-another-cluster.md), [x7f](bug-x7f-two-clusters-with-the-same-witnesses.md), [x8](bug-x8-waiting-for-an-operator.md), [x9](bug-x9-idle-connections-kill-etcd.md), [x10](bug-x10-idle-connections-stall-dask.md), [x10b](bug-x10b-strangers-crowd-etcd.md), [x11](bug-x11-guest-scratch-folder.md), [x11b](bug-x11b-a-taken-name.md), [x12](bug-x12-secret-in-a-url.md), [x13](bug-x13-readable-blobs.md), [x14](bug-x14-a-stalled-leader-confirms-renewals.md), [x15](bug-x15-the-current-disk-passed-over.md), [x16](bug-x16-request-kills-a-store.md) |
@@ -147,5 +147,5 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Inputs and readers | [i1](bug-i1-a-forked-reader-ruins-the-catalog.md), [i2](bug-i2-pandas-ids.md), [i3](bug-i3-series-of-exclusions.md), [i4](bug-i4-renamed-columns.md), [i5](bug-i5-ids-that-changed-kind-were-published.md), [i6](bug-i6-stray-quotes.md), [i6b](bug-i6b-a-quote-in-an-unread-column.md), [i7](bug-i7-exclude-edges.md), [i8](bug-i8-window-bounds.md), [i9](bug-i9-graph-without-edges.md), [i10](bug-i10-a-forked-reader-of-a-bucket-hangs.md), [i11](bug-i11-arrow-backed-times.md), [i12](bug-i12-newer-encodings.md), [i13](bug-i13-bad-row-not-skipped.md), [i14](bug-i14-iceberg-schema-change.md), [i15](bug-i15-times-of-spark-wrapped-around.md), [i16](bug-i16-two-odd-frames-were-refused.md) |
 | Found by testers of the core | [k1](bug-k1-a-cancelled-runs-permits.md), [k2](bug-k2-a-late-removal.md), [k3](bug-k3-a-torn-file-of-compiled-code.md), [k4](bug-k4-a-reader-kept-its-first-stores.md), [k5](bug-k5-a-catalog-stayed-full.md), [f5](bug-f5-a-hold-was-renewed-at-an-old-address.md) |
 | Found by testers of the clients and connectors | [c1](bug-c1-an-undated-table-excused-a-backfill.md), [c2](bug-c2-equal-dates-turned-the-checks-off.md), [c3](bug-c3-a-killed-export-took-the-next-place.md), [c4](bug-c4-the-index-missed-scattered-answers.md), [c5](bug-c5-refreshes-had-sound-nights-held.md), [c6](bug-c6-a-paused-reader-lost-its-run.md), [c7](bug-c7-a-fresh-night-hid-a-backfill.md), [c8](bug-c8-a-corrected-delta-table-was-held.md), [c9](bug-c9-the-top-of-a-joined-file-became-a-row.md), [c10](bug-c10-exclude-edges-and-a-file-of-tables.md), [c11](bug-c11-an-empty-folder-on-each-worker.md), [c12](bug-c12-a-paused-verify-called-a-deleted-run-sound.md) |
-| Found by testers of the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md), [o8](bug-o8-root-took-the-credentials.md) |
+| Found by testers of the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o6b](bug-o6b-a-swapped-disk-looked-whole.md), [o6c](bug-o6c-no-warning-of-copies-beside-0-3.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md), [o8](bug-o8-root-took-the-credentials.md) |
 | Found by testers of the promises | [h1](bug-h1-two-rollbacks-at-once.md), [h3](bug-h3-a-dead-link-to-the-catalogs-leader.md) |

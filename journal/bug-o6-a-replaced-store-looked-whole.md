@@ -13,4 +13,4 @@ A warning that the leader raised would leave a gap until it had noticed. The run
 **The test.** `test_status_is_not_clear_until_a_replaced_store_has_its_copies`.
 
 **The cost.** The leader asks the stores for their reports every 3 s, for at most a tenth of its time, and each start of a store costs one full check. The warning also shows for some seconds after a plain restart,
-and after a change of leader. There is one more key in the catalog, and one more field in a report. Under a leader of 0.3 there is no warning. Nor is there for a disk that is emptied under a running store: `verify` tells of that.
+and after a change of leader. There is one more key in the catalog, and one more field in a report. It left two gaps: [a disk that is swapped under a running store](bug-o6b-a-swapped-disk-looked-whole.md), and [nodes of 0.3](bug-o6c-no-warning-of-copies-beside-0-3.md).

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
-from graphquilt.cluster import dask_setup
+from graphquilt.cluster import dask_setup, health, reports
 from graphquilt.cluster.health import cluster_status
 from graphquilt.driver import chores
 from graphquilt.engines.local import LocalEngine
@@ -32,6 +32,11 @@ def process_of(cluster, name, argument):
     """The node's process that was started with this argument."""
     descendants = psutil.Process(cluster.pgid(name)).children(recursive=True)
     return next(process for process in descendants if argument in process.cmdline())
+
+
+def is_clear(cli):
+    status = cluster_status(cli.home)
+    return all(node.ready for node in status.nodes) and not status.warnings
 
 
 def is_sound(cli):
@@ -160,18 +165,45 @@ def test_a_failed_run_is_resumed_without_training_after_its_stores_are_replaced_
 
 
 def test_status_is_not_clear_until_a_replaced_store_has_its_copies(cli, cluster, gate):
-    def is_clear():
-        status = cluster_status(cli.home)
-        return all(node.ready for node in status.nodes) and not status.warnings
-
     gate.touch()
     cli.run("a")
     for store in cluster.names("store"):
         cluster.kill(store)
         cluster.wipe(store)
         cluster.start(store)
-        eventually(is_clear)
+        eventually(lambda: is_clear(cli))
         assert is_sound(cli)
+
+
+def test_status_is_not_clear_until_a_disk_that_was_swapped_under_a_store_has_its_copies(
+    cli, cluster, gate, tmp_path
+):
+    gate.touch()
+    cli.run("a")
+    for store in cluster.names("store"):
+        eventually(lambda: is_clear(cli))
+        folder = cli.home.data_dir(store) / "store"
+        folder.rename(tmp_path / f"former-{store}")
+        folder.mkdir(exist_ok=True)
+        eventually(lambda: is_clear(cli))
+        assert is_sound(cli)
+
+
+@pytest.mark.parametrize("old", ["coordinator", "store"])
+def test_status_counts_the_copies_itself_beside_nodes_of_0_3(cli, cluster, gate, monkeypatch, old):
+    def ask_addresses(home, nodes, ask=reports.ask_addresses):
+        heard = ask(home, nodes)
+        of_0_3 = heard.keys() & cluster.names(old)
+        return heard | {name: heard[name].model_copy(update={"store_start": None}) for name in of_0_3}
+
+    monkeypatch.setattr(reports, "ask_addresses", ask_addresses)
+    monkeypatch.setattr(health, "_COUNT_SECONDS", 30)
+    gate.touch()
+    cli.run("a")
+    eventually(lambda: is_clear(cli))
+    for store in cluster.names("store"):  # No repair can then end the warning before we look.
+        (cli.home.data_dir(store) / "store").rename(cli.home.data_dir(store) / "former")
+    eventually(lambda: any("0.3 does not say where" in each for each in cluster_status(cli.home).warnings))
 
 
 def test_workers_make_the_copies_of_a_large_repair(cli, cluster, monkeypatch):

@@ -5,12 +5,14 @@ from unittest.mock import Mock
 import pytest
 
 from graphquilt.driver import chores
+from graphquilt.driver.blame import Health
 from graphquilt.driver.executor import Executor
 from graphquilt.driver.requests import RepairRequest, TaskFailure
 from graphquilt.engines import Machine, Report
 from graphquilt.published.export import tasks
 from graphquilt.published.export.places import OutOfReachError
 from tests.driver.bench import ref
+from tests.driver.fakes import MemoryBlobs, toy_fleet
 from tests.runs import toy
 
 
@@ -89,3 +91,20 @@ def test_a_blob_is_short_only_if_no_worker_counts_all_its_copies(tmp_path):
     workers._blobs.audit.side_effect = [[2, 0, 1], [0, 2, 1]]
     fleet = Mock(engine=workers, code_version="toy", catalog="", directions="")
     assert chores.short_to_the_workers(fleet, refs) == refs[2:]
+
+
+def test_no_store_counts_as_whole_while_new_damage_is_repaired(monkeypatch):
+    blobs = MemoryBlobs()
+    refs = [blobs.put_sections("graph-a", [b"data"])]
+    monkeypatch.setattr(blobs, "examine", lambda refs, **_: [(blobs.copies_found, 0)] * len(refs))
+    repairer = chores.Repairer(toy_fleet(Mock(), blobs, Health()), lasting=lambda: refs, passing=list)
+    repairer.store_starts = starts = {"store": "1"}
+    repairer.repair()
+
+    meanwhile = []
+    monkeypatch.setattr(blobs, "repair", lambda *_, **__: meanwhile.append(repairer.counted) or [])
+    blobs.copies_found = 1
+    repairer.repair()
+    repairer.repair()
+    assert meanwhile == [{}, starts], "what cannot be repaired has a warning of its own"
+    assert (repairer.counted, repairer.short) == (starts, 1)

@@ -12,14 +12,16 @@ from graphquilt.cluster import processes, reports
 from graphquilt.cluster.local import LOOPBACK
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
-from graphquilt.errors import UnavailableError
+from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Node, Port, Role
+from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.ledger import COUNTED, RELIEVED, SHORT, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.ownership import IDENTITY_KEY
 
 _LEADER_SECONDS = 2.0
+_COUNT_SECONDS = 3.0
 _CUT_OFF_SECONDS: Final = 30.0
 """A link counts as broken after this long. A shorter silence may be a restart or a burst of load."""
 RENEWAL_NOTICE: Final = timedelta(days=90)
@@ -92,11 +94,8 @@ def cluster_status(home: Home) -> ClusterStatus:
             f"{known.short_of_copies:,} blob(s) lack a copy that cannot be made: "
             "take no store out, and see `graphquilt verify`"
         )
-    if gateways and (uncounted := _uncounted_stores(home, answers, known)):
-        warnings.append(
-            f"copies may still be lacking on {_some(uncounted)}, until the leader has counted and repaired "
-            "them: replace no other store meanwhile"
-        )
+    if gateways:
+        warnings += _doubts_of_copies(home, gateways, answers, known)
     if known.unreadable_runs:
         warnings.append(
             f"this version cannot read the record of {_some(known.unreadable_runs)}. A coordinator of this "
@@ -166,15 +165,50 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
     return view
 
 
-def _uncounted_stores(home: Home, answers: Mapping[str, NodeReport], known: _CatalogView) -> list[str]:
-    """A store is ready at once, even on an empty disk. It is in doubt until the leader says otherwise."""
+def _doubts_of_copies(
+    home: Home, gateways: Sequence[Node], answers: Mapping[str, NodeReport], known: _CatalogView
+) -> Iterator[str]:
+    """A store is ready at once, even on an empty disk. It is in doubt until its copies have been counted."""
     cluster = home.require_cluster()
-    leaders = [known.leader] if known.leader else [node.name for node in cluster.having("coordinator")]
-    can_count = any(name in answers and answers[name].store_start for name in leaders)  # 0.3 does not tell.
-    if not can_count or not any(report.store_catalog for report in answers.values()):
-        return []
-    starts = reports.store_starts(answers, cluster.having("store"))
-    return [name for name, start in starts.items() if start not in known.counted]
+    names = [known.leader] if known.leader else [node.name for node in cluster.having("coordinator")]
+    leaders = [answers[name] for name in names if name in answers]
+    if not leaders or not any(report.store_catalog for report in answers.values()):
+        return
+    stores = cluster.having("store")
+    if any(leader.store_start for leader in leaders):
+        starts = reports.store_starts(answers, stores)
+        if uncounted := [name for name, start in starts.items() if start not in known.counted]:
+            yield (
+                f"copies may still be lacking on {_some(uncounted)}, until the leader has counted and "
+                "repaired them: replace no other store meanwhile"
+            )
+            return
+    # Version 0.3 does not tell of its starts, nor of what it has counted.
+    involved = leaders + [answers[store.name] for store in stores if store.name in answers]
+    if not all(report.store_start for report in involved) and not _has_all_copies(home, gateways):
+        yield (
+            "copies may still be lacking, and version 0.3 does not say where: "
+            "replace no store until this warning goes, or `graphquilt verify` passes"
+        )
+
+
+def _has_all_copies(home: Home, gateways: Sequence[Node]) -> bool:
+    """Count them ourselves, in a thread that we can abandon. If that fails or takes long, say no."""
+    is_whole = threading.Event()
+
+    def count() -> None:
+        with (
+            suppress(GraphquiltError),
+            closing(home.catalog_through(gateways)) as catalog,
+            closing(home.blobs()) as blobs,
+        ):
+            if not short_of_copies(blobs, Inventory(Ledger(catalog), blobs).refs()):
+                is_whole.set()
+
+    counter = threading.Thread(target=count, daemon=True)
+    counter.start()
+    counter.join(_COUNT_SECONDS)
+    return is_whole.is_set()
 
 
 def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -> Iterator[str]:

@@ -77,7 +77,7 @@ class NodeReport(Frozen):
     store_catalog: str = ""
     """The identity of the catalog that its store belongs to, once it has been written to."""
     store_start: str | None = None
-    """It differs after each start of its store, which may have returned with fewer copies than it had."""
+    """It differs after each start of its store and each change of its disk, which may have cost it copies."""
     credentials_expire: datetime | None = None
     unreachable: dict[Role, dict[str, float]] = Field(default_factory=dict)
     """For how many seconds its catalog member has not reached each peer, and its coordinator each store."""

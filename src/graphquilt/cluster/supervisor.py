@@ -147,7 +147,7 @@ class Supervisor:
             heartbeats_by_catalog=by_catalog,
             loss=self.loss.share,
             store_catalog=owner.catalog if owner else "",
-            store_start=f"{self._own_start}.{self._starts.get('store', 0)}",
+            store_start=f"{self._own_start}.{self._starts.get('store', 0)}.{self._stamp.mark()}",
             credentials_expire=self._credentials_expire,
             unreachable={role: state.seconds_unreachable() for role, state in states.items()},
         )

@@ -147,7 +147,9 @@ class Repairer:
         self.store_starts: dict[str, str] = {}
         """The latest start that is known of each store. A new one makes a full check due."""
         self.counted: dict[str, str] = {}
-        """The starts that were known before that check began."""
+        """The starts that were known before that check began. It is empty while new damage is repaired."""
+        self._left: set[BlobRef] = set()
+        """The precious blobs that still seemed damaged after that check."""
 
     def wanted(self) -> list[BlobRef]:
         """Every blob that must have all its copies, listed afresh."""
@@ -161,9 +163,12 @@ class Repairer:
         began = time.thread_time()
         # A thorough audit would ask every store about each of the thousands that are freed meanwhile.
         damaged = self._still_wanted(in_need_of_repair(self._fleet.blobs, list(set(self.wanted()))))
+        precious = [ref for ref in damaged if not is_scratch(ref.space)]
+        if not self._left.issuperset(precious):
+            self.counted = {}
         lost = set(repair(self._fleet, damaged))
-        precious = [ref for ref in damaged if not is_scratch(ref.space) and ref not in lost]
-        short = set(short_of_copies(self._fleet.blobs, precious))
+        short = set(short_of_copies(self._fleet.blobs, [ref for ref in precious if ref not in lost]))
+        self._left = set(in_need_of_repair(self._fleet.blobs, precious))
         self._full_check_due = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE
         wanted = self.wanted() if lost or short else ()
         self.lost = len(lost.intersection(wanted))

@@ -68,6 +68,14 @@ class Stamp:
     def exists(self) -> bool:
         return self._file.exists()
 
+    def mark(self) -> str:
+        """It differs once the disk has been swapped or emptied."""
+        try:
+            file = self._file.stat()
+        except OSError:
+            return "none"
+        return f"{file.st_dev:x}-{file.st_ino:x}-{file.st_mtime_ns:x}"
+
     def is_readable(self) -> bool:
         try:
             return bool(self._file.read_bytes())
