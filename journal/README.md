@@ -135,7 +135,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | The estimate | [e1](bug-e1-plan-on-one-machine.md) |
 | The driver | [d1](bug-d1-cut-off-leader-retrained.md), [d1b](bug-d1b-cut-off-leader-remakes-scratch.md), [d2](bug-d2-a-disputed-result.md), [d3](bug-d3-one-worker-refused-the-night.md), [d4](bug-d4-thread-dies-unnoticed.md), [d5](bug-d5-retries-stay-on-one-worker.md), [d6](bug-d6-straggler-never-raced-again.md), [d7](bug-d7-blocked-leader.md), [d8](bug-d8-spinning-scheduler.md), [d9](bug-d9-leader-without-stores.md), [d10](bug-d10-leader-short-of-memory.md), [d11](bug-d11-new-version-discards-saved-partitions.md), [d11b](bug-d11b-old-leader-restarts-a-newer-run.md), [d12](bug-d12-a-late-loss-of-last-night.md), [d13](bug-d13-late-commit.md), [d14](bug-d14-looping-task.md), [d15](bug-d15-remake-was-not-called-off.md), [d16](bug-d16-long-remake-gives-up.md), [d17](bug-d17-zombies.md), [d18](bug-d18-silent-stores-blame-workers.md) |
 | Found in recorded histories | [p1](bug-p1-leader-without-workers.md), [p1b](bug-p1b-leader-with-few-workers.md), [p1c](bug-p1c-slow-job-relieves-a-sound-leader.md), [p1d](bug-p1d-waits-in-series.md), [p1e](bug-p1e-lossy-machine.md), [p2](bug-p2-a-rollback-across-a-cut-link.md), [p3](bug-p3-a-leader-that-loses-large-packets.md), [p4](bug-p4-a-pause-put-off-the-scrub.md) |
-| Found by attacking the fixes | [n1](bug-n1-deleted-rows-excused-a-backfill.md), [n2](bug-n2-wrong-dates-in-a-table-that-never-changes.md), [n3](bug-n3-an-escaped-quote-closed-a-field.md), [n4](bug-n4-a-refresh-that-moved-the-window-was-held.md), [n5](bug-n5-a-dated-table-excused-a-backfill.md), [n6](bug-n6-a-loose-crowd-was-refused.md) |
+| Found by attacking the fixes | [n1](bug-n1-deleted-rows-excused-a-backfill.md), [n2](bug-n2-wrong-dates-in-a-table-that-never-changes.md), [n3](bug-n3-an-escaped-quote-closed-a-field.md), [n4](bug-n4-a-refresh-that-moved-the-window-was-held.md), [n5](bug-n5-a-dated-table-excused-a-backfill.md), [n6](bug-n6-a-loose-crowd-was-refused.md), [n7](bug-n7-expiring-rows-had-every-night-held.md), [n8](bug-n8-placeholders-hid-a-relations-end.md), [n9](bug-n9-the-end-of-a-sale-was-held.md) |
 | Found through the clients | [c1](bug-c1-an-undated-table-excused-a-backfill.md), [c2](bug-c2-equal-dates-turned-the-checks-off.md), [c3](bug-c3-a-killed-export-took-the-next-place.md), [c7](bug-c7-a-fresh-night-hid-a-backfill.md), [c8](bug-c8-a-corrected-delta-table-was-held.md), [c5](bug-c5-refreshes-had-sound-nights-held.md), [c6](bug-c6-a-paused-reader-lost-its-run.md) |
 | Found through the clients | [c1](bug-c1-an-undated-table-excused-a-backfill.md), [c2](bug-c2-equal-dates-turned-the-checks-off.md), [c3](bug-c3-a-killed-export-took-the-next-place.md) |
 | Found with the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o6b](bug-o6b-a-swapped-disk-looked-whole.md), [o6c](bug-o6c-no-warning-of-copies-beside-0-3.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md) |

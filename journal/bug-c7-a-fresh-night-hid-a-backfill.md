@@ -10,4 +10,8 @@
 
 **Test.** `test_a_backfill_is_known_after_a_fresh_night_that_moved_on` and `..._a_promoted_night_that_moved_on`.
 
-**Cost.** None is known. If the edges change too little to show that the fresh night moved on, or only one night came before it, the home knows as little as one that has just begun.
+**Cost.** None is known.
+
+**Still open.** If the edges change too little to show that the fresh night moved on, or only one night came before it, the home knows as little as one that has just begun.
+Edges without times have no direction: night 1, a fresh night 3 and a backfill of 2 look just like night 3, a fresh return to 1 and a sound night 2.
+`test_a_backfill_is_known_after_a_fresh_night_that_followed_only_one` is expected to fail.

@@ -14,5 +14,13 @@ A sound table may lose its newest rows. So a relation counts only if it went on 
 **Cost.** 4 kB in the census for each of those relations, and one more sort of each split's times. `CODE_VERSION` rose, but the vectors are the same.
 A night needs a `promote` if a nightly table loses its ten newest rows and gains none.
 
-**Still open.** Two tables of one relation have one end. Nothing names a table from night to night, since its path may change, and no other way was tried.
-`test_todays_table_does_not_excuse_a_backfill_of_another_of_the_same_relation` is expected to fail.
+**Two tables of one relation** had one end at first. Now the census has a `Log` for each, up to eight in all. Paths change, so a table is matched with the one whose sketch is most like its own.
+It is then judged as a relation is, but only if some table must have gone back however they are matched: the ends, in order, are compared one by one, and no table may be missing.
+A table that keeps its newest edges and brings others is never stale, whatever their dates.
+`test_todays_table_does_not_excuse_a_backfill_of_another_of_the_same_relation` shows it, and `test_the_tables_of_a_relation_may_change_on_a_sound_night` guards the sound nights.
+It costs up to 32 kB more in the census. The `promote` above is also needed if those ten rows only move to another table.
+
+**Still open.** Two feeds in one table or folder have one end. No check of the rows can mend that without holding a sound night: one feed's last days are gone and the other's are there,
+which is just what a night looks like after a burst of bots was erased. Nor can files stand in for tables, since a job may share its rows among them differently on each night.
+A backfill is also missed if it has fewer tables than the current run, or if its table shares no edges with last night's and is matched with another.
+`test_todays_rows_do_not_excuse_a_backfill_of_others_in_the_same_table` is expected to fail.

@@ -274,8 +274,69 @@ def test_todays_dated_table_does_not_excuse_a_backfill_of_another(nights, tables
     assert "its newest edge of relation 'bought' is older" in nights.ledger.run("n4").reason
 
 
+@pytest.fixture
+def shops(tmp_path):
+    """The census of some tables of one relation, under new paths. Each is a range of rows, 100 for a day."""
+    edges = np.random.default_rng(5).integers(0, 2000, (2, 30_000))
+
+    def shops(*tables, last_is_hours_late=0):
+        graph = Path(tempfile.mkdtemp(dir=tmp_path))
+        listing = ""
+        for number, rows in enumerate(tables, start=1):
+            late = 3600 * last_is_hours_late if number == len(tables) else 0
+            times = (np.array(rows) * 864 + 1_700_000_000 + late).astype("datetime64[s]")
+            pq.write_table(edge_table(*edges[:, rows], time=times), graph / f"{number}.parquet")
+            listing += f'[[table]]\nsource = "{number}.parquet"\n'
+        (graph / "graph.toml").write_text(listing)
+        return counted(graph / "graph.toml", tmp_path / "counted")
+
+    return shops
+
+
+def web(day, step=2):
+    return range(0, 100 * day, step)
+
+
+def till(day):
+    return range(1, 100 * day, 2)
+
+
+def offers(day):
+    return range(2, 100 * day, 10)
+
+
+@pytest.mark.parametrize("today", [43, 44])
+@pytest.mark.parametrize("step", [2, 10], ids=["as large", "smaller"])
+def test_todays_table_does_not_excuse_a_backfill_of_another_of_the_same_relation(nights, shops, step, today):
+    censuses = [shops(web(day, step), till(day)) for day in (39, 42, 43)]
+    censuses += [shops(till(today), web(40, step)), shops(till(45), web(45, step))]
+    assert states_of(nights, censuses) == ["published"] * 3 + ["held", "published"]
+
+
+@pytest.mark.parametrize(
+    "last",
+    [
+        [offers(30), till(44), web(44, 10)],
+        [till(44), offers(30)],
+        [web(44, 10), till(20), range(2001, 4400, 2), offers(30)],
+        [web(43, 10), till(44), offers(30)],
+        [web(44, 10), till(44), offers(25)],
+    ],
+    ids=["reordered", "one goes", "one is split", "one is late", "an offer ends"],
+)
+def test_the_tables_of_a_relation_may_change_on_a_sound_night(nights, shops, last):
+    censuses = [shops(web(day, 10), till(day), offers(30)) for day in (41, 42, 43)]
+    assert states_of(nights, [*censuses, shops(*last)]) == ["published"] * 4
+
+
+def test_wrong_dates_in_the_tables_of_a_relation_hold_no_later_night(nights, shops):
+    days = [(41, 0), (42, 0), (43, 60), (44, 0)]
+    censuses = [shops(web(day), till(day - 5), last_is_hours_late=hours) for day, hours in days]
+    assert states_of(nights, censuses) == ["published"] * 4
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
-def test_todays_table_does_not_excuse_a_backfill_of_another_of_the_same_relation(nights, tables):
+def test_todays_rows_do_not_excuse_a_backfill_of_others_in_the_same_table(nights, tables):
     days = [(40, 40), (42, 42), (43, 43), (41, 44)]
     censuses = [tables(bought=[*range(0, 100 * one, 2), *range(1, 100 * other, 2)]) for one, other in days]
     assert states_of(nights, censuses) == ["published"] * 3 + ["held"]
@@ -296,6 +357,34 @@ def test_one_of_several_tables_may_end_sooner_on_a_sound_night(nights, tables, s
         for day, (rows, hours) in enumerate(sells, start=40)
     ]
     assert states_of(nights, censuses) == ["published"] * 5
+
+
+@pytest.mark.parametrize("refreshes", [0, 3])
+def test_a_sale_may_end_in_a_home_that_has_seen_only_one_full_night(nights, tables, refreshes):
+    standing = [*range(1000)]
+    sale = [*standing, *range(3900, 3915)]
+    sells = [standing, *[sale] * refreshes, standing] if refreshes else [sale, standing]
+    for day, rows in enumerate(sells, start=40):
+        tonight = nights.submit(f"n{day}", incremental=bool(refreshes) and day > 40)
+        assert nights.complete(tonight, tables(bought=range(100 * day), sells=rows)) == "published"
+
+
+def test_todays_dated_table_does_not_excuse_a_backfill_on_the_second_night(nights, tables):
+    censuses = [tables(bought=range(100 * one), sells=range(100 * day)) for one, day in [(44, 44), (41, 45)]]
+    assert states_of(nights, censuses) == ["published", "held"]
+
+
+@pytest.mark.parametrize("apart", [0, 1000], ids=["one date", "scattered"])
+def test_placeholder_dates_do_not_hide_where_a_relation_ends(tmp_path, apart):
+    bought = [*range(0, 4100 * 864, 864), *(2_000_000_000 + 86_400 * apart * np.arange(30))]
+    for relation, seconds in [("bought", bought), ("sells", range(0, 4500 * 864, 864))]:
+        times = (np.array(seconds) + 1_700_000_000).astype("datetime64[s]")
+        rows = np.arange(len(times))
+        (tmp_path / "graph").mkdir(exist_ok=True)
+        table = edge_table(rows, rows + 1, relation=relation, time=times)
+        pq.write_table(table, tmp_path / "graph" / f"{relation}.parquet")
+    log = counted(tmp_path / "graph", tmp_path / "counted").logs["bought"]
+    assert (log.end, log.lenient_end) == (1_700_000_000 + 4090 * 864, 1_700_000_000 + 4099 * 864)
 
 
 def test_the_same_edges_with_older_dates_are_a_backfill(nights):
@@ -502,6 +591,47 @@ def test_a_run_that_moves_the_window_is_judged_by_those_that_moved_it(nights, re
     assert night("wrecked-slide", 4, 0.05, incremental=True) == "held"
 
 
+@pytest.mark.parametrize(
+    ("expiring", "incremental"), [("offers", False), ("offers", True), ("bought", False)]
+)
+def test_rows_that_expire_at_any_hour_do_not_hide_which_run_moves_a_window(nights, expiring, incremental):
+    starts = {"bought": 0, "offers": 0}
+
+    def night(run_id, share, **request):
+        starts[expiring] += 1
+        starts["bought"] += share < 1
+        counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * share))
+        logs = {name: Log(rows=9, start=at, end=99, lenient_end=99, sketch="") for name, at in starts.items()}
+        census = FULL.model_copy(update={"survivors": {"bought": {"shopper": counts}}, "logs": logs})
+        return nights.complete(nights.submit(run_id, **request), census)
+
+    night("first", 1)
+    for day, share in enumerate([0.7, 0.5, 0.5]):
+        for hour in range(9):
+            assert night(f"refresh-{day}-{hour}", 1, incremental=True) == "published"
+        assert night(f"slide-{day}", share, incremental=incremental) == "published"
+    assert night("wrecked", 0.05, incremental=incremental) == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+@pytest.mark.parametrize("start", [None, 0], ids=["no times", "a very old row"])
+def test_a_refresh_may_move_a_window_whose_start_does_not_show(nights, start):
+    def night(run_id, share, **request):
+        counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * share))
+        logs = {} if start is None else {"bought": Log(rows=1000, start=0, end=9, lenient_end=9, sketch="")}
+        census = FULL.model_copy(update={"survivors": {"bought": {"shopper": counts}}, "logs": logs})
+        if (state := nights.complete(nights.submit(run_id, **request), census)) == "held":
+            nights.ledger.promote(run_id)
+        return state
+
+    night("first", 1)
+    for day in range(3):
+        state = night(f"slide-{day}", 0.7, incremental=True)
+        night(f"n{day}", 1)
+        night(f"refresh-{day}", 1, incremental=True)
+    assert state == "published"
+
+
 def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):
     """The nights after it lie between the one before it and the burst, but each also has its own changes."""
     edges = np.random.default_rng(5).integers(0, 3000, (2, 30_000))
@@ -549,6 +679,13 @@ def test_a_backfill_without_times_is_known_in_a_home_of_two_nights(nights, marke
     for night in (3, 4):
         nights.complete(nights.submit(f"n{night}"), market[night])
     assert nights.complete(nights.submit("n0"), market[0]) == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fresh night may have gone back in time")
+def test_a_backfill_is_known_after_a_fresh_night_that_followed_only_one(nights, market):
+    nights.complete(nights.submit("n0"), market[0])
+    nights.complete(nights.submit("n2", fresh=True), market[2])
+    assert nights.complete(nights.submit("missed"), market[1]) == "held"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")

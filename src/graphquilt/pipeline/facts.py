@@ -107,12 +107,26 @@ class Log(Frozen):
     """Like the `long_sketch` of `DistinctEdges`."""
     newest_bins: list[int] = Field(default_factory=list)
     """The few bytes of the sketch whose edges first came latest."""
+    tables: "list[Log]" = Field(default_factory=list)
+    """The same for each of the relation's tables, if it has a few. They have no names, since paths change."""
+
+    def shared_bins(self, other: "Log") -> int:
+        """How many bytes of their sketches are the same, and not empty."""
+        pairs = zip(bytes.fromhex(self.sketch), bytes.fromhex(other.sketch), strict=True)
+        return sum(ours == theirs != 0 for ours, theirs in pairs)
 
     def has_newest_of(self, other: "Log") -> bool:
         """Whether it has most of the other's newest edges, whatever their dates."""
+        return 2 * self._newest_of(other) > len(other.newest_bins)
+
+    def goes_on_from(self, other: "Log") -> bool:
+        """Whether it has those, and some of its own newest edges are not the other's."""
+        return self.has_newest_of(other) and other._newest_of(self) < len(self.newest_bins)
+
+    def _newest_of(self, other: "Log") -> int:
         ours = bytes.fromhex(self.sketch)
         theirs = bytes.fromhex(other.sketch)
-        return 2 * sum(ours[place] == theirs[place] for place in other.newest_bins) > len(other.newest_bins)
+        return sum(ours[place] == theirs[place] for place in other.newest_bins)
 
 
 class Survivors(Frozen):
@@ -196,10 +210,10 @@ class Census(Facts):
             )
         return lines
 
-    def slides_from(self, before: "Census | None") -> bool:
-        """Whether some relation's oldest edges have gone since then, as when a window moves."""
+    def slides_from(self, before: "Census | None") -> list[str]:
+        """The `logs` whose oldest edges have gone since then, as when a window moves."""
         logs = before.logs if before else {}
-        return any(log.start > logs[name].start for name, log in self.logs.items() if name in logs)
+        return [name for name, log in self.logs.items() if name in logs and log.start > logs[name].start]
 
     def fitting(self) -> Self:
         """This census if it is small enough for the catalog, and otherwise a shorter one."""
@@ -307,5 +321,5 @@ class RunFacts(Facts):
     """Likewise: the last full night before it, if it and the refreshes between them all follow on."""
     is_refresh: bool = False
     """Likewise: whether it was incremental."""
-    has_slid: bool = False
-    """Likewise: whether its census `slides_from` that of the run that it replaced."""
+    slid: list[str] = Field(default_factory=list)
+    """Likewise: the relations in which its census `slides_from` that of the run that it replaced."""

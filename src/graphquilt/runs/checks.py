@@ -13,7 +13,17 @@ from itertools import pairwise
 from statistics import median_low
 from typing import Final, Self
 
-from graphquilt.pipeline.facts import Census, DistinctEdges, Log, Moved, Recall, Renamed, RunFacts, Survivors
+from graphquilt.pipeline.facts import (
+    Census,
+    DistinctEdges,
+    Log,
+    Moved,
+    Recall,
+    Renamed,
+    RunFacts,
+    Survivors,
+    short_name,
+)
 from graphquilt.settings import CheckSettings
 
 _LONGEST_NAME: Final = 60
@@ -38,6 +48,8 @@ _RENAMED_PER_DRIFT: Final = 0.04
 """Likewise, the share that may have another id. Shops do merge a few accounts and products on any night."""
 _LEAST_COMPARABLE: Final = 0.75
 """With a smaller share of last night's edges, tonight's no longer show how many imprints match by chance."""
+_SLOWEST_STRETCH: Final = 0.25
+"""A log that goes on may have quiet days, with only this share of its usual rate."""
 _ODD_FOR_EACH_STRAY: Final = 4
 """A night that lies between two others may still differ from both here and there, since edges recur."""
 
@@ -55,7 +67,7 @@ class Figures:
     unrelated: str | None = None
     """Why its vectors have nothing to do with those that they would replace, whatever its drift."""
     is_refresh: bool = False
-    has_slid: bool = False
+    slid: Sequence[str] = ()
 
     @classmethod
     def of(cls, facts: RunFacts) -> Self:
@@ -67,7 +79,7 @@ class Figures:
             facts.drift_by_type,
             facts.moved,
             is_refresh=facts.is_refresh,
-            has_slid=facts.has_slid,
+            slid=facts.slid,
         )
 
     @property
@@ -78,10 +90,15 @@ class Figures:
     def logs(self) -> Mapping[str, Log]:
         return self.census.logs if self.census else {}
 
-    def only(self, relation: str) -> "Figures":
-        """The dates and the sketch that the run would have if that relation's log were all of it."""
+    def only(self, relation: str, like: Log | None = None) -> "Figures":
+        """The dates and the sketch that the run would have if that relation's log were all of it.
+
+        If a table is given, then only the one that is most `like` it counts.
+        """
         if not (self.census and self.census.end is not None and (log := self.logs.get(relation))):
             return Figures(0)
+        if like:
+            log = max(log.tables, key=like.shared_bins, default=log)
         census = Census(
             nodes={},
             edges={relation: log.rows},
@@ -286,15 +303,17 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
     for kind in tonight.census.other_kind_of_id if limits.max_drift < 1 else ():
         yield f"the ids of type {_quoted(kind)} have changed between integers and strings"
     telling = _telling(nights)
-    has_slid = tonight.census.slides_from(nights[-1].census)
-    peers = [night for night in telling if _is_same_sort(night, replace(tonight, has_slid=has_slid))]
+    slid = tonight.census.slides_from(nights[-1].census)
     for relation, by_type in tonight.census.survivors.items():
+        groups = [telling]
+        if len({(night.is_refresh, short_name(relation) in night.slid) for night in nights}) > 1:
+            # Of a day's several runs, one may lose all the nodes that go on that day.
+            groups += _peers(replace(tonight, slid=slid), telling, short_name(relation))
         for kind, survivors in by_type.items():
-            recent = _recent_survival(relation, kind, telling)
-            if not all(_is_same_sort(night, nights[-1]) for night in nights):
-                # Of a day's several runs, one may lose all the nodes that go on that day.
-                of_peers = _recent_survival(relation, kind, peers)
-                recent = min(recent, of_peers, key=lambda shares: max(shares, default=_USUAL_SURVIVAL))
+            recent = min(
+                (_recent_survival(relation, kind, group) for group in groups),
+                key=lambda shares: max(shares, default=_USUAL_SURVIVAL),
+            )
             usual = max(recent, default=_USUAL_SURVIVAL)
             usually_stay = sum(share >= 1 - limits.max_shrink for share in recent) > 1
             connected = tonight.census.connected.get(relation, {})
@@ -367,9 +386,15 @@ def _least_survival(survivors: Survivors, usual: float, limits: CheckSettings) -
     return (1 - limits.max_shrink) * max(usual**_NIGHTS_OF_TURNOVER, usual / _NIGHTS_OF_TURNOVER)
 
 
-def _is_same_sort(one: Figures, other: Figures) -> bool:
-    """Runs that move a window are of one sort. The rest are refreshes, or nights that may move it unseen."""
-    return one.has_slid == other.has_slid and (one.has_slid or one.is_refresh == other.is_refresh)
+def _peers(tonight: Figures, nights: Sequence[Figures], relation: str) -> list[list[Figures]]:
+    """The runs that moved the relation's window if tonight does, and else those that did not.
+
+    Those that also are refreshes, or are not, form a group of their own: every run may lose an oldest row.
+    """
+    has_slid = relation in tonight.slid
+    alike = [night for night in nights if (relation in night.slid) == has_slid]
+    same_sort = [night for night in alike if night.is_refresh == tonight.is_refresh]
+    return [alike, same_sort] if has_slid else [same_sort]
 
 
 def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> list[float]:
@@ -483,20 +508,58 @@ def _is_cut_short(log: Log, other: Log | None) -> bool:
 
 
 def stale_logs(tonight: Figures, nights: Sequence[Figures]) -> Iterator[tuple[str, timedelta]]:
-    """Each relation that usually goes on from night to night and now goes back, and by how much.
+    """Each relation that usually goes on from night to night and now goes back, and by how much."""
+    for relation in tonight.logs:
+        if behind := _staleness(tonight, nights, relation):
+            yield relation, behind
 
-    A table that seldom gains a row may also lose its newest ones, as when an offer ends.
-    """
+
+def stale_tables(tonight: Figures, nights: Sequence[Figures]) -> Iterator[tuple[str, timedelta]]:
+    """The same, where only one of a relation's tables does. A table is known by the edges that it has."""
+    for relation, log in tonight.logs.items():
+        before = nights[-1].logs.get(relation)
+        if not (before and _has_an_earlier_end(log, before)):
+            continue
+        for table in log.tables:
+            if table.goes_on_from(max(before.tables, key=table.shared_bins)):
+                continue
+            if behind := _staleness(tonight, nights, relation, table):
+                yield relation, behind
+
+
+def _has_an_earlier_end(log: Log, before: Log) -> bool:
+    """Whether some table must have gone back, however they are matched. None need if one was split off."""
+    theirs = sorted((table.end for table in before.tables), reverse=True)
+    ours = sorted((table.lenient_end for table in log.tables), reverse=True)
+    return len(ours) >= len(theirs) and any(
+        then - now > _SAME_END_SECONDS for then, now in zip(theirs, ours, strict=False)
+    )
+
+
+def _staleness(
+    tonight: Figures, nights: Sequence[Figures], relation: str, table: Log | None = None
+) -> timedelta | None:
+    """A table that seldom gains a row may also lose its newest ones, as when an offer ends."""
     full_nights = [night for night in nights if not night.is_refresh]
     steps = [(a, b) for a, b in pairwise(full_nights) if any(_goes_on(name, a, b) for name in b.logs)]
-    for relation in tonight.logs:
-        ours = tonight.only(relation)
-        theirs = [night.only(relation) for night in nights]
-        is_nightly = not steps or 2 * sum(_goes_on(relation, *step) for step in steps) > len(steps)
-        if not is_nightly or _has_same_edges(ours, theirs[-1]):
-            continue
-        if (behind := lag(ours, theirs[-1])) and not ends_wrong_dates(ours, theirs):
-            yield relation, behind
+    gains = sum(_goes_on(relation, a.only(relation, table), b.only(relation, table)) for a, b in steps)
+    ours = tonight.only(relation, table)
+    theirs = [night.only(relation, table) for night in nights]
+    if (steps and 2 * gains <= len(steps)) or _has_same_edges(ours, theirs[-1]):
+        return None
+    behind = lag(ours, theirs[-1])
+    if not behind or ends_wrong_dates(ours, theirs):
+        return None
+    is_known_to_go_on = len(steps) > 1
+    return behind if is_known_to_go_on or _lacks_a_stretch(ours, theirs[-1], relation, behind) else None
+
+
+def _lacks_a_stretch(tonight: Figures, last_night: Figures, relation: str, behind: timedelta) -> bool:
+    """Whether about as many of last night's edges are gone as its log usually gained in so long."""
+    before = last_night.logs[relation]
+    gone = 1 - before.shared_bins(tonight.logs[relation]) / max(before.shared_bins(before), 1)
+    span = max(before.end - before.start, 1)
+    return gone >= _SLOWEST_STRETCH * min(behind.total_seconds() / span, 1)
 
 
 def _goes_on(relation: str, earlier: Figures, later: Figures) -> bool:

@@ -164,6 +164,16 @@ def _queued_id(key: str) -> str:
     return key.removeprefix(queue_key("")).removesuffix(_SAVED)
 
 
+def _last_slides(succession: list[str], nights: dict[str, RunFacts]) -> list[str]:
+    """The last few runs that moved the window of each relation that the latest night has."""
+    known = [each for each in succession if each in nights]
+    census = nights[known[-1]].census if known else None
+    kept = []
+    for relation in census.logs if census else ():
+        kept += [each for each in known if relation in nights[each].slid][-_SLIDES_REMEMBERED:]
+    return kept
+
+
 def _night_key(run_id: str) -> str:
     return f"nights/{run_id}"
 
@@ -412,23 +422,21 @@ class Ledger:
                 continued = nights.get(follows or "")
                 last_night = continued.follows_night if continued and continued.is_refresh else follows
                 census = record.facts.census
-                has_slid = bool(
-                    census and current and current.facts and census.slides_from(current.facts.census)
-                )
+                before = current.facts.census if current and current.facts else None
+                slid = census.slides_from(before) if census else []
                 if known := nights.get(record.id):  # After a rollback, what it continued may be forgotten.
                     last_night = known.follows_night
-                    has_slid = known.has_slid
+                    slid = known.slid
                 update = {
                     "follows": follows,
                     "follows_night": last_night,
                     "is_refresh": record.spec.is_incremental,
-                    "has_slid": has_slid,
+                    "slid": slid,
                 }
                 night = nights[record.id] = record.facts.model_copy(update=update)
                 put[_night_key(record.id)] = night.model_dump_json().encode()
             full = [each for each in succession if each in nights and not nights[each].is_refresh]
-            slid = [each for each in succession if each in nights and nights[each].has_slid]
-            older = full[-NIGHTS_REMEMBERED:] + slid[-_SLIDES_REMEMBERED:]
+            older = full[-NIGHTS_REMEMBERED:] + _last_slides(succession, nights)
             remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:] + older))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
         if record.state != "running":

@@ -28,6 +28,8 @@ def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple
     found = list(_out_of_order(ledger, run, current))
     if not run.terms.fresh:
         tonight, last_night = comparison(ledger, run, current)
+        if remembered := ledger.nights().get(current.id):
+            last_night = replace(last_night, slid=remembered.slid)
         found += _leap_into_the_future(run, tonight, last_night)
         found += checks.concerns(tonight, last_night, run.terms.checks, _earlier_nights(ledger, current))
     if len(found) > _CONCERNS_KEPT:
@@ -135,7 +137,7 @@ def _why_edges_are_old(
     if run.facts is None or current.facts is None:
         return None
     tonight = checks.Figures.of(run.facts)
-    last_night = checks.Figures.of(current.facts)
+    last_night = _figures(ledger, current)
     earlier = _earlier_nights(ledger, current)
     moves_on = bool(earlier) and checks.moves_on(tonight, last_night, earlier[-1])
     if lag := checks.lag(tonight, last_night):
@@ -156,6 +158,8 @@ def _why_edges_are_old(
             return f"its files are older than those of run {current.id}"
     for relation, lag in checks.stale_logs(tonight, [*earlier, last_night]):
         return f"its newest edge of relation {relation!r} is older than that of run {current.id}, by {lag}"
+    for relation, lag in checks.stale_tables(tonight, [*earlier, last_night]):
+        return f"one of its tables of relation {relation!r} ends before that of run {current.id}, by {lag}"
     return None
 
 

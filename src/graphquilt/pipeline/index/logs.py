@@ -1,7 +1,7 @@
 """Where each dated relation begins and ends. One table may be old while another is new."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -15,61 +15,117 @@ from graphquilt.settings import Frozen
 
 _NEWEST_KEPT = 10
 _NEWEST_BINS = 5
+_SHORT_SILENCE = 1800
 _MOST_LOGS = 8
+_MOST_TABLES = 8
 """Each takes 4 kB of the census."""
 
 
-class SplitLog(Frozen):
-    """The edges of one split and one relation that have times."""
+class Ending(Frozen):
+    times: list[int]
+    """The last few before a silence."""
+    resumes: int | None
+    """The first after it."""
 
+
+class SplitLog(Frozen):
+    """The edges of one split, one table and one relation that have times."""
+
+    relation: str
+    table: str
     rows: int
     start: int
-    newest: list[int]
-    """The latest few times."""
+    endings: list[Ending]
+    """Where it may turn out to end, once the whole graph has shown which dates are strays."""
     sample: list[tuple[int, int]]
     """Fingerprints and their times."""
 
 
-def split_logs(spec: RunSpec, ends: I64, relations: I32, names: list[str], times: I64) -> dict[str, SplitLog]:
-    """ends[:, i] are the hashes of the keys of edge i. `times` is empty if the graph has none."""
-    dated = np.flatnonzero(times != UNDATED)
-    codes = relations[dated].astype(np.uint16)  # NumPy sorts these in linear time.
-    bounds = bounds_of(np.bincount(codes, minlength=len(names)))
-    dated = dated[np.argsort(codes, kind="stable")]
-    logs = {}
-    for name, rows in zip(names, np.split(dated, bounds[1:])[:-1], strict=True):
-        if len(rows):
+def split_logs(
+    spec: RunSpec, ends: I64, relations: I32, names: list[str], times: I64, tables: Sequence[tuple[str, int]]
+) -> list[SplitLog]:
+    """ends[:, i] are the hashes of the keys of edge i. `times` is empty if the graph has none.
+
+    `tables` names the table of each stretch of the edges, and says where the stretch stops.
+    """
+    logs = []
+    first = 0
+    for table, stop in tables:
+        dated = first + np.flatnonzero(times[first:stop] != UNDATED)
+        first = stop
+        codes = relations[dated].astype(np.uint16)  # NumPy sorts these in linear time.
+        bounds = bounds_of(np.bincount(codes, minlength=len(names)))
+        dated = dated[np.argsort(codes, kind="stable")]
+        for code in np.flatnonzero(np.diff(bounds)):
+            rows = dated[bounds[code] : bounds[code + 1]]
             ordered = np.sort(times[rows])
-            logs[name] = SplitLog(
+            log = SplitLog(
+                relation=names[code],
+                table=table,
                 rows=len(rows),
                 start=int(ordered[0]),
-                newest=ordered[-_NEWEST_KEPT:].tolist(),
+                endings=_endings(ordered),
                 sample=sample_dated(spec, ends[:, rows], times[rows]),
             )
+            logs.append(log)
     return logs
 
 
-def merge_logs(splits: Iterable[Mapping[str, SplitLog]], believed_until: int) -> dict[str, Log]:
+def _endings(ordered: I64) -> list[Ending]:
+    """One for the last row, and one for each silence that is far longer than all since the middle row."""
+    middle = (len(ordered) - 1) // 2
+    silences = np.diff(ordered[middle:])
+    longest_before = np.maximum.accumulate(np.append(_SHORT_SILENCE, silences))[:-1]
+    stops = middle + 1 + np.flatnonzero(silences > 2 * longest_before)
+    return [
+        Ending(
+            times=ordered[:stop][-_NEWEST_KEPT:].tolist(),
+            resumes=int(ordered[stop]) if stop < len(ordered) else None,
+        )
+        for stop in [*stops, len(ordered)]
+    ]
+
+
+def _newest_believed(log: SplitLog, until: int) -> list[int]:
+    """There are none if it has only strays, or if they begin at none of its endings."""
+    for ending in log.endings:
+        if ending.resumes is None or ending.resumes > until:
+            return [time for time in ending.times if time <= until]
+    return []
+
+
+def merge_logs(logs: Iterable[SplitLog], believed_until: int) -> dict[str, Log]:
     """The largest of them, by the short name of their relation."""
     parts = defaultdict[str, list[SplitLog]](list)
-    for split in splits:
-        for name, log in split.items():
-            parts[name].append(log)
+    for log in logs:
+        parts[log.relation].append(log)
     largest = sorted(parts, key=lambda name: (-sum(part.rows for part in parts[name]), name))[:_MOST_LOGS]
-    return {short_name(name): _merged(parts[name], believed_until) for name in largest}
+    merged = {}
+    room = _MOST_TABLES
+    for name in largest:
+        by_table = defaultdict[str, list[SplitLog]](list)
+        for part in parts[name]:
+            by_table[part.table].append(part)
+        tables = []
+        if 1 < len(by_table) <= room:
+            room -= len(by_table)
+            tables = [_merged(each, believed_until) for each in by_table.values()]
+        merged[short_name(name)] = _merged(parts[name], believed_until).model_copy(update={"tables": tables})
+    return merged
 
 
 def _merged(parts: Sequence[SplitLog], believed_until: int) -> Log:
-    # Where strays have crowded out all of a split's newest times, it may end as late as any.
-    believed = [[time for time in part.newest if time <= believed_until] for part in parts]
-    newest = sorted(time for times in believed for time in times or [believed_until])[-_NEWEST_KEPT:]
+    start = min(part.start for part in parts)
+    believed = [_newest_believed(part, believed_until) for part in parts if part.start <= believed_until]
+    newest = sorted(time for times in believed for time in times)[-_NEWEST_KEPT:]
     sample = [each for part in parts for each in part.sample]
     bins = sorted((time, place) for place, time in times_of_bins(sample).items() if time <= believed_until)
     return Log(
         rows=sum(part.rows for part in parts),
-        start=min(part.start for part in parts),
-        end=newest[0],
-        lenient_end=newest[-1],
+        start=start,
+        end=newest[0] if newest else min(start, believed_until),
+        # Where strays have crowded out a split's newest times, it may end as late as any.
+        lenient_end=newest[-1] if newest and all(believed) else believed_until,
         sketch=long_sketch(fingerprint for fingerprint, _ in sample),
         newest_bins=[place for _, place in bins[-_NEWEST_BINS:]],
     )

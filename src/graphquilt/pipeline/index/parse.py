@@ -12,7 +12,7 @@ from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.rows import CheckedRows, Tally, by_table, check_tallies, read_split
 from graphquilt.inputs.schema import ENDS
-from graphquilt.kernels.columns import I32, I64, Columns, RaggedBy, Weights
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, RaggedBy, Weights
 from graphquilt.kernels.grouping import take
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.kernels.randomness import derive
@@ -58,7 +58,7 @@ class SplitLabels(Frozen):
     types: list[TypeUse]
     relations: dict[str, Moments]
     fingerprints: Fingerprints
-    logs: dict[str, SplitLog]
+    logs: list[SplitLog]
     sum_of_rows: int
     tables: list[Tally]
     dated_relations: list[str]
@@ -187,7 +187,7 @@ def parse(task: Task) -> Parsed:
             types=types,
             relations=dict(zip(relation_names, sums, strict=True)),
             fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
-            logs=split_logs(task.spec, hashes, relations, relation_names, times),
+            logs=split_logs(task.spec, hashes, relations, relation_names, times, _tables(split, useful)),
             sum_of_rows=sum_of_rows,
             tables=by_table(rows.tally for rows in split),
             dated_relations=_relation_names(each for each in edges if "time" in each),
@@ -209,6 +209,22 @@ def _numbers(edges: _EdgeColumns, column: InputColumn, default: int) -> Any:
 def _concatenated(parts: list[Any], dtype: type) -> NDArray[Any]:
     """A split that only lists nodes has no parts."""
     return np.concatenate(parts or [[]], dtype=dtype, casting="unsafe")
+
+
+def _tables(split: Sequence[CheckedRows], useful: Mask) -> list[tuple[str, int]]:
+    """Each table of the split, and where its edges stop among the `useful` ones."""
+    stops: list[tuple[str, int]] = []
+    row = 0
+    kept = 0
+    for rows in split:
+        if "relation" in rows.columns:
+            count = len(rows.columns["relation"])
+            kept += int(np.count_nonzero(useful[row : row + count]))
+            row += count
+            if stops and stops[-1][0] == rows.tally.table:
+                stops.pop()
+            stops.append((rows.tally.table, kept))
+    return stops
 
 
 def _first_times(pairs: I32, times: I64, sample: EdgeSample, keys: int) -> I64:
@@ -271,7 +287,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
             edges[name] += sums
     _check_count("relations", len(edges), MOST_RELATIONS)
     all_dated = sum(sum(split.marks.rows) for split in splits) == sum(sums.count for sums in edges.values())
-    logs = [log for split in splits for log in split.logs.values()]
+    logs = [log for split in splits for log in split.logs]
     dated = [] if all_dated else [fingerprint for log in logs for fingerprint, _ in log.sample]
     period = Period.of(
         task,
@@ -286,7 +302,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
         period=period,
-        logs=merge_logs((split.logs for split in splits), believed_until=period.lenient_end),
+        logs=merge_logs(logs, believed_until=period.lenient_end),
     )
     type_counts, type_codes = codes_in(labels.types, [[use.name for use in split.types] for split in splits])
     relation_counts, relation_codes = codes_in(

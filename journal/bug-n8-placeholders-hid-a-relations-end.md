@@ -1,0 +1,13 @@
+# n8: a dozen placeholder dates hid where a relation ends
+
+**Found by** a tester who attacked the fix of [n5](bug-n5-a-dated-table-excused-a-backfill.md).
+
+**How it showed.** Twelve orders were dated 2099. A backfill of the orders, beside today's table of sellers, became current.
+
+**Cause.** A split kept only its ten newest times. If all were strays, the relation was taken to end with the whole graph.
+
+**Fix.** It also keeps the ten times before each silence that is over an hour, and over twice as long as any since its middle row. Strays begin after such a silence.
+
+**Test.** `test_placeholder_dates_do_not_hide_where_a_relation_ends`.
+
+**Cost.** A few dozen more times in each split's labels. If most of a split's rows of a relation are strays, or no such silence parts them from the rest, it may still end as late as the graph.
