@@ -1,16 +1,24 @@
 """Catalog members whose hosts change together, so that none is where etcd's list has it."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from http.client import HTTPSConnection
 
 import pytest
 
-from graphquilt.home import Home
+from graphquilt.cluster import reports
+from graphquilt.cluster.membership.etcd import Peer
+from graphquilt.cluster.membership.member_disk import SLOTS
+from graphquilt.errors import UnavailableError
+from graphquilt.home import Home, Port
 from tests.cluster.test_membership import (
     MEMBERS,
     A,
     B,
     C,
     assert_whole,
+    disk_of,
     identities,
     keys,
     members,
@@ -48,6 +56,12 @@ def await_listed(cluster: LocalCluster, *names: str) -> None:
     eventually(lambda: all(map(is_listed, names)))
 
 
+def answers(etcd: Peer) -> bool:
+    with suppress(UnavailableError):
+        return bool(etcd.identities())
+    return False
+
+
 def test_two_members_go_on_at_new_hosts_with_a_commit_that_only_one_of_them_has(
     catalog: LocalCluster,
 ) -> None:
@@ -60,6 +74,31 @@ def test_two_members_go_on_at_new_hosts_with_a_commit_that_only_one_of_them_has(
     await_listed(catalog, A, B)
     assert keys(catalog, A) == {"early", "late"}
     catalog.start(C)
+    assert_whole(catalog, {"early", "late"})
+
+
+def test_a_member_that_needs_a_whole_copy_gets_it_at_its_new_host(catalog: LocalCluster) -> None:
+    node, tls = catalog.description.node(A), catalog.home.credentials.client_context()
+
+    def lengthen_the_log(_: int) -> None:
+        with closing(HTTPSConnection(node.host, node.port_of(Port.CATALOG), context=tls)) as connection:
+            for _ in range(50):
+                connection.request("POST", "/v3/kv/deleterange", '{"key": "AA=="}')
+                connection.getresponse().read()
+
+    catalog.kill(C)
+    write(catalog, "late", through=B)
+    disks = [disk_of(catalog, name) for name in (A, B)]
+    with ThreadPoolExecutor(64) as pool:
+        while not all(disk.came_as_a_whole(disk.slot()) for disk in disks):  # Until etcd cuts its log.
+            list(pool.map(lengthen_the_log, range(64)))
+    catalog.kill(A, B)
+    describe(catalog, {name: ("127.0.4.1", catalog.description.node(name).port) for name in MEMBERS})
+    catalog.start(A, C)  # Were the others ready first, it would join them as a new member.
+    url = catalog.description.node(C).url(SLOTS[disk_of(catalog, C).slot()])
+    with reports.client(catalog.home, 2) as http:
+        eventually(lambda: answers(Peer(http, url)))
+    catalog.start(B)
     assert_whole(catalog, {"early", "late"})
 
 

@@ -47,7 +47,7 @@ class Moves:
         others = [member for member in self._home.require_cluster().having("catalog") if member != self._node]
         with ThreadPoolExecutor(1 + len(others)) as pool:
             jobs = [pool.submit(self._keep_fetching, member) for member in others]
-            jobs.append(pool.submit(self._keep_listed))
+            jobs.append(pool.submit(self._keep_listed, others))
             try:
                 yield
             finally:
@@ -55,31 +55,37 @@ class Moves:
                 for job in jobs:
                     job.result()
 
-    def _keep_listed(self) -> None:
+    def _keep_listed(self, others: list[Node]) -> None:
         """Each member corrects only its own address, since the others may have another cluster.toml."""
-        me = Admin(self._http, self._node)
         while not self._stop.wait(_LOOK_SECONDS):
             with suppress(UnavailableError):
                 if self._misplaced(Peer(self._http, self._url).identities()):
-                    me.confirm()
-                    self._correct(me)
+                    self._correct(self._up_to_date([self._node, *others]))
+
+    def _up_to_date(self, members: Iterable[Node]) -> Admin:
+        """Ours may need a whole copy to catch up, and etcd sends that only to the address in its list."""
+        for admin in (Admin(self._http, member) for member in members):
+            with suppress(UnavailableError):
+                admin.confirm()
+                return admin
+        raise UnavailableError("no member has a quorum")
 
     def _misplaced(self, identities: Iterable[Identity]) -> Identity | None:
         """Our own voter, if the list has it elsewhere. etcd would list a learner that is moved as a voter."""
         mine = (each for each in identities if int(each.id) == self._id and not each.is_learner)
         return next((each for each in mine if each.peer_url != self._url), None)
 
-    def _correct(self, me: Admin) -> None:
-        identities = me.identities()
+    def _correct(self, admin: Admin) -> None:
+        identities = admin.identities()
         if not (mine := self._misplaced(identities)):
             return
         # etcd lists an address only once, and two members may have exchanged theirs.
         for former in (each for each in identities if each.peer_url == self._url):
             if former.is_learner:
-                me.remove(former)
+                admin.remove(former)
             else:
-                me.move(former, f"https://{former.id}.invalid:1")
-        me.move(mine, self._url)
+                admin.move(former, f"https://{former.id}.invalid:1")
+        admin.move(mine, self._url)
         log.info("the catalog member has moved from %s to %s", mine.peer_url, self._url)
 
     def _keep_fetching(self, member: Node) -> None:
