@@ -140,6 +140,8 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Found through the clients | [c1](bug-c1-an-undated-table-excused-a-backfill.md), [c2](bug-c2-equal-dates-turned-the-checks-off.md), [c3](bug-c3-a-killed-export-took-the-next-place.md) |
 | Found with the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o6b](bug-o6b-a-swapped-disk-looked-whole.md), [o6c](bug-o6c-no-warning-of-copies-beside-0-3.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md) |
 | The catalog's members, after those fixes | [f2](bug-f2-a-restored-catalog-took-the-later-disks.md), [f3](bug-f3-another-clusters-counts-condemned-disks.md), [f4](bug-f4-a-foreign-disk-counted-as-a-voter.md) |
+| Found with the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md) |
+| The catalog's members, after those fixes | [f2](bug-f2-a-restored-catalog-took-the-later-disks.md), [f3](bug-f3-another-clusters-counts-condemned-disks.md), [f4](bug-f4-a-foreign-disk-counted-as-a-voter.md), [f6](bug-f6-a-disk-of-0-3-was-set-aside.md), [f7](bug-f7-a-member-far-behind-could-not-move.md), [f8](bug-f8-later-disks-beside-a-restored-one.md) |
 | Storage nodes | [s1](bug-s1-verify-covered-one-run.md), [s1b](bug-s1b-verify-passed-over-lost-blobs.md), [s2](bug-s2-upload-with-lost-blobs.md), [s2b](bug-s2b-partition-saved-with-no-copy.md), [s3](bug-s3-requeued-run-was-not-repaired.md), [s4](bug-s4-late-sweep-of-a-snapshot.md), [s5](bug-s5-busy-stores-taken-for-lost.md), [s5b](bug-s5b-vanished-volume.md), [s6](bug-s6-dead-disk-counted.md), [s7](bug-s7-verify-read-the-cache.md), [s8](bug-s8-one-lost-part.md), [s9](bug-s9-silent-stores-hung-a-read.md), [s10](bug-s10-scrub-multiplied-copies.md), [s11](bug-s11-surplus-copies.md), [s12](bug-s12-another-catalog-took-a-store.md), [s13](bug-s13-removed-graph-stayed.md), [s14](bug-s14-unsynced-copy-counted.md), [s15](bug-s15-slow-disk-held-up-repairs.md) |
 | The catalog, and security | [x1](bug-x1-iceberg-runs-code.md), [x2](bug-x2-current-folder.md), [x3](bug-x3-dasks-folder.md), [x4](bug-x4-a-flipped-bit-in-one-member.md), [x4b](bug-x4b-reads-failed-under-a-sick-leader.md), [x5](bug-x5-one-voter.md), [x6](bug-x6-two-voters.md), [x6b](bug-x6b-racing-rejoins.md), [x7](bug-x7-snapshot-of-a-stopped-machine.md), [x7b](bug-x7b-the-only-listener-is-lost.md), [x7c](bug-x7c-clients-that-reach-only-etcd.md), [x7d](bug-x7d-a-snapshot-with-memory.md), [x7e](bug-x7e-a-witness-from-another-cluster.md), [x7f](bug-x7f-two-clusters-with-the-same-witnesses.md), [x8](bug-x8-waiting-for-an-operator.md), [x9](bug-x9-idle-connections-kill-etcd.md), [x10](bug-x10-idle-connections-stall-dask.md), [x10b](bug-x10b-strangers-crowd-etcd.md), [x11](bug-x11-guest-scratch-folder.md), [x11b](bug-x11b-a-taken-name.md), [x12](bug-x12-secret-in-a-url.md), [x13](bug-x13-readable-blobs.md), [x14](bug-x14-a-stalled-leader-confirms-renewals.md), [x15](bug-x15-the-current-disk-passed-over.md), [x16](bug-x16-request-kills-a-store.md) |
 | Dask, Ray, buckets and folders | [g1](bug-g1-an-old-client-overwrites-a-new-catalog.md), [g2](bug-g2-other-driver-discards-saved-partitions.md), [g3](bug-g3-a-later-night-overtakes.md), [g4](bug-g4-a-distant-writer-never-wins.md), [g5](bug-g5-readers-starve-the-driver.md), [g6](bug-g6-a-slow-bucket-stops-the-run.md), [g7](bug-g7-a-paused-writer-locks-the-folder.md), [g8](bug-g8-a-folder-home-on-two-machines.md), [g8b](bug-g8b-the-move-strands-a-run.md), [g9](bug-g9-first-failure-is-final.md), [g9b](bug-g9b-no-process-for-a-task.md), [g10](bug-g10-paused-ray-driver-keeps-the-port.md), [g11](bug-g11-one-live-night-fails-another.md), [g12](bug-g12-copied-home.md), [g13](bug-g13-clock-steps-back.md), [g14](bug-g14-plugin-sent-once.md), [g15](bug-g15-one-store-of-two.md), [g16](bug-g16-rays-head-kills-the-driver.md), [g17](bug-g17-a-short-outage-ends-the-command.md), [g18](bug-g18-a-damaged-log-locks-the-home.md), [g19](bug-g19-read-error-taken-for-a-loss.md), [g20](bug-g20-killed-drivers-leftovers.md), [g21](bug-g21-a-reader-that-cannot-write.md), [g22](bug-g22-a-deposed-driver-commits-rosters.md), [g23](bug-g23-late-sweep-in-a-bucket.md), [g24](bug-g24-given-client.md), [g25](bug-g25-a-neighbour-under-catalog.md), [g26](bug-g26-workers-without-the-folder.md), [g27](bug-g27-ray-client-never-reconnects.md), [g28](bug-g28-saved-into-an-empty-mount-point.md), [g29](bug-g29-stamp-of-another-user.md), [g30](bug-g30-one-port-resumed-run.md), [g31](bug-g31-a-cluster-that-had-scaled-to-zero.md), [g32](bug-g32-hidden-processes.md) |

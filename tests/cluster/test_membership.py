@@ -373,6 +373,68 @@ def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
         raise KnownIssueError("the later disk was deleted")
 
 
+def test_a_disk_that_notes_no_era_is_set_aside_only_if_it_did_not_follow_this_one(
+    members: LocalCluster,
+) -> None:
+    """Version 0.3 notes none, nor does it take back the mark of a member that was passed over."""
+    members.back_up(B)
+    with reports.client(members.home, 60) as http:
+        admin, disk, era = Admin(http, members.description.node(C)), disk_of(members, A), "0123456789abcdef"
+
+        def puts(key: str, value: str = "") -> bool:
+            with suppress(UnavailableError):
+                admin.put(key, value)
+                return True
+            return False
+
+        eventually(lambda: puts("era", era))
+        eventually(lambda: era.encode() in (disk.folder / disk.slot() / "member/snap/db").read_bytes())
+        members.kill(A)
+        (disk.folder / disk.slot() / "era").unlink(missing_ok=True)
+        eventually(lambda: puts(f"passed-over/{A}"))
+        members.start(A)
+        assert_whole(members, set())
+        eventually(lambda: not admin.has(f"passed-over/{A}"))
+    assert not disk.folders_set_aside()
+
+    members.kill(B)
+    members.restore(B)
+    members.start(B)
+    eventually(disk_of(members, B).folders_set_aside)
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
+def test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_one(
+    members: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name in (A, B):
+        members.back_up(name)
+    write(members, "precious", through=A)
+    assert_whole(members, {"precious"})
+    members.kill(*MEMBERS)
+    for name in (A, B):
+        shutil.copytree(disk_of(members, name).folder, tmp_path / name)
+        members.restore(name)
+    members.wipe(C)
+    members.start(*MEMBERS)
+    eventually(lambda: all(map(members.report, MEMBERS)))
+    starting.resume(members.home)
+    assert_whole(members, set())
+
+    members.kill(*MEMBERS)
+    for name in (A, B):
+        shutil.rmtree(folder := disk_of(members, name).folder)
+        (tmp_path / name).rename(folder)
+    members.start(*MEMBERS)
+    eventually(lambda: all(map(members.report, MEMBERS)))
+    monkeypatch.setattr(starting, "_PATIENCE_SECONDS", 15)
+    with suppress(UnavailableError):
+        starting.resume(members.home)
+        if keys(members, A, patience=5) == keys(members, B, patience=5) == {"precious"}:
+            return
+    raise KnownIssueError("the later catalog is not back")
+
+
 def test_empty_machines_found_nothing_without_the_token(idle_cluster: LocalCluster) -> None:
     idle_cluster.home.founding_token.unlink()
     idle_cluster.start(*MEMBERS, *idle_cluster.names("store"))

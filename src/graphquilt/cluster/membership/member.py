@@ -187,7 +187,7 @@ class Member:
             raise UnavailableError("its last request to join was granted late")
         slot = min(free, key=lambda slot: slot == self.disk.slot())
         era = leader.get(_ERA_KEY)
-        if (sealed := self.disk.slot()) and self.disk.era(sealed) != era:
+        if (sealed := self.disk.slot()) and not self.disk.has_followed(sealed, era):
             leader.put(_passed_over_key(self._node.name))
         if leader.has(_passed_over_key(self._node.name)) or self._is_foreign(slot, leader):
             self.disk.set_aside(slot)
@@ -326,8 +326,10 @@ class Member:
             self._me.put(_passed_over_key(self._passed_over[-1]))
             self._passed_over.pop()
         if self._me.has(key := _passed_over_key(self._node.name)):
+            era = self._me.get(_ERA_KEY)  # A new one is begun before the key is put.
             for other in SLOTS.keys() - {slot}:
-                self.disk.set_aside(other)
+                if not (era and self.disk.has_followed(other, era)):  # 0.3 rejoins and leaves the key.
+                    self.disk.set_aside(other)
             self._me.delete(key)
 
     def _while_sound(self, etcd: Process, pause: float) -> Iterator[None]:

@@ -129,6 +129,14 @@ class MemberDisk:
         """The era of the catalog that the slot was last known to follow. The first has no name."""
         return read_checked(self.folder / slot / "era") or ""
 
+    def has_followed(self, slot: str, era: str) -> bool:
+        """Version 0.3 notes no era. But an era's name is random, so only a copy from that era contains it."""
+        if self.era(slot) or not era:
+            return self.era(slot) == era
+        with suppress(OSError), (self.folder / slot / "member/snap/db").open("rb") as database:
+            return any(era.encode() in line for line in database)
+        return False
+
     def record_era(self, slot: str, era: str) -> None:
         if era != self.era(slot):
             write_checked(self.folder / slot / "era", era)
