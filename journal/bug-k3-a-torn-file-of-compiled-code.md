@@ -6,9 +6,9 @@
 
 **The cause.** Numba neither syncs nor checks its cache.
 
-**The fix.** Each file of machine code ends with a checksum. One that fails it, or an index that cannot be read, counts as absent, and the kernel is compiled again.
-We first only caught errors, but damaged machine code unpickles well.
+**The fix.** Each file of machine code, and each index, ends with a checksum. One that fails it counts as absent, and the kernel is compiled again.
+We first only caught errors, but damaged machine code unpickles well, and so may a damaged index.
 
-**The tests.** `test_a_file_that_a_power_cut_has_torn_is_made_again` and `test_machine_code_with_a_flipped_bit_is_not_run`.
+**The tests.** `test_a_file_that_a_power_cut_has_torn_is_made_again`, `test_machine_code_with_a_flipped_bit_is_not_run` and `test_a_damaged_index_that_still_unpickles_is_not_believed`.
 
 **The cost.** Each file is read twice, and hashed. It takes private methods of Numba's, which the tests would show to have changed.

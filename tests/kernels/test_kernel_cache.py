@@ -63,6 +63,15 @@ def test_machine_code_with_a_flipped_bit_is_not_run(start, fallback):
     assert [start(), start()] == ["compiled", "loaded"]
 
 
+def test_a_damaged_index_that_still_unpickles_is_not_believed(start, fallback):
+    """It could name the code of another signature."""
+    start()
+    (index,), (code,) = fallback.rglob("*.nbi"), fallback.rglob("*.nbc")
+    shutil.copy(code, str(code).replace(".1.nbc", ".3.nbc"))
+    index.write_bytes(index.read_bytes().replace(b".1.nbc", b".3.nbc"))
+    assert [start(), start()] == ["compiled", "loaded"]
+
+
 @pytest.mark.parametrize("flaw", ["open to others", "a link", "in an unprotected folder"])
 def test_a_folder_that_someone_else_could_fill_is_not_used(start, fallback, tmp_path, flaw):
     if flaw == "a link":

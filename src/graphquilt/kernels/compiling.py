@@ -8,14 +8,15 @@ import ast
 import fcntl
 import hashlib
 import importlib
+import io
 import logging
 import os
 import stat
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, cached_property
 from pathlib import Path
 from typing import Any, Final, TypeVar, cast
@@ -47,18 +48,25 @@ _HELPER: Final = (
 class _CheckedFiles(IndexDataCacheFile):  # type: ignore[misc]
     """Numba neither syncs nor checks its cache, and would run damaged code. Here it counts as absent."""
 
-    def _dump(self, value: object) -> bytes:
-        data = super()._dump(value)
-        return bytes(data + xxhash.xxh3_64_digest(data))  # Unpickling stops before the checksum.
+    @contextmanager
+    def _open_for_write(self, path: str) -> Iterator[io.BytesIO]:
+        yield (buffer := io.BytesIO())
+        data = buffer.getvalue()
+        with super()._open_for_write(path) as file:
+            file.write(data + xxhash.xxh3_64_digest(data))  # Unpickling stops before the checksum.
 
     def _load_data(self, name: str) -> object:
-        data = Path(self._data_path(name)).read_bytes()
-        return super()._load_data(name) if xxhash.xxh3_64_digest(data[:-8]) == data[-8:] else None
+        return super()._load_data(name) if _is_sound(self._data_path(name)) else None
 
     def _load_index(self) -> object:
-        with suppress(Exception):  # Unpickling a torn file can raise anything.
-            return super()._load_index()
-        return {}
+        return super()._load_index() if _is_sound(self._index_path) else {}
+
+
+def _is_sound(path: str) -> bool:
+    with suppress(OSError):
+        data = Path(path).read_bytes()
+        return xxhash.xxh3_64_digest(data[:-8]) == data[-8:]
+    return False
 
 
 class Kernel:
