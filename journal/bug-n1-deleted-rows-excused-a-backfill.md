@@ -14,3 +14,6 @@ A night that lacks the current run's newest edges, while that run has the night'
 `test_wrong_dates_in_a_log_that_loses_rows_hold_no_later_night` shows that the excuse still works.
 
 **Cost.** After several nights of wrong dates, one `promote` is needed if any of them repeated the one before, or no longer shares edges with tonight.
+
+**A twin.** A tester of this fix found that wrong dates then held the later nights if a refresh among them had added too few edges to show in a sketch. Such a step is now passed over, if another shows the way.
+`test_wrong_dates_hold_no_later_night_though_a_refresh_added_hardly_a_row` shows it.

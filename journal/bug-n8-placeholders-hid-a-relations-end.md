@@ -2,7 +2,7 @@
 
 **Found by** a tester who attacked the fix of [n5](bug-n5-a-dated-table-excused-a-backfill.md).
 
-**How it showed.** Twelve orders were dated 2099. A backfill of the orders, beside today's table of sellers, became current.
+**How it showed.** Twelve orders were dated 2099. A backfill of the orders, beside today's table of sellers, became current. The other way round, a night that only removed such rows from a static table was held.
 
 **Cause.** A split kept only its ten newest times. If all were strays, the relation was taken to end with the whole graph.
 

@@ -257,6 +257,15 @@ def test_wrong_dates_in_a_log_that_loses_rows_hold_no_later_night(nights, tables
     assert states_of(nights, censuses) == ["published"] * 4
 
 
+@pytest.mark.parametrize(("rows", "state"), [(6300, "published"), (6050, "held")], ids=["next", "backfill"])
+def test_wrong_dates_hold_no_later_night_though_a_refresh_added_hardly_a_row(nights, tables, rows, state):
+    runs = [(6000, 0, False), (6100, 0, False), (6200, 480, False), (6201, 480, True), (rows, 0, False)]
+    for number, (count, late, incremental) in enumerate(runs):
+        tonight = nights.submit(f"n{number}", incremental=incremental)
+        found = nights.complete(tonight, tables(sells=range(count), hours_late=late))
+    assert found == state
+
+
 def test_wrong_dates_in_a_table_that_does_not_change_hold_no_later_night(nights, tables):
     censuses = [
         tables(sells=range(500), hours_late=hours, undated=range(200 * night, 200 * night + 8000))

@@ -109,7 +109,7 @@ class Figures:
             lenient_end=log.lenient_end,
             logs={relation: log},
         )
-        return Figures(log.rows, census)
+        return Figures(log.rows, census, is_refresh=self.is_refresh)
 
 
 def concerns(
@@ -497,9 +497,14 @@ def ends_wrong_dates(tonight: Figures, nights: Sequence[Figures]) -> bool:
     if any(_is_cut_short(log, nights[-1].logs.get(relation)) for relation, log in tonight.logs.items()):
         return False
     is_correction = _has_same_edges(tonight, nights[-1]) and not _has_same_edges(tonight, nights[sound])
-    return is_correction or all(
-        _dated_edges_move_on(tonight, later, earlier) for earlier, later in pairwise(nights[sound:])
-    )
+    steps = [step for step in pairwise(nights[sound:]) if not _is_too_short(*step)]
+    moved_on = [_dated_edges_move_on(tonight, later, earlier) for earlier, later in steps]
+    return is_correction or (any(moved_on) and all(moved_on))
+
+
+def _is_too_short(earlier: Figures, later: Figures) -> bool:
+    """Whether a step to or from a refresh changed too few edges to show which way it went."""
+    return (earlier.is_refresh or later.is_refresh) and _shared_edges(earlier, later) == 1
 
 
 def _is_cut_short(log: Log, other: Log | None) -> bool:
