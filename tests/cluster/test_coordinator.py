@@ -324,3 +324,4 @@ def test_a_leader_counts_the_copies_on_a_store_that_was_added_since_it_started(c
     eventually(lambda: client.poll() is not None)
     cli.finish(client)
     assert cli.status()["digest"] == DIGEST
+    eventually(lambda: not any("copies may" in each for each in cluster_status(cli.home).warnings))

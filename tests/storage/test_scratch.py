@@ -47,6 +47,15 @@ def test_scratch_has_a_copy_at_home_wherever_its_task_ran_and_precious_blobs_sta
     assert blobs.spaces() == {"run"} and not (worker.folder / SPACE).exists()
 
 
+def test_scratch_is_deleted_from_a_worker_that_has_not_heard_of_a_new_one(fleet: Stores) -> None:
+    worker, leader = fleet.client(), fleet.client()
+    leader.include(fleet.urls, {**fleet.workers, "store0": fleet.urls["store0"]})
+    ref = worker.put_sections(SPACE, [b"used up"], affinity=1)
+    assert fleet.nodes[3] in fleet.holders(ref)
+    leader.delete([ref])
+    assert fleet.holders(ref) == []
+
+
 def test_a_sweep_reaches_a_store_that_has_become_only_a_worker(fleet: Stores) -> None:
     ref = fleet.client().put_sections("run", [b"erased"], affinity=0)
     assert fleet.nodes[2] in fleet.holders(ref)

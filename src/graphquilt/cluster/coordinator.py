@@ -344,7 +344,7 @@ class Leader:
         end_due(self._ledger, self._fleet.blobs, perform_all, self._fleet.term.fence)
 
     def _note_store_starts(self) -> None:
-        stores = self._home.require_cluster().having("store")
+        stores = self._home.latest_cluster().having("store")
         starts = reports.store_starts(reports.ask(self._home, stores), stores)
         self._repairer.store_starts = self._repairer.store_starts | starts
 

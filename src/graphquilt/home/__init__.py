@@ -118,6 +118,12 @@ class Home:
             )
         return self.cluster
 
+    def latest_cluster(self) -> ClusterDescription:
+        """As the file has it now, and not as it was when this process started."""
+        with suppress(UsageError):  # Someone may be editing the file.
+            return Home(self.location).require_cluster()
+        return self.require_cluster()
+
     @property
     def log_file(self) -> Path | None:
         """Where an embedded run logs, to keep the terminal clear. A cluster's nodes log to standard error."""
@@ -255,12 +261,12 @@ class Home:
         """A client that knows only some of the stores would take the blobs on the others for lost."""
         from graphquilt.storage.replicated import ReplicatedBlobs
 
-        with suppress(UsageError):  # Someone may be editing the file.
-            if isinstance(blobs, ReplicatedBlobs) and (cluster := Home(self.location).cluster):
-                blobs.include(
-                    {node.name: node.url(Port.STORE) for node in cluster.having("store")},
-                    {node.name: node.url(Port.STORE) for node in cluster.having("worker")},
-                )
+        if isinstance(blobs, ReplicatedBlobs):
+            cluster = self.latest_cluster()
+            blobs.include(
+                {node.name: node.url(Port.STORE) for node in cluster.having("store")},
+                {node.name: node.url(Port.STORE) for node in cluster.having("worker")},
+            )
 
     def precious_blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
         """The blobs that lie in the home itself. A cluster's home has none."""

@@ -51,6 +51,8 @@ class ReplicatedBlobs(Blobs):
         self._stores = StoreConnections({}, keys, timing or Timing())
         self._here = here
         self._uses_relays = uses_relays or here is not None
+        self._former_rings: list[Ring] = []
+        """Workers write by these until they are restarted."""
         self.use({**workers, **stores}, Ring(stores, workers))
 
     def use(self, urls: Mapping[str, str], ring: Ring) -> None:
@@ -65,6 +67,7 @@ class ReplicatedBlobs(Blobs):
         ring = self._ring
         if stores.keys() - ring.names or workers.keys() - ring.workers:
             wider = Ring({*ring.names, *stores}, {*ring.workers, *workers})
+            self._former_rings.append(ring)
             self.use({**workers, **stores, **self._urls}, wider)
 
     @property
@@ -125,7 +128,11 @@ class ReplicatedBlobs(Blobs):
             refs = [ref for node, ref in pairs if node in failed]
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
-        pairs = ((node, (ref.space, ref.digest)) for ref in refs for node in self._ring.likely_holders(ref))
+        def holders(ref: BlobRef) -> Iterable[str]:
+            rings = (self._ring, *self._former_rings)
+            return dict.fromkeys(node for ring in rings for node in ring.likely_holders(ref))
+
+        pairs = ((node, (ref.space, ref.digest)) for ref in refs for node in holders(ref))
         with suppress(UnavailableError):
             self._tell((node, self._change("/delete", share)) for node, share in wire.shares(pairs))
 
