@@ -33,6 +33,7 @@ No scrambled partition that failed before this passes now.
 **Cost.** The code version is 67. Only a partition whose verdict changes gets other bits, and the pinned digests are the same.
 
 **Limits.** On a crowd's continued night most partitions with scrambled anchors pass, as they always did: nearly all of its anchors have the same vector.
+`test_every_partition_of_a_crowds_continued_night_fails_if_its_anchors_are_scrambled` is expected to fail. Noise in 27 or fewer nodes that were no anchors also passed, in a graph of 600.
 
 **Open.** Of 60 crowds with only 40% or 70% of their edges to 2 to 12 hubs, one had its continued night refused. Arcs placed four of a partition's anchors, and they scored .65.
 Accepting up to .85 let 19 more of 755 scrambled partitions pass, 5 of them in ordinary graphs. Accepting up to .7 where a perfect partition scores over 1.3 let none pass, but those limits would be fitted to this one case.

@@ -274,6 +274,14 @@ def test_a_clump_is_no_excuse_for_scrambled_anchors_if_arcs_tie_them_to_each_oth
         assert any(first_error(second, partition) > THRESHOLD for partition in range(3))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nearly all of its anchors are alike")
+def test_every_partition_of_a_crowds_continued_night_fails_if_its_anchors_are_scrambled(tmp_path):
+    first = embed(tmp_path, *crowd(1500, 150, seed=0), partitions=3)
+    second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
+    with DAMAGES["scrambled anchors"]():
+        assert all(first_error(second, partition) > THRESHOLD for partition in range(3))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its few links by arcs give no clear verdict")
 def test_a_crowd_is_published_though_few_of_its_held_out_anchors_have_arcs_to_others(tmp_path):
     rng = np.random.default_rng(2)
