@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -433,6 +434,39 @@ def test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_
         if keys(members, A, patience=5) == keys(members, B, patience=5) == {"precious"}:
             return
     raise KnownIssueError("the later catalog is not back")
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=False, reason="a known issue in README.md, and a race")
+def test_a_copy_of_the_catalogs_disks_at_other_addresses_leaves_the_live_one_alone(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    def voters() -> set[tuple[str, str]]:
+        return {(each.id, each.peer_url) for each in identities(members, B)}
+
+    def etcds() -> list[psutil.Process]:
+        nodes = (psutil.Process(members.pgid(name)) for name in (B, C))
+        return [child for node in nodes for child in node.children()]
+
+    copy = LocalCluster(tmp_path / "copy")
+    shutil.copytree(members.home.credentials.folder, copy.home.credentials.folder, dirs_exist_ok=True)
+    before = voters(), etcds()
+    for name in MEMBERS:
+        members.pause(name)
+    for name in MEMBERS:
+        shutil.copytree(members.home.data_dir(name), copy.home.data_dir(name))
+    for name in MEMBERS:
+        members.resume(name)
+    members.kill(A)
+    try:
+        copy.start(*MEMBERS)
+        give_up = time.monotonic() + 60
+        while time.monotonic() < give_up:
+            time.sleep(0.5)
+            with suppress(UnavailableError):
+                if etcds() != before[1] or voters() != before[0]:
+                    raise KnownIssueError("the copy has joined the live catalog")
+    finally:
+        copy.down()
 
 
 def test_empty_machines_found_nothing_without_the_token(idle_cluster: LocalCluster) -> None:
