@@ -6,7 +6,7 @@
 In two, with one live machine down, `graphs --remove` in the copy removed the graph from the original.
 
 **The cause.** The copied etcds keep their identities and the live peers' addresses, so they join the live Raft group as doubles. [o2](bug-o2-members-that-moved-together.md)'s correction of moved hosts then rewrites the live list,
-without asking whether the member still runs at its old address. Whether 3bd8dba has the first part was not tried.
+without asking whether the member still runs at its old address. The tester's script also exits 1 on 3bd8dba, three times of three, and an etcd crashed in one of those.
 
 **What was tried.** Nothing yet. A member whose disk names other addresses than `cluster.toml` could ask whether its own name still answers there, or a quorum that has not moved, and wait if so.
 

@@ -703,3 +703,42 @@ def test_rejected_rows_are_known_though_their_writer_stamps_each_file(nights, de
     deliver("tue", 1, {"job": "2"})
     nights.roll_back()
     assert deliver("again", 1, {"job": "3"}) == "held"
+
+
+def orders_and_sellers(folder, bought, sells):
+    """Each is the ends of some edges, and their seconds."""
+    graph = Path(tempfile.mkdtemp(dir=folder))
+    for relation, (ends, seconds) in {"bought": bought, "sells": sells}.items():
+        table = edge_table(*ends, relation=relation, time=np.array(seconds).astype("datetime64[s]"))
+        pq.write_table(table, graph / f"{relation}.parquet")
+    return counted(graph, folder / "counted")
+
+
+def log(rows, *, pairs=10**6):
+    """100 rows a day, whose edges recur after so many `pairs`."""
+    rows = np.array(rows)
+    return (rows % pairs, rows % pairs + 1), rows * 864 + 1_700_000_000
+
+
+def test_a_backfill_of_a_log_whose_edges_recur_is_held_on_the_second_night(nights, tmp_path):
+    censuses = [
+        orders_and_sellers(tmp_path, log(range(100 * one), pairs=1000), log(range(100 * day)))
+        for one, day in [(44, 44), (41, 45)]
+    ]
+    assert states_of(nights, censuses) == ["published", "held"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_a_sale_may_end_on_the_second_night_though_one_row_is_dated_1970(nights, tmp_path):
+    censuses = []
+    for day, rows in [(40, [*range(1000), *range(3900, 3915)]), (41, range(1000))]:
+        ends, seconds = log(rows)
+        censuses.append(orders_and_sellers(tmp_path, log(range(100 * day)), (ends, [0, *seconds[1:]])))
+    assert states_of(nights, censuses) == ["published"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_rows_may_move_from_an_archive_to_the_live_table(nights, shops):
+    days = [(60, 7), (61, 7), (62, 7), (63, 7), (64, 30)]
+    censuses = [shops(range(100 * (day - live)), range(100 * (day - live), 100 * day)) for day, live in days]
+    assert states_of(nights, censuses) == ["published"] * 5

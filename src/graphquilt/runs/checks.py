@@ -563,6 +563,7 @@ def _lacks_a_stretch(tonight: Figures, last_night: Figures, relation: str, behin
     """Whether about as many of last night's edges are gone as its log usually gained in so long."""
     before = last_night.logs[relation]
     gone = 1 - before.shared_bins(tonight.logs[relation]) / max(before.shared_bins(before), 1)
+    gone = max(gone, 1 - tonight.logs[relation].rows / max(before.rows, 1))  # Edges may recur.
     span = max(before.end - before.start, 1)
     return gone >= _SLOWEST_STRETCH * min(behind.total_seconds() / span, 1)
 
