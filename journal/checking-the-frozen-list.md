@@ -120,6 +120,24 @@ The scenes of input, reading and exports ran under 17 faults, in each of which a
 | P88 | Not checked: its tests are integration tests, and need Airflow, Slurm and containers |
 | P89 to P91 | Test. Scene: every port with no certificate and with a reader's, a reader's commands that write, and a renewal |
 
+## The histories of 3f3f6aa and dcd723d
+
+None was rerun. Each had six cores, and no other check was put on them. *Load* is as above. The plain ones were judged by the checker as it was before the additions.
+
+| Commit | History | Faults | Runs | Load | What broke |
+|---|---|---|---|---|---|
+| 3f3f6aa | Plain, seed 3 | 24 | 65 | 138, 59% | Nothing (9) |
+| 3f3f6aa | Plain, seed 701 | 25 | 77 | 138, 69% | Nothing |
+| dcd723d | Plain, seed 0 | 30 | 78 | 38, 65% | Nothing |
+| dcd723d | tests/faults with `--mishaps`: a folder, seed 711 | 12 | 27 | 36, 64% | Nothing |
+| dcd723d | tests/faults with `--nightly`: a bucket, seed 712 | 7 | 9 | 38, 39% | Nothing |
+| dcd723d | tests/faults: Dask, seed 713, with three minutes of faults | 7 | | 57, 53% | No verdict. It was stopped for lack of time, after its faults and before its end |
+
+9. A run got through `kill:leader` in 31 s, where (5) and (7) had none in 120 s. That fits the load as their cause, but the code has changed too.
+   The slowest fault was `loss:etcd_leader`, at 72 s.
+
+No history here met `kill_all` or `kill_all_but_one_returns`, so the known issue of (6) and (8) was not tried again. Ray, `--harsh`, `--old`, `nights.py` and the scenes were not repeated.
+
 ## What changed in the checkers
 
 - **One rule follows a change of the interface.** A `run` may exit with 3 and leave no export if it says that its run was rolled back, and a rollback to an earlier run can have left it.
