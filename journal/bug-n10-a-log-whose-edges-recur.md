@@ -11,3 +11,6 @@
 **The test.** `test_a_backfill_of_a_log_whose_edges_recur_is_held_on_the_second_night`.
 
 **The cost.** None that we saw.
+
+**Still open.** The same tester showed it again with a sliding window, which keeps its count of rows. Nothing has been tried for that.
+`test_a_backfill_of_a_window_whose_edges_recur_is_held_on_the_second_night` is expected to fail.

@@ -729,6 +729,17 @@ def test_a_backfill_of_a_log_whose_edges_recur_is_held_on_the_second_night(night
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_a_backfill_of_a_window_whose_edges_recur_is_held_on_the_second_night(nights, tmp_path):
+    censuses = [
+        orders_and_sellers(
+            tmp_path, log(range(100 * (one - 30), 100 * one), pairs=1000), log(range(100 * day))
+        )
+        for one, day in [(44, 44), (41, 45)]
+    ]
+    assert states_of(nights, censuses) == ["published", "held"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 def test_a_sale_may_end_on_the_second_night_though_one_row_is_dated_1970(nights, tmp_path):
     censuses = []
     for day, rows in [(40, [*range(1000), *range(3900, 3915)]), (41, range(1000))]:
