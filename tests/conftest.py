@@ -70,6 +70,19 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
         items[number * share : number * share] = group
 
 
+@pytest.fixture
+def tmp_path(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Path]:
+    """Emptied unless the test fails, since all of these together would take 19 GB.
+
+    pytest's own setting for that also deletes the folder, whose name then goes to the next test.
+    """
+    failures = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+        tmp_path.mkdir(exist_ok=True)
+
+
 def free_ports(count: int) -> list[int]:
     """Taken in turn with local clusters, whose nodes need theirs back after a fault."""
     bases = local.take_base_ports(math.ceil(count / len(Port)))
