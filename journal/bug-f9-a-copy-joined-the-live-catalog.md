@@ -1,13 +1,21 @@
-# f9: a copy of a cluster's disks joins the live catalog (open)
+# f9: a copy of a cluster's disks joined the live catalog
 
 **Who found it.** Two testers of the fixes to the catalog's members.
 
-**How it shows.** A home was copied, given new hosts in its `cluster.toml`, and started beside the live cluster. The live members crashed, stalled or had their disks set aside in eight tries of nine.
+**How it showed.** A home was copied, given new hosts in its `cluster.toml`, and started beside the live cluster. The live members crashed, stalled or had their disks set aside in eight tries of nine.
 In two, with one live machine down, `graphs --remove` in the copy removed the graph from the original.
 
 **The cause.** The copied etcds keep their identities and the live peers' addresses, so they join the live Raft group as doubles. [o2](bug-o2-members-that-moved-together.md)'s correction of moved hosts then rewrites the live list,
 without asking whether the member still runs at its old address. The tester's script also exits 1 on 3bd8dba, three times of three, and an etcd crashed in one of those.
 
-**What was tried.** Nothing yet. A member whose disk names other addresses than `cluster.toml` could ask whether its own name still answers there, or a quorum that has not moved, and wait if so.
+**The fix.** Before a member resumes, it reads the members' addresses from etcd's log and snapshots, and asks who answers at those that `cluster.toml` does not have (`membership/doubles.py`).
+If a member answers there with the same catalog, and as another process at its new host too, no etcd is started. A member that has moved is in one place only, so a move goes on as before.
+But a copy needs most members to resume and the original needs most to run, so one of them is in both. The member then waits until it is restarted or given `cluster resume`, and looks again.
 
-**The test.** `test_a_copy_of_the_catalogs_disks_at_other_addresses_leaves_the_live_one_alone` is expected to fail. The bug is a race, so a pass does not fail CI.
+**The tests.** `test_a_copy_of_the_catalogs_disks_at_other_addresses_leaves_the_live_one_alone`, which no longer depends on a race: the copy may run no etcd at all.
+`test_a_member_that_is_yet_to_move_is_not_taken_for_a_double` guards the other side.
+
+**The cost.** A member that resumes reads its log once more, up to 320 MB. While that names an address that is gone, it waits up to 1.5 s longer.
+An old machine that is left running after a move keeps the moved members from resuming, until it is stopped. We rely on how etcd writes a member's address; if that changes, the test fails.
+
+**Its limit.** A copy that is started while the original is down or out of reach is exactly a move, and goes on as one.

@@ -2,7 +2,6 @@
 
 import itertools
 import shutil
-import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -436,7 +435,6 @@ def test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_
     raise KnownIssueError("the later catalog is not back")
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=False, reason="a known issue in README.md, and a race")
 def test_a_copy_of_the_catalogs_disks_at_other_addresses_leaves_the_live_one_alone(
     members: LocalCluster, tmp_path: Path
 ) -> None:
@@ -459,12 +457,23 @@ def test_a_copy_of_the_catalogs_disks_at_other_addresses_leaves_the_live_one_alo
     members.kill(A)
     try:
         copy.start(*MEMBERS)
-        give_up = time.monotonic() + 60
-        while time.monotonic() < give_up:
-            time.sleep(0.5)
+
+        def is_refused() -> bool:
             with suppress(UnavailableError):
-                if etcds() != before[1] or voters() != before[0]:
-                    raise KnownIssueError("the copy has joined the live catalog")
+                assert (voters(), etcds()) == before
+            nodes = (processes.supervisor_pid(copy.home, name) for name in MEMBERS)
+            assert not any(psutil.Process(node).children() for node in nodes if node), "the copy runs an etcd"
+            reasons = [report.waiting["catalog"] for report in map(copy.report, MEMBERS) if report]
+            return sum("also runs elsewhere" in reason for reason in reasons) == 2  # Two make its quorum.
+
+        eventually(is_refused)
+        assert (voters(), etcds()) == before
+
+        members.kill(B, C)
+        with pytest.raises(UnavailableError):  # The original may be down only for a moment.
+            keys(copy, A, patience=6)
+        starting.resume(copy.home)
+        assert_whole(copy, set())
     finally:
         copy.down()
 

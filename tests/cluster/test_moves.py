@@ -102,6 +102,17 @@ def test_a_member_that_needs_a_whole_copy_gets_it_at_its_new_host(catalog: Local
     assert_whole(catalog, {"early", "late"})
 
 
+def test_a_member_that_is_yet_to_move_is_not_taken_for_a_double(catalog: LocalCluster) -> None:
+    last = catalog.pgid(C)
+    catalog.kill(A, B)
+    describe(catalog, {name: ("127.0.4.1", catalog.description.node(name).port) for name in MEMBERS})
+    catalog.start(A, B)
+    await_listed(catalog, A, B)
+    assert catalog.pgid(C) == last
+    catalog.restart(C)
+    assert_whole(catalog, {"early"})
+
+
 def test_members_may_take_each_others_addresses(catalog: LocalCluster) -> None:
     catalog.kill(*MEMBERS)
     places = [(node.host, node.port) for node in map(catalog.description.node, MEMBERS)]

@@ -12,7 +12,7 @@ from prometheus_client import Metric
 from prometheus_client.parser import text_string_to_metric_families
 
 from graphquilt.cluster import reports
-from graphquilt.cluster.membership import copies, lost_voters
+from graphquilt.cluster.membership import copies, doubles, lost_voters
 from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, Checkup
 from graphquilt.cluster.membership.etcd import Admin, Identity, find_etcd, running_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
@@ -63,6 +63,7 @@ class Member:
         self._passed_over: list[str] = []
         """The members that are yet to be told that the catalog went on without their disks."""
         self._begins_an_era = False
+        self._doubles: list[str] = []
         self.starter = Starter(home, node, self.disk)
         self.state = RoleState()
         self.voters: list[str] = []
@@ -105,11 +106,12 @@ class Member:
                 elif self._is_sealed(leader.node) and self._learner_place_is_free(leader):
                     return self._rejoin(leader)
             else:
-                start, self.state.waiting_for = self.starter.decide()
+                start, reason = self.starter.decide()
+                self.state.waiting_for = _for_doubles(self._doubles) or reason
                 if start is Start.FOUND:
                     return self._found()
                 if time.monotonic() - began > _ELECTION_SECONDS:
-                    if start is Start.RESUME:
+                    if start is Start.RESUME and not self._has_doubles():
                         return self._resume()
                     if self.disk.state() != "sound" and (identities := self._stranded_voters()):
                         return self._take_back(identities)
@@ -142,6 +144,12 @@ class Member:
         moves = Moves(self._home, self._node, self.disk, slot, self._http)
         with moves.followed(), self._etcd(slot, {}) as etcd:
             self._watch(etcd, slot)
+
+    def _has_doubles(self) -> bool:
+        """Once they were seen we look again only on request, or a short outage of theirs would let us in."""
+        if (slot := self.disk.slot()) and (not self._doubles or self.starter.permission == "resume"):
+            self._doubles = doubles.find(self._home, self.disk, slot)
+        return bool(self._doubles)
 
     def _stranded_voters(self) -> list[Identity]:
         """A member that has just started shows an old list at first, so we look twice."""
@@ -179,6 +187,7 @@ class Member:
         """
         log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
         self.state.waiting_for = _CATCHING_UP
+        self._doubles = []
         heartbeats = self.starter.highest_count()
         old = [identity for identity in leader.identities() if self._is_mine(identity)]
         taken = {identity.peer_url for identity in old}
@@ -388,6 +397,15 @@ def _for_listeners(awaited: list[str]) -> str | None:
     if not (names := ", ".join(awaited)):
         return None
     return f"{names}, since no other was listening; `graphquilt cluster resume` goes on without {names}"
+
+
+def _for_doubles(found: list[str]) -> str | None:
+    if not (names := ", ".join(found)):
+        return None
+    return (
+        f"an operator, since its catalog also runs elsewhere ({names}), and it would join that: "
+        "stop those machines or cut off the route to them, and give `graphquilt cluster resume`"
+    )
 
 
 def _passed_over_key(name: str) -> str:

@@ -30,6 +30,8 @@ _SHORTAGES: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _NUMBER: Final = rb"[\x80-\xff]*[\x00-\x7f]"
 _LOG_HEADING: Final = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % ((_NUMBER,) * 3), re.DOTALL)
 """The Protobuf record near the start of each file of etcd's log: a checksum, the member and its cluster."""
+_ADDRESS: Final = re.compile(rb'clientURLs\\?":\[\\?"https://([\w.-]+):(\d{1,5})\\?"')
+"""Each member announces it at each start. In a snapshot the quotes are escaped."""
 
 
 class Count(NamedTuple):
@@ -155,6 +157,15 @@ class MemberDisk:
                 if heading := _LOG_HEADING.search(file.read(128)):
                     return sum((byte & 0x7F) << 7 * place for place, byte in enumerate(heading[field]))
         return None
+
+    def addresses(self, slot: str) -> set[tuple[str, int]]:
+        """Each host and client port that a member has had. etcd may call any, while it replays its log."""
+        found = set()
+        for pattern in ("member/wal/*.wal", "member/snap/*.snap"):
+            for path in (self.folder / slot).glob(pattern):
+                with suppress(OSError):
+                    found.update(_ADDRESS.findall(path.read_bytes()))
+        return {(host.decode(), int(port)) for host, port in found}
 
     def came_as_a_whole(self, slot: str) -> bool:
         """Whether etcd may have copied the leader's database, and not built its own from the log."""
