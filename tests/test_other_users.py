@@ -45,6 +45,16 @@ print(compiling._kernels[0].compiled.stats.cache_path)
     assert not (tmp_path / "planted").exists()
 
 
+@pytest.mark.parametrize("module", ["compiling", "simd"])
+def test_numbas_settings_in_the_current_folder_are_not_obeyed_while_it_is_imported(tmp_path, module):
+    (victim := tmp_path / "victim").write_text("precious")
+    (tmp_path / ".numba_config.yaml").write_text(f"chrome_trace: {victim}")
+    subprocess.run(
+        [sys.executable, "-P", "-c", f"import graphquilt.kernels.{module}"], cwd=tmp_path, check=True
+    )
+    assert victim.read_text() == "precious"
+
+
 def test_a_disk_that_cannot_be_closed_to_others_is_still_served(tmp_path):
     tmp_path.chmod(0o755)
     with mock.patch.object(Path, "chmod", side_effect=OSError(errno.EROFS, "Read-only file system")):

@@ -172,6 +172,16 @@ def test_a_header_that_appears_again_in_another_form_is_refused(graph, pairs_of,
         pairs_of(write(graph / "a.csv", f"src,dst\n1,2\n{again}\n3,4\n"))
 
 
+@pytest.mark.parametrize(("first", "second"), [("", ""), ("qty", "quantity"), ("qty", "")])
+def test_a_second_header_is_known_by_the_columns_that_are_read(graph, pairs_of, first, second):
+    with pytest.raises(BadInputError, match="header appears again"):
+        pairs_of(write(graph / "a.csv", f"src,dst,{first}\n1,2,\nsrc,dst,{second}\n3,4,\n"))
+
+
+def test_ids_may_be_the_names_of_their_columns_in_a_row_that_has_a_number(graph, pairs_of):
+    assert pairs_of(write(graph / "a.csv", "src,dst,qty\nsrc,dst,17\n")) == [("src", "dst")]
+
+
 @pytest.mark.parametrize(
     "line",
     [

@@ -20,11 +20,14 @@ from pyiceberg.table import DataScan
 from pyroaring import BitMap64
 
 from graphquilt import Table
-from graphquilt.errors import BadInputError, UsageError
+from graphquilt.errors import BadInputError, UnavailableError, UsageError
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.inputs.table_formats import delta_files, iceberg_files
 from graphquilt.settings import InputSettings
 from graphquilt.storage.object_stores import locate
+from tests.bucket_proxy import Trouble
+from tests.conftest import free_ports
 from tests.inputs.reading import all_rows, edges, write
 
 PLAIN = InputSettings()
@@ -64,6 +67,33 @@ def test_a_delta_table_is_read_at_a_version_without_its_deleted_rows(place, blob
 def test_ids_in_a_delta_partition_keep_their_type(graph, rows_of, target):
     write_deltalake(graph, edges(1, dst=[target]), partition_by="dst")
     assert rows_of(graph) == [("shopper", 0, "product", target, "bought")]
+
+
+@pytest.mark.parametrize("csv_ids", ["auto", "int", "string"])
+@pytest.mark.parametrize("targets", [[7, 12], ["07", "007"]])
+def test_ids_in_a_delta_partition_are_never_read_as_text(graph, blobs, targets, csv_ids):
+    write_deltalake(graph, edges(2, src=["a", "b"], dst=targets), partition_by="dst")
+    snapshot = take_snapshot(graph, blobs, "run", InputSettings(csv_ids=csv_ids))
+    assert [row[3] for row in sorted(all_rows(blobs, snapshot))] == targets
+
+
+@pytest.mark.parametrize("trouble", [Trouble(dropped=1), Trouble(throttled=1)])
+@pytest.mark.parametrize("source", ["{}/edges", "{}/metadata/v1.metadata.json"])
+def test_a_table_whose_bucket_is_away_is_waited_for(s3_url, bucket_proxy, monkeypatch, source, trouble):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    read = iceberg_files if source.endswith(".json") else delta_files
+    with pytest.raises(BadInputError, match="cannot read this"):
+        read(source.format(s3_url), "edges", None)
+    bucket_proxy.trouble = trouble
+    with pytest.raises(UnavailableError, match="waiting for s3://"):
+        read(source.format(s3_url), "edges", None)
+
+
+def test_an_iceberg_catalog_that_is_down_is_waited_for(monkeypatch):
+    uri = f"http://127.0.0.1:{free_ports(1)[0]}"
+    monkeypatch.setattr("pyiceberg.catalog.load_catalog", lambda name: load_catalog(name, uri=uri))
+    with pytest.raises(UnavailableError, match="waiting for iceberg://"):
+        iceberg_files("iceberg://shop/sales.orders", "edges", None)
 
 
 def test_one_partition_of_a_delta_table_is_refused(place, rows_of):

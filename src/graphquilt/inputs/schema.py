@@ -41,7 +41,7 @@ class Field(NamedTuple):
     kind: str
     """As in `Metadata.columns`."""
     is_text: bool
-    """Whether the values are text that may be parsed as numbers, like those of a CSV file or a partition."""
+    """Whether the values are text that may be parsed as numbers, as in a CSV file or a folder's name."""
     stored_as: str | None = None
     """The file's name for the column. If the file does not have it, every row has the value `constant`."""
     constant: str | None = None
@@ -57,8 +57,9 @@ def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
     for name, value in (file.constants or partition_keys(file.name)).items():
         text = None if value is None else str(value)
         # A log knows whether "12" is a string. A folder's name does not, and is read like a field of CSV.
-        is_string = isinstance(value, str) and (file.constants or not _CANONICAL_INTEGER.fullmatch(value))
-        fields[name] = Field(name, "string" if is_string else "integer", is_text=True, constant=text)
+        is_typed = bool(file.constants) and isinstance(value, str | int)
+        is_string = isinstance(value, str) and (is_typed or not _CANONICAL_INTEGER.fullmatch(value))
+        fields[name] = Field(name, "string" if is_string else "integer", is_text=not is_typed, constant=text)
     names = file.names.of(metadata) if file.names else {}
     for stored_as, kind in metadata.columns.items():
         if present := names.get(stored_as, stored_as):
@@ -163,7 +164,7 @@ def _find(shape: Shape, column: InputColumn, kinds: Sequence[str]) -> Field:
             f"{shape.file}: column '{name}' is missing; it has {', '.join(shape.fields)}. "
             f"If it goes by another name, say {renaming}"
         )
-    if field.is_text or field.kind in kinds:
+    if field.is_text or field.stored_as is None or field.kind in kinds:
         return field
     message = f"{shape.file}: column '{name}' holds {field.kind}; expected {' or '.join(kinds)}"
     if column == "time":

@@ -6,6 +6,7 @@ version that deletes rows without rewriting their files is refused.
 
 import os
 import posixpath
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
@@ -18,7 +19,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.errors import BadInputError, UsageError
+from graphquilt.errors import BadInputError, UnavailableError, UsageError
 from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, open_file
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
 from graphquilt.paths import refuse_secrets
@@ -35,6 +36,14 @@ _DELTA_MAPPING = "delta.columnMapping.mode"
 _DELTA_ID = "delta.columnMapping.id"
 _DELTA_NAME = "delta.columnMapping.physicalName"
 _ROWS_PER_GROUP = 250_000
+_OUTAGE = re.compile(
+    r"error sending request|HTTP error|body error|(status code:?|HTTP status|RESTError) (5\d\d|408|429)"
+    r"|AWS Error (NETWORK_CONNECTION|SLOW_DOWN|SERVICE_UNAVAILABLE|INTERNAL_FAILURE|REQUEST_TIMEOUT)"
+    r"|Max retries exceeded|Could not connect|Connection (refused|reset|aborted)|timed out|database is locked"
+    r"|AWS Error THROTTLING|ServerError|ServiceUnavailableError",
+    re.IGNORECASE,
+)
+"""What the libraries, and those that they use, say of a bucket or a catalog that is away."""
 
 
 @contextmanager
@@ -47,7 +56,11 @@ def _our_errors(source: str, table_format: str) -> Iterator[None]:
             f"{source}: to read {table_format} tables, pip install '{extra}' ({error})"
         ) from error
     except Exception as error:  # The libraries' errors have no common root.
-        raise BadInputError(f"{source}: cannot read this {table_format} table: {error}") from error
+        # Delta's library breaks its messages into lines, and colours them.
+        reason = " ".join(re.sub(r"\x1b\[[\d;]*m|↳", " ", str(error)).split())
+        if _OUTAGE.search(f"{type(error).__name__}: {reason}"):
+            raise UnavailableError(f"waiting for {source}: {reason}") from error
+        raise BadInputError(f"{source}: cannot read this {table_format} table: {reason}") from error
 
 
 def delta_files(folder: str, holds: FileKind, version: int | None) -> list[SourceFile]:

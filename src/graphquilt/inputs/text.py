@@ -98,7 +98,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
             _refuse_stray_quotes(name, lines, delimiter, columns, unread)
         table = _parse(name, lines, delimiter, columns, settings)
         if header:
-            _refuse_second_header(name, table)
+            _refuse_second_header(name, table, unread)
         elif any(mark in lines for mark in (b"#", b"%", BOM_UTF8[:1])):
             _refuse_second_top(file, lines, layout, ids, settings)
         doubtful = {column for column in integers if not _are_canonical_integers(table[column])}
@@ -263,12 +263,24 @@ def _refuse_stray_quotes(
     )
 
 
-def _refuse_second_header(name: str, table: pa.Table) -> None:
-    """It may be quoted differently, or list the columns in another order."""
-    names = {column.encode() for column in table.column_names}
-    suspects = table.filter(pc.is_in(table.columns[-1], pa.array(names, pa.large_binary())))
+def _refuse_second_header(name: str, table: pa.Table, unread: set[str]) -> None:
+    """It may be quoted differently, list the columns in another order, or rename those that are not read."""
+    named = [column for column in table.column_names if column]
+    read = [column for column in named if column not in unread]
+    telling = read if len(read) > 1 else named  # One name alone may well be an id.
+    if not telling:
+        return
+    names = [column.encode() for column in table.column_names]
+    spellings = [
+        mark + quote + one + quote for one in names for mark in (b"", BOM_UTF8) for quote in (b"", b'"')
+    ]
+    suspects = table.filter(pc.is_in(table[telling[-1]], pa.array(spellings, pa.large_binary())))
     for row in suspects.to_pylist():
-        if {(field or b"").removeprefix(BOM_UTF8).strip(b'"') for field in row.values()} == names:
+        fields = {
+            (field or b"").removeprefix(BOM_UTF8).strip(b'"').decode(errors="replace")
+            for field in row.values()
+        }
+        if fields.issuperset(telling) and not any(map(_NUMBER.fullmatch, fields.difference(named))):
             raise BadInputError(f"{name}: its header appears again among its rows, as if files were joined")
 
 

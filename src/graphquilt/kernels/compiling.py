@@ -21,6 +21,9 @@ from functools import cache, cached_property
 from pathlib import Path
 from typing import Any, Final, TypeVar, cast
 
+import graphquilt.kernels.unconfigured  # noqa: F401
+
+# isort: split
 import numba
 import xxhash
 from numba.core.caching import IndexDataCacheFile
@@ -33,10 +36,6 @@ from graphquilt.paths import PYTHON, private_folder
 Function = TypeVar("Function", bound=Callable[..., object])
 
 log = logging.getLogger(__name__)
-
-# Numba obeys a file in the current folder, which may name a cache for it to unpickle.
-numba.config._config_fname = os.devnull
-numba.config.reload_config()
 
 _MOST_HELPERS: Final = 8
 """The slowest kernel takes a tenth of the whole, so more processes would gain little."""

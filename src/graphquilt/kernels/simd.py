@@ -13,6 +13,9 @@ import operator
 from functools import partial, wraps
 from itertools import product
 
+import graphquilt.kernels.unconfigured  # noqa: F401
+
+# isort: split
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils

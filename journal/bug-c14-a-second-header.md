@@ -1,0 +1,13 @@
+# c14: a second header became an edge
+
+**Found by** a tester of the clients and connectors.
+
+**How it showed.** Two files whose lines end in a comma were joined with `cat`. The second header was published as an edge, and every id became a string. The same happened if a column that is not read had another name in it.
+
+**Cause.** Only the last column was searched, where an empty name is null, and every name had to match.
+
+**Fix.** A row is a header if it has the names of all the columns that are read, and no number. If only one is read, it must have every name.
+
+**Test.** `test_a_second_header_is_known_by_the_columns_that_are_read`.
+
+**Cost.** A true row whose ids are the names of their own columns is refused, unless it has a number.
