@@ -339,9 +339,9 @@ def test_a_restored_catalog_keeps_a_later_disk_that_is_put_back(
     assert disk.folders_set_aside() == kept
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
+@pytest.mark.parametrize("is_noted", [False, True], ids=["a moment later", "much later"])
 def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
-    members: LocalCluster, tmp_path: Path
+    members: LocalCluster, tmp_path: Path, is_noted: bool
 ) -> None:
     """As with snapshots of whole volumes, the seals stay as they are."""
     everyone = [*MEMBERS, *members.names("store")]
@@ -354,6 +354,11 @@ def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
     for name in everyone:
         members.resume(name)
     write(members, "precious", through=A)
+    if is_noted:
+        disk = disk_of(members, A)
+        with connect(members, A) as catalog:
+            revision = max(catalog.commit(expect={}, put={"test/precious": b"x"}) for _ in range(20))
+        eventually(lambda: disk.position(disk.slot()).revision >= revision)
     members.kill(*everyone)
     mine = disk_of(members, A).folder
     shutil.copytree(mine, tmp_path / "later")
@@ -369,8 +374,25 @@ def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
     members.start(A)
     assert_whole(members, set())
     members.restart(A)
-    if not any(b"precious" in log.read_bytes() for log in mine.rglob("*.wal")):
-        raise KnownIssueError("the later disk was deleted")
+    logs = "set-aside-*/member/wal/*.wal" if is_noted else "*.wal"
+    assert any(b"precious" in log.read_bytes() for log in mine.rglob(logs))
+
+
+def test_a_member_that_is_late_after_power_cuts_sets_nothing_aside_and_keeps_one_spare_copy(
+    members: LocalCluster,
+) -> None:
+    disk = disk_of(members, C)
+    for cut in ("first", "second"):
+        write(members, cut, through=C)
+        eventually(lambda: disk.position(disk.slot()).revision)
+        members.kill(*MEMBERS)
+        members.start(A, B)
+        members.wait_until_ready(A, B)
+        members.start(C)
+        members.wait_until_ready(C)
+        members.restart(C)
+    assert sorted(path.name for path in disk.folder.iterdir() if path.is_dir()) == ["a", "b", "spare"]
+    assert any(b"test/second" in log.read_bytes() for log in disk.folder.glob("spare/member/wal/*.wal"))
 
 
 def test_a_disk_that_notes_no_era_is_set_aside_only_if_it_did_not_follow_this_one(

@@ -222,6 +222,21 @@ class Admin:
         found = self._call("kv/range", key=_text(key)).get("kvs")
         return int(found[0]["mod_revision"]) if found else 0
 
+    def newest(self, folder: str, up_to: int = 0) -> tuple[int, str]:
+        """The catalog's revision, and the key in this `folder/` that was made last, but not after `up_to`."""
+        answer = self._call(
+            "kv/range",
+            key=_text(folder),
+            range_end=_text(f"{folder[:-1]}0"),
+            max_create_revision=up_to,
+            sort_target="CREATE",
+            sort_order="DESCEND",
+            limit=1,
+        )
+        return int(answer["header"]["revision"]), b64decode(
+            answer.get("kvs", [{}])[0].get("key", "")
+        ).decode()
+
     def put(self, key: str, value: str = "") -> None:
         self._call("kv/put", _COMMIT_SECONDS, key=_text(key), value=_text(value))
 

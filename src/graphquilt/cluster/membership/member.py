@@ -12,7 +12,7 @@ from prometheus_client import Metric
 from prometheus_client.parser import text_string_to_metric_families
 
 from graphquilt.cluster import reports
-from graphquilt.cluster.membership import copies, doubles, lost_voters
+from graphquilt.cluster.membership import copies, doubles, lost_voters, restarts
 from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, Checkup
 from graphquilt.cluster.membership.etcd import Admin, Identity, find_etcd, running_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
@@ -63,6 +63,8 @@ class Member:
         self._passed_over: list[str] = []
         """The members that are yet to be told that the catalog went on without their disks."""
         self._begins_an_era = False
+        self._has_restarted = False
+        """Whether the catalog is yet to be told of a restart. Each member that takes part tells it."""
         self._doubles: list[str] = []
         self.starter = Starter(home, node, self.disk)
         self.state = RoleState()
@@ -135,6 +137,7 @@ class Member:
         """Start from our own disk, because the other members cannot form a quorum without us."""
         if (slot := self.disk.slot()) is None:
             return
+        self._has_restarted = True
         self._passed_over += self.starter.passed_over
         self._begins_an_era |= self.starter.is_in_doubt
         if self.disk.state() == "suspect":
@@ -177,6 +180,7 @@ class Member:
                 with suppress(UnavailableError):
                     self._me.confirm()
                     break
+            self._judge_former_slot(self._me)
             self._seal(slot, heartbeats)
             self._watch(etcd, slot)
 
@@ -198,6 +202,8 @@ class Member:
         era = leader.get(_ERA_KEY)
         if (sealed := self.disk.slot()) and not self.disk.has_followed(sealed, era):
             leader.put(_passed_over_key(self._node.name))
+        if sealed == slot:
+            restarts.judge(self.disk, slot, leader)
         if leader.has(_passed_over_key(self._node.name)) or self._is_foreign(slot, leader):
             self.disk.set_aside(slot)
         self.disk.wipe(slot)
@@ -209,6 +215,8 @@ class Member:
         with self._etcd(slot, peers) as etcd:
             self._catch_up(etcd, leader)
             self._check_copy(etcd, leader, slot, may_fall_back=bool(old))
+            self._judge_former_slot(leader)
+            position = restarts.position(leader)
             crash_point("member-caught-up")
             for identity in old:
                 leader.remove(identity)
@@ -217,10 +225,16 @@ class Member:
             self._catch_up(etcd, leader)
             crash_point("member-removed")
             self.disk.record_era(slot, era)
+            self.disk.record_position(slot, position)
             self._seal(slot, heartbeats)
             crash_point("member-sealed")
             self._promote(etcd, leader, new)
             self._watch(etcd, slot)
+
+    def _judge_former_slot(self, catalog: Admin) -> None:
+        """Only once we have caught up, since the catalog may be about to record a restart."""
+        if former := self.disk.slot():
+            restarts.judge(self.disk, former, catalog)
 
     def _catch_up(self, etcd: Process, leader: Admin) -> None:
         target = leader.status().committed
@@ -313,6 +327,10 @@ class Member:
         has_room = True
         for second, _ in enumerate(self._while_sound(etcd, pause=1)):
             if second % _ALARM_SECONDS == 0 or self.state.waiting_for:
+                if self._has_restarted:
+                    with suppress(UnavailableError):
+                        restarts.record(self._me)
+                        self._has_restarted = False
                 trouble = checkup.look() or _for_listeners(heartbeats.awaited)
                 if trouble == QUORUM:
                     self._stop_if_alone()
@@ -324,6 +342,13 @@ class Member:
                     self.state.note_unreachable(self._me.unreachable_peers())
                 with suppress(UnavailableError):
                     self._keep_last_copies(slot)
+                    self._note_position(slot)
+
+    def _note_position(self, slot: str) -> None:
+        self.disk.record_position(slot, restarts.position(self._me))
+        for other in SLOTS.keys() - {slot}:
+            if self.disk.has_mark(other, "later"):
+                self.disk.set_aside(other)
 
     def _keep_last_copies(self, slot: str) -> None:
         """A member that the catalog went on without, though in doubt, never deletes the disk that it had."""

@@ -3,6 +3,7 @@
 The folder has two slots, each with its own data and peer port. A member that rejoins takes a new identity in
 the free slot, so it can catch up while its old identity is still there to fall back on. The old slot stays
 until the next rejoin needs its place. One that may hold what the catalog has lost is set aside for good.
+One that probably does not, though nothing proves it, is kept until there is another such.
 """
 
 import errno
@@ -12,7 +13,7 @@ import time
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, Literal, NamedTuple
 
 from graphquilt.cluster.reports import DiskState
 from graphquilt.home import Port
@@ -26,6 +27,7 @@ from graphquilt.storage.durable import (
 
 SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
 _SET_ASIDE: Final = "set-aside-"
+_SPARE: Final = "spare"
 _SHORTAGES: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _NUMBER: Final = rb"[\x80-\xff]*[\x00-\x7f]"
 _LOG_HEADING: Final = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % ((_NUMBER,) * 3), re.DOTALL)
@@ -40,6 +42,17 @@ class Count(NamedTuple):
     heartbeats: int = 0
     witnessed: bool = False
     """Whether a majority of its witnesses were listening."""
+
+
+class Position(NamedTuple):
+    """A revision of the catalog, and the name of its last restart before that."""
+
+    revision: int = 0
+    restart: str = ""
+
+
+Mark = Literal["later", "unproven"]
+"""That a slot has what the catalog has lost, or that it may have a few seconds of that."""
 
 
 class MemberDisk:
@@ -143,6 +156,21 @@ class MemberDisk:
         if era != self.era(slot):
             write_checked(self.folder / slot / "era", era)
 
+    def position(self, slot: str) -> Position:
+        """How far the slot was last known to have followed the catalog. Version 0.3 notes nothing."""
+        revision, _, restart = (read_checked(self.folder / slot / "position") or "0").partition(" ")
+        return Position(int(revision), restart)
+
+    def record_position(self, slot: str, position: Position) -> None:
+        if position != self.position(slot):
+            overwrite_checked(self.folder / slot / "position", f"{position.revision} {position.restart}")
+
+    def mark(self, slot: str, mark: Mark) -> None:
+        replace_file(self.folder / slot / mark, b"")
+
+    def has_mark(self, slot: str, mark: Mark) -> bool:
+        return (self.folder / slot / mark).exists()
+
     def catalog(self, slot: str) -> int | None:
         """etcd's ID for the catalog that the slot is a copy of. A slot may have to be judged without etcd."""
         return self._from_heading(slot, 2)
@@ -181,7 +209,15 @@ class MemberDisk:
         return sorted(map(str, self.folder.glob(f"{_SET_ASIDE}*")))
 
     def wipe(self, slot: str) -> None:
+        """Free the slot's place. Only one without a mark is deleted."""
         self._unseal(slot)
+        if self.has_mark(slot, "later"):
+            self.set_aside(slot)
+        if self.has_mark(slot, "unproven"):
+            if (self.folder / _SPARE).exists():
+                shutil.rmtree(self.folder / _SPARE)
+            (self.folder / slot).rename(self.folder / _SPARE)
+            sync_folder(self.folder)
         if (self.folder / slot).exists():
             shutil.rmtree(self.folder / slot)
 

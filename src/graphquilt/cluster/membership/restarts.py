@@ -1,0 +1,33 @@
+"""Tells whether a member's disk is older than the catalog that it is about to join.
+
+Snapshots of every member and every witness look like a power cut, so the catalog may have gone back whenever
+it starts without a quorum. It therefore keeps a key for each such restart, and each disk notes how far it has
+followed the catalog. A disk that got beyond a restart without seeing it is from another history.
+"""
+
+import secrets
+from typing import Final
+
+from graphquilt.cluster.membership.etcd import Admin
+from graphquilt.cluster.membership.member_disk import MemberDisk, Position
+
+_PREFIX: Final = "restarts/"
+
+
+def record(catalog: Admin) -> None:
+    catalog.put(_PREFIX + secrets.token_hex(8))
+
+
+def position(catalog: Admin, up_to: int = 0) -> Position:
+    """Where the catalog is, or where it was at an earlier revision."""
+    revision, key = catalog.newest(_PREFIX, up_to)
+    return Position(min(revision, up_to or revision), key.removeprefix(_PREFIX))
+
+
+def judge(disk: MemberDisk, slot: str, catalog: Admin) -> None:
+    """Mark the slot, unless the catalog is known to have all that it has."""
+    noted = disk.position(slot)
+    if noted.revision and noted != position(catalog, noted.revision):
+        disk.mark(slot, "later")
+    elif noted.restart != position(catalog).restart:
+        disk.mark(slot, "unproven")  # Its note may be a few seconds behind its log.
