@@ -395,6 +395,32 @@ def test_a_member_that_is_late_after_power_cuts_sets_nothing_aside_and_keeps_one
     assert any(b"test/second" in log.read_bytes() for log in disk.folder.glob("spare/member/wal/*.wal"))
 
 
+def test_a_crash_while_resuming_from_an_old_copy_does_not_forget_the_disk_that_was_passed_over(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    members.back_up(A)
+    members.kill(B)
+    write(members, "precious", through=C)
+    members.kill(A, C)
+    members.restore(A)
+    disk = disk_of(members, C)
+    (disk.folder / disk.slot() / "position").unlink(missing_ok=True)  # Or that might show it to be later.
+    members.start(B)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("GRAPHQUILT_CRASH_AT", "member-resuming")
+        members.start(A)
+    eventually(lambda: members.report(A) and members.report(B))
+    with pytest.raises(UnavailableError, match=f"{A} did not take the request"):
+        starting.resume(members.home)
+    eventually(lambda: not processes.supervisor_pid(members.home, A))
+    members.start(A)
+    members.wait_until_ready(A, B)
+    members.start(C)
+    assert_whole(members, set())
+    logs = "set-aside-*/member/wal/*.wal"
+    eventually(lambda: any(b"precious" in log.read_bytes() for log in disk.folder.glob(logs)))
+
+
 def test_a_disk_that_notes_no_era_is_set_aside_only_if_it_did_not_follow_this_one(
     members: LocalCluster,
 ) -> None:

@@ -60,9 +60,6 @@ class Member:
         self._me = Admin(self._http, node)
         self._heartbeats: Heartbeats | None = None
         self._breaks_a_tie = False
-        self._passed_over: list[str] = []
-        """The members that are yet to be told that the catalog went on without their disks."""
-        self._begins_an_era = False
         self._has_restarted = False
         """Whether the catalog is yet to be told of a restart. Each member that takes part tells it."""
         self._doubles: list[str] = []
@@ -138,11 +135,12 @@ class Member:
         if (slot := self.disk.slot()) is None:
             return
         self._has_restarted = True
-        self._passed_over += self.starter.passed_over
-        self._begins_an_era |= self.starter.is_in_doubt
+        if self.starter.is_in_doubt:  # Once the disk is sealed, nothing else would show that.
+            self.disk.record_doubt(self.starter.passed_over)
         if self.disk.state() == "suspect":
             log.warning("most catalog disks are restored copies: whatever the voters all lack is lost")
             self._seal(slot, self.starter.highest_count())
+        crash_point("member-resuming")
         log.info("resuming the catalog member from its disk, since the others have no quorum")
         moves = Moves(self._home, self._node, self.disk, slot, self._http)
         with moves.followed(), self._etcd(slot, {}) as etcd:
@@ -352,13 +350,12 @@ class Member:
 
     def _keep_last_copies(self, slot: str) -> None:
         """A member that the catalog went on without, though in doubt, never deletes the disk that it had."""
-        if self._begins_an_era:
+        if (passed_over := self.disk.doubt()) is not None:
             self._me.put(_ERA_KEY, secrets.token_hex(8))
-            self._begins_an_era = False
+            for name in passed_over:
+                self._me.put(_passed_over_key(name))
+            self.disk.forget_doubt()
         self.disk.record_era(slot, self._me.get(_ERA_KEY))
-        while self._passed_over:
-            self._me.put(_passed_over_key(self._passed_over[-1]))
-            self._passed_over.pop()
         if self._me.has(key := _passed_over_key(self._node.name)):
             era = self._me.get(_ERA_KEY)  # A new one is begun before the key is put.
             for other in SLOTS.keys() - {slot}:

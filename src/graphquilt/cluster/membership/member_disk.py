@@ -66,6 +66,7 @@ class MemberDisk:
         self._seal = folder / "seal"
         self._empty_file = folder / "witness"
         self._old = folder / "old"
+        self._doubt = folder / "doubt"
         self._last_written: tuple[str, int] | None = None
 
     def slot(self) -> str | None:
@@ -106,6 +107,18 @@ class MemberDisk:
 
     def is_condemned(self) -> bool:
         return self.state() == "suspect" and self._old.exists()
+
+    def doubt(self) -> set[str] | None:
+        """The members that were passed over, if it went on in doubt and has yet to tell the catalog."""
+        names = read_checked(self._doubt)
+        return None if names is None else set(names.split())
+
+    def record_doubt(self, passed_over: Collection[str]) -> None:
+        write_checked(self._doubt, " ".join(sorted({*passed_over, *(self.doubt() or ())})))
+
+    def forget_doubt(self) -> None:
+        self._doubt.unlink(missing_ok=True)
+        sync_folder(self.folder)
 
     def count(self, slot: str) -> Count:
         heartbeats, witnessed = (read_checked(self.folder / slot / "heartbeats") or "0 0").split()
