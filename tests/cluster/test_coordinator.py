@@ -1,20 +1,23 @@
 """Runs of the toy pipeline on a real cluster, while its nodes fail."""
 
+import os
+import shutil
 import signal
 import socket
 import ssl
+import time
 from contextlib import closing, suppress
 from unittest.mock import Mock
 
 import psutil
 import pytest
 
-from graphquilt.cluster import dask_setup, health, reports
+from graphquilt.cluster import dask_setup, health, local, reports
 from graphquilt.cluster.health import cluster_status
 from graphquilt.driver import chores
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
-from graphquilt.home import Port
+from graphquilt.home import Home, Port
 from graphquilt.runs.copies import verify
 from graphquilt.runs.ledger import Ledger
 from tests.local_cluster import eventually
@@ -175,6 +178,59 @@ def test_status_is_not_clear_until_a_replaced_store_has_its_copies(cli, cluster,
         assert is_sound(cli)
 
 
+def doubts_copies(home):
+    return any("copies may" in each for each in cluster_status(home).warnings)
+
+
+@pytest.mark.parametrize("silent", ["coordinator", "catalog"])
+def test_status_doubts_a_replaced_store_while_nobody_can_count_its_copies(cli, cluster, gate, silent):
+    gate.touch()
+    cli.run("a")
+    cluster.kill(*cluster.names(silent), "store-0")
+    cluster.wipe("store-0")
+    cluster.start("store-0")
+    cluster.wait_until_ready("store-0")
+    eventually(lambda: doubts_copies(cli.home), 30)
+
+
+def test_the_copies_on_a_stores_old_machine_are_not_counted_for_its_new_one(cli, cluster, gate, tmp_path):
+    gate.touch()
+    cli.run("a")
+    [port] = local.take_base_ports(1)
+    file = cli.home.description_file
+    edited = file.read_text().replace(
+        f"port = {cluster.description.node('store-0').port}\n", f"port = {port}\n"
+    )
+    shutil.copytree(cli.home.path, tmp_path / "moved", ignore=shutil.ignore_patterns("nodes", "locks"))
+    (tmp_path / "moved" / file.name).write_text(edited)
+    (tmp_path / "edited").write_text(edited)
+    (tmp_path / "edited").replace(file)
+    moved = local.start(Home(tmp_path / "moved"), "store-0")
+    try:
+        operator = Mock(home=Home(cli.home.location))
+        eventually(lambda: all(node.ready for node in cluster_status(operator.home).nodes))
+        time.sleep(4 * chores.REPAIR_SECONDS)
+        assert doubts_copies(operator.home) or is_sound(operator)
+        cluster.restart(*cluster.names("coordinator"))
+        eventually(lambda: is_clear(operator))
+        assert is_sound(operator)
+    finally:
+        local.kill_groups({moved})
+        os.waitpid(moved, 0)
+
+
+def test_a_writer_counts_no_copy_on_a_store_that_was_taken_out_since_it_began(cli, cluster):
+    with closing(cli.home.blobs()) as blobs:
+        refs = [blobs.put_sections("mine", [b"precious %d" % place], place) for place in range(6)]
+        file = cli.home.description_file
+        nodes = file.read_text().split("[[nodes]]")
+        file.write_text("[[nodes]]".join(node for node in nodes if '"store-2"' not in node))
+        lost = blobs.secure(refs)
+    with closing(Home(cli.home.location).blobs()) as blobs:
+        assert not lost
+        assert set(blobs.audit(refs, deep=True)) == {2}
+
+
 def test_status_is_not_clear_until_a_disk_that_was_swapped_under_a_store_has_its_copies(
     cli, cluster, gate, tmp_path
 ):
@@ -324,4 +380,4 @@ def test_a_leader_counts_the_copies_on_a_store_that_was_added_since_it_started(c
     eventually(lambda: client.poll() is not None)
     cli.finish(client)
     assert cli.status()["digest"] == DIGEST
-    eventually(lambda: not any("copies may" in each for each in cluster_status(cli.home).warnings))
+    eventually(lambda: not doubts_copies(cli.home))

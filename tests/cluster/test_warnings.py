@@ -97,17 +97,21 @@ def test_credentials_are_renewed_one_machine_at_a_time(
         (line,) = (line for line in lines.splitlines() if line.startswith("graphquilt_credentials_expiry"))
         return (datetime.fromtimestamp(float(line.split()[-1]), UTC) - datetime.now(UTC)).days
 
+    def warnings() -> list[str]:
+        """No coordinator runs here, so nobody has counted the copies."""
+        return [each for each in cluster_status(home).warnings if not each.startswith("copies may still be")]
+
     assert days_left() == 29
     assert CliRunner().invoke(app, ["cluster", "renew", "--home", str(home.path)]).exit_code == 0
     for name in names:
-        (warning,) = cluster_status(home).warnings
+        (warning,) = warnings()
         assert warning.startswith(f"the credentials of {name}")
         cluster.kill(name)
         cluster.start(name)
         cluster.wait_until_ready(name)
         assert can_read(old_reader)
 
-    assert cluster_status(home).warnings == []
+    assert warnings() == []
     assert days_left() > 3600
     create_reader(home, new_reader := Home(tmp_path / "new"))
     assert can_read(new_reader)

@@ -322,6 +322,14 @@ def test_a_run_that_an_earlier_version_rolled_back_is_not_usable_either(nights):
     assert nights.submit("tue").exit_code == 3
 
 
+def test_a_run_that_an_earlier_version_returned_to_is_usable_again(nights):
+    nights.publish("mon", "tue")
+    nights.roll_back()
+    nights.ledger.change(nights.ledger.find("tue"), expect={}, make_current=True)
+    assert nights.submit("tue").exit_code == 0
+    assert nights.ledger.run("tue").is_accepted
+
+
 def lose_an_answer(nights, monkeypatch, *, applied, meanwhile=lambda: None):
     kind = type(nights.ledger.catalog)
     commit = kind.commit

@@ -344,7 +344,7 @@ class Leader:
         end_due(self._ledger, self._fleet.blobs, perform_all, self._fleet.term.fence)
 
     def _note_store_starts(self) -> None:
-        stores = self._home.latest_cluster().having("store")
+        stores = self._home.stores_used_by(self._fleet.blobs)
         starts = reports.store_starts(reports.ask(self._home, stores), stores)
         self._repairer.store_starts = self._repairer.store_starts | starts
 
@@ -442,6 +442,8 @@ class Leader:
     def _clean_up(self) -> None:
         """Apply retention. During a run, this happens only once, to delete what the previous run left."""
         if (ended := self._runs_ended) != self._cleaned_up_after or not self._driver:
+            if current := self._ledger.current():
+                self._ledger.note_old_rollback(current.id)
             fence = self._fleet.term.fence
             keep_runs = self._home.config.keep_runs
             retention.clean_up(

@@ -94,8 +94,7 @@ def cluster_status(home: Home) -> ClusterStatus:
             f"{known.short_of_copies:,} blob(s) lack a copy that cannot be made: "
             "take no store out, and see `graphquilt verify`"
         )
-    if gateways:
-        warnings += _doubts_of_copies(home, gateways, answers, known)
+    warnings += _doubts_of_copies(home, gateways, answers, known)
     if known.unreadable_runs:
         warnings.append(
             f"this version cannot read the record of {_some(known.unreadable_runs)}. A coordinator of this "
@@ -172,10 +171,10 @@ def _doubts_of_copies(
     cluster = home.require_cluster()
     names = [known.leader] if known.leader else [node.name for node in cluster.having("coordinator")]
     leaders = [answers[name] for name in names if name in answers]
-    if not leaders or not any(report.store_catalog for report in answers.values()):
+    if not any(report.store_catalog for report in answers.values()):
         return
     stores = cluster.having("store")
-    if any(leader.store_start for leader in leaders):
+    if not leaders or any(leader.store_start for leader in leaders):
         starts = reports.store_starts(answers, stores)
         if uncounted := [name for name, start in starts.items() if start not in known.counted]:
             yield (
@@ -185,7 +184,9 @@ def _doubts_of_copies(
             return
     # Version 0.3 does not tell of its starts, nor of what it has counted.
     involved = leaders + [answers[store.name] for store in stores if store.name in answers]
-    if not all(report.store_start for report in involved) and not _has_all_copies(home, gateways):
+    if not all(report.store_start for report in involved) and not (
+        gateways and _has_all_copies(home, gateways)
+    ):
         yield (
             "copies may still be lacking, and version 0.3 does not say where: "
             "replace no store until this warning goes, or `graphquilt verify` passes"

@@ -48,6 +48,14 @@ _SETTINGS: Final = "graphquilt.toml"
 _BUCKET_KEEP_HOURS: Final = 24
 
 
+def _store_urls(cluster: ClusterDescription) -> tuple[dict[str, str], dict[str, str]]:
+    """Those of the stores, and those of the workers."""
+    return (
+        {node.name: node.url(Port.STORE) for node in cluster.having("store")},
+        {node.name: node.url(Port.STORE) for node in cluster.having("worker")},
+    )
+
+
 def _local_folder(parent: Path, url: str, *, is_needed: bool = True) -> Path:
     """What this machine keeps for a bucket. Anyone can predict its name, and its scratch holds the graph."""
     name = f"graphquilt-{os.getuid()}-{hashlib.sha256(url.encode()).hexdigest()[:16]}"
@@ -248,12 +256,14 @@ class Home:
         from graphquilt.storage.disk import Disk
         from graphquilt.storage.replicated import ReplicatedBlobs
 
+        stores, workers = _store_urls(self.cluster)
         return ReplicatedBlobs(
-            {node.name: node.url(Port.STORE) for node in self.cluster.having("store")},
+            stores,
             self.credentials.keys(),
             catalog_identity,
             Timing(late) if late else None,
-            workers={node.name: node.url(Port.STORE) for node in self.cluster.having("worker")},
+            workers=workers,
+            latest=lambda: _store_urls(self.latest_cluster()),
             here=Disk(self.data_dir(here) / "store", here, volume=self.volume(here)) if here else None,
         )
 
@@ -262,11 +272,16 @@ class Home:
         from graphquilt.storage.replicated import ReplicatedBlobs
 
         if isinstance(blobs, ReplicatedBlobs):
-            cluster = self.latest_cluster()
-            blobs.include(
-                {node.name: node.url(Port.STORE) for node in cluster.having("store")},
-                {node.name: node.url(Port.STORE) for node in cluster.having("worker")},
-            )
+            blobs.include(*_store_urls(self.latest_cluster()))
+
+    def stores_used_by(self, blobs: "Blobs") -> list[Node]:
+        """Without those that have moved since this client learnt of them, whose old machines it asks."""
+        from graphquilt.storage.replicated import ReplicatedBlobs
+
+        stores = self.latest_cluster().having("store")
+        if not isinstance(blobs, ReplicatedBlobs):
+            return list(stores)
+        return [node for node in stores if blobs.url_of(node.name) == node.url(Port.STORE)]
 
     def precious_blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
         """The blobs that lie in the home itself. A cluster's home has none."""

@@ -633,11 +633,15 @@ class Ledger:
                 return target.record.id
 
     def note_old_rollback(self, run_id: str) -> None:
-        """Version 0.3 rejected the input of a run that it rolled back, but did not mark the run."""
-        while (stored := self.find(run_id)).record.is_accepted:
-            if not self.is_rejected(stored.record) or run_id in self.succession():
+        """A rollback of version 0.3 neither marks the runs that it leaves, nor clears its target."""
+        while (stored := self.find(run_id)).record.state == "published":
+            is_kept = run_id in self.succession()
+            if stored.record.rolled_back and is_kept:
+                self.change(stored, expect={}, rolled_back=False, exit_code=0)
+            elif stored.record.is_accepted and not is_kept and self.is_rejected(stored.record):
+                self.change(stored, expect={}, rolled_back=True, exit_code=RefusedError.exit_code)
+            else:
                 return
-            self.change(stored, expect={}, rolled_back=True, exit_code=RefusedError.exit_code)
 
     def _settle_rollback(self, target: Stored, current: int) -> bool:
         """Every try expects the same revisions, so at most one takes effect. Returns whether one has."""

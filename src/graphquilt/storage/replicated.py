@@ -41,15 +41,18 @@ class ReplicatedBlobs(Blobs):
         workers: Mapping[str, str] | None = None,
         here: Disk | None = None,
         uses_relays: bool = False,
+        latest: Callable[[], tuple[Mapping[str, str], Mapping[str, str]]] | None = None,
     ) -> None:
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker.
 
-        A worker always uses relays where its own link to a store is dead.
+        A worker always uses relays where its own link to a store is dead. `latest` gives the stores and the
+        workers as they are now, if they can change.
         """
         workers = workers or {}
         self._catalog_identity = functools.cache(catalog_identity)
         self._stores = StoreConnections({}, keys, timing or Timing())
         self._here = here
+        self._latest = latest
         self._uses_relays = uses_relays or here is not None
         self._former_rings: list[Ring] = []
         """Workers write by these until they are restarted."""
@@ -69,6 +72,9 @@ class ReplicatedBlobs(Blobs):
             wider = Ring({*ring.names, *stores}, {*ring.workers, *workers})
             self._former_rings.append(ring)
             self.use({**workers, **stores, **self._urls}, wider)
+
+    def url_of(self, node: str) -> str | None:
+        return self._urls.get(node)
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -181,6 +187,13 @@ class ReplicatedBlobs(Blobs):
         if not deep:  # What can be copied at once must not wait for the search on a slow or silent node.
             refs = self._repair(survey(self._stores, self._ring, refs, deep=False, patient=False))
         return self._repair(survey(self._stores, self._ring, refs, deep=deep))
+
+    def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
+        """A store that has moved or been taken out may still answer, but nobody else will look there."""
+        if self._latest:
+            stores, workers = self._latest()
+            self.use({**workers, **stores}, Ring(stores, workers))
+        return super().secure(refs, deep=deep)
 
     def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
         def is_lost(findings: Findings) -> bool:
