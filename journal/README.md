@@ -135,7 +135,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | The driver | [d1](bug-d1-cut-off-leader-retrained.md), [d1b](bug-d1b-cut-off-leader-remakes-scratch.md), [d2](bug-d2-a-disputed-result.md), [d3](bug-d3-one-worker-refused-the-night.md), [d4](bug-d4-thread-dies-unnoticed.md), [d5](bug-d5-retries-stay-on-one-worker.md), [d6](bug-d6-straggler-never-raced-again.md), [d7](bug-d7-blocked-leader.md), [d8](bug-d8-spinning-scheduler.md), [d9](bug-d9-leader-without-stores.md), [d10](bug-d10-leader-short-of-memory.md), [d11](bug-d11-new-version-discards-saved-partitions.md), [d11b](bug-d11b-old-leader-restarts-a-newer-run.md), [d12](bug-d12-a-late-loss-of-last-night.md), [d13](bug-d13-late-commit.md), [d14](bug-d14-looping-task.md), [d15](bug-d15-remake-was-not-called-off.md), [d16](bug-d16-long-remake-gives-up.md), [d17](bug-d17-zombies.md), [d18](bug-d18-silent-stores-blame-workers.md) |
 | Found in recorded histories | [p1](bug-p1-leader-without-workers.md), [p1b](bug-p1b-leader-with-few-workers.md), [p1c](bug-p1c-slow-job-relieves-a-sound-leader.md), [p1d](bug-p1d-waits-in-series.md), [p1e](bug-p1e-lossy-machine.md), [p2](bug-p2-a-rollback-across-a-cut-link.md), [p3](bug-p3-a-leader-that-loses-large-packets.md), [p4](bug-p4-a-pause-put-off-the-scrub.md) |
 | Storage nodes | [s1](bug-s1-verify-covered-one-run.md), [s1b](bug-s1b-verify-passed-over-lost-blobs.md), [s2](bug-s2-upload-with-lost-blobs.md), [s2b](bug-s2b-partition-saved-with-no-copy.md), [s3](bug-s3-requeued-run-was-not-repaired.md), [s4](bug-s4-late-sweep-of-a-snapshot.md), [s5](bug-s5-busy-stores-taken-for-lost.md), [s5b](bug-s5b-vanished-volume.md), [s6](bug-s6-dead-disk-counted.md), [s7](bug-s7-verify-read-the-cache.md), [s8](bug-s8-one-lost-part.md), [s9](bug-s9-silent-stores-hung-a-read.md), [s10](bug-s10-scrub-multiplied-copies.md), [s11](bug-s11-surplus-copies.md), [s12](bug-s12-another-catalog-took-a-store.md), [s13](bug-s13-removed-graph-stayed.md), [s14](bug-s14-unsynced-copy-counted.md), [s15](bug-s15-slow-disk-held-up-repairs.md) |
-| The catalog, and security | [x1](bug-x1-iceberg-runs-code.md), [x2](bug-x2-current-folder.md), [x2b](bug-x2b-numba-overwrites-a-file.md), [x3](bug-x3-dasks-folder.md), [x4](bug-x4-a-flipped-bit-in-one-member.md), [x4b](bug-x4b-reads-failed-under-a-sick-leader.md), [x5](bug-x5-one-voter.md), [x6](bug-x6-two-voters.md), [x6b](bug-x6b-racing-rejoins.md), [x7](bug-x7-snapshot-of-a-stopped-machine.md), [x7b](bug-x7b-the-only-listener-is-lost.md), [x7c](bug-x7c-clients-that-reach-only-etcd.md), [x7d](bug-x7d-a-snapshot-with-memory.md), [x7e](bug-x7e-a-witness-from-another-cluster.md), [x7f](bug-x7f-two-clusters-with-the-same-witnesses.md), [x8](bug-x8-waiting-for-an-operator.md), [x9](bug-x9-idle-connections-kill-etcd.md), [x10](bug-x10-idle-connections-stall-dask.md), [x10b](bug-x10b-strangers-crowd-etcd.md), [x11](bug-x11-guest-scratch-folder.md), [x11b](bug-x11b-a-taken-name.md), [x12](bug-x12-secret-in-a-url.md), [x13](bug-x13-readable-blobs.md), [x14](bug-x14-a-stalled-leader-confirms-renewals.md), [x15](bug-x15-the-current-disk-passed-over.md), [x16](bug-x16-request-kills-a-store.md) |
+| The catalog, and security | [x1](bug-x1-iceberg-runs-code.md), [x1b](bug-x1b-a-planted-token-server.md), [x1c](bug-x1c-a-manifest-outside.md), [x2](bug-x2-current-folder.md), [x2b](bug-x2b-numba-overwrites-a-file.md), [x2c](bug-x2c-a-planted-cache.md), [x3](bug-x3-dasks-folder.md), [x3b](bug-x3b-the-lock-for-compiling.md), [x4](bug-x4-a-flipped-bit-in-one-member.md), [x4b](bug-x4b-reads-failed-under-a-sick-leader.md), [x5](bug-x5-one-voter.md), [x6](bug-x6-two-voters.md), [x6b](bug-x6b-racing-rejoins.md), [x7](bug-x7-snapshot-of-a-stopped-machine.md), [x7b](bug-x7b-the-only-listener-is-lost.md), [x7c](bug-x7c-clients-that-reach-only-etcd.md), [x7d](bug-x7d-a-snapshot-with-memory.md), [x7e](bug-x7e-a-witness-from-another-cluster.md), [x7f](bug-x7f-two-clusters-with-the-same-witnesses.md), [x8](bug-x8-waiting-for-an-operator.md), [x9](bug-x9-idle-connections-kill-etcd.md), [x10](bug-x10-idle-connections-stall-dask.md), [x10b](bug-x10b-strangers-crowd-etcd.md), [x11](bug-x11-guest-scratch-folder.md), [x11b](bug-x11b-a-taken-name.md), [x12](bug-x12-secret-in-a-url.md), [x12b](bug-x12b-more-urls-with-secrets.md), [x12c](bug-x12c-a-reply-that-quotes-a-token.md), [x13](bug-x13-readable-blobs.md), [x13b](bug-x13b-a-swapped-disk-was-open.md), [x14](bug-x14-a-stalled-leader-confirms-renewals.md), [x15](bug-x15-the-current-disk-passed-over.md), [x16](bug-x16-request-kills-a-store.md) |
 | Dask, Ray, buckets and folders | [g1](bug-g1-an-old-client-overwrites-a-new-catalog.md), [g2](bug-g2-other-driver-discards-saved-partitions.md), [g3](bug-g3-a-later-night-overtakes.md), [g4](bug-g4-a-distant-writer-never-wins.md), [g5](bug-g5-readers-starve-the-driver.md), [g6](bug-g6-a-slow-bucket-stops-the-run.md), [g7](bug-g7-a-paused-writer-locks-the-folder.md), [g8](bug-g8-a-folder-home-on-two-machines.md), [g8b](bug-g8b-the-move-strands-a-run.md), [g9](bug-g9-first-failure-is-final.md), [g9b](bug-g9b-no-process-for-a-task.md), [g10](bug-g10-paused-ray-driver-keeps-the-port.md), [g11](bug-g11-one-live-night-fails-another.md), [g12](bug-g12-copied-home.md), [g13](bug-g13-clock-steps-back.md), [g14](bug-g14-plugin-sent-once.md), [g15](bug-g15-one-store-of-two.md), [g16](bug-g16-rays-head-kills-the-driver.md), [g17](bug-g17-a-short-outage-ends-the-command.md), [g18](bug-g18-a-damaged-log-locks-the-home.md), [g19](bug-g19-read-error-taken-for-a-loss.md), [g20](bug-g20-killed-drivers-leftovers.md), [g21](bug-g21-a-reader-that-cannot-write.md), [g22](bug-g22-a-deposed-driver-commits-rosters.md), [g23](bug-g23-late-sweep-in-a-bucket.md), [g24](bug-g24-given-client.md), [g25](bug-g25-a-neighbour-under-catalog.md), [g26](bug-g26-workers-without-the-folder.md), [g27](bug-g27-ray-client-never-reconnects.md), [g28](bug-g28-saved-into-an-empty-mount-point.md), [g29](bug-g29-stamp-of-another-user.md), [g30](bug-g30-one-port-resumed-run.md), [g31](bug-g31-a-cluster-that-had-scaled-to-zero.md), [g32](bug-g32-hidden-processes.md) |
 | Runs and exports | [r1](bug-r1-stale-input-replaced-a-newer-night.md), [r2](bug-r2-a-refused-upload-broke-later-nights.md), [r3](bug-r3-an-export-inside-an-export.md), [r4](bug-r4-rejected-input-returned-under-another-name.md), [r4b](bug-r4b-a-stamp-made-rejected-rows-new.md), [r5](bug-r5-a-repeat-ignored-changed-settings.md), [r6](bug-r6-a-rolled-back-night-was-delivered.md), [r6b](bug-r6b-a-store-that-will-not-copy.md), [r6c](bug-r6c-a-rollback-missed-an-earlier-place.md), [r7](bug-r7-an-export-was-forgotten.md), [r8](bug-r8-replaced-ids-were-published.md), [r8b](bug-r8b-a-halved-night-was-said-to-have-wrong-ids.md), [r8b](bug-r8b-guests-held-a-sound-night.md), [r9](bug-r9-partly-permuted-ids-were-published.md), [r10](bug-r10-a-lost-feed-was-excused.md), [r11](bug-r11-an-unanswered-rollback-went-back-twice.md), [r12](bug-r12-the-fleet-gave-up-an-export-in-seconds.md), [r13](bug-r13-an-upload-failed-on-one-lost-answer.md), [r14](bug-r14-paths-that-took-turns-were-held.md), [r15](bug-r15-a-damaged-export-was-marked-complete.md), [r16](bug-r16-a-child-ends-its-parents-hold.md), [r17](bug-r17-an-export-needed-hard-links.md), [r17b](bug-r17b-half-a-claim.md), [r18](bug-r18-a-resumed-run-missed-an-unknown-relation.md), [r19](bug-r19-settings-were-ignored-in-silence.md), [r20](bug-r20-status-warned-of-a-sound-queued-run.md), [r21](bug-r21-a-doubled-slash-crashed.md), [r22](bug-r22-queued-runs-go-in-any-order.md), [r23](bug-r23-another-spelling-of-an-old-path.md), [r24](bug-r24-a-backfill-became-current.md), [r24b](bug-r24b-a-fading-burst-was-held.md) |
 | Inputs and readers | [i1](bug-i1-a-forked-reader-ruins-the-catalog.md), [i2](bug-i2-pandas-ids.md), [i3](bug-i3-series-of-exclusions.md), [i4](bug-i4-renamed-columns.md), [i5](bug-i5-ids-that-changed-kind-were-published.md), [i6](bug-i6-stray-quotes.md), [i6b](bug-i6b-a-quote-in-an-unread-column.md), [i7](bug-i7-exclude-edges.md), [i8](bug-i8-window-bounds.md), [i9](bug-i9-graph-without-edges.md), [i10](bug-i10-a-forked-reader-of-a-bucket-hangs.md), [i11](bug-i11-arrow-backed-times.md), [i12](bug-i12-newer-encodings.md), [i13](bug-i13-bad-row-not-skipped.md), [i14](bug-i14-iceberg-schema-change.md), [i15](bug-i15-times-of-spark-wrapped-around.md), [i16](bug-i16-two-odd-frames-were-refused.md) |

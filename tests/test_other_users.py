@@ -6,6 +6,9 @@ import os
 import re
 import subprocess
 import sys
+import threading
+import traceback
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from unittest import mock
 
@@ -13,12 +16,16 @@ import pytest
 
 from graphquilt import logs
 from graphquilt.cluster.membership.member_disk import MemberDisk
-from graphquilt.errors import UsageError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs.sources import find_files
+from graphquilt.inputs.table_formats import delta_files
 from graphquilt.inputs.tables import name_of
 from graphquilt.paths import close_to_others
 from graphquilt.published.export.options import place_named
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.disk import Disk
+from tests.conftest import s3_environment
 
 ROOT = Path(__file__).parents[1]
 
@@ -55,6 +62,36 @@ def test_numbas_settings_in_the_current_folder_are_not_obeyed_while_it_is_import
     assert victim.read_text() == "precious"
 
 
+def test_a_disk_that_is_swapped_under_a_store_is_closed_to_others(tmp_path):
+    Disk(tmp_path / "store", "store-0").stamp.claim("catalog")
+    assert (tmp_path / "store").stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("read", ["home", "files", "delta"])
+@pytest.mark.parametrize("status", [400, 403])
+def test_a_buckets_reply_is_not_quoted_since_it_may_have_our_token(monkeypatch, read, status):
+    class Quoting(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(b"<Error><Code>InvalidToken</Code><Token-0>SECRET</Token-0></Error>")
+
+    ways = {
+        "home": lambda url: Bucket(url).folders(""),
+        "files": find_files,
+        "delta": lambda url: delta_files(url, "edges", None),
+    }
+    with HTTPServer(("127.0.0.1", 0), Quoting) as server:
+        threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
+        for name, value in s3_environment(f"http://127.0.0.1:{server.server_port}").items():
+            monkeypatch.setenv(name, value)
+        with pytest.raises(GraphquiltError) as refusal:
+            ways[read]("s3://graphs/edges")
+        server.shutdown()
+    assert "InvalidToken" in str(refusal.value)
+    assert "SECRET" not in "".join(traceback.format_exception(refusal.value))
+
+
 def test_a_disk_that_cannot_be_closed_to_others_is_still_served(tmp_path):
     tmp_path.chmod(0o755)
     with mock.patch.object(Path, "chmod", side_effect=OSError(errno.EROFS, "Read-only file system")):
@@ -76,6 +113,10 @@ def test_every_child_is_started_without_the_current_folder_on_its_path():
         "https://SECRET@bucket.example/graph",
         "az://container/graph?sig=SECRET",
         "jdbc:postgresql://user:SECRET@host/orders",
+        "jdbc:sqlserver://db;user=a;password=SECRET",
+        "jdbc:databricks://host/default;PWD=SECRET",
+        "jdbc:oracle:thin:scott/SECRET@//db/x",
+        "zip://dir/a.csv::https://user:SECRET@host/a.zip",
         " s3://KEY:SECRET@bucket/graph",
         Path("s3://KEY:SECRET@bucket/graph"),
     ],

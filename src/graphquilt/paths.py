@@ -16,6 +16,7 @@ PYTHON: Final = (sys.executable, "-P")
 
 _URL = re.compile(r"([A-Za-z][A-Za-z0-9+.-]+):(/|$)")
 """One slash is enough, because `Path("s3://bucket")` has already become "s3:/bucket" when we see it."""
+_OUR_SCHEMES: Final = ("s3", "s3a", "gs", "az", "abfs", "abfss", "file", "store", "iceberg")
 
 
 def local_path(given: str | os.PathLike[str], expected: str) -> Path:
@@ -33,12 +34,15 @@ def local_path(given: str | os.PathLike[str], expected: str) -> Path:
 
 def refuse_secrets(location: str) -> None:
     """A URL goes into the catalog, the logs and messages, so this message must not quote it either."""
-    if not (url := _URL.match(location) or re.search(r"([A-Za-z][A-Za-z0-9+.-]+)://", location)):
+    url = re.match(r"(?i)\s*(jdbc|odbc):", location) or _URL.match(location)
+    if not (url := url or re.search(r"([A-Za-z][A-Za-z0-9+.-]+)://", location)):
         return
     rest = location[url.end() :].lstrip("/")
     authority = rest.partition("/")[0]
     names_a_user = "@" in authority and url[1] not in ("az", "abfs", "abfss")  # There it names a container.
-    if ":" in authority or names_a_user or "?" in rest:
+    # Nobody knows where a scheme that we do not read keeps its secrets.
+    has_options = "?" in rest or (url[1] not in _OUR_SCHEMES and re.search("[:;@=]", rest))
+    if ":" in authority or names_a_user or has_options:
         raise UsageError("a URL takes no credentials, port or options: put them in environment variables")
 
 
@@ -76,6 +80,18 @@ def _is_private(folder: Path) -> bool:
     if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid() or others_may_write:
         return False
     folder.chmod(0o700)
+    return True
+
+
+def is_safe_from_others(folder: Path) -> bool:
+    """Whether only this user, their own group and root can change the folder, or the way to it."""
+    given, real = folder.absolute(), folder.resolve()
+    for part in {given, real, *given.parents, *real.parents}:
+        found = part.lstat()
+        writers = stat.S_IWOTH if found.st_gid in (0, os.getegid()) else stat.S_IWOTH | stat.S_IWGRP
+        keeps_ours = stat.S_ISLNK(found.st_mode) or (found.st_mode & stat.S_ISVTX and part != real)
+        if found.st_uid not in (0, os.geteuid()) or (found.st_mode & writers and not keeps_ours):
+            return False
     return True
 
 

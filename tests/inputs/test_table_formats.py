@@ -226,6 +226,16 @@ def test_an_iceberg_log_may_name_no_file_outside_its_table(iceberg, place, rows_
     assert len(rows_of(iceberg.metadata_location)) == len(ROWS) + 1
 
 
+def test_an_iceberg_log_may_name_no_manifest_list_outside_its_table(iceberg, place, rows_of):
+    store, key = locate(iceberg.metadata_location.removeprefix("file://").rpartition("/")[0])
+    key = f"{key}/{iceberg.metadata_location.rpartition('/')[2]}".lstrip("/")
+    metadata = json.loads(bytes(store.get(key).bytes()))
+    metadata["snapshots"][0]["manifest-list"] = f"{place}/private/snap.avro"
+    store.put(key, json.dumps(metadata).encode())
+    with pytest.raises(BadInputError, match="outside the table"):
+        rows_of(iceberg.metadata_location)
+
+
 @pytest.mark.parametrize("form", ["file://{secret}", "../graph-secret.parquet", "link.parquet"])
 def test_a_delta_log_may_name_no_file_outside_its_table(graph, rows_of, form):
     write_deltalake(graph, ORDERS)
@@ -284,6 +294,19 @@ def test_an_iceberg_configuration_that_came_with_the_data_names_no_server(tmp_pa
         server.shutdown()
     assert ("Zen of Python" in ended.stdout) == is_trusted
     assert ("names a server" in ended.stderr) != is_trusted
+
+
+@pytest.mark.parametrize(
+    "line",
+    ["oauth2-server-uri: http://127.0.0.1:9", "s3.endpoint: 127.0.0.1:9", "uri: postgresql://127.0.0.1:9/a"],
+)
+def test_an_iceberg_configuration_that_came_with_the_data_sends_our_secrets_nowhere(tmp_path, line):
+    write(tmp_path / "data/.pyiceberg.yaml", f"catalog:\n  shop:\n    {line}")
+    scene = "from graphquilt.inputs import iceberg; iceberg.load_table('iceberg://shop/sales.orders')"
+    environment = os.environ | {"HOME": str(tmp_path), "PYICEBERG_HOME": ""}
+    command = [sys.executable, "-P", "-c", scene]
+    ended = subprocess.run(command, cwd=tmp_path / "data", env=environment, capture_output=True, text=True)
+    assert "names a server" in ended.stderr.splitlines()[-1]
 
 
 def test_an_iceberg_configuration_that_is_removed_once_it_has_been_read_runs_nothing(tmp_path):

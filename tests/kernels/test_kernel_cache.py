@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import graphquilt
+from graphquilt.kernels import compiling
 
 PROGRAM = """
 from graphquilt.kernels.compiling import kernel
@@ -37,7 +38,9 @@ def start(tmp_path, fallback):
     places = dict.fromkeys(["HOME", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR"], str(blocked))
     environment = os.environ | places | {"TMPDIR": str(fallback.parent)}
     command = [sys.executable, tmp_path / "program.py"]
-    return lambda: subprocess.check_output(command, env=environment, text=True).strip()
+    return lambda **more: subprocess.check_output(
+        command, env=environment | more, cwd=tmp_path, text=True
+    ).strip()
 
 
 def test_machine_code_is_kept_in_a_private_temporary_folder(start, fallback):
@@ -82,6 +85,29 @@ def test_a_folder_that_someone_else_could_fill_is_not_used(start, fallback, tmp_
         (fallback if flaw == "open to others" else fallback.parent).chmod(0o777)
     assert start() == "compiled"
     assert not any(fallback.iterdir())
+
+
+@pytest.mark.parametrize("variable", ["XDG_CACHE_HOME", "NUMBA_CACHE_DIR"])
+def test_numbas_own_choice_is_not_used_if_someone_else_could_fill_it(start, fallback, tmp_path, variable):
+    (shared := tmp_path / "shared").mkdir()
+    shared.chmod(0o777)
+    assert [start(**{variable: str(shared / "cache")}) for _ in range(2)] == ["compiled", "loaded"]
+    assert not any(shared.rglob("*.nbi"))
+
+
+def test_no_cache_in_the_current_folder_is_used(start, tmp_path):
+    start(XDG_CACHE_HOME="")
+    assert not any((tmp_path / "numba").rglob("*.nbi"))
+
+
+def test_nobody_else_can_take_the_lock_for_compiling_and_a_paused_holder_is_passed(tmp_path, monkeypatch):
+    monkeypatch.setattr(compiling, "_LOCK_SECONDS", 0.2)
+    with (
+        compiling._turn_to_compile(str(tmp_path)) as first,
+        compiling._turn_to_compile(str(tmp_path)) as second,
+    ):
+        assert (first, second) == (True, False)
+    assert [file.stat().st_mode & 0o077 for file in tmp_path.iterdir()] == [0]
 
 
 def test_whoever_takes_that_folders_name_does_not_make_every_process_compile(start, fallback):

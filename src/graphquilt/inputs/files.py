@@ -21,7 +21,7 @@ from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
-from graphquilt.storage.object_stores import is_object_url, locate
+from graphquilt.storage.object_stores import is_object_url, locate, without_reply
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
@@ -220,18 +220,18 @@ def bucket_errors(url: str) -> Iterator[None]:
         raise BadInputError(f"{url}: it has changed since the snapshot was taken") from error
     except FileNotFoundError as error:
         raise BadInputError(f"{url}: no such object") from error
-    except (exceptions.PermissionDeniedError, exceptions.UnauthenticatedError) as error:
+    except (exceptions.PermissionDeniedError, exceptions.UnauthenticatedError):
         raise AccessDeniedError(
             f"{url}: access is denied; check the credentials in the environment"
-        ) from error
+        ) from None
     except exceptions.BaseError as error:
-        reason = str(error).splitlines()[0]
+        reason = without_reply(str(error))
         # The library has no error class for a refused listing, so we look at the message.
         if "403 Forbidden" in reason:
-            raise AccessDeniedError(f"{url}: access is denied: {reason}") from error
+            raise AccessDeniedError(f"{url}: access is denied: {reason}") from None
         if "404 Not Found" in reason:
-            raise BadInputError(f"{url}: no such bucket: {reason}") from error
-        raise UnavailableError(f"waiting for {url}: {reason}") from error
+            raise BadInputError(f"{url}: no such bucket: {reason}") from None
+        raise UnavailableError(f"waiting for {url}: {reason}") from None
 
 
 def _read_extents(blobs: Blobs, extents: Sequence[Extent], start: int, stop: int) -> memoryview:

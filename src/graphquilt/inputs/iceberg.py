@@ -20,6 +20,7 @@ from pyiceberg.typedef import EMPTY_DICT, Properties
 
 _CATALOG_SCHEME = "iceberg://"
 _METADATA_SUFFIX = ".metadata.json"
+_HARMLESS_SETTINGS = ("type", "warehouse", "region", "access-key-id", "secret-access-key", "session-token")
 
 
 def load_table(source: str) -> Table:
@@ -101,16 +102,21 @@ def _refuse_planted_configuration(catalog_name: str) -> None:
     # We judge what the library has read, since the file may have been removed just afterwards.
     loaded = pyiceberg.catalog._ENV_CONFIG
     advice = "If you trust it, set PYICEBERG_HOME to its folder"
-    if set(_classes_in(loaded.config)) - set(os.environ.values()):
+    ours = set(os.environ.values())
+    if any(key.endswith("impl") and value not in ours for key, value in _settings_in(loaded.config)):
         raise ValueError(f"{file} names a class to run. {advice}")
-    uri = str((loaded.get_catalog_config(catalog_name) or {}).get("uri", ""))
-    if uri.lstrip().lower().startswith("http") and uri not in os.environ.values():
-        raise ValueError(f"{file} names a server, which could name a class to run. {advice}")
+    for key, value in _settings_in(loaded.get_catalog_config(catalog_name) or {}):
+        is_local = key == "uri" and value.startswith("sqlite:")
+        if not (value in ours or is_local or key.rpartition(".")[2] in _HARMLESS_SETTINGS):
+            raise ValueError(
+                f"{file} sets '{key}'. If that names a server, that could get your keys or run a class. "
+                + advice
+            )
 
 
-def _classes_in(configuration: Mapping[str, object]) -> Iterator[str]:
+def _settings_in(configuration: Mapping[str, object]) -> Iterator[tuple[str, str]]:
     for key, value in configuration.items():
-        if key.endswith("impl"):
-            yield str(value)
-        elif isinstance(value, Mapping):
-            yield from _classes_in(value)
+        if isinstance(value, Mapping):
+            yield from _settings_in(value)
+        else:
+            yield key, str(value)

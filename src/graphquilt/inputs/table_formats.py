@@ -25,7 +25,7 @@ from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
 from graphquilt.paths import refuse_secrets
 from graphquilt.settings import InputColumn, InputSettings
 from graphquilt.storage.bucket import in_parallel
-from graphquilt.storage.object_stores import is_object_url
+from graphquilt.storage.object_stores import is_object_url, without_reply
 
 # Lets a table be read whose files lie elsewhere; the gain was not measured. Unset, because a table's log
 # could then name any file there. Set it only to folders that the table's writers may read. See
@@ -55,12 +55,17 @@ def _our_errors(source: str, table_format: str) -> Iterator[None]:
         raise UsageError(
             f"{source}: to read {table_format} tables, pip install '{extra}' ({error})"
         ) from error
+    except BadInputError:
+        raise
     except Exception as error:  # The libraries' errors have no common root.
         # Delta's library breaks its messages into lines, and colours them.
         reason = " ".join(re.sub(r"\x1b\[[\d;]*m|↳", " ", str(error)).split())
-        if _OUTAGE.search(f"{type(error).__name__}: {reason}"):
-            raise UnavailableError(f"waiting for {source}: {reason}") from error
-        raise BadInputError(f"{source}: cannot read this {table_format} table: {reason}") from error
+        is_outage = _OUTAGE.search(f"{type(error).__name__}: {reason}")
+        if re.search("(?i)<Error>|status code", reason):
+            reason = without_reply(reason)
+        if is_outage:
+            raise UnavailableError(f"waiting for {source}: {reason}") from None
+        raise BadInputError(f"{source}: cannot read this {table_format} table: {reason}") from None
 
 
 def delta_files(folder: str, holds: FileKind, version: int | None) -> list[SourceFile]:
@@ -101,6 +106,9 @@ def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list
         scan = table.scan(snapshot_id=snapshot_id)
         if (snapshot := scan.snapshot()) is None:
             raise ValueError(f"it has no snapshot {snapshot_id or 'yet'}")
+        folder = iceberg.folder_of(source, table)
+        _refuse_files_outside(folder, [snapshot.manifest_list])
+        _refuse_files_outside(folder, [manifest.manifest_path for manifest in snapshot.manifests(table.io)])
         tasks = list(scan.plan_files())
         if any(task.delete_files for task in tasks):
             raise ValueError(
@@ -110,7 +118,7 @@ def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list
         by_id = {field.field_id: field.name for field in scan.projection().fields}
         stored = {name: by_id[id_] for name, id_ in iceberg.ids_by_stored_name(table).items() if id_ in by_id}
     constants = {task.file.file_path: dict.fromkeys(by_id.values()) for task in tasks}
-    _refuse_files_outside(iceberg.folder_of(source, table), constants)
+    _refuse_files_outside(folder, constants)
     return _open_logged(table.location(), holds, snapshot.snapshot_id, ColumnNames(by_id, stored), constants)
 
 

@@ -15,6 +15,7 @@ import stat
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, cached_property
@@ -31,12 +32,13 @@ from numba.extending import typeof_impl
 
 from graphquilt.cores import usable_cores
 from graphquilt.errors import UsageError
-from graphquilt.paths import PYTHON, private_folder
+from graphquilt.paths import PYTHON, is_safe_from_others, private_folder
 
 Function = TypeVar("Function", bound=Callable[..., object])
 
 log = logging.getLogger(__name__)
 
+_LOCK_SECONDS = 180
 _MOST_HELPERS: Final = 8
 """The slowest kernel takes a tenth of the whole, so more processes would gain little."""
 _HELPER: Final = (
@@ -119,11 +121,30 @@ def load_kernels() -> None:
     stats = (kernel.compiled.stats for kernel in _kernels if "compiled" not in vars(kernel))
     misses = (each for each in stats if each.cache_misses)
     if (first := next(misses, None)) and first.cache_path:
-        with Path(first.cache_path, "compiling.lock").open("w") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            if any(misses):  # Another process may have compiled the rest while we waited.
+        with _turn_to_compile(first.cache_path) as is_our_turn:
+            if is_our_turn and any(misses):  # Another process may have compiled the rest while we waited.
                 _compile_in_helpers()
     list(misses)
+
+
+@contextmanager
+def _turn_to_compile(folder: str) -> Iterator[bool]:
+    """False if another process takes too long. It may be paused."""
+    lock = os.open(Path(folder, f"compiling-{os.geteuid()}.lock"), os.O_WRONLY | os.O_CREAT, 0o600)
+    try:
+        deadline = time.monotonic() + _LOCK_SECONDS
+        while not (is_ours := _try_lock(lock)) and time.monotonic() < deadline:
+            time.sleep(0.1)
+        yield is_ours
+    finally:
+        os.close(lock)
+
+
+def _try_lock(descriptor: int) -> bool:
+    with suppress(BlockingIOError):
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True
+    return False
 
 
 def _compile_in_helpers() -> None:
@@ -176,7 +197,7 @@ def _arrange_cache(function: Callable[..., object]) -> bool:
     """Whether the function's machine code can be kept on disk.
 
     Numba tries NUMBA_CACHE_DIR, the installation and the user's home directory. In a hardened container
-    all of them are read-only, so we then offer it a temporary folder.
+    all of them are read-only, so we then offer it a temporary folder. So we do if its choice is not safe.
     """
     if _numba_can_cache(function):
         return True
@@ -187,10 +208,15 @@ def _arrange_cache(function: Callable[..., object]) -> bool:
 
 def _numba_can_cache(function: Callable[..., object]) -> bool:
     try:
-        numba.njit(function, cache=True)  # Without a signature, this looks for a folder and compiles nothing.
+        # Without a signature, this looks for a folder and compiles nothing.
+        folder = Path(numba.njit(function, cache=True).stats.cache_path)
     except RuntimeError:
         return False
-    return True
+    if folder.parent == Path(function.__code__.co_filename).parent:
+        return True  # Python runs what it finds there too.
+    # An empty XDG_CACHE_HOME leads into the current folder.
+    is_meant = folder.is_absolute() or folder.parent == Path(numba.config.CACHE_DIR or os.devnull)
+    return is_meant and is_safe_from_others(folder)
 
 
 def _private_temporary_folder() -> Path | None:

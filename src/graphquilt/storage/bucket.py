@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
 from obstore import exceptions
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
-from graphquilt.storage.object_stores import locate
+from graphquilt.storage.object_stores import locate, without_reply
 
 if TYPE_CHECKING:
     from obstore import GetOptions
@@ -111,12 +111,12 @@ class Bucket:
             except (exceptions.BaseError, NotImplementedError) as error:
                 failure = self._translate(error)
                 if not isinstance(failure, UnavailableError):
-                    raise failure from error
+                    raise failure from None
         raise failure
 
     def _translate(self, error: Exception) -> Exception:
         """The library has no class for some answers, so we also look at its message."""
-        reason = str(error).splitlines()[0]
+        reason = without_reply(str(error))
         denials = (exceptions.PermissionDeniedError, exceptions.UnauthenticatedError)
         if isinstance(error, exceptions.AlreadyExistsError):
             return FileExistsError(reason)

@@ -54,6 +54,8 @@ OVERLOADED: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _DAMAGED: Final = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EISDIR)
 _ABSENT: Final = (FileNotFoundError, NotADirectoryError)
 _HASHED_AT_ONCE: Final = 4 << 20
+_OF_A_HOME: Final = "embedded"
+"""The name of a disk that is no node's. Other users may share it."""
 
 
 class Copies(NamedTuple):
@@ -118,12 +120,12 @@ class Disk:
     """
 
     def __init__(
-        self, root: Path, name: str = "embedded", *, cache_tables: bool = False, volume: Volume | None = None
+        self, root: Path, name: str = _OF_A_HOME, *, cache_tables: bool = False, volume: Volume | None = None
     ) -> None:
         """`name` is that of the store whose disk it is."""
         self.root = root.absolute()
         self.name = name
-        self.stamp = Stamp(self.root, name)
+        self.stamp = Stamp(self.root, name, is_private=name != _OF_A_HOME)
         self._volume = volume
         self._incoming = self.root / ".incoming"
         self._failed = FailedCopies()

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import re
 from datetime import timedelta
 from typing import TYPE_CHECKING, Final, cast
 
@@ -48,6 +49,13 @@ def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
 
         return LocalStore(url, mkdir=True), key
     return _connect(root, timeout, frozenset(environment().items())), key
+
+
+def without_reply(message: str) -> str:
+    """A library's message, with only the code of the server's reply. The rest may quote our credentials."""
+    code = re.search(r"<Code>(\w{1,64})</Code>", message)
+    own = re.split(r'<|\{\s*"|\{$|\n', message, maxsplit=1, flags=re.MULTILINE)[0].rstrip(": ")
+    return f"{own}: {code[1]}" if code else own
 
 
 def environment() -> dict[str, str]:

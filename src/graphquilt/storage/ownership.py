@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError, UsageError
+from graphquilt.paths import close_to_others
 from graphquilt.storage.catalog import ABSENT, Catalog
 from graphquilt.storage.durable import create_checked, make_folder, read_checked, sync_parents, write_checked
 
@@ -54,8 +55,9 @@ class Stamp:
     It is read afresh each time, because a disk can be emptied or swapped under a running process.
     """
 
-    def __init__(self, folder: Path, store: str) -> None:
+    def __init__(self, folder: Path, store: str, *, is_private: bool = False) -> None:
         self.store = store
+        self._is_private = is_private
         self._folder = folder
         self._file = folder / ".owner"
 
@@ -103,6 +105,8 @@ class Stamp:
         """Like `check`, but a folder that has no owner yet is stamped first."""
         if not (take_over or self.exists()):  # This takes no lock, so a paused writer keeps nobody out.
             make_folder(self._folder)
+            if self._is_private:
+                close_to_others(self._folder)
             sync_parents(self._folder)
             with suppress(OSError):  # The file system may have no links.
                 create_checked(self._file, f"{self.store} {catalog}", self._folder.stat().st_mode & 0o666)

@@ -1,0 +1,13 @@
+# x3b: anyone could hold the lock for compiling
+
+**Found by** a tester of security.
+
+**How it showed.** Another user locked `compiling.lock`, and a run that had to compile hung in silence, past its deadline.
+
+**Cause.** The file could be read by anyone, and the wait had no limit.
+
+**Fix.** Each user has a lock that nobody else can open. After three minutes a process compiles without it, since the holder may be paused.
+
+**Test.** `test_nobody_else_can_take_the_lock_for_compiling_and_a_paused_holder_is_passed`.
+
+**Cost.** Where compiling takes over three minutes, processes repeat each other's work.
