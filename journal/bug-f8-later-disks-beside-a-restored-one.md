@@ -1,4 +1,4 @@
-# f8: two later disks do not bring a catalog back beside a restored one (open)
+# f8: two later disks did not bring a catalog back beside a restored one (open in part)
 
 **Who found it.** A tester who tried to break the fix of [f4](bug-f4-a-foreign-disk-counted-as-a-voter.md).
 
@@ -6,10 +6,18 @@
 `cluster resume` failed after two minutes, and nothing said why. Nothing was seen to be lost. With the third folder moved aside too, the later catalog comes back.
 
 **The cause.** f4 tells catalogs apart by etcd's ID, which a backup shares. So the third disk counts as a sound voter, and only one of the two later disks is started, to vote with it.
-If those two still know each other's identities, etcds with different histories meet in one group. Only a stall was seen from that.
+If those two still know each other's identities, etcds with different histories meet in one group. We have seen them form a quorum so.
 
-**Why it is open.** No fix was written. The obvious one is to count a disk of another [era](bug-f2-a-restored-catalog-took-the-later-disks.md) as empty, as f4 does with another catalog's.
-But two *older* backups beside the one current disk differ in era in just the same way, and there the sound disk must win: that fix would trade a stall for lost commits.
-A safe one must know where each era branched off, and whether a disk has commits beyond that. The runbook now says to move the other folder aside.
+**The fix.** Each disk now [notes](bug-f2-a-restored-catalog-took-the-later-disks.md) the catalog's revision and its last restart. If two disks have both passed the later of their restarts, and name different ones, their histories have parted.
+A disk that only lags, such as an older backup, never looks like that. A member whose history most disks do not share runs no etcd, and says why. The others wait until it has stopped, and then count its disk as empty.
+It joins them afterwards, and its disk is set aside with a warning.
 
-**The test.** `test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_one` is expected to fail.
+**Not taken.** Counting a disk of another era as empty. Two *older* backups beside the one current disk differ in era in just the same way, and there the sound disk must win.
+
+**The tests.** `test_two_disks_that_are_known_to_be_later_outvote_a_restored_one_which_is_kept` and `test_a_disk_that_only_lags_contradicts_no_other`.
+
+**The cost.** One more field in a report, which 0.3 ignores. One disk of each history no longer make a quorum, even with `cluster resume`.
+
+**Still open.** A disk of 0.3 has no note, and any other's is up to five seconds old. A later disk whose note does not reach the restore looks like an older backup, and behaves as before.
+So does one beside a restored catalog that has since passed its revision, and then restarted again. Nothing was tried for that: it would take each disk's whole list of restarts.
+`test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_one`, whose disks are one commit later, is expected to fail.

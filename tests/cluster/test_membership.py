@@ -451,6 +451,60 @@ def test_a_disk_that_notes_no_era_is_set_aside_only_if_it_did_not_follow_this_on
     eventually(disk_of(members, B).folders_set_aside)
 
 
+@pytest.mark.parametrize("third", ["restarts", "keeps running"])
+def test_two_disks_that_are_known_to_be_later_outvote_a_restored_one_which_is_kept(
+    members: LocalCluster, tmp_path: Path, third: str
+) -> None:
+    def go_on(key: str, *names: str) -> None:
+        write(members, key, through=A)
+        with connect(members, A) as catalog:
+            revision = max(catalog.commit(expect={}, put={f"test/{key}": b"x"}) for _ in range(20))
+        disks = [disk_of(members, name) for name in names]
+        eventually(lambda: all(disk.position(disk.slot()).revision >= revision for disk in disks))
+
+    for name in (A, B):
+        members.back_up(name)
+    go_on("precious", A, B)
+    members.kill(*MEMBERS)
+    for name in (A, B):
+        shutil.copytree(disk_of(members, name).folder, tmp_path / name)
+        members.restore(name)
+    members.wipe(C)
+    members.start(*MEMBERS)
+    eventually(lambda: all(map(members.report, MEMBERS)))
+    starting.resume(members.home)
+    assert_whole(members, set())
+    go_on("after the restore", C)
+
+    stopped = MEMBERS if third == "restarts" else (A, B)
+    members.kill(*stopped)
+    for name in (A, B):
+        shutil.rmtree(folder := disk_of(members, name).folder)
+        (tmp_path / name).rename(folder)
+    members.start(*stopped)
+    eventually(lambda: all(map(members.report, MEMBERS)))
+    starting.resume(members.home)
+    assert_whole(members, {"precious"})
+    folder, logs = disk_of(members, C).folder, "set-aside-*/member/wal/*.wal"
+    eventually(lambda: any(b"after the restore" in log.read_bytes() for log in folder.glob(logs)))
+
+
+@pytest.mark.parametrize(
+    ("one", "other", "expected"),
+    [
+        ((9, 0, ""), (7, 5, "x"), True),
+        ((9, 5, "y"), (7, 5, "x"), True),
+        ((4, 0, ""), (7, 5, "x"), False),
+        ((6, 5, "x"), (9, 7, "y"), False),
+        ((6, 5, "x"), (9, 5, "x"), False),
+        ((0, 0, ""), (9, 5, "x"), False),
+    ],
+)
+def test_a_disk_that_only_lags_contradicts_no_other(one: tuple, other: tuple, expected: bool) -> None:
+    first, second = reports.Position(*one), reports.Position(*other)
+    assert first.contradicts(second) == second.contradicts(first) == expected
+
+
 @pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
 def test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_one(
     members: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

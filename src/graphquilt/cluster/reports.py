@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
-from typing import Final, Literal
+from typing import Final, Literal, NamedTuple
 
 import httpx
 from pydantic import Field, ValidationError
@@ -23,6 +23,19 @@ NO_LEADER: Final = "a coordinator to join"
 _TIMEOUT_SECONDS: Final = 1.5
 
 DiskState = Literal["empty", "sound", "suspect"]
+
+
+class Position(NamedTuple):
+    """A revision of the catalog, and the revision and the name of its last restart up to that."""
+
+    revision: int = 0
+    restarted_at: int = 0
+    restart: str = ""
+
+    def contradicts(self, other: "Position") -> bool:
+        """Whether they cannot be of one history. There, both would know of the later restart."""
+        have_passed_both = min(self.revision, other.revision) >= max(self.restarted_at, other.restarted_at)
+        return have_passed_both and self.restart != other.restart
 
 
 class RoleState:
@@ -64,6 +77,8 @@ class NodeReport(Frozen):
     """The count of heartbeats on its disk."""
     catalog_id: int | None = None
     """etcd's ID for the catalog on its disk."""
+    catalog_position: Position = Position()
+    """How far its disk is known to have followed that catalog."""
     catalog_peer_url: str | None = None
     """That of the identity whose data is on its disk."""
     catalog_voters: list[str] = Field(default_factory=list)

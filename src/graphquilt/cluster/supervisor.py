@@ -29,7 +29,7 @@ from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.cluster.membership.starting import PERMIT_PATH
 from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Witness
-from graphquilt.cluster.reports import REPORT_PATH, NodeReport
+from graphquilt.cluster.reports import REPORT_PATH, NodeReport, Position
 from graphquilt.cluster.role_process import RoleProcess
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Node, Port, Role
@@ -121,6 +121,7 @@ class Supervisor:
         by_catalog = {}
         owner = None
         count = catalog_id = None
+        position = Position()
         member = self._member
         with suppress(OSError):  # A node whose disk has failed still reports.
             heartbeats = self._witness.counts()
@@ -129,6 +130,7 @@ class Supervisor:
             if member and (slot := member.disk.slot()):
                 count = member.disk.count(slot).heartbeats
                 catalog_id = member.disk.catalog(slot)
+                position = member.disk.position(slot)
         return NodeReport(
             name=self._node.name,
             pgid=os.getpgrp(),
@@ -140,6 +142,7 @@ class Supervisor:
             catalog_disk_is_old=bool(member and member.disk.is_condemned()),
             catalog_count=count,
             catalog_id=catalog_id,
+            catalog_position=position,
             catalog_peer_url=self._node.url(SLOTS[slot]) if member and (slot := member.disk.slot()) else None,
             catalog_voters=member.voters if member else [],
             catalog_set_aside=member.disk.folders_set_aside() if member else [],

@@ -222,8 +222,8 @@ class Admin:
         found = self._call("kv/range", key=_text(key)).get("kvs")
         return int(found[0]["mod_revision"]) if found else 0
 
-    def newest(self, folder: str, up_to: int = 0) -> tuple[int, str]:
-        """The catalog's revision, and the key in this `folder/` that was made last, but not after `up_to`."""
+    def newest(self, folder: str, up_to: int = 0) -> tuple[int, int, str]:
+        """The catalog's revision, and that and the name of the last key made in `folder/` by `up_to`."""
         answer = self._call(
             "kv/range",
             key=_text(folder),
@@ -233,9 +233,9 @@ class Admin:
             sort_order="DESCEND",
             limit=1,
         )
-        return int(answer["header"]["revision"]), b64decode(
-            answer.get("kvs", [{}])[0].get("key", "")
-        ).decode()
+        (found,) = answer.get("kvs", [{}])
+        name = b64decode(found.get("key", "")).decode().removeprefix(folder)
+        return int(answer["header"]["revision"]), int(found.get("create_revision", 0)), name
 
     def put(self, key: str, value: str = "") -> None:
         self._call("kv/put", _COMMIT_SECONDS, key=_text(key), value=_text(value))

@@ -15,7 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final, Literal, NamedTuple
 
-from graphquilt.cluster.reports import DiskState
+from graphquilt.cluster.reports import DiskState, Position
 from graphquilt.home import Port
 from graphquilt.storage.durable import (
     overwrite_checked,
@@ -42,13 +42,6 @@ class Count(NamedTuple):
     heartbeats: int = 0
     witnessed: bool = False
     """Whether a majority of its witnesses were listening."""
-
-
-class Position(NamedTuple):
-    """A revision of the catalog, and the name of its last restart before that."""
-
-    revision: int = 0
-    restart: str = ""
 
 
 Mark = Literal["later", "unproven"]
@@ -171,12 +164,12 @@ class MemberDisk:
 
     def position(self, slot: str) -> Position:
         """How far the slot was last known to have followed the catalog. Version 0.3 notes nothing."""
-        revision, _, restart = (read_checked(self.folder / slot / "position") or "0").partition(" ")
-        return Position(int(revision), restart)
+        revision, restarted_at, restart = (read_checked(self.folder / slot / "position") or "0 0 ").split(" ")
+        return Position(int(revision), int(restarted_at), restart)
 
     def record_position(self, slot: str, position: Position) -> None:
         if position != self.position(slot):
-            overwrite_checked(self.folder / slot / "position", f"{position.revision} {position.restart}")
+            overwrite_checked(self.folder / slot / "position", " ".join(map(str, position)))
 
     def mark(self, slot: str, mark: Mark) -> None:
         replace_file(self.folder / slot / mark, b"")

@@ -9,7 +9,8 @@ import secrets
 from typing import Final
 
 from graphquilt.cluster.membership.etcd import Admin
-from graphquilt.cluster.membership.member_disk import MemberDisk, Position
+from graphquilt.cluster.membership.member_disk import MemberDisk
+from graphquilt.cluster.reports import Position
 
 _PREFIX: Final = "restarts/"
 
@@ -20,8 +21,8 @@ def record(catalog: Admin) -> None:
 
 def position(catalog: Admin, up_to: int = 0) -> Position:
     """Where the catalog is, or where it was at an earlier revision."""
-    revision, key = catalog.newest(_PREFIX, up_to)
-    return Position(min(revision, up_to or revision), key.removeprefix(_PREFIX))
+    revision, restarted_at, restart = catalog.newest(_PREFIX, up_to)
+    return Position(min(revision, up_to or revision), restarted_at, restart)
 
 
 def judge(disk: MemberDisk, slot: str, catalog: Admin) -> None:

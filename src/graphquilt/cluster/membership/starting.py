@@ -29,6 +29,10 @@ ITS_OWN_CATALOG: Final = (
     "an operator, since its disk holds another catalog than most members' do: "
     "put back the other members' folders too, or move this one's `catalog` folder aside"
 )
+_ITS_OWN_HISTORY: Final = (
+    "most members to go on without it, since a restore has parted its disk's history from another's: "
+    "start them, or put back their folders too"
+)
 PERMIT_PATH: Final = "/permit"
 _PERMISSION_SECONDS: Final = 10.0
 """A permission expires quickly, because it applies to the state that the operator saw."""
@@ -124,7 +128,9 @@ class Starter:
         age = self._check_age(answers)
         if self._is_outnumbered(answers):
             return Start.WAIT, ITS_OWN_CATALOG
-        for name in self._other_catalogs(answers):  # Such a disk is of no use to ours.
+        if objection := self._objection_to_rivals(answers):
+            return Start.WAIT, objection
+        for name in {*self._other_catalogs(answers), *self._rivals(answers)}:  # They are of no use to ours.
             answers[name] = answers[name].model_copy(
                 update={"catalog_disk": "empty", "catalog_disk_is_old": False}
             )
@@ -162,7 +168,8 @@ class Starter:
 
     def is_alone(self) -> bool:
         answers = reports.ask(self._home, self._witnesses)
-        return self._lacks_company(answers) or self._is_outnumbered(answers)
+        is_unwanted = self._is_outnumbered(answers) or self._objection_to_rivals(answers) == _ITS_OWN_HISTORY
+        return self._lacks_company(answers) or is_unwanted
 
     def highest_count(self) -> int:
         """The highest count of heartbeats that this member's disk, or any witness that answers, has."""
@@ -179,6 +186,31 @@ class Starter:
     def _is_outnumbered(self, answers: Mapping[str, NodeReport]) -> bool:
         disks = Counter(self._other_catalogs(answers).values())
         return max(disks.values(), default=0) >= majority_of(len(self._members))
+
+    def _rivals(self, answers: Mapping[str, NodeReport]) -> list[str]:
+        """The members whose disks hold our catalog, but a history of it that has parted from ours."""
+        if (slot := self._disk.slot()) is None:
+            return []
+        own, catalog = self._disk.position(slot), self._disk.catalog(slot)
+        same = (each for each in answers.values() if each.catalog_id == catalog)
+        return [each.name for each in same if own.contradicts(each.catalog_position)]
+
+    def _objection_to_rivals(self, answers: Mapping[str, NodeReport]) -> str | None:
+        """Raft would mix two histories. So only that of most disks runs, once the other has stopped."""
+        if not (rivals := self._rivals(answers)):
+            return None
+        with_data = {name for name, each in answers.items() if each.catalog_disk in ("sound", "suspect")}
+        allies = with_data.difference(rivals, self._other_catalogs(answers))
+        if 1 + len(allies) < majority_of(len(self._members)):
+            return _ITS_OWN_HISTORY
+        if names := ", ".join(
+            each for each in rivals if answers[each].waiting.get("catalog") != _ITS_OWN_HISTORY
+        ):
+            return (
+                f"{names} to give way, since a restore has parted the histories of their disks: "
+                "if this lasts, move aside the `catalog` folder that you do not want"
+            )
+        return None
 
     def _lacks_company(self, answers: Mapping[str, NodeReport]) -> bool:
         """Whether a member is silent, and too few of the others could vote. Then no etcd may run and wait.
