@@ -15,7 +15,7 @@ from typing import Any, NamedTuple, Self, overload
 
 import numpy as np
 import pyarrow as pa
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from graphquilt.errors import (
     AccessDeniedError,
@@ -450,9 +450,10 @@ class Run:
 
         `with_bias` ranks as `recommend` does, by the cosine plus each node's bias. So does a `relation`.
         """
-        queries = np.array(vectors, np.float32, order="C", ndmin=2)
-        if queries.shape[1:] != (DIMENSION,) or not np.isfinite(queries).all():
-            raise UsageError(f"expected finite vectors of {DIMENSION} numbers, found shape {queries.shape}")
+        given = np.array(vectors, np.float64, order="C", ndmin=2)
+        if given.shape[1:] != (DIMENSION,) or not np.isfinite(given).all():
+            raise UsageError(f"expected finite vectors of {DIMENSION} numbers, found shape {given.shape}")
+        queries = _near_one(given).astype(np.float32)
         with_bias = with_bias or relation is not None
         search = Search(type=among, k=k, with_bias=with_bias, relation=relation, exact=exact)
         return Rankings(range(len(queries)), self._search(search, unit(queries), [set()] * len(queries)))
@@ -519,13 +520,15 @@ class Run:
         ends: dict[str, list[tuple[Id, float]]] = {}
         for type, id, *weight in edges:
             ends.setdefault(type, []).append((id, float(weight[0]) if weight else 1.0))
-        total = np.zeros(DIMENSION)
+        known_weights, vectors = [np.empty(0)], [np.empty((0, DIMENSION), np.float32)]
         for type, pairs in ends.items():
             weights = np.array([weight for _, weight in pairs])
             if not (np.isfinite(weights) & (weights >= 0)).all():
                 raise UsageError(f"the weights of edges to {type} must be finite and not negative")
             found = self.find(type, [id for id, _ in pairs])
-            total += weights[found.known] @ found.vectors
+            known_weights.append(weights[found.known])
+            vectors.append(found.vectors)
+        total = _near_one(np.concatenate(known_weights)) @ np.concatenate(vectors)
         if not total.any():
             raise UnknownNodeError(f"no edge with any weight leads to a node that run {self.id} has")
         return (total / np.linalg.norm(total)).astype(np.float32)
@@ -566,3 +569,9 @@ class Run:
     def __repr__(self) -> str:
         counts = ", ".join(f"{kind.nodes:,} {name}" for name, kind in self.types.items())
         return f"<run {self.id}: {counts}>"
+
+
+def _near_one(rows: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Each row times a power of two, which is exact, so that its squares neither vanish nor overflow."""
+    _, exponents = np.frexp(np.abs(rows).max(axis=-1, keepdims=True, initial=0))
+    return np.asarray(np.ldexp(rows, -exponents))

@@ -353,3 +353,11 @@ def test_a_dask_whose_streams_are_not_as_we_know_them_is_left_alone():
         for where in ("dask_scheduler", "dask_worker", "client"):
             adapter._waker()(**{where: unknown})
         adapter._wake_through(unknown)
+
+
+def test_a_call_that_has_just_ended_is_released_when_the_engine_closes(dask):
+    """The user's own client stays open, and would keep its task, and with it a worker."""
+    engine = DaskEngine(dask.address, Echo, name="ours", term=SimpleNamespace(alive=True))
+    future = engine._futures[1] = Mock(**{"done.return_value": False})
+    engine.close()
+    future.release.assert_called_once()

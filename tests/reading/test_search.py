@@ -193,6 +193,18 @@ def test_a_new_node_is_the_weighted_mean_of_its_known_neighbours(run):
     np.testing.assert_allclose(folded, expected, atol=1e-4)
 
 
+@pytest.mark.parametrize("scale", [1e-300, 1e-161, 1e160, 5e307])
+def test_only_the_ratios_of_a_new_nodes_weights_count(run, scale):
+    folded = run.fold_in([("product", 1, scale), ("term", "2", 3 * scale), ("product", 10**9, 1e300)])
+    np.testing.assert_allclose(folded, run.fold_in([("product", 1), ("term", "2", 3)]), atol=1e-6)
+
+
+@pytest.mark.parametrize("scale", [1e-60, 1e-20, 1e20])
+def test_only_the_direction_of_a_query_counts(run, scale):
+    query = run.vectors("product", [1]).astype(float)
+    assert ids_of(run.nearest(query * scale, among="product")) == ids_of(run.nearest(query, among="product"))
+
+
 @pytest.mark.parametrize("edges", [[], [("product", 10**9)], [("product", 1, 0.0)]])
 def test_a_new_node_needs_a_known_neighbour(run, edges):
     with pytest.raises(UnknownNodeError, match="no edge"):

@@ -496,6 +496,8 @@ class DaskEngine:
         for call in list(self._listeners):
             self._pass_on(Report(call, "dropped", text="the scheduler has gone"))
             self.cancel(call)
+        for call in list(self._futures):  # Those that have made their last report.
+            self.cancel(call)
         if client and client is not self._given:
             logging.getLogger("distributed.client").addFilter(_is_not_a_cancellation)
             with suppress(Exception):
