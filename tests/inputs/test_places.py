@@ -11,7 +11,7 @@ from graphquilt.home import Home
 from graphquilt.inputs import sources
 from graphquilt.inputs.files import bucket_errors
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
-from graphquilt.inputs.stored import Part, StoredGraphs
+from graphquilt.inputs.stored import Part, StoredGraphs, _confirmation
 from graphquilt.settings import InputSettings
 from graphquilt.storage.object_stores import locate
 from graphquilt.tools.synth import Recipe, store_part, write_graph
@@ -170,7 +170,8 @@ def test_an_upload_that_does_not_succeed_leaves_no_blobs(graph, blobs, catalog, 
     if fate == "killed":
         graphs.upload(winner, "store://g")
     kept = {path.name for path in (tmp_path / "blobs").glob("graph-*/*")}
-    assert kept == {ref.digest for ref in graphs.blobs("store://g")}
+    confirmations = [_confirmation(space).ref for space in graphs.spaces()]
+    assert kept == {ref.digest for ref in graphs.blobs("store://g") + confirmations}
     assert bool(kept) == (fate != "failed")
 
 

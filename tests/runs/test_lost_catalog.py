@@ -10,7 +10,8 @@ from typer.testing import CliRunner
 from graphquilt.cli import app
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
-from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.inputs import sources
+from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.retention import NOTES_KEPT, clean_up, sweeper
 
@@ -125,3 +126,37 @@ def test_a_restored_catalog_spares_a_later_graph_whose_name_is_used_again(
             graphs.upload(str(edges), "store://latest")
         graphs.remove("store://latest")
     assert home.blobs().spaces() == later
+
+
+@pytest.mark.parametrize("command", ["retention", "upload", "remove"])
+def test_a_backup_that_was_made_during_an_upload_does_not_delete_that_graph(
+    home: Home, tmp_path: Path, command: str
+) -> None:
+    def put_back(name: str) -> None:
+        shutil.rmtree(home.path / "catalog")
+        shutil.copytree(tmp_path / name, home.path / "catalog")
+
+    def back_up_and_copy(copy):
+        shutil.copytree(home.path / "catalog", tmp_path / "backup")
+        return copy(sources.find_files(str(edges)))
+
+    (edges := tmp_path / "edges.csv").write_text("src,dst\n1,2\n")
+    with closing(home.catalog()) as catalog:
+        StoredGraphs(catalog, home.blobs()).add_part("store://g", Part(), back_up_and_copy)
+    shutil.copytree(home.path / "catalog", tmp_path / "later")
+
+    put_back("backup")
+    with closing(home.catalog()) as catalog:
+        for key in catalog.scan("holds/"):
+            catalog.revoke(int(key.rpartition("/")[2]))
+        graphs = StoredGraphs(catalog, home.blobs())
+        if command == "upload":
+            graphs.upload(str(edges), "store://g")
+        if command == "remove":
+            graphs.remove("store://g")
+    if command == "retention":
+        tidy_up(home)
+
+    put_back("later")
+    with closing(home.catalog()) as catalog:
+        assert all(home.blobs().audit(StoredGraphs(catalog, home.blobs()).blobs("store://g"), deep=True))

@@ -4,12 +4,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.errors import GraphquiltError, OutcomeUnknownError, UsageError
+from graphquilt.errors import BadInputError, GraphquiltError, OutcomeUnknownError, UsageError
 from graphquilt.home import Config
 from graphquilt.inputs import sources, stored
 from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.runs.copies import Inventory
+from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.submission import Submission, Submitter
 
 URL = "store://g"
@@ -165,5 +166,42 @@ def test_a_removal_that_gets_no_answer_ends_the_old_graph_and_not_the_next(night
         assert graphs.urls() == []
         upload()
     catalog.commit(**held_back[0])
+    nights.clean_up(keep=1)
+    assert graphs.urls() == [URL] and all(nights.blobs.audit(graphs.blobs(URL), deep=True))
+
+
+def just_before(monkeypatch, kind, method, action):
+    """Have something happen once, when a method is next called."""
+    original = getattr(kind, method)
+
+    def overtaken(*arguments, **keywords):
+        monkeypatch.setattr(kind, method, original)
+        action()
+        return original(*arguments, **keywords)
+
+    monkeypatch.setattr(kind, method, overtaken)
+
+
+@pytest.mark.parametrize("moment", [(Submitter, "_queue"), (Ledger, "change")])
+def test_no_run_is_queued_on_a_graph_that_was_removed_meanwhile(nights, upload, monkeypatch, moment):
+    upload()
+    just_before(monkeypatch, *moment, lambda: nights.command("graphs", "--remove", URL))
+    with pytest.raises(BadInputError, match="no such stored graph"):
+        submit(nights)
+    assert nights.ledger.runs() == []
+
+
+def test_a_removal_is_refused_if_a_run_is_queued_after_it_has_looked(nights, graphs, upload, monkeypatch):
+    kind = type(nights.ledger.catalog)
+    commit = kind.commit
+
+    def overtaken(catalog, **request):
+        if "graphs/g/0" in request.get("delete", ()):
+            submit(nights)
+        return commit(catalog, **request)
+
+    upload()
+    monkeypatch.setattr(kind, "commit", overtaken)
+    assert isinstance(nights.command("graphs", "--remove", URL).exception, UsageError)
     nights.clean_up(keep=1)
     assert graphs.urls() == [URL] and all(nights.blobs.audit(graphs.blobs(URL), deep=True))

@@ -15,6 +15,7 @@ from graphquilt.settings import validated
 
 if TYPE_CHECKING:
     from graphquilt.inputs.stored import StoredGraphs
+    from graphquilt.runs.ledger import Ledger
 
 
 def synth(
@@ -92,14 +93,15 @@ def graphs(
     with _stored_graphs(home) as stored:
         if remove:
             with open_ledger(home) as ledger:
-                for run in ledger.runs():
-                    if run.is_resumable and run.spec.snapshot.source == remove:
-                        raise UsageError(
-                            f"run {run.id} ({run.state}) still needs {remove}: finish or cancel it"
-                        )
-            until_answered(lambda: stored.remove(remove))
+                until_answered(lambda: stored.remove(remove, lambda: _require_unused(ledger, remove)))
         for url in stored.urls():
             echo(_describe(stored, url))
+
+
+def _require_unused(ledger: "Ledger", url: str) -> None:
+    for run in ledger.runs():
+        if run.is_resumable and run.spec.snapshot.source == url:
+            raise UsageError(f"run {run.id} ({run.state}) still needs {url}: finish or cancel it")
 
 
 def _describe(stored: "StoredGraphs", url: str) -> str:

@@ -8,10 +8,9 @@ An attempt holds its space while it writes, and nobody sweeps a space that is he
 
 import re
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
-from itertools import islice
 from typing import NamedTuple, TypeAlias
 
 from pydantic import TypeAdapter
@@ -27,16 +26,19 @@ from graphquilt.errors import (
 from graphquilt.inputs import parquet, sources
 from graphquilt.inputs.files import InputFile, Metadata, Put, SourceFile, copy_files, is_text
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.catalog import ABSENT, Catalog
-from graphquilt.storage.holds import Holds, hold_key, space_key
+from graphquilt.storage.formats import seal_sections
+from graphquilt.storage.holds import BEGUN, Holds, hold_key, space_key
 
 SCHEME = "store://"
 SPACE_PREFIX = "graph-"
 """Spaces with this prefix belong to stored graphs, and not to runs."""
+LAST_USE = "graph-used"
+"""The commit that queues a run of a stored graph writes this key, and a removal expects it unchanged."""
 _KEYS = "graphs/"
 _WRITE_TRIES = 3
-_PARTS_DELETED_AT_ONCE = 100
+_PARTS_DELETED_AT_ONCE = 99
 
 
 class StoredFile(NamedTuple):
@@ -96,6 +98,11 @@ def _blobs_of(files: Sequence[StoredFile]) -> list[BlobRef]:
     return list(dict.fromkeys(extent.blob for file, _ in files for extent in file.extents))
 
 
+def _confirmation(space: str) -> Sealed:
+    """A blob which shows, with no catalog, that the attempt in this space has become part of a graph."""
+    return seal_sections(space, [b"confirmed"])
+
+
 class StoredGraphs:
     def __init__(self, catalog: Catalog, blobs: Blobs) -> None:
         self._catalog = catalog
@@ -130,6 +137,7 @@ class StoredGraphs:
         if (stored := self._catalog.get(key)) is None:
             raise UsageError(f"{url} was removed while it was being stored")
         winner = _Entry.model_validate_json(stored.value)
+        self._blobs.put(_confirmation(winner.files.space))
         self._sweep_known(attempts - {winner.files.space})
         if winner.part != part or _contents(self._files([winner])) != _contents(files):
             raise another
@@ -185,8 +193,15 @@ class StoredGraphs:
 
     def _sweep_known(self, spaces: set[str]) -> None:
         """A space without a note may be a graph that was stored after this catalog's backup was made."""
-        for space in spaces & self._holds.notes().keys():
+        notes = self._holds.notes()
+        for space in (spaces & notes.keys()) - self.confirmed_later(spaces, notes):
             self._blobs.sweep(space)
+
+    def confirmed_later(self, spaces: set[str], notes: Mapping[str, bytes]) -> set[str]:
+        """Those that were still being written when this catalog's backup was made, and were then finished."""
+        begun = [space for space in spaces if space.startswith(SPACE_PREFIX) and notes.get(space) == BEGUN]
+        found = self._blobs.examine([_confirmation(space).ref for space in begun], deep=False)
+        return {space for space, copies in zip(begun, found, strict=True) if any(copies)}
 
     def files(self, url: str) -> list[StoredFile]:
         """List the graph's files in the same order as a folder's. An incomplete graph is refused."""
@@ -219,22 +234,35 @@ class StoredGraphs:
             except BlobLostError as error:
                 readable = [entry for entry in readable if entry.files.digest not in error.digests]
 
-    def remove(self, url: str) -> None:
+    def still_there(self, url: str, spaces: set[str]) -> dict[str, int] | None:
+        """What a commit must expect to be sure that the graph has these spaces, or None if it has not."""
+        parts = self._catalog.scan(_key_prefix(url))
+        present = {_Entry.model_validate_json(part.value).files.space for part in parts.values()}
+        if not parts or not spaces <= present:
+            return None
+        first = min(parts)  # A removal begins with this one.
+        return {first: parts[first].revision}
+
+    def remove(self, url: str, require_unused: Callable[[], None] = lambda: None) -> None:
         """Notes come first, so that retention frees what a store that is down, or a crash, leaves behind."""
+        require_unused()
         spaces = self._unheld_spaces(_space_prefix(url))
         parts = self._catalog.scan(_key_prefix(url))
         self._holds.note_freed(
             [_Entry.model_validate_json(part.value).files.space for part in parts.values()]
         )
-        self._delete(url, {key: part.revision for key, part in parts.items()})
+        self._delete(url, {key: part.revision for key, part in parts.items()}, require_unused)
         self._sweep_known(spaces)
 
-    def _delete(self, url: str, revisions: dict[str, int]) -> None:
+    def _delete(self, url: str, revisions: dict[str, int], require_unused: Callable[[], None]) -> None:
         """Each request expects the parts that we saw, since it may arrive after the name is used again."""
         while revisions:
-            some = dict(islice(revisions.items(), _PARTS_DELETED_AT_ONCE))
+            some = dict(sorted(revisions.items())[:_PARTS_DELETED_AT_ONCE])
+            last_use = self._catalog.get(LAST_USE)
+            require_unused()
+            expect = {**some, LAST_USE: last_use.revision if last_use else ABSENT}
             with suppress(OutcomeUnknownError):
-                self._catalog.commit(expect=some, delete=list(some))
+                self._catalog.commit(expect=expect, delete=list(some))
             left = self._catalog.scan(_key_prefix(url))
             revisions = {
                 key: part.revision for key, part in left.items() if revisions.get(key) == part.revision

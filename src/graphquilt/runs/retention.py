@@ -87,7 +87,7 @@ def clean_up(
             is_swept = record.has_vectors and record.id not in cached and not _remakeable(record, own)
             if thorough or not is_swept:
                 _drop_scratch(ledger, blobs, sweep, record, own)
-    _sweep_orphans(ledger, sweep, spaces - needed)
+    _sweep_orphans(ledger, blobs, sweep, spaces - needed)
 
 
 def _take_stock(ledger: Ledger, blobs: Blobs) -> tuple[set[str], list[Stored], set[str]]:
@@ -253,7 +253,7 @@ def _named_by_manifest(blobs: Blobs, record: RunRecord) -> set[BlobRef] | None:
         return None
 
 
-def _sweep_orphans(ledger: Ledger, sweep: Sweep, orphans: set[str]) -> None:
+def _sweep_orphans(ledger: Ledger, blobs: Blobs, sweep: Sweep, orphans: set[str]) -> None:
     """Delete those `orphans`, which no record owns and nobody holds, that the catalog has a note about.
 
     It is not enough that the catalog does not know a space. The catalog may be new, or may have been restored
@@ -261,6 +261,7 @@ def _sweep_orphans(ledger: Ledger, sweep: Sweep, orphans: set[str]) -> None:
     """
     notes = ledger.holds.notes()
     unknown = {space for space in orphans if not _is_accounted_for(space, notes)}
+    unknown |= StoredGraphs(ledger.catalog, blobs).confirmed_later(orphans, notes)
     _empty(sweep, orphans - unknown)
     if unknown:
         log.warning("keeping spaces that this catalog knows nothing of", extra={"spaces": len(unknown)})

@@ -20,7 +20,7 @@ from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, 
 from graphquilt.home.config import Config
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
-from graphquilt.inputs.stored import is_stored
+from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
 from graphquilt.inputs.tables import Graph, canonical, name_of
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import promotion
@@ -80,6 +80,10 @@ class Submission:
 
 class _SnapshotLostError(Exception):
     """The hold on a snapshot ended before its run was recorded, so retention may have deleted it."""
+
+
+class _GraphRemovedError(Exception):
+    """The stored graph to which a snapshot refers was removed before its run was recorded."""
 
 
 class Submitter:
@@ -224,6 +228,8 @@ class Submitter:
                 return record if record.space == space else None
             except _SnapshotLostError:
                 self._say("this process was paused for so long that its snapshot may have been freed")
+            except _GraphRemovedError:
+                self._say("the stored graph was removed while its snapshot was being taken")
         raise GraphquiltError(f"the snapshot was lost {SNAPSHOT_TRIES} times before the run could be queued")
 
     def _refuse_spent_id(self, run_id: str) -> int:
@@ -287,14 +293,29 @@ class Submitter:
             if not draft.terms.fresh and (current := self._ledger.pointer().run):
                 expect[run_key(current.record.id)] = current.revision
                 changes = continuing(draft, current.record)
-            clock = {clock_key(draft): b"%f" % self._stopwatch.cost().seconds}
+            put = {clock_key(draft): b"%f" % self._stopwatch.cost().seconds}
+            if is_stored(draft.spec.snapshot.source):
+                expect |= self._graph_of(draft)
+                put[LAST_USE] = draft.id.encode()
             self._ledger.change(
                 Stored(draft.changed(**changes), ABSENT),
                 expect=expect,
-                also_put=clock | _export_entry(draft, request),
+                also_put=put | _export_entry(draft, request),
                 **promotion.first_submitted(self._ledger, draft),
             )
         return stored.record
+
+    def _graph_of(self, draft: RunRecord) -> dict[str, int]:
+        """What to expect, so that no run is queued on a stored graph that has gone."""
+        snapshot = draft.spec.snapshot
+        try:
+            spaces = {ref.space for ref in snapshot_blobs(self._blobs, snapshot)} - {draft.space}
+        except BlobLostError as error:
+            raise _SnapshotLostError from error
+        graphs = StoredGraphs(self._ledger.catalog, self._blobs)
+        if (expect := graphs.still_there(snapshot.source, spaces)) is None:
+            raise _GraphRemovedError
+        return expect
 
     def _rejoin(self, request: Submission, settings: RunSettings) -> RunRecord:
         record = self._ledger.run(request.run_id)
