@@ -145,6 +145,22 @@ def test_the_next_leader_finishes_an_export_with_no_client_and_keeps_its_files(
     assert contents(place) == fleet.calm_export("run")
 
 
+def test_the_next_leader_does_not_claim_again_a_place_that_has_been_emptied(fleet, tmp_path):
+    place = tmp_path / "place"
+    fleet.request("mon", place)
+    fleet.before = lambda task: raising(LeaderDied)(task) if task.action == "draft" else task
+    with pytest.raises(LeaderDied):
+        fleet.end_due()
+    shutil.rmtree(place)
+    place.mkdir()
+    fleet.before = lambda task: task
+    fleet.end_due()
+    assert not contents(place)
+    fleet.request("tue", place)
+    fleet.end_due()
+    assert exported_run(place) == "tue"
+
+
 def test_a_deposed_leader_cannot_end_an_export(fleet, place):
     export = fleet.request("run", place)
     deposed = fleet.elect()

@@ -56,7 +56,13 @@ class Exported(NamedTuple):
 
 
 def write_export(
-    contents: Manifest, options: ExportOptions, perform_all: PerformAll, *, run_id: str, digest: str
+    contents: Manifest,
+    options: ExportOptions,
+    perform_all: PerformAll,
+    *,
+    run_id: str,
+    digest: str,
+    may_claim: bool = True,
 ) -> Exported:
     """See an export through. This touches the place only by its tasks.
 
@@ -65,7 +71,8 @@ def write_export(
     claim = Claim.of(options, run_id=run_id, digest=digest)
     files = formats.list_files(contents, claim)
     task = partial(ExportTask, place=options.place, claim=claim)
-    perform_all([task(action="claim")])
+    if may_claim:
+        perform_all([task(action="claim")])
     perform_all([task(action=file) for file in files])
     crash_point("before-marking-export")
     names = tuple(file.name for file in files)

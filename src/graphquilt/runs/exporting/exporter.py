@@ -42,8 +42,10 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
         return written
 
     for export, run in exports.due():
+        # If a claim that was made has gone, the place was emptied, perhaps for the next night.
+        may_claim = export.state != "writing"
         try:
-            ending = write(blobs, export, run, partial(perform_for, export))
+            ending = write(blobs, export, run, partial(perform_for, export), may_claim=may_claim)
         except OutOfReachError as error:
             ending = {"state": "left to the client", "reason": f"the fleet cannot write there: {error}"}
         except GraphquiltError as error:
@@ -68,7 +70,9 @@ def in_this_process(blobs: Blobs) -> "PerformAll":
     return perform_all
 
 
-def write(blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "PerformAll") -> dict[str, Any]:
+def write(
+    blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "PerformAll", *, may_claim: bool = True
+) -> dict[str, Any]:
     """Write an export, and return the fields that record it as complete."""
     from graphquilt.published.export.tasks import write_export  # These load the compiler, which is slow.
     from graphquilt.published.format import Manifest
@@ -87,7 +91,9 @@ def write(blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "Perf
     assert run.facts, "only a run that has vectors is exported"
     began = time.monotonic()
     contents = patiently(read_manifest)
-    exported = write_export(contents, export.options, perform_all, run_id=run.id, digest=run.facts.digest)
+    exported = write_export(
+        contents, export.options, perform_all, run_id=run.id, digest=run.facts.digest, may_claim=may_claim
+    )
     seconds = round(time.monotonic() - began, 2)
     return {"state": "complete", "reason": None, "seconds": seconds, **exported._asdict()}
 

@@ -1,0 +1,15 @@
+# l3: a leader claimed again a place that had been emptied
+
+**Who found it.** A tester suspected it, and a developer reproduced it.
+
+**How it showed.** A leader died in an export. The place was emptied for the next night. The next leader wrote the old run there from the start, with `_SUCCESS`.
+
+**The cause.** To resume an export was to start it again, claim and all. A leader that had lived would have missed its claim, and stopped.
+
+**The fix.** A leader does not claim the place of an export whose record says that it is being written. If the claim has gone, the export is left to its client.
+
+**The test.** `test_the_next_leader_does_not_claim_again_a_place_that_has_been_emptied`.
+
+**The cost.** Whoever deletes an unfinished export must repeat its command.
+
+An export that has not begun still gets its place, even if a later run wants that too. A cluster has promised to finish it, and nothing shows that the place was emptied. `_EXPORT` names the run, and the later command exits 2.
