@@ -12,3 +12,5 @@ A hashtag among string ids is still a row, and a comment that makes a bad row is
 **Test.** `test_the_top_of_a_second_file_is_no_row`, `test_a_marked_line_that_has_one_reading_is_read_so`.
 
 **Cost.** A file with no header whose ids begin with `# ` or `% ` now needs quotes or a header. Its blocks are searched once more if they hold such a byte.
+
+**Later,** [more of what has two readings](bug-l4-text-with-two-readings.md) was refused.

@@ -11,3 +11,5 @@
 **Test.** `test_a_field_of_two_lines_is_refused_though_an_escaped_quote_seems_to_close_it`.
 
 **Cost.** A second regular expression for each line that is not sound CSV. A line that is sound CSV is still read as such, even if it ends in `\"`.
+
+**Later,** [more of what has two readings](bug-l4-text-with-two-readings.md) was refused.

@@ -159,6 +159,21 @@ def test_a_field_of_two_lines_is_refused_though_an_escaped_quote_seems_to_close_
         pairs_of(write(graph / "a.csv", f'src,dst,review\n1,2,{first_line}\ncheap, light, fast"\n3,4,fine\n'))
 
 
+@pytest.mark.parametrize("rest", ['cheap, light, fast"\n', 'a,b,c\r\nd,e,\\"f\\" g"\r\n', 'a,b,c"'])
+@pytest.mark.parametrize("block_bytes", [20, 1000])
+def test_a_field_of_two_lines_is_refused_though_each_is_a_sound_row(
+    graph, pairs_of, monkeypatch, rest, block_bytes
+):
+    monkeypatch.setattr("graphquilt.inputs.text.BLOCK_BYTES", block_bytes)
+    with pytest.raises(BadInputError, match="one field of several lines"):
+        pairs_of(write(graph / "a.csv", f'src,dst,review\n1,2,"Nice 15\\"\n{rest}'))
+
+
+@pytest.mark.parametrize("last", ["plain", '"D:\\"', '"a ""b"""', '""', '27" wide'])
+def test_a_field_may_end_in_a_backslash_if_no_later_quote_could_close_it(graph, pairs_of, last):
+    assert pairs_of(write(graph / "a.csv", f'src,dst,path\n1,2,"C:\\"\n3,4,{last}\n')) == [(1, 2), (3, 4)]
+
+
 @pytest.mark.parametrize("mark", [",", "\t", "|", "^", "]", "\\"])
 def test_sound_quotes_are_read(graph, pairs_of, mark):
     text = 'src,dst\r\n1,"27"" monitor"\r\n"2",27" café\n3,"a,b"\n4,""\n'.replace(",", mark)

@@ -98,6 +98,10 @@ def test_a_long_file_is_cut_between_lines(graph, read, monkeypatch, block_bytes)
         ("ann\tbob\n# From\tTo\ncy\tdi\n", {"csv_header": False}),
         ("1\t2\n\ufeff3\t4\n", {}),
         ("ann\tbob\n\ufeffcy\tdi\n", {"csv_header": False}),
+        ("ann\tbob\n#From\tTo\ncy\tdi\n", {"csv_header": False}),
+        ("src\tdst\n1\t2\n# From\tTo\n3\t4\n", {}),
+        ("src\tdst\n1\t2\n\ufeff3\t4\n", {}),
+        ("# Monday\nsrc\tdst\nann\tbob\n# From\tTo\ncy\tdi\n", {}),
     ],
 )
 @pytest.mark.parametrize("block_bytes", [13, 1000])
@@ -110,7 +114,9 @@ def test_the_top_of_a_second_file_is_no_row(graph, read, monkeypatch, content, s
 @pytest.mark.parametrize(
     ("content", "settings", "expected"),
     [
-        ("ann,bob\n#cats,di\n", {"csv_header": False}, [("ann", "bob"), ("#cats", "di")]),
+        ('ann,bob\n"#cats",di\n', {"csv_header": False}, [("ann", "bob"), ("#cats", "di")]),
+        ("src,dst\nann,bob\n#cats,di\n", {}, [("ann", "bob"), ("#cats", "di")]),
+        ("src,dst\n7,bob\n#cats,di\nann,cy\n", {}, [("7", "bob"), ("#cats", "di"), ("ann", "cy")]),
         ('ann,bob\n"# 1",di\n', {"csv_header": False}, [("ann", "bob"), ("# 1", "di")]),
         ("src,dst\n\ufeffa,b\n% off,di\n", {}, [("\ufeffa", "b"), ("% off", "di")]),
     ],

@@ -37,6 +37,9 @@ _PREAMBLE = re.compile(rb"(?:\xef\xbb\xbf)?(?:[#%][^\n]*\n|\r?\n)*")
 """This matches a byte order mark, and the comments with which many published edge lists begin."""
 _HASHTAG = re.compile(rb"^[#%][^\s#%]", re.MULTILINE)
 _MARKED_LINE = re.compile(rb"^(?:[#%]|\xef\xbb\xbf).*", re.MULTILINE)
+_NUMBERED_LINE = re.compile(rb"^-?\d", re.MULTILINE)
+_UNNUMBERED_LINE = re.compile(rb"^[^-\d#%\xef\r\n]", re.MULTILINE)
+_QUOTE_OR_ESCAPE = re.compile(rb'\\.|""?', re.DOTALL)
 _NUMBER = re.compile(r"-?[\d.]+")
 
 
@@ -48,8 +51,8 @@ class _Layout(NamedTuple):
     header: bytes | None
     start: int
     """The offset of the first row of data."""
-    begins_with_number: bool = False
-    """If there is no header and the first row does, a line such as `#From` is not taken for a hashtag's."""
+    may_have_comments: bool = True
+    """Under a header only if the top has some, or if the rows begin with numbers. Plain CSV has none."""
 
 
 def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
@@ -68,7 +71,10 @@ def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
     if _is_header(file, fields, settings):
         if len(set(fields)) < len(fields):
             raise BadInputError(f"{name}: a column's name is repeated in {', '.join(fields)}")
-        return _Layout(delimiter, fields, first_line.encode(), start + len(line) + 1)
+        first_row = start + len(line) + 1
+        has_comments = bool(head[:start].removeprefix(BOM_UTF8).strip())
+        is_numbered = not _UNNUMBERED_LINE.search(head, first_row) and _NUMBERED_LINE.search(head, first_row)
+        return _Layout(delimiter, fields, first_line.encode(), first_row, has_comments or bool(is_numbered))
     begins_with_number = bool(fields and _NUMBER.fullmatch(fields[0]))
     if _HASHTAG.search(head[:start].removeprefix(BOM_UTF8)) and not begins_with_number:
         raise BadInputError(
@@ -76,14 +82,15 @@ def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
             "Put a header above it if it is a row, or a space after the mark if it is a comment"
         )
     columns = [str(position + 1) for position in range(len(fields))]
-    return _Layout(delimiter, columns, None, start, begins_with_number)
+    return _Layout(delimiter, columns, None, start)
 
 
 def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     """Scan the whole file, and cut it into blocks of whole lines."""
     name = file.name
     layout = _layout(file, settings)
-    delimiter, columns, header, start, _ = layout
+    delimiter, columns, header, start, may_have_comments = layout
+    is_in_field = False
     blocks = []
     integers = set(columns)
     ids = {settings.columns.get(column, column) for column in ENDS[file.holds]} & integers or set(columns[:2])
@@ -96,10 +103,11 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
             raise BadInputError(f"{name}: the line at byte {start} is over {BLOCK_BYTES} bytes long")
         if b'"' in lines:
             _refuse_stray_quotes(name, lines, delimiter, columns, unread)
+            is_in_field = _refuse_escaped_line_breaks(name, lines, delimiter, is_in_field=is_in_field)
         table = _parse(name, lines, delimiter, columns, settings)
         if header:
             _refuse_second_header(name, table, unread)
-        elif any(mark in lines for mark in (b"#", b"%", BOM_UTF8[:1])):
+        if may_have_comments and any(mark in lines for mark in (b"#", b"%", BOM_UTF8[:1])):
             _refuse_second_top(file, lines, layout, ids, settings)
         doubtful = {column for column in integers if not _are_canonical_integers(table[column])}
         if doubtful & ids and (settings.max_bad_rows or settings.has_window):
@@ -263,6 +271,36 @@ def _refuse_stray_quotes(
     )
 
 
+def _refuse_escaped_line_breaks(name: str, lines: bytes, delimiter: str, *, is_in_field: bool) -> bool:
+    """A field that ends in a backslash may instead go on in the next lines, if a later quote would close it.
+
+    Returns whether such a field would still be open after these lines.
+    """
+    if delimiter == "\\" or not (is_in_field or b'\\"' in lines):
+        return False
+    mark = re.escape(delimiter)
+    quoted = r'"(?:[^"\\\n]|""|\\.)*+'
+    left_open = re.compile(rf'^(?:(?:{quoted}"|[^"{mark}\n][^{mark}\n]*+|){mark})*+{quoted}$'.encode(), re.M)
+    position = 0
+    while True:
+        if not is_in_field:
+            if not (opened := left_open.search(lines, position)):
+                return False
+            position = opened.end()
+        marks = _QUOTE_OR_ESCAPE.finditer(lines, position)
+        if not (quote := next((each for each in marks if each[0] == b'"'), None)):
+            return True
+        position = lines.rfind(b"\n", 0, quote.start()) + 1
+        if lines[quote.end() : quote.end() + 1] in (delimiter.encode(), b"\r", b"\n", b""):
+            line = lines[position : quote.end()][-100:].decode(errors="replace")
+            raise BadInputError(
+                f'{name}: {line!r} could be a row, or the end of one field of several lines in which \\" '
+                'stands for a quote. A field may not span lines, and a quote inside it is written "". '
+                "Rewrite the file so, or as Parquet"
+            )
+        is_in_field = False
+
+
 def _refuse_second_header(name: str, table: pa.Table, unread: set[str]) -> None:
     """It may be quoted differently, list the columns in another order, or rename those that are not read."""
     named = [column for column in table.column_names if column]
@@ -287,23 +325,20 @@ def _refuse_second_header(name: str, table: pa.Table, unread: set[str]) -> None:
 def _refuse_second_top(
     file: SourceFile, lines: bytes, layout: _Layout, ids: set[str], settings: InputSettings
 ) -> None:
-    """A comment or a byte order mark among rows that have no header must not become part of the graph.
+    """A comment or a byte order mark among the rows must not become part of the graph.
 
     One that makes a bad row is left to be treated as such.
     """
     if settings.csv_ids == "int" and layout.columns[0] in ids:
         return
-    marked = [
-        line for line in _MARKED_LINE.findall(lines) if layout.begins_with_number or not _HASHTAG.match(line)
-    ]
-    if not marked:
+    if not (marked := _MARKED_LINE.findall(lines)):
         return
     table = _parse(file.name, b"\n".join(marked), layout.delimiter, layout.columns, settings)
     if firsts := _rows_that_are_used(file, table, ids, settings).columns[0].to_pylist():
         raise BadInputError(
             f"{file.name}: a line among its rows begins with a comment's mark or a byte order mark, as if "
             f"files were joined: {firsts[0][:100].decode(errors='replace')!r}. "
-            "Give the files apart. If it is a row, quote that field, or put a header at the top"
+            "Give the files apart. If it is a row, quote that field, or use Parquet"
         )
 
 
