@@ -75,6 +75,17 @@ def test_a_damaged_index_that_still_unpickles_is_not_believed(start, fallback):
     assert [start(), start()] == ["compiled", "loaded"]
 
 
+def test_code_that_another_process_filed_under_the_same_number_is_not_run(start, fallback, tmp_path):
+    """A number is entered in the index before its file is written, and processes may number differently."""
+    program = PROGRAM.replace('"int64(int64)"', '"int64(int64)", "float64(float64)"')
+    (tmp_path / "program.py").write_text(program + "assert repr((double(21), double(0.75))) == '(42, 1.5)'")
+    start()
+    first, second = sorted(fallback.rglob("*.nbc"))
+    shutil.copy(first, second)
+    start()
+    assert first.read_bytes() != second.read_bytes()
+
+
 @pytest.mark.parametrize("flaw", ["open to others", "a link", "in an unprotected folder"])
 def test_a_folder_that_someone_else_could_fill_is_not_used(start, fallback, tmp_path, flaw):
     if flaw == "a link":

@@ -49,6 +49,14 @@ _HELPER: Final = (
 class _CheckedFiles(IndexDataCacheFile):  # type: ignore[misc]
     """Numba neither syncs nor checks its cache, and would run damaged code. Here it counts as absent."""
 
+    def save(self, key: object, data: object) -> None:
+        """Processes that fill the cache at once may give one file to different signatures or processors."""
+        super().save(key, ((self._version, key), data))
+
+    def load(self, key: object) -> object:
+        made_for, data = super().load(key) or (None, None)
+        return data if made_for == (self._version, key) else None
+
     @contextmanager
     def _open_for_write(self, path: str) -> Iterator[io.BytesIO]:
         yield (buffer := io.BytesIO())
