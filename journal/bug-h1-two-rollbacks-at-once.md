@@ -13,4 +13,4 @@
 **The cost.** None. Two plain rollbacks at once now go two back, as they do in turn.
 
 **Found later,** by two testers, from the code. After a lost answer, any change of the target's record counted as the rollback's own. Now the pointer must have moved too
-(`test_a_rollback_that_was_lost_does_not_take_another_change_of_its_run_for_its_own`). If others have changed both in that moment, it is still taken for done.
+(`test_a_rollback_that_was_lost_does_not_take_another_change_of_its_run_for_its_own`). If others have changed both in that moment, it was still taken for done, until [l8](bug-l8-a-lost-rollback-took-anothers-for-its-own.md).

@@ -439,3 +439,9 @@ def test_a_rollback_that_was_lost_does_not_take_another_change_of_its_run_for_it
 
     lose_an_answer(nights, monkeypatch, applied=False, meanwhile=change_it)
     assert nights.roll_back() == "mon"
+
+
+def test_a_rollback_that_was_lost_does_not_take_another_rollback_for_its_own(nights, monkeypatch):
+    nights.publish("mon", "tue", "wed")
+    lose_an_answer(nights, monkeypatch, applied=False, meanwhile=nights.roll_back)
+    assert nights.roll_back() == "mon"

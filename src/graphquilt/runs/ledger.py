@@ -6,6 +6,7 @@ succession                     the IDs of the runs that were current in turn, le
 nights/ID                      the RunFacts of the last of those, and of the last full ones, even if erased
 order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
+rollbacks/REVISION             the token of the rollback that moved `current` on from that revision
 past/ID                        a PastRun, from when the ID is first submitted
 rejected/MARK                  present if a rollback rejected this input, until a run of it is current again
 queue/ID                       present while the run's state is "running", unless the next key is
@@ -31,6 +32,7 @@ spaces/SPACE                   a note that lets retention sweep a space that no 
 holds/SPACE/LEASE              someone needs the run's blobs; the only keys that readers may write
 """
 
+import secrets
 from collections.abc import Mapping
 from contextlib import suppress
 from datetime import datetime
@@ -172,6 +174,10 @@ def _last_slides(succession: list[str], nights: dict[str, RunFacts]) -> list[str
     for relation in census.logs if census else ():
         kept += [each for each in known if relation in nights[each].slid][-_SLIDES_REMEMBERED:]
     return kept
+
+
+def _rollback_key(current: int) -> str:
+    return f"rollbacks/{current}"
 
 
 def _night_key(run_id: str) -> str:
@@ -619,6 +625,7 @@ class Ledger:
 
         Runs that have already begun will be held when they end.
         """
+        token = secrets.token_hex(8).encode()
         while True:
             current = self.pointer().revision  # The choice of the one before holds only while this does.
             target = self.find(run_id or self.before_current().id)
@@ -626,9 +633,9 @@ class Ledger:
                 hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
                 raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
             try:
-                is_done = self._roll_back(target, current)
+                is_done = self._roll_back(target, current, token)
             except OutcomeUnknownError:
-                is_done = self._settle_rollback(target, current)
+                is_done = self._settle_rollback(target, current, token)
             if is_done:
                 return target.record.id
 
@@ -643,14 +650,14 @@ class Ledger:
             else:
                 return
 
-    def _settle_rollback(self, target: Stored, current: int) -> bool:
+    def _settle_rollback(self, target: Stored, current: int, token: bytes) -> bool:
         """Every try expects the same revisions, so at most one takes effect. Returns whether one has."""
         run_id = target.record.id
 
         def settle() -> bool:
             while self.pointer().revision == current and self.find(run_id).revision == target.revision:
-                self._roll_back(target, current)
-            return self.find(run_id).revision != target.revision and self.pointer().revision != current
+                self._roll_back(target, current, token)
+            return value_of(self.catalog, _rollback_key(current)) == token
 
         try:
             return patiently(settle)
@@ -658,7 +665,7 @@ class Ledger:
             advice = f"To be sure, use `graphquilt rollback {run_id}`: a plain one might go back once more"
             raise UnavailableError(f"the rollback may have taken effect ({error}). {advice}") from error
 
-    def _roll_back(self, target: Stored, current: int) -> bool:
+    def _roll_back(self, target: Stored, current: int, token: bytes) -> bool:
         """One commit also sees that neither the runs which it leaves nor their inputs come back."""
         begun, revision = self._begun()
         expect = {ORDER: revision, CURRENT: current}
@@ -674,6 +681,7 @@ class Ledger:
             kept = [each for each in succession if orders.get(each, run.order) < run.order]
         kept.append(run.id)
         put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept[-SUCCESSION_LENGTH:]).encode()}
+        put[_rollback_key(current)] = token
         left = [each for each in succession if each not in kept]
         # One commit has room for only so many keys.
         inputs = [erased[each].marks() for each in left if each in erased][-NIGHTS_REMEMBERED:]
