@@ -12,6 +12,7 @@ GraphquiltError                 exit code 1
 │   └── OutcomeUnknownError     a write may or may not have happened: read it back
 ├── UnreadableRecordError       a newer version wrote it
 ├── BlobLostError               no sound copy was found
+│   └── BlobUnreachedError      a reader could not ask every store; also an UnavailableError
 └── BrokenPromiseError          a bug of ours, never retried
 """
 
@@ -110,6 +111,10 @@ class BlobLostError(GraphquiltError):
             return f"no sound copy of {blobs}"
         nodes = f"{len(self.unreached)} storage node(s), among them {self.unreached[0]}"
         return f"cannot reach a sound copy of {blobs}: no answer came from {nodes}"
+
+
+class BlobUnreachedError(BlobLostError, UnavailableError):
+    """A reader cannot make a blob again. All that it needs to know is that a retry may succeed."""
 
 
 class BrokenPromiseError(GraphquiltError):

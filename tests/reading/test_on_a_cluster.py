@@ -6,11 +6,12 @@ from contextlib import closing, suppress
 
 import numpy as np
 import pyarrow.parquet as pq
+import pytest
 
 import graphquilt
 from graphquilt import reader
 from graphquilt.cluster import reports
-from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
 from graphquilt.runs.ledger import Ledger
@@ -40,6 +41,16 @@ def test_a_reader_carries_on_without_a_storage_node_or_the_catalog(cluster, tmp_
     assert sorted(pq.read_table(tmp_path / "vectors")["id"].to_pylist()) == ids
 
 
+def test_a_reader_is_told_to_try_again_while_the_stores_that_have_its_blobs_are_away(cluster):
+    nodes = random_nodes(product=[*range(3000)])
+    ids, _ = nodes["product"]
+    publish(cluster.home.path, nodes, shards=24)
+    with graphquilt.open(cluster.home.path) as run:
+        cluster.kill(*cluster.names("store")[1:])
+        with pytest.raises(UnavailableError):
+            run.vectors("product", ids)
+
+
 def test_an_open_reader_follows_the_stores_to_their_new_machines(cluster, tmp_path, monkeypatch):
     nodes = random_nodes(product=[*range(3000)])
     ids, vectors = nodes["product"]
@@ -64,7 +75,7 @@ def test_an_open_reader_follows_the_stores_to_their_new_machines(cluster, tmp_pa
         eventually(lambda: len(reports.store_starts(reports.ask(cluster.home, moved), moved)) == len(moved))
 
         def is_served():
-            with suppress(UnavailableError, BlobLostError):  # The stores are starting.
+            with suppress(UnavailableError):
                 return np.allclose(run.vectors("product", ids), vectors, atol=1e-4)
 
         eventually(is_served)

@@ -265,6 +265,7 @@ class Home:
             workers=workers,
             latest=lambda: _store_urls(self.latest_cluster()),
             here=Disk(self.data_dir(here) / "store", here, volume=self.volume(here)) if here else None,
+            is_reader=self._is_reader,
         )
 
     def tell_of_new_stores(self, blobs: "Blobs") -> None:

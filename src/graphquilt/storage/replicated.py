@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
 from graphquilt.storage import surplus, wire
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.connections import RequestGroup, StoreConnections, Timing
@@ -42,6 +42,7 @@ class ReplicatedBlobs(Blobs):
         here: Disk | None = None,
         uses_relays: bool = False,
         latest: Callable[[], tuple[Mapping[str, str], Mapping[str, str]]] | None = None,
+        is_reader: bool = False,
     ) -> None:
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker.
 
@@ -53,6 +54,7 @@ class ReplicatedBlobs(Blobs):
         self._stores = StoreConnections({}, keys, timing or Timing())
         self._here = here
         self._latest = latest
+        self._is_reader = is_reader
         self._uses_relays = uses_relays or here is not None
         self._former_rings: list[Ring] = []
         """Workers write by these until they are restarted."""
@@ -100,6 +102,10 @@ class ReplicatedBlobs(Blobs):
         try:
             if reading.missing:
                 fetch(reading, self._stores, self._ring, on_bad_part=failed.add)
+        except BlobLostError as error:
+            if self._is_reader and error.unreached:
+                raise BlobUnreachedError(error.digests, error.unreached) from None
+            raise
         finally:
             report(self._stores, failed)
 
