@@ -5,6 +5,7 @@ import shutil
 import signal
 import socket
 import ssl
+import subprocess
 import time
 from contextlib import closing, suppress
 from unittest.mock import Mock
@@ -241,6 +242,16 @@ def test_status_is_not_clear_until_a_disk_that_was_swapped_under_a_store_has_its
         folder = cli.home.data_dir(store) / "store"
         folder.rename(tmp_path / f"former-{store}")
         folder.mkdir(exist_ok=True)
+        eventually(lambda: is_clear(cli))
+        assert is_sound(cli)
+
+
+def test_status_is_not_clear_once_a_store_has_been_emptied_under_its_stamp(cli, cluster, gate):
+    gate.touch()
+    cli.run("a")
+    for store in cluster.names("store"):
+        eventually(lambda: is_clear(cli))
+        subprocess.run("rm -rf *", shell=True, cwd=cli.home.data_dir(store) / "store", check=False)
         eventually(lambda: is_clear(cli))
         assert is_sound(cli)
 

@@ -19,6 +19,8 @@ from graphquilt.storage.catalog import ABSENT, Catalog
 from graphquilt.storage.durable import create_checked, make_folder, read_checked, sync_parents, write_checked
 
 IDENTITY_KEY: Final = "identity"
+_CANARY: Final = "whole"
+"""An empty file beside the stamp. `rm -r *` takes it, and does so after all the spaces."""
 
 
 class WrongOwnerError(UsageError):
@@ -41,6 +43,14 @@ def catalog_identity(catalog: Catalog) -> str:
 def check_same_catalog(decided_by: str | None, now: str) -> None:
     if decided_by not in (None, now):
         raise UnavailableError("the catalog was replaced after a deletion was decided, so nothing is deleted")
+
+
+def _identity(path: Path) -> str:
+    try:
+        file = path.stat()
+    except OSError:
+        return "none"
+    return f"{file.st_dev:x}-{file.st_ino:x}-{file.st_mtime_ns:x}"
 
 
 class Owner(NamedTuple):
@@ -71,12 +81,12 @@ class Stamp:
         return self._file.exists()
 
     def mark(self) -> str:
-        """It differs once the disk has been swapped or emptied."""
-        try:
-            file = self._file.stat()
-        except OSError:
-            return "none"
-        return f"{file.st_dev:x}-{file.st_ino:x}-{file.st_mtime_ns:x}"
+        """It differs once the disk has been swapped or emptied, even if the hidden files were left."""
+        canary = self._folder / _CANARY
+        if self.is_readable():
+            with suppress(OSError):
+                canary.touch(exist_ok=False)
+        return f"{_identity(self._file)}.{_identity(canary)}"
 
     def is_readable(self) -> bool:
         try:
