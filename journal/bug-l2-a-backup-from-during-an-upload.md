@@ -1,6 +1,6 @@
 # l2: a backup from during an upload deleted that graph
 
-**Who found it.** A tester suspected it, and a developer reproduced it.
+**Who found it.** A tester of the operator's tools.
 
 **How it showed.** `catalog/` was backed up during an upload, which was then confirmed. Under that backup, retention deleted the graph's blobs, and so did `upload` and `graphs --remove`. With the later catalog put back, the graph was listed and lost.
 

@@ -62,6 +62,17 @@ def test_verify_of_a_failed_run_covers_its_snapshot(nights, failed, place):
     assert lost.digest in verified.stdout
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_a_failed_run_gives_up_what_it_would_have_published(nights, failed):
+    shard = nights.blobs.put_sections(failed.run.space_of("publish"), [b"shard"])
+    cost = Cost(started=1, seconds=1, cpu_seconds=1)
+    result = Result(blobs={"vectors": shard})
+    receipt = Receipt(task=TaskId("publish", 0), result=result, worker="w", cost=cost, keeps=("vectors",))
+    nights.writer(failed.run).write([receipt], [], None)
+    nights.submit("next")
+    assert spaces_of(nights, failed.run) == {failed.run.space_of("train")}
+
+
 def test_a_snapshot_that_is_freed_while_it_is_verified_is_no_problem(nights, failed):
     make_room(nights.ledger, nights.blobs)
     assert not verify(nights.ledger, nights.blobs, failed.run).problems
