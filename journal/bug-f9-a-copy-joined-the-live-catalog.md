@@ -1,4 +1,4 @@
-# f9: a copy of a cluster's disks joined the live catalog
+# f9: a copy of a cluster's disks joined the live catalog (open in part)
 
 **Who found it.** Two testers of the fixes to the catalog's members.
 
@@ -18,4 +18,6 @@ But a copy needs most members to resume and the original needs most to run, so o
 **The cost.** A member that resumes reads its log once more, up to 320 MB. While that names an address that is gone, it waits up to 1.5 s longer.
 An old machine that is left running after a move keeps the moved members from resuming, until it is stopped. We rely on how etcd writes a member's address; if that changes, the test fails.
 
-**Its limit.** A copy that is started while the original is down or out of reach is exactly a move, and goes on as one.
+**Still open.** A copy that is started while the original is down or out of reach is exactly a move, and goes on as one. If it lacks a member, it keeps calling that member's old address, and the original's follows it on its return.
+Nothing was tried for that. The copy could give the absent member its new address too, but in a real move that would cut off a member that is yet to be restarted.
+`test_a_copy_of_two_disks_that_went_on_while_the_original_was_down_leaves_it_alone` is expected to fail. The bug is a race, so a pass does not fail CI.
