@@ -18,9 +18,9 @@ A night needs a `promote` if a nightly table loses its ten newest rows and gains
 It is then judged as a relation is, but only if some table must have gone back however they are matched: the ends, in order, are compared one by one, and no table may be missing.
 A table that keeps its newest edges and brings others is never stale, whatever their dates.
 `test_todays_table_does_not_excuse_a_backfill_of_another_of_the_same_relation` shows it, and `test_the_tables_of_a_relation_may_change_on_a_sound_night` guards the sound nights.
-It costs up to 32 kB more in the census. The `promote` above is also needed if those ten rows only move to another table.
+It costs up to 32 kB more in the census. [n12](bug-n12-several-runs-a-day-hid-a-daily-table.md) and [n13](bug-n13-another-table-hid-a-backfill.md) changed both rules.
 
 **Still open.** Two feeds in one table or folder have one end. No check of the rows can mend that without holding a sound night: one feed's last days are gone and the other's are there,
 which is just what a night looks like after a burst of bots was erased. Nor can files stand in for tables, since a job may share its rows among them differently on each night.
-A backfill is also missed if it has fewer tables than the current run, or if its table shares no edges with last night's and is matched with another.
+A backfill may also be missed if its table shares no edges with last night's and is matched with another.
 `test_todays_rows_do_not_excuse_a_backfill_of_others_in_the_same_table` is expected to fail.

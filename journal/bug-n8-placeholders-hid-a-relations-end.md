@@ -10,4 +10,7 @@
 
 **Test.** `test_placeholder_dates_do_not_hide_where_a_relation_ends`.
 
-**Cost.** A few dozen more times in each split's labels. If most of a split's rows of a relation are strays, or no such silence parts them from the rest, it may still end as late as the graph.
+**Cost.** A few dozen more times in each split's labels. If no such silence parts the strays from the rest, it may still end as late as the graph.
+
+**A twin.** A tester suspected, rightly, that the check was still off if most of a relation's rows had a placeholder, since the middle row was then one of them. Each time now counts once, and the first two silences of over a year count wherever they are.
+The same test shows it, with 6,000 placeholders.

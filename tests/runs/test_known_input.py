@@ -383,10 +383,12 @@ def test_todays_dated_table_does_not_excuse_a_backfill_on_the_second_night(night
     assert states_of(nights, censuses) == ["published", "held"]
 
 
-@pytest.mark.parametrize("apart", [0, 1000], ids=["one date", "scattered"])
-def test_placeholder_dates_do_not_hide_where_a_relation_ends(tmp_path, apart):
-    bought = [*range(0, 4100 * 864, 864), *(2_000_000_000 + 86_400 * apart * np.arange(30))]
-    for relation, seconds in [("bought", bought), ("sells", range(0, 4500 * 864, 864))]:
+@pytest.mark.parametrize(
+    ("count", "years", "apart"), [(30, 63, 0), (30, 63, 1000), (6000, 63, 0), (6000, 200, 1)]
+)
+def test_placeholder_dates_do_not_hide_where_a_relation_ends(tmp_path, count, years, apart):
+    bought = [*range(0, 4100 * 864, 864), *(86_400 * (365 * years + apart * np.arange(count)))]
+    for relation, seconds in [("bought", bought), ("sells", range(0, 4500 * 864, 864 * 30 // count))]:
         times = (np.array(seconds) + 1_700_000_000).astype("datetime64[s]")
         rows = np.arange(len(times))
         (tmp_path / "graph").mkdir(exist_ok=True)
@@ -728,7 +730,6 @@ def test_a_backfill_of_a_log_whose_edges_recur_is_held_on_the_second_night(night
     assert states_of(nights, censuses) == ["published", "held"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 def test_a_backfill_of_a_window_whose_edges_recur_is_held_on_the_second_night(nights, tmp_path):
     censuses = [
         orders_and_sellers(
@@ -739,7 +740,6 @@ def test_a_backfill_of_a_window_whose_edges_recur_is_held_on_the_second_night(ni
     assert states_of(nights, censuses) == ["published", "held"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 def test_a_sale_may_end_on_the_second_night_though_one_row_is_dated_1970(nights, tmp_path):
     censuses = []
     for day, rows in [(40, [*range(1000), *range(3900, 3915)]), (41, range(1000))]:
@@ -748,8 +748,27 @@ def test_a_sale_may_end_on_the_second_night_though_one_row_is_dated_1970(nights,
     assert states_of(nights, censuses) == ["published"] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 def test_rows_may_move_from_an_archive_to_the_live_table(nights, shops):
     days = [(60, 7), (61, 7), (62, 7), (63, 7), (64, 30)]
     censuses = [shops(range(100 * (day - live)), range(100 * (day - live), 100 * day)) for day, live in days]
     assert states_of(nights, censuses) == ["published"] * 5
+
+
+def test_several_runs_a_day_do_not_hide_a_daily_table(nights, tables):
+    runs = [(100 * (half // 2), 50 * half) for half in range(80, 87)] + [(4000, 4350)]
+    censuses = [tables(bought=range(bought), sells=range(sells)) for bought, sells in runs]
+    assert states_of(nights, censuses) == ["published"] * 7 + ["held"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the end of an offer looks the same")
+def test_a_backfill_of_a_table_that_seldom_gains_rows_is_held(nights, tables):
+    runs = [(40, 3000), (41, 3000), (42, 3000), (43, 3300), (44, 3000)]
+    censuses = [tables(bought=range(100 * day), sells=range(rows)) for day, rows in runs]
+    assert states_of(nights, censuses)[-1] == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_a_few_rows_may_move_from_a_long_archive(nights, shops):
+    runs = [(28_000, 28_700), (28_100, 28_800), (28_200, 28_900), (28_185, 29_000)]
+    censuses = [shops(range(boundary), range(boundary, rows)) for boundary, rows in runs]
+    assert states_of(nights, censuses) == ["published"] * 4

@@ -3,6 +3,7 @@
 import hashlib
 import math
 from collections.abc import Mapping
+from itertools import pairwise
 from typing import Self, TypeVar
 
 from pydantic import Field
@@ -105,15 +106,24 @@ class Log(Frozen):
     """None is dated later and believed."""
     sketch: str
     """Like the `long_sketch` of `DistinctEdges`."""
+    days: list[int] = Field(default_factory=list)
+    """The last few on which it has rows, since the epoch."""
     newest_bins: list[int] = Field(default_factory=list)
     """The few bytes of the sketch whose edges first came latest."""
     tables: "list[Log]" = Field(default_factory=list)
     """The same for each of the relation's tables, if it has a few. They have no names, since paths change."""
+    sample: list[int] = Field(default_factory=list)
+    """Only a table has it: hashes of the edges and times of some rows, the oldest first."""
 
-    def shared_bins(self, other: "Log") -> int:
-        """How many bytes of their sketches are the same, and not empty."""
+    @property
+    def gaps(self) -> list[int]:
+        """From each of its `days` to the next."""
+        return [later - earlier for earlier, later in pairwise(self.days)]
+
+    def likeness(self, other: "Log") -> tuple[int, int]:
+        """How many sampled rows they share, and then how many bytes of their sketches that are not empty."""
         pairs = zip(bytes.fromhex(self.sketch), bytes.fromhex(other.sketch), strict=True)
-        return sum(ours == theirs != 0 for ours, theirs in pairs)
+        return len({*self.sample} & {*other.sample}), sum(ours == theirs != 0 for ours, theirs in pairs)
 
     def has_newest_of(self, other: "Log") -> bool:
         """Whether it has most of the other's newest edges, whatever their dates."""

@@ -9,7 +9,7 @@ import operator
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from statistics import median_low
 from typing import Final, Self
 
@@ -49,7 +49,10 @@ _RENAMED_PER_DRIFT: Final = 0.04
 _LEAST_COMPARABLE: Final = 0.75
 """With a smaller share of last night's edges, tonight's no longer show how many imprints match by chance."""
 _SLOWEST_STRETCH: Final = 0.25
-"""A log that goes on may have quiet days, with only this share of its usual rate."""
+"""A log that goes on may pause, and have rows on only this share of its usual days."""
+_RECENT_DAYS: Final = 16
+"""A log has rows on most of so many, even after a long weekend, or if it is loaded once a week."""
+_DAY: Final = 86_400
 _ODD_FOR_EACH_STRAY: Final = 4
 """A night that lies between two others may still differ from both here and there, since edges recur."""
 
@@ -87,6 +90,11 @@ class Figures:
         return self.census is not None and self.census.end is not None
 
     @property
+    def day(self) -> int:
+        """That of its newest edge, since the epoch."""
+        return (self.census.end or 0) // _DAY if self.census else 0
+
+    @property
     def logs(self) -> Mapping[str, Log]:
         return self.census.logs if self.census else {}
 
@@ -98,7 +106,7 @@ class Figures:
         if not (self.census and self.census.end is not None and (log := self.logs.get(relation))):
             return Figures(0)
         if like:
-            log = max(log.tables, key=like.shared_bins, default=log)
+            log = max(log.tables, key=like.likeness, default=log)
         census = Census(
             nodes={},
             edges={relation: log.rows},
@@ -520,16 +528,27 @@ def stale_logs(tonight: Figures, nights: Sequence[Figures]) -> Iterator[tuple[st
 
 
 def stale_tables(tonight: Figures, nights: Sequence[Figures]) -> Iterator[tuple[str, timedelta]]:
-    """The same, where only one of a relation's tables does. A table is known by the edges that it has."""
+    """The same, where only one of a relation's tables does. A table is known by the rows that it has."""
     for relation, log in tonight.logs.items():
         before = nights[-1].logs.get(relation)
-        if not (before and _has_an_earlier_end(log, before)):
+        if not (before and before.tables):
             continue
         for table in log.tables:
-            if table.goes_on_from(max(before.tables, key=table.shared_bins)):
-                continue
-            if behind := _staleness(tonight, nights, relation, table):
+            if _lacks_rows(table, log, before) and (behind := _staleness(tonight, nights, relation, table)):
                 yield relation, behind
+
+
+def _lacks_rows(table: Log, log: Log, before: Log) -> bool:
+    """Whether the table's newest rows are gone, and have not merely moved to another of its relation."""
+    former = max(before.tables, key=table.likeness)
+    if table.goes_on_from(former):
+        return False
+    kept = set(table.sample)
+    lost = set(takewhile(lambda row: row not in kept, reversed(former.sample)))
+    if not lost or kept.isdisjoint(former.sample):  # They are too few to show, or it may be a new table.
+        return _has_an_earlier_end(log, before)
+    moved = lost & {row for other in log.tables for row in other.sample}
+    return 2 * len(moved) <= len(lost)
 
 
 def _has_an_earlier_end(log: Log, before: Log) -> bool:
@@ -545,27 +564,42 @@ def _staleness(
     tonight: Figures, nights: Sequence[Figures], relation: str, table: Log | None = None
 ) -> timedelta | None:
     """A table that seldom gains a row may also lose its newest ones, as when an offer ends."""
-    full_nights = [night for night in nights if not night.is_refresh]
-    steps = [(a, b) for a, b in pairwise(full_nights) if any(_goes_on(name, a, b) for name in b.logs)]
-    gains = sum(_goes_on(relation, a.only(relation, table), b.only(relation, table)) for a, b in steps)
     ours = tonight.only(relation, table)
     theirs = [night.only(relation, table) for night in nights]
-    if (steps and 2 * gains <= len(steps)) or _has_same_edges(ours, theirs[-1]):
-        return None
     behind = lag(ours, theirs[-1])
     if not behind or ends_wrong_dates(ours, theirs):
         return None
-    is_known_to_go_on = len(steps) > 1
-    return behind if is_known_to_go_on or _lacks_a_stretch(ours, theirs[-1], relation, behind) else None
+    log = ours.logs[relation]
+    before = theirs[-1].logs[relation]
+    if _has_same_edges(ours, theirs[-1]) and log.newest_bins == before.newest_bins:
+        return None  # Its dates have only been shifted.
+    # A day counts once, however many runs it had.
+    by_day = {
+        night.day: night.only(relation, table) for night in nights if night.logs and not night.is_refresh
+    }
+    gains = [_goes_on(relation, *step) for step in pairwise(by_day.values())]
+    is_known = len(gains) > 1
+    if is_known and 2 * sum(gains) > len(gains):
+        return behind
+    # The few days that a home remembers may be a weekend's, so the log's own dates count too.
+    if is_known and not _keeps_its_pace(before, nights[-1].day):
+        return None
+    return behind if _lacks_a_stretch(log, before, behind) else None
 
 
-def _lacks_a_stretch(tonight: Figures, last_night: Figures, relation: str, behind: timedelta) -> bool:
-    """Whether about as many of last night's edges are gone as its log usually gained in so long."""
-    before = last_night.logs[relation]
-    gone = 1 - before.shared_bins(tonight.logs[relation]) / max(before.shared_bins(before), 1)
-    gone = max(gone, 1 - tonight.logs[relation].rows / max(before.rows, 1))  # Edges may recur.
-    span = max(before.end - before.start, 1)
-    return gone >= _SLOWEST_STRETCH * min(behind.total_seconds() / span, 1)
+def _keeps_its_pace(log: Log, today: int) -> bool:
+    """Whether it has rows on most recent days. If it is dated by the week or the month, those count."""
+    pace = min(log.gaps, default=1)
+    return 2 * sum(day > today - _RECENT_DAYS * pace for day in log.days) > _RECENT_DAYS
+
+
+def _lacks_a_stretch(log: Log, before: Log, behind: timedelta) -> bool:
+    """Whether last night's log went on from where this one ends. A sale would come after a silence."""
+    if log.goes_on_from(before):
+        return False
+    missing = sum(day > log.lenient_end // _DAY for day in before.days)
+    usual_gap = median_low([1, *log.gaps])
+    return missing == len(before.days) or max(missing, 1) * usual_gap >= _SLOWEST_STRETCH * behind.days
 
 
 def _goes_on(relation: str, earlier: Figures, later: Figures) -> bool:

@@ -46,11 +46,17 @@ def sample_fingerprints(spec: RunSpec, ends: I64, relations: I32, names: list[st
 
 
 def sample_dated(spec: RunSpec, ends: I64, times: I64) -> list[tuple[int, int]]:
-    """The fingerprints of a sample of these edges, each with the first of its times.
+    """The fingerprints of a sample of these edges, each with the first of its times."""
+    return _sample(spec, _fingerprints(ends), times)
 
-    Its share is a power of two, or else the growth of an undated table would change it on every night.
-    """
-    fingerprints = _fingerprints(ends)
+
+def sample_rows(spec: RunSpec, ends: I64, times: I64) -> list[tuple[int, int]]:
+    """The same, but an edge that recurs has another fingerprint each time."""
+    return _sample(spec, hashes(0, _fingerprints(ends) ^ times), times)
+
+
+def _sample(spec: RunSpec, fingerprints: I64, times: I64) -> list[tuple[int, int]]:
+    """Its share is a power of two, or else the growth of an undated table would change it on every night."""
     highest = (1 << 63 + math.ceil(math.log2(_sampled_share(spec)))) - 1
     rows = np.flatnonzero(fingerprints <= highest)
     rows = rows[np.argsort(times[rows], kind="stable")]

@@ -8,22 +8,29 @@ import numpy as np
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import I32, I64
 from graphquilt.kernels.grouping import bounds_of
-from graphquilt.method.recency import UNDATED
+from graphquilt.method.recency import DAY, UNDATED
 from graphquilt.pipeline.facts import Log, short_name
-from graphquilt.pipeline.index.distinct import long_sketch, sample_dated, times_of_bins
+from graphquilt.pipeline.index.distinct import long_sketch, sample_dated, sample_rows, times_of_bins
 from graphquilt.settings import Frozen
 
 _NEWEST_KEPT = 10
+_DAYS_KEPT = 32
 _NEWEST_BINS = 5
 _SHORT_SILENCE = 1800
+_YEAR = 365 * DAY
 _MOST_LOGS = 8
 _MOST_TABLES = 8
 """Each takes 4 kB of the census."""
+_SAMPLED_ROWS = 1000
+_ROW_HASHES = 10**7
+"""So the samples of a relation's tables take 8 kB in all."""
 
 
 class Ending(Frozen):
     times: list[int]
     """The last few before a silence."""
+    days: list[int]
+    """Likewise, the last few that have rows."""
     resumes: int | None
     """The first after it."""
 
@@ -38,7 +45,8 @@ class SplitLog(Frozen):
     endings: list[Ending]
     """Where it may turn out to end, once the whole graph has shown which dates are strays."""
     sample: list[tuple[int, int]]
-    """Fingerprints and their times."""
+    sampled_rows: list[tuple[int, int]]
+    """Both are fingerprints and their times."""
 
 
 def split_logs(
@@ -66,32 +74,44 @@ def split_logs(
                 start=int(ordered[0]),
                 endings=_endings(ordered),
                 sample=sample_dated(spec, ends[:, rows], times[rows]),
+                sampled_rows=sample_rows(spec, ends[:, rows], times[rows]),
             )
             logs.append(log)
     return logs
 
 
 def _endings(ordered: I64) -> list[Ending]:
-    """One for the last row, and one for each silence that is far longer than all since the middle row."""
-    middle = (len(ordered) - 1) // 2
-    silences = np.diff(ordered[middle:])
-    longest_before = np.maximum.accumulate(np.append(_SHORT_SILENCE, silences))[:-1]
-    stops = middle + 1 + np.flatnonzero(silences > 2 * longest_before)
+    """One for the last row, and one for each silence that is far longer than all since the middle time.
+
+    Each time counts once, since most of the rows may have the same placeholder.
+    Scattered ones begin after a silence of years, and so may the true dates.
+    """
+    firsts = _firsts(ordered)
+    days = ordered[firsts] // DAY
+    days = days[_firsts(days)]
+    silences = np.diff(ordered[firsts])
+    middle = max(len(firsts) // 2 - 1, 0)
+    longest_before = np.maximum.accumulate(np.append(_SHORT_SILENCE, silences[middle:]))[:-1]
+    unusual = middle + np.flatnonzero(silences[middle:] > 2 * longest_before)
+    stops = firsts[1 + np.union1d(unusual, np.flatnonzero(silences > _YEAR)[:2])]
     return [
         Ending(
             times=ordered[:stop][-_NEWEST_KEPT:].tolist(),
+            days=days[days <= ordered[stop - 1] // DAY][-_DAYS_KEPT:].tolist(),
             resumes=int(ordered[stop]) if stop < len(ordered) else None,
         )
         for stop in [*stops, len(ordered)]
     ]
 
 
-def _newest_believed(log: SplitLog, until: int) -> list[int]:
-    """There are none if it has only strays, or if they begin at none of its endings."""
-    for ending in log.endings:
-        if ending.resumes is None or ending.resumes > until:
-            return [time for time in ending.times if time <= until]
-    return []
+def _firsts(ordered: I64) -> I64:
+    """Where each distinct value first comes."""
+    return np.flatnonzero(np.append(True, ordered[1:] != ordered[:-1]))
+
+
+def _ending_by(log: SplitLog, until: int) -> Ending:
+    """If the strays begin at none of its endings, this one has some of them, or nothing else."""
+    return next(ending for ending in log.endings if ending.resumes is None or ending.resumes > until)
 
 
 def merge_logs(logs: Iterable[SplitLog], believed_until: int) -> dict[str, Log]:
@@ -109,15 +129,31 @@ def merge_logs(logs: Iterable[SplitLog], believed_until: int) -> dict[str, Log]:
         tables = []
         if 1 < len(by_table) <= room:
             room -= len(by_table)
-            tables = [_merged(each, believed_until) for each in by_table.values()]
+            tables = _tables(list(by_table.values()), believed_until)
         merged[short_name(name)] = _merged(parts[name], believed_until).model_copy(update={"tables": tables})
     return merged
 
 
+def _tables(tables: Sequence[Sequence[SplitLog]], believed_until: int) -> list[Log]:
+    """They have one sample among them, so a row stays in it when it moves from one to another."""
+    samples = [
+        {(time, row) for part in parts for row, time in part.sampled_rows if time <= believed_until}
+        for parts in tables
+    ]
+    chosen = set(sorted({row for sample in samples for _, row in sample})[:_SAMPLED_ROWS])
+    logs = []
+    for parts, sample in zip(tables, samples, strict=True):
+        rows = [row % _ROW_HASHES for _, row in sorted(sample) if row in chosen]
+        logs.append(_merged(parts, believed_until).model_copy(update={"sample": rows}))
+    return logs
+
+
 def _merged(parts: Sequence[SplitLog], believed_until: int) -> Log:
     start = min(part.start for part in parts)
-    believed = [_newest_believed(part, believed_until) for part in parts if part.start <= believed_until]
+    endings = [_ending_by(part, believed_until) for part in parts if part.start <= believed_until]
+    believed = [[time for time in ending.times if time <= believed_until] for ending in endings]
     newest = sorted(time for times in believed for time in times)[-_NEWEST_KEPT:]
+    days = {day for ending in endings for day in ending.days if day * DAY <= believed_until}
     sample = [each for part in parts for each in part.sample]
     bins = sorted((time, place) for place, time in times_of_bins(sample).items() if time <= believed_until)
     return Log(
@@ -127,5 +163,6 @@ def _merged(parts: Sequence[SplitLog], believed_until: int) -> Log:
         # Where strays have crowded out a split's newest times, it may end as late as any.
         lenient_end=newest[-1] if newest and all(believed) else believed_until,
         sketch=long_sketch(fingerprint for fingerprint, _ in sample),
+        days=sorted(days)[-_DAYS_KEPT:],
         newest_bins=[place for _, place in bins[-_NEWEST_BINS:]],
     )

@@ -1,0 +1,296 @@
+"""One dated table beside today's others: a table of scenes, each in many kinds of home and of log.
+
+They skip the files and the catalog, which `test_known_input.py` has, so that hundreds take a few seconds.
+"""
+
+from dataclasses import dataclass
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from graphquilt.kernels.randomness import hashes
+from graphquilt.method.recency import DAY
+from graphquilt.pipeline.facts import Census
+from graphquilt.pipeline.index.logs import merge_logs, split_logs
+from graphquilt.runs.checks import Figures, stale_logs, stale_tables
+from graphquilt.runs.ledger import NIGHTS_REMEMBERED
+
+DAY_0 = 19_600 * DAY
+YEAR_2099 = 47_000 * DAY
+TODAY = 90
+VARIATIONS = 20
+
+
+@dataclass
+class Feed:
+    """Some rows: an edge, and a time, for each."""
+
+    edges: np.ndarray
+    times: np.ndarray
+
+    def between(self, since, until):
+        return self.where((self.times >= DAY_0 + since * DAY) & (self.times < DAY_0 + until * DAY))
+
+    def where(self, wanted):
+        return Feed(self.edges[wanted], self.times[wanted])
+
+    def later(self, days):
+        return Feed(self.edges, self.times + round(days * DAY))
+
+    def __add__(self, other):
+        return Feed(np.append(self.edges, other.edges), np.append(self.times, other.times))
+
+
+class Shop:
+    """Draws a home's timetable, and what its logs are like."""
+
+    def __init__(self, seed):
+        self.random = np.random.default_rng(seed)
+        self.runs_a_day = self.pick(1, 1, 2, 3, 12)
+        self.runs = self.pick(1, 2, 3, 5, 12)
+        self.refreshes = self.pick(False, True)
+        self.splits = self.pick(1, 3)
+        self.window = self.pick(30, 60, 1000)
+        self.recurring = self.pick(0, 0.98, 1)
+        self.is_dated_by_the_day = self.pick(False, True)
+        self.placeholder, self.placeholders = self.pick(
+            (0, 0), (0, 0), (0, 1), (0, 9000), (YEAR_2099, 12), (YEAR_2099, 9000)
+        )
+        self.clicks = self.rows(2000, 70, 100)
+
+    def pick(self, *choices):
+        return choices[self.random.integers(len(choices))]
+
+    def rows(self, count, since, until):
+        times = self.random.integers(DAY_0 + since * DAY, DAY_0 + until * DAY, count)
+        return Feed(self.random.integers(0, 1 << 60, count), times)
+
+    def log(self):
+        log = self.rows(8000, 0, 100)
+        recurs = self.random.random(8000) < self.recurring
+        log.edges[recurs] = self.random.choice(log.edges[:300], recurs.sum())
+        if self.is_dated_by_the_day:
+            log.times -= log.times % DAY
+        return log
+
+    def until(self, log, day):
+        """What a table has that is loaded once a day."""
+        return log.between(int(day) - self.window, int(day))
+
+    def figures(self, now, tables, *, is_refresh):
+        undated = Feed(np.arange(self.placeholders) % 100, np.full(self.placeholders, self.placeholder))
+        named = [("clicked", self.clicks.between(0, now)), ("bought", tables[0] + undated)]
+        named += [("bought", table) for table in tables[1:]]
+        spec = SimpleNamespace(snapshot=SimpleNamespace(edge_rows=200_000))
+        logs = []
+        for number, (relation, table) in enumerate(named):
+            for split in range(self.splits):
+                times = table.times[split :: self.splits]
+                ends = np.tile(hashes(0, table.edges[split :: self.splits].copy()), (2, 1))
+                codes = np.zeros(len(times), np.int32)
+                logs += split_logs(spec, ends, codes, [relation], times, [(str(number), len(times))])
+        end = max(int(table.times[table.times < YEAR_2099].max()) for _, table in named)
+        census = Census(nodes={}, edges={}, end=end, lenient_end=end, logs=merge_logs(logs, end))
+        return Figures(0, census, is_refresh=is_refresh)
+
+    def holds(self, usual, tonight):
+        """Whether tonight's tables are held, after runs that had the `usual` ones for their time."""
+        last = TODAY + 0.99 - self.random.random() / self.runs_a_day * 0.9
+        times = last - np.arange(self.runs)[::-1] / self.runs_a_day
+        nights = [
+            self.figures(now, usual(now), is_refresh=self.refreshes and at > 0)
+            for at, now in enumerate(times)
+            if at >= self.runs - NIGHTS_REMEMBERED or (at == 0 and self.refreshes)
+        ]
+        ours = self.figures(last + 1 / self.runs_a_day, tonight, is_refresh=self.refreshes)
+        return bool([*stale_logs(ours, nights), *stale_tables(ours, nights)])
+
+
+def a_daily_table_is_backfilled(shop):
+    log = shop.log()
+    return shop.holds(lambda now: [shop.until(log, now)], [shop.until(log, TODAY - shop.pick(1, 3, 20))])
+
+
+def a_table_of_weekdays_is_backfilled(shop):
+    log = shop.log()
+    log = log.where((log.times // DAY + shop.pick(*range(7))) % 7 < 5)
+    return shop.holds(lambda now: [shop.until(log, now)], [shop.until(log, TODAY - shop.pick(3, 7))])
+
+
+def a_weekly_table_is_backfilled(shop):
+    log = shop.log()
+    weekday = shop.pick(*range(7))
+    if shop.is_dated_by_the_day:
+        log.times -= (log.times - DAY_0 - weekday * DAY) % (7 * DAY)
+
+    def tables(now):
+        return [log.between(0, now - (now - weekday) % 7)]
+
+    return shop.holds(tables, tables(TODAY - 7))
+
+
+def quiet_days_are_missing(shop):
+    log = shop.log()
+    log = log.where((log.times < DAY_0 + (TODAY - 2) * DAY) | (np.arange(8000) % 6 == 0))
+    return shop.holds(lambda now: [shop.until(log, now)], [shop.until(log, TODAY - 2)])
+
+
+def a_feed_that_comes_late_is_backfilled(shop):
+    log = shop.log()
+    late = shop.pick(2, 5, 20)
+    return shop.holds(lambda now: [shop.until(log, now - late)], [shop.until(log, TODAY - late - 3)])
+
+
+def one_of_two_tables_is_backfilled(shop):
+    web, till = shop.log(), shop.log()
+    tonight = [shop.until(web, TODAY - 3), shop.until(till, TODAY + 1)]
+    return shop.holds(lambda now: [shop.until(web, now), shop.until(till, now)], tonight)
+
+
+def one_is_backfilled_while_another_catches_up(shop):
+    web, till = shop.log(), shop.log()
+    tonight = [shop.until(web, TODAY - 3), shop.until(till, TODAY + 1)]
+    return shop.holds(lambda now: [shop.until(web, now), shop.until(till, now - 4)], tonight)
+
+
+def one_is_backfilled_while_another_is_added(shop):
+    web, till, phone = shop.log(), shop.log(), shop.log()
+    tonight = [shop.until(web, TODAY - 3), shop.until(till, TODAY + 1), shop.until(phone, TODAY + 1)]
+    return shop.holds(lambda now: [shop.until(web, now), shop.until(till, now)], tonight)
+
+
+def one_is_backfilled_while_another_goes(shop):
+    web, till, old = shop.log(), shop.log(), shop.rows(300, 0, 10)
+    tonight = [shop.until(web, TODAY - 3), shop.until(till, TODAY + 1)]
+    return shop.holds(lambda now: [shop.until(web, now), shop.until(till, now), old], tonight)
+
+
+def the_live_table_is_backfilled_beside_todays_archive(shop):
+    log = shop.log()
+    day = TODAY - shop.pick(1, 3)
+    tonight = [log.between(0, TODAY - 6), log.between(day - 7, day)]
+    return shop.holds(
+        lambda now: [log.between(0, int(now) - 7), log.between(int(now) - 7, int(now))], tonight
+    )
+
+
+def one_of_two_tables_with_the_same_edges_is_backfilled(shop):
+    web = shop.log()
+    till = Feed(web.edges, shop.log().times + 1)
+    tonight = [shop.until(till, TODAY + 1), shop.until(web, TODAY - 3)]
+    return shop.holds(lambda now: [shop.until(till, now), shop.until(web, now)], tonight)
+
+
+def the_logs_go_on(shop):
+    web, till = shop.log(), shop.log()
+    tonight = [shop.until(web, TODAY + shop.pick(0, 1)), shop.until(till, TODAY + shop.pick(-4, 1))]
+    return shop.holds(lambda now: [shop.until(web, now), shop.until(till, now - 4)], tonight)
+
+
+def a_sale_ends(shop):
+    standing = shop.log().between(0, shop.pick(10, 60, 75))
+    day = TODAY - shop.pick(1, 3, 5)
+    sale = shop.rows(shop.pick(15, 200), day, day + 0.2)
+    return shop.holds(lambda now: [standing + sale.between(0, now)], [standing])
+
+
+def a_sale_ends_in_a_table_that_gains_a_row_now_and_then(shop):
+    shop.runs, shop.runs_a_day, shop.refreshes = 12, 1, False
+    days = [*shop.random.choice(TODAY - 8, 11), TODAY - 3]
+    standing = sum((shop.rows(shop.pick(1, 50), day, day + 1) for day in days), shop.rows(500, 0, 1))
+    sale = shop.rows(15, TODAY - 0.5, TODAY)
+    return shop.holds(lambda now: [(standing + sale).between(0, int(now))], [standing])
+
+
+def the_live_table_takes_rows_from_the_archive(shop):
+    log = shop.log()
+
+    def tables(now, live):
+        return [log.between(0, int(now) - live), log.between(int(now) - live, now)]
+
+    return shop.holds(lambda now: tables(now, 7), tables(TODAY + 1, shop.pick(10, 30, 70)))
+
+
+def open_orders_are_shipped_and_none_is_taken(shop):
+    log = shop.log()
+    waiting = shop.rows(200, 0, TODAY - 9)
+
+    def tables(now, shipped):
+        return [log.between(0, shipped), waiting + log.between(shipped, now)]
+
+    return shop.holds(lambda now: tables(int(now), int(now) - 1), tables(TODAY, TODAY))
+
+
+def a_table_is_split(shop):
+    web, till = shop.log(), shop.log()
+    day = shop.pick(20, 80)
+    tonight = [web.between(0, day), till.between(0, TODAY + 1), web.between(day, TODAY + 1)]
+    return shop.holds(lambda now: [web.between(0, now), till.between(0, now)], tonight)
+
+
+def two_tables_are_joined(shop):
+    web, till, old = shop.log(), shop.log(), shop.rows(300, 0, 10)
+    tonight = [shop.until(web, TODAY + 1) + shop.until(till, TODAY + 1), old]
+    return shop.holds(lambda now: [shop.until(web, now), shop.until(till, now), old], tonight)
+
+
+def an_old_table_is_added(shop):
+    web, till = shop.log(), shop.rows(100_000, 0, 100)
+    tonight = [shop.until(web, TODAY + 1), till.between(TODAY, TODAY + 1), shop.rows(3000, 0, 80)]
+    return shop.holds(lambda now: [shop.until(web, now), till.between(now - 1, now)], tonight)
+
+
+def a_nights_wrong_dates_end(shop):
+    shop.runs = max(shop.runs, 2)
+    shop.runs_a_day = 1
+    log = shop.log()
+    is_growing = shop.recurring == 0 and shop.pick(False, True)
+
+    def tables(now):
+        return [log.between(0, int(now) - 9 if is_growing else 80).later(5 * (int(now) == TODAY))]
+
+    return shop.holds(tables, tables(TODAY + 1))
+
+
+def the_zone_of_a_table_is_corrected(shop):
+    shop.runs = max(shop.runs, 2)
+    table = shop.log().between(0, shop.pick(30, 76))
+    return shop.holds(lambda _: [table.later(0.4)], [table])
+
+
+OUTDATED = [
+    a_daily_table_is_backfilled,
+    a_table_of_weekdays_is_backfilled,
+    a_weekly_table_is_backfilled,
+    quiet_days_are_missing,
+    a_feed_that_comes_late_is_backfilled,
+    one_of_two_tables_is_backfilled,
+    one_is_backfilled_while_another_catches_up,
+    one_is_backfilled_while_another_is_added,
+    one_is_backfilled_while_another_goes,
+    the_live_table_is_backfilled_beside_todays_archive,
+    one_of_two_tables_with_the_same_edges_is_backfilled,
+]
+SOUND = [
+    the_logs_go_on,
+    a_sale_ends,
+    a_sale_ends_in_a_table_that_gains_a_row_now_and_then,
+    the_live_table_takes_rows_from_the_archive,
+    open_orders_are_shipped_and_none_is_taken,
+    a_table_is_split,
+    two_tables_are_joined,
+    an_old_table_is_added,
+    a_nights_wrong_dates_end,
+    the_zone_of_a_table_is_corrected,
+]
+
+
+@pytest.mark.parametrize("scene", OUTDATED)
+def test_an_outdated_table_is_held(scene):
+    assert [seed for seed in range(VARIATIONS) if not scene(Shop(seed))] == []
+
+
+@pytest.mark.parametrize("scene", SOUND)
+def test_a_sound_night_is_not_held(scene):
+    assert [seed for seed in range(VARIATIONS) if scene(Shop(seed))] == []
