@@ -1,13 +1,16 @@
 """Input that could be read with a wrong result is refused, and the message says what was recognised."""
 
+import errno
+import gzip
 import os
 import shlex
 from contextlib import closing
+from unittest import mock
 
 import pyarrow as pa
 import pytest
 
-from graphquilt.errors import BadInputError, UsageError
+from graphquilt.errors import BadInputError, GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.inputs.stored import StoredGraphs
@@ -202,3 +205,23 @@ def test_a_file_name_that_is_not_text_is_refused_in_text(graph, read):
 def test_other_urls_are_refused_by_name(read, url):
     with pytest.raises(UsageError, match=rf"URL \({url.partition(':')[0]}://\)"):
         read(url)
+
+
+def test_a_table_is_not_read_twice_under_two_spellings(graph, blobs):
+    file = write(graph / "a.parquet", edges())
+    with pytest.raises(UsageError, match="listed twice"):
+        take_snapshot([file, f"{graph}/./a.parquet"], blobs, "run", InputSettings())
+
+
+@pytest.mark.parametrize(
+    ("step", "number"), [("pathlib.Path.open", errno.EIO), ("shutil.copyfileobj", errno.ENOSPC)]
+)
+def test_a_disk_that_fails_is_no_bad_input(graph, read, step, number):
+    """No job system retries the exit code 2."""
+    file = write(graph / "a.csv.gz", gzip.compress(b"1,2\n"))
+    with (
+        mock.patch(step, side_effect=OSError(number, os.strerror(number))),
+        pytest.raises(GraphquiltError) as failure,
+    ):
+        read(file)
+    assert failure.value.exit_code == 1

@@ -202,6 +202,17 @@ def test_iceberg_delete_files_are_refused(iceberg, rows_of, monkeypatch):
         rows_of(iceberg.metadata_location)
 
 
+def test_an_iceberg_table_is_read_past_a_version_hint_that_lags(iceberg, rows_of):
+    """A writer updates the hint after its commit, and only if it can."""
+    store, key = locate(iceberg.metadata_location.removeprefix("file://").rpartition("/")[0])
+    for version in (1, 2):
+        latest = f"{key}/{iceberg.metadata_location.rpartition('/')[2]}".lstrip("/")
+        store.put(f"{key}/v{version}.metadata.json".lstrip("/"), bytes(store.get(latest).bytes()))
+        iceberg.delete(f"src = {version}")
+    store.put(f"{key}/version-hint.text".lstrip("/"), b"1")
+    assert rows_of(iceberg.location()) == [ROWS[0], ROWS[2]]
+
+
 def test_an_iceberg_tables_properties_run_nothing(iceberg, rows_of, tmp_path):
     store, key = locate(iceberg.metadata_location.removeprefix("file://").rpartition("/")[0])
     key = f"{key}/{iceberg.metadata_location.rpartition('/')[2]}".lstrip("/")

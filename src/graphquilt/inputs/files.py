@@ -3,6 +3,7 @@
 An object is pinned by its ETag. Any other file could change unnoticed, so it is copied into blobs.
 """
 
+import errno
 import io
 import math
 import os
@@ -17,7 +18,7 @@ import xxhash
 from obstore import exceptions
 from pydantic import Field
 
-from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError
+from graphquilt.errors import AccessDeniedError, BadInputError, GraphquiltError, UnavailableError
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
@@ -40,6 +41,10 @@ ReadRange: TypeAlias = Callable[[int, int], memoryview]
 """A function that returns the bytes `start:stop` of one file. `stop` must not lie past the file's end."""
 Put: TypeAlias = Callable[[Sequence[memoryview]], BlobRef]
 FileKind: TypeAlias = Literal["edges", "nodes"]
+_MACHINE_ERRORS = (
+    *(errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.ENOMEM, errno.EMFILE, errno.ENFILE),
+    *(errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.EHOSTDOWN),
+)
 
 
 class Extent(NamedTuple):
@@ -184,12 +189,18 @@ def open_local(path: Path, name: str, holds: FileKind) -> SourceFile:
                 data = file.read(stop - start)
                 now = os.fstat(file.fileno())
         except OSError as error:
-            raise BadInputError(f"{name}: {error.strerror}") from error
+            raise failure_to_read(f"{name}: {error.strerror}", error) from error
         if _version_of(now) != _version_of(listed):
             raise BadInputError(f"{name}: it changed while the snapshot was being taken")
         return memoryview(data)
 
     return SourceFile(name, holds, listed.st_size, read, written=listed.st_mtime)
+
+
+def failure_to_read(message: str, cause: Exception) -> GraphquiltError:
+    """The input is not to blame for a disk that fails or is full, and a retry may succeed."""
+    is_the_machines = getattr(cause, "errno", None) in _MACHINE_ERRORS
+    return GraphquiltError(message) if is_the_machines else BadInputError(message)
 
 
 def _version_of(found: os.stat_result) -> tuple[int, ...]:

@@ -69,6 +69,9 @@ def _hinted(folder: str, io: FileIO) -> str:
         hint = file.read().decode().strip()
     if "/" in hint:
         raise ValueError("its version hint names a file in another folder")
+    # The hint is written after the commit, if at all, so later versions may lie beside it.
+    while hint.isdigit() and io.new_input(f"{folder}/metadata/v{int(hint) + 1}{_METADATA_SUFFIX}").exists():
+        hint = str(int(hint) + 1)
     name = f"v{hint}" if hint.isdigit() else hint.removesuffix(_METADATA_SUFFIX)
     return f"{folder}/metadata/{name}{_METADATA_SUFFIX}"
 

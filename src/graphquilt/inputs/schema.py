@@ -13,7 +13,7 @@ from urllib.parse import unquote
 import pyarrow as pa
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.files import FileKind, Metadata, SourceFile
+from graphquilt.inputs.files import FileKind, Metadata, SourceFile, failure_to_read
 from graphquilt.settings import IGNORED, InputColumn, InputSettings, Label
 
 LABELS: Final[dict[FileKind, tuple[Label, ...]]] = {
@@ -213,4 +213,4 @@ def as_bad_input(file: str, column: str | None = None) -> Iterator[None]:
     except (pa.ArrowException, OSError, ValueError) as error:
         where = f"{file}: column '{column}'" if column else file
         reason = "".join(c if c.isprintable() else " " for c in str(error))
-        raise BadInputError(f"{where}: {reason.strip()}") from error
+        raise failure_to_read(f"{where}: {reason.strip()}", error) from error

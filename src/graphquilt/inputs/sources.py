@@ -13,6 +13,7 @@ from graphquilt.inputs.files import (
     FileKind,
     SourceFile,
     bucket_errors,
+    failure_to_read,
     format_suffix,
     is_text,
     open_file,
@@ -34,7 +35,7 @@ def find_files(source: str, holds: FileKind = "edges", version: int | None = Non
     try:
         files = _find(source.rstrip("/"), holds, version)
     except OSError as error:
-        raise BadInputError(f"{error.filename}: {error.strerror}") from error
+        raise failure_to_read(f"{error.filename}: {error.strerror}", error) from error
     if not files:
         raise BadInputError(f"{source}: expected a file, a folder of them, or files in edges/ or nodes/")
     if version is not None and all(file.version is None for file in files):

@@ -20,7 +20,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import BadInputError, UnavailableError, UsageError
-from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, open_file
+from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, failure_to_read, open_file
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
 from graphquilt.paths import refuse_secrets
 from graphquilt.settings import InputColumn, InputSettings
@@ -65,7 +65,7 @@ def _our_errors(source: str, table_format: str) -> Iterator[None]:
             reason = without_reply(reason)
         if is_outage:
             raise UnavailableError(f"waiting for {source}: {reason}") from None
-        raise BadInputError(f"{source}: cannot read this {table_format} table: {reason}") from None
+        raise failure_to_read(f"{source}: cannot read this {table_format} table: {reason}", error) from None
 
 
 def delta_files(folder: str, holds: FileKind, version: int | None) -> list[SourceFile]:

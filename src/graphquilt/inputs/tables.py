@@ -149,9 +149,11 @@ def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputS
     if not tables:
         raise UsageError("expected at least one table, found an empty list")
     described = [(table, _amended(settings, table)) for table in tables]
-    readings = Counter((location(table), table.version, repr(own)) for table, own in described)
+    readings = Counter(
+        (canonical(where), table.version, repr(own)) for table, own in described if (where := location(table))
+    )
     for (where, _, _), count in readings.items():
-        if where and count > 1:
+        if count > 1:
             raise UsageError(f"{where} is listed twice in the same way, and its rows would be read twice")
     return described
 
