@@ -8,6 +8,6 @@
 
 **The fix.** It takes the new hold first, and keeps the old one if it cannot. A command that waits for its run does likewise.
 
-**The test.** `test_a_hold_that_the_catalog_still_honours_is_kept_until_there_is_another`.
+**The test.** `test_a_hold_that_the_catalog_still_honours_is_kept_until_there_is_another`, and for the command `test_a_command_keeps_a_hold_that_the_catalog_still_honours_until_it_has_another`.
 
 **The cost.** None.

@@ -13,6 +13,7 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import history_prefix, run_key
 from graphquilt.runs.retention import unknown_spaces
 from graphquilt.runs.submission import Submission, Submitter
+from tests.local_cluster import eventually
 from tests.runs.nights import FULL, HALF
 
 
@@ -228,3 +229,22 @@ def test_an_export_is_recorded_by_the_commit_that_queues_or_resumes_its_run(nigh
     for place in ("/first", "/second"):
         nights.submit("mon", export=ExportOptions(place=place))
     assert places == ["/first", "/second"]
+
+
+def test_a_command_keeps_a_hold_that_the_catalog_still_honours_until_it_has_another(nights, monkeypatch):
+    monkeypatch.setattr(submission, "_CHECK_HOLD_SECONDS", 0.01)
+    (graph := nights.folder / "a.csv").write_text("src,dst\na,a\n")
+    submitter = Submitter(nights.ledger, nights.blobs, Config(), print)
+    hold, kept = nights.ledger.hold, []
+
+    def after_retention(run_id):
+        kept.append(nights.clean_up(keep=1))
+        return hold(run_id)
+
+    with submitter.submitted(Submission(str(graph), "a")) as run:
+        nights.complete(run)
+        nights.publish("b")
+        monkeypatch.setattr(nights.ledger, "hold", after_retention)
+        submitter._hold._deadline = 0
+        eventually(lambda: kept)
+    assert kept[0] == ["a", "b"]
