@@ -209,6 +209,16 @@ def test_a_new_market_may_be_larger_than_the_old_one(tmp_path):
     assert (by_id(tonight)[0][:1000] * by_id(last)[0]).sum(axis=1).mean() > 0.8
 
 
+def test_the_first_edges_of_many_listed_nodes_do_not_turn_the_others(tmp_path):
+    old, new = shapes.communities(500), 500 + shapes.communities(15_000)
+    listed = shapes.node_table(np.arange(15_500))
+    before = shapes.write_graph(tmp_path / "before", shapes.edge_table(*old), listed)
+    after = shapes.write_graph(tmp_path / "after", shapes.edge_table(*np.hstack([old, new])))
+    last = run(*prepare(before, tmp_path / "blobs", partitions=4))
+    tonight = run(*prepare(after, tmp_path / "blobs", last.manifest, partitions=4))
+    assert tonight.facts("write_manifest", "drift")[0] < 0.1
+
+
 def test_the_first_edges_of_nodes_that_were_only_listed_are_no_drift(tmp_path):
     old, new = shapes.communities(1000), 1000 + shapes.communities(2000)
     listed = shapes.node_table(np.arange(3000))

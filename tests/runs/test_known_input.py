@@ -566,6 +566,16 @@ def test_a_delta_table_is_corrected_in_place_by_its_latest_version(nights, marke
     assert night("again", market[1], version) == state
 
 
+def test_the_full_nights_are_remembered_behind_any_number_of_refreshes(nights, monkeypatch):
+    monkeypatch.setattr("graphquilt.runs.ledger.SUCCESSION_LENGTH", 10)
+    nights.publish("mon", "tue")
+    for hour in range(24):
+        assert nights.complete(nights.submit(f"refresh-{hour}", incremental=True)) == "published"
+    nights.roll_back()
+    assert list(nights.ledger.nights())[:2] == ["mon", "tue"]
+    assert len(nights.ledger.succession()) <= 12
+
+
 @pytest.mark.parametrize("refreshes", [2, 9])
 def test_refreshes_do_not_show_how_many_nodes_a_night_usually_loses(nights, refreshes):
     def night(run_id, share, **request):

@@ -417,8 +417,8 @@ class Ledger:
         expect = {run_key(record.id): stored.revision, **expect}
         if make_current:
             expect.setdefault(CURRENT, self.pointer().revision)
-            succession = _ending_with(self.succession(), record.id)[-SUCCESSION_LENGTH:]
-            put |= {CURRENT: record.id.encode(), SUCCESSION: " ".join(succession).encode()}
+            succession = _ending_with(self.succession(), record.id)
+            put[CURRENT] = record.id.encode()
             if (current := self.current()) and current.id != record.id:
                 put[_replaced_key(current)] = b"%f" % _now()
             delete += _rejected_keys(record.marks())
@@ -445,6 +445,8 @@ class Ledger:
             older = full[-NIGHTS_REMEMBERED:] + _last_slides(succession, nights)
             remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:] + older))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
+            listed = {*succession[-SUCCESSION_LENGTH:], *older}
+            put[SUCCESSION] = " ".join(each for each in succession if each in listed).encode()
         if record.state != "running":
             delete += [queue_key(record.id), clock_key(record)]
         elif saved := self.catalog.get(saved_queue_key(record.id)):
@@ -680,7 +682,7 @@ class Ledger:
             orders |= {each: stored.record.order for each, stored in runs.items()}
             kept = [each for each in succession if orders.get(each, run.order) < run.order]
         kept.append(run.id)
-        put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept[-SUCCESSION_LENGTH:]).encode()}
+        put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept).encode()}
         put[_rollback_key(current)] = token
         left = [each for each in succession if each not in kept]
         # One commit has room for only so many keys.
