@@ -10,10 +10,13 @@ from graphquilt.kernels.linalg import unit
 from graphquilt.method.recency import DAY
 from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.facts import Census
+from graphquilt.pipeline.index import seen
+from graphquilt.pipeline.index.holdout import Unseen
 from graphquilt.published.format import Manifest, published_vectors, read_degrees
 from graphquilt.published.scan import BiasFormula
 from graphquilt.runs.checks import Figures, lag
-from support.shapes import edge_table
+from support.inprocess import prepare
+from support.shapes import edge_table, write_graph
 from tests.pipeline.embedding import embed, keys_of
 from tests.pipeline.test_holdout import Nights, holdout, named, names, pairs_of, table, trained_pairs
 
@@ -191,6 +194,76 @@ def test_no_night_has_trained_on_the_newest_edges_that_are_scored(tmp_path):
         assert set().union(*trained) == set(names(done).values())
     again = holdout(nights.next(dated(events))).newest
     assert (again.edges, again.recall) == (0, None)
+
+
+def last_rows(events):
+    """One row for each pair, with the day of its last event."""
+    events = events[:, np.argsort(-events[2], kind="stable")]
+    return events[:, np.unique(events[:2], axis=1, return_index=True)[1]]
+
+
+def newest_pairs(done):
+    return {(s[1], t[1]) for s, _, t in named(done, done.output("set_newest_exam", 0, "edges"))}
+
+
+def pairs_in(events):
+    return set(zip(*events[:2].tolist(), strict=True))
+
+
+@pytest.mark.parametrize(
+    ("rows", "window", "watched_rows"),
+    [(last_rows, 99, None), (np.copy, 6, None), (last_rows, 6, None), (last_rows, 6, 6000)],
+    ids=["last events", "a window", "both", "both in a large graph"],
+)
+def test_a_pair_that_any_night_had_is_not_among_the_newest_though_its_older_row_is_gone(
+    tmp_path, monkeypatch, rows, window, watched_rows
+):
+    if watched_rows:
+        monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", watched_rows)
+    nights, events, had = Nights(tmp_path), log(days=10, size=20_000), set()
+    for day in (6, 7, 8, 9):
+        known = rows(events[:, (events[2] <= day) & (events[2] > day - window)])
+        tested = newest_pairs(nights.next(dated(known), holdout_share=0.01, shards=1 + day % 2))
+        assert len(tested) > 100
+        assert not tested & had
+        had |= pairs_in(known)
+
+
+def test_the_record_of_pairs_stays_small_however_many_have_gone(tmp_path, monkeypatch):
+    monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", 1000)
+    spec = prepare(write_graph(tmp_path / "graph", dated(log(size=1000))), tmp_path / "blobs")[0]
+    rng, record, had = np.random.default_rng(0), seen.Seen.nothing(), []
+    for _ in range(30):
+        had.append(seen.entries(*rng.integers(0, 2**62, (3, 1000))))
+        record = record.after_tonight(spec, seen.Entries(had[-1]), record.watched_tonight(spec))
+    assert len(record.entries) <= 2000
+    assert record.may_include(np.concatenate(had)).all()
+    assert not record.may_include(seen.entries(*rng.integers(0, 2**62, (3, 1000)))).all()
+
+
+def test_a_friendship_that_is_renewed_from_its_other_end_is_not_among_the_newest(tmp_path):
+    nights, events = Nights(tmp_path), last_rows(log(days=10, size=10_000))
+    nights.next(dated(events, "knows", "shopper", "shopper"))
+    events[:, ::5] = [events[1, ::5].copy(), events[0, ::5].copy(), np.full_like(events[2, ::5], 10)]
+    assert holdout(nights.next(dated(events, "knows", "shopper", "shopper"))).newest.edges == 0
+
+
+def test_a_hubs_pairs_are_not_remembered_and_it_is_not_tested(tmp_path, monkeypatch):
+    monkeypatch.setattr("graphquilt.pipeline.index.seen._HUB", 1)
+    nights, events = Nights(tmp_path), log(days=10, size=20_000)
+    before = events[:, events[2] < 9]
+    done = nights.next(dated(before))
+    assert len(Unseen.read(done.blobs, done.published().manifest.unseen).seen.entries) <= SHOPPERS
+    assert not newest_pairs(nights.next(dated(last_rows(events))))
+
+
+def test_after_a_night_that_kept_no_record_of_its_pairs_the_newest_edges_go_unscored_once(tmp_path):
+    """As after version 0.3."""
+    nights, events = Nights(tmp_path), log(days=10, size=20_000)
+    nights.next(dated(events[:, events[2] <= 7]))
+    nights.forge(Unseen(0, np.empty(0, np.int64)))
+    assert holdout(nights.next(dated(events[:, events[2] <= 8]))).newest.edges == 0
+    assert holdout(nights.next(dated(events))).newest.edges > 100
 
 
 def test_a_night_with_a_wrong_date_does_not_end_the_scoring_of_the_newest_edges(tmp_path):

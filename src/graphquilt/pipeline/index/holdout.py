@@ -8,7 +8,7 @@ loses all of its edges, and nothing depends on the order of the input.
 
 **The newest edges**, if edges have times, are those that came after last night's run, or else the last few
 per cent. A few nodes are *drawn*, and their newest edges are held out for this one night, unless that would
-leave either end with no older edge.
+leave either end with no older edge. Only nodes that `seen` watches are drawn.
 """
 
 from collections.abc import Sequence
@@ -27,6 +27,8 @@ from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline.common import locate
 from graphquilt.pipeline.history import last_run
+from graphquilt.pipeline.index import seen
+from graphquilt.pipeline.index.seen import Entries, Seen
 from graphquilt.pipeline.index.stray_times import Marks, end_of_log
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -38,6 +40,7 @@ _HELD_OUT_FOR_EACH_SCORED = _ONE_FITS_IN / (_ONE_FITS_IN - 1)
 _NEWEST_SHARE = 0.02
 _MOST_DRAWN = 0.2
 """The share of the nodes that may be drawn. Only a small graph needs so many to give enough test edges."""
+_MOST_DRAWN_OF_THE_WATCHED = 0.5
 
 
 def fits(tickets: I64) -> Mask:
@@ -109,6 +112,11 @@ class TestEdges(Edges):
         return replace(self.take(firsts), repeats=repeats)
 
 
+class NewestEdges(TestEdges):
+    entries: I64
+    """As in `seen`."""
+
+
 class SplitGraph(NamedTuple):
     """One split's edges, once their ends have numbers. Sources and targets are rows of `nodes`."""
 
@@ -117,10 +125,21 @@ class SplitGraph(NamedTuple):
     sources: I32
     relations: I32
     targets: I32
+    keys: I64
+    """A hash of each node's key. This is empty if the graph has no times."""
+    names: I64
+    """A hash of each relation's name."""
 
     def test_edges(self, rows: I32 | I64, tickets: I64, held_out: Mask) -> TestEdges:
         """There is a ticket for each of the rows, and `held_out` is of all the edges."""
-        edges = TestEdges(
+        return self._test_edges(rows, tickets, held_out).merged()
+
+    def newest_edges(self, rows: I64, tickets: I64, held_out: Mask) -> NewestEdges:
+        entries = self._entries(self.sources[rows], self.relations[rows], self.targets[rows])
+        return NewestEdges(**vars(self._test_edges(rows, tickets, held_out)), entries=entries).merged()
+
+    def _test_edges(self, rows: I32 | I64, tickets: I64, held_out: Mask) -> TestEdges:
+        return TestEdges(
             sources=handles.numbers(self.nodes[self.sources[rows]]),
             relations=self.relations[rows],
             targets=handles.numbers(self.nodes[self.targets[rows]]),
@@ -128,25 +147,36 @@ class SplitGraph(NamedTuple):
             held_out=held_out[rows],
             repeats=np.ones(len(rows), np.int64),
         )
-        return edges.merged()
+
+    def _entries(self, sources: I32, relations: I32, targets: I32) -> I64:
+        return seen.entries(self.keys[sources], self.names[relations], self.keys[targets])
+
+    def entries(self, watched: Mask) -> Entries:
+        """Those of all the edges of the `watched` nodes."""
+        sources, relations, targets = self._edges_of(watched, np.ones(len(self.sources), np.bool_))
+        return Entries.of(self._entries(sources, relations, targets), handles.degrees(self.nodes)[sources])
+
+    def _edges_of(self, nodes: Mask, among: Mask) -> tuple[I32, I32, I32]:
+        """Sources, relations and targets. Between two nodes of one type, an edge counts from either end."""
+        forward = take(nodes, self.sources) & among
+        types = handles.types(self.nodes)
+        backward = (
+            take(nodes, self.targets) & among & (take(types, self.sources) == take(types, self.targets))
+        )
+        return (
+            np.append(self.sources[forward], self.targets[backward]),
+            np.append(self.relations[forward], self.relations[backward]),
+            np.append(self.targets[forward], self.sources[backward]),
+        )
 
     def known(self, tested: Mask, seen: Mask, shards: int) -> Shuffle[Edges]:
         """The `seen` edges of the `tested` nodes, whose targets must not compete with a test edge's.
 
         Each goes to its target's shard, so even a hub's are spread over the fleet.
         """
-        forward = take(tested, self.sources) & seen
-        # Between two nodes of one type, an edge is known from either end.
-        types = handles.types(self.nodes)
-        backward = (
-            take(tested, self.targets) & seen & (take(types, self.sources) == take(types, self.targets))
-        )
+        sources, relations, targets = self._edges_of(tested, among=seen)
         numbers = handles.numbers(self.nodes)
-        known = Edges(
-            sources=numbers[np.append(self.sources[forward], self.targets[backward])],
-            relations=np.append(self.relations[forward], self.relations[backward]),
-            targets=numbers[np.append(self.targets[forward], self.sources[backward])],
-        )
+        known = Edges(sources=numbers[sources], relations=relations, targets=numbers[targets])
         receivers, _ = locate(known.targets, shards)
         return Shuffle.by(known, receivers, shards)
 
@@ -170,31 +200,40 @@ class Unseen(NamedTuple):
     """The lowest of those nights' thresholds. A pair must have a lower ticket."""
     exceptions: I64
     """The lower tickets that were trained on all the same, because a node had no other edge."""
+    seen: Seen = Seen()
+    """What tells the same of the newest edges. A graph without times has no such record, nor had 0.3."""
 
     @classmethod
     def before_tonight(cls, task: Task) -> Self:
         """Up to tonight's threshold. If the last run's record is lost, any edge may have been trained on."""
         none = np.empty(0, np.int64)
         if not task.spec.continues:
-            return cls(threshold(task.spec), none)
+            return cls(threshold(task.spec), none, Seen.nothing())
         record = last_run(task).unseen
         before = cls.read(task.blobs, record) if task.spec.can_use(record) else cls(0, none)
-        return cls(min(threshold(task.spec), before.threshold), before.exceptions)
+        return before._replace(threshold=min(threshold(task.spec), before.threshold))
 
-    def after_tonight(self, sampled: TestEdges) -> Self:
+    def after_tonight(self, spec: RunSpec, sampled: TestEdges, entries: Entries, watched: int) -> Self:
         exceptions = np.append(sampled.tickets[~sampled.held_out], self.exceptions)
-        return self._replace(exceptions=np.unique(exceptions[exceptions < self.threshold]))
+        return self._replace(
+            exceptions=np.unique(exceptions[exceptions < self.threshold]),
+            seen=self.seen.after_tonight(spec, entries, watched),
+        )
 
     def includes(self, tickets: I64) -> Mask:
         return (tickets < self.threshold) & ~np.isin(tickets, self.exceptions)
 
     def write(self, blobs: Blobs, space: str) -> BlobRef:
-        return blobs.put_sections(space, [np.append(self.exceptions, self.threshold)])
+        sections = [np.append(self.exceptions, self.threshold)]
+        if self.seen.watched:
+            sections.append(np.append(self.seen.entries, self.seen.watched))
+        return blobs.put_sections(space, sections)
 
     @classmethod
     def read(cls, blobs: Blobs, ref: BlobRef) -> Self:
-        words = np.frombuffer(blobs.read_sections([(ref, 0)])[0], np.int64)
-        return cls(int(words[-1]), words[:-1])
+        sections = blobs.read_sections([(ref, section) for section in range(ref.count)])
+        words, *more = (np.frombuffer(section, np.int64) for section in sections)
+        return cls(int(words[-1]), words[:-1], *(Seen(int(each[-1]), each[:-1]) for each in more))
 
 
 class Period(Frozen):
@@ -212,10 +251,13 @@ class Period(Frozen):
     """Ages are reckoned from here."""
     cutoff: int
     """The newest edges are those whose age is below this one."""
+    watched: int
+    """As in `Seen`, for tonight."""
     drawn_share: float
+    """Of the watched nodes."""
 
     @classmethod
-    def of(cls, task: Task, marks: Sequence[Marks], sampled_times: Sequence[int]) -> Self:
+    def of(cls, task: Task, marks: Sequence[Marks], sampled_times: Sequence[int], before: Seen) -> Self:
         """The times of the random sample stand in for those of all the edges."""
         settings = task.spec.settings
         as_of = int(settings.as_of.timestamp()) if settings.as_of else UNDATED
@@ -232,6 +274,8 @@ class Period(Frozen):
         # One more than were seen, so that a rare kind of edge is not taken for none at all.
         newest_edges = task.spec.snapshot.edge_rows * ((times > since).sum() + 1) / (len(times) + 1)
         wanted = _HELD_OUT_FOR_EACH_SCORED * settings.holdout_edges if settings.holdout_share else 0
+        share = min(wanted / max(newest_edges, 1), _MOST_DRAWN)
+        watched = before.watched_tonight(task.spec)
         return cls(
             latest=latest,
             end=end,
@@ -239,7 +283,8 @@ class Period(Frozen):
             strays=strays,
             now=now,
             cutoff=0 if since == UNDATED else int(ages_of(np.array([since]), now)[0]),
-            drawn_share=min(wanted / max(newest_edges, 1), _MOST_DRAWN),
+            watched=watched if task.spec.snapshot.has_times else 0,
+            drawn_share=min(share * (seen.LOTS / watched), _MOST_DRAWN_OF_THE_WATCHED),
         )
 
     def believed(self, times: I64) -> I64:
@@ -249,8 +294,12 @@ class Period(Frozen):
         """Other nodes are drawn on each night, so that no customer always goes without their newest edges."""
         return hashes(derive("newest", self.now), numbers)
 
+    def watches(self, graph: SplitGraph) -> Mask:
+        return seen.lots(graph.keys) < self.watched
+
     def drawn(self, graph: SplitGraph) -> Mask:
-        return self.tickets(handles.numbers(graph.nodes)) < int(self.drawn_share * _TICKETS)
+        tickets = self.tickets(handles.numbers(graph.nodes))
+        return self.watches(graph) & (tickets < int(self.drawn_share * _TICKETS))
 
     def holds_out(self, graph: SplitGraph, ages: I32, established: Mask) -> Mask:
         """Which edges of a split are held out. The `established` nodes have an older edge too.

@@ -91,7 +91,8 @@ class SplitEdges(Columns):
     lifts: I32
     """See `method.weights`."""
     times: I64
-    """This is empty if the graph has no times."""
+    keys: I64
+    """A hash of each of the `SplitKeys`. This and `times` are empty if the graph has no times."""
 
 
 class Parsed(Outputs):
@@ -126,7 +127,7 @@ def parse(task: Task) -> Parsed:
     _check_count("relations", len(relation_names), MOST_RELATIONS)
     relations = _concatenated([_positions(relation_names, each["relation"]) for each in edges], np.int32)
     given = _concatenated([_numbers(each, "weight", default=1) for each in edges], np.float64)
-    times = sampled_times = np.empty(0, np.int64)
+    times = sampled_times = key_hashes = np.empty(0, np.int64)
     if task.spec.snapshot.has_times:
         times = _concatenated([_numbers(each, "time", default=UNDATED) for each in edges], np.int64)
     sum_of_rows = sum_rows(hashes, relations, relation_names, given, times)
@@ -150,6 +151,7 @@ def parse(task: Task) -> Parsed:
         times = times[useful]
         sampled_times = times[sample.edge_rows]
         first_times = _first_times(pairs, times, sample, len(keys))
+        key_hashes = keys.hashes(type_names)
 
     # An edge that the settings weigh differently from last night counts as another edge.
     seeds = [
@@ -196,7 +198,13 @@ def parse(task: Task) -> Parsed:
         ),
         keys=Shuffle(sent, bounds),
         edges=SplitEdges(
-            sources=pairs[0], targets=pairs[1], relations=relations, weights=weights, lifts=lifts, times=times
+            sources=pairs[0],
+            targets=pairs[1],
+            relations=relations,
+            weights=weights,
+            lifts=lifts,
+            times=times,
+            keys=key_hashes,
         ),
         sample=sample,
     )
@@ -289,10 +297,12 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     all_dated = sum(sum(split.marks.rows) for split in splits) == sum(sums.count for sums in edges.values())
     logs = [log for split in splits for log in split.logs]
     dated = [] if all_dated else [fingerprint for log in logs for fingerprint, _ in log.sample]
+    unseen = Unseen.before_tonight(task)
     period = Period.of(
         task,
         marks=[split.marks for split in splits],
         sampled_times=[time for split in splits for time in split.sampled_times],
+        before=unseen.seen,
     )
     labels = Labels(
         types={use.name: use.textual for use in types},
@@ -311,7 +321,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     codes = LabelCodes(
         type_counts=type_counts, types=type_codes, relation_counts=relation_counts, relations=relation_codes
     )
-    return Listed(labels, codes, Night.of(task), Unseen.before_tonight(task).write(task.blobs, task.space))
+    return Listed(labels, codes, Night.of(task), unseen.write(task.blobs, task.space))
 
 
 def codes_in(names: Iterable[str], names_by_split: list[list[str]]) -> tuple[I64, I32]:

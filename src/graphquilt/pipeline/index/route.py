@@ -13,6 +13,7 @@ from graphquilt.method.recency import ages_of
 from graphquilt.method.weights import Tempering, literal
 from graphquilt.pipeline.index.holdout import Edges, EdgeSample, SplitGraph, TestEdges, hold_out
 from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, codes_in
+from graphquilt.pipeline.index.seen import Entries
 from graphquilt.pipeline.layout import layout
 
 
@@ -39,6 +40,7 @@ class Routed(Outputs):
     arcs: Shuffle[RoutedArcs]
     sampled: TestEdges
     known: Shuffle[Edges]
+    entries: Entries
 
 
 @step("index", per="split")
@@ -60,7 +62,9 @@ def route(
     sampled = graph.test_edges(sample.edge_rows, sample.tickets, held_out)
     trained = ~held_out
     known = graph.known(tested=replies.rows.can_spare, seen=trained, shards=shards)
+    entries = Entries(np.empty(0, np.int64))
     if task.spec.snapshot.has_times:
+        entries = graph.entries(labels.period.watches(graph))
         ages = ages_of(labels.period.believed(edges.times), labels.period.now)
         trained &= ~labels.period.holds_out(graph, ages, replies.rows.established)
 
@@ -77,7 +81,7 @@ def route(
         take(graph.nodes, tails), relations, weights, shard_bits
     )
     arcs = RoutedArcs(tail_ranks=ranks, head_handles=heads, relations=relations, weights=weights)
-    return Routed(Shuffle.by(arcs, receivers, shards), sampled, known)
+    return Routed(Shuffle.by(arcs, receivers, shards), sampled, known, entries)
 
 
 def split_graph(edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, labels: Labels) -> SplitGraph:
@@ -90,6 +94,8 @@ def split_graph(edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, 
         sources=edges.sources,
         relations=take(codes, edges.relations),
         targets=edges.targets,
+        keys=edges.keys,
+        names=np.array([derive(name) for name in labels.relations_with_edges], np.int64),
     )
 
 

@@ -15,7 +15,7 @@ from graphquilt.method import handles, recency
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
-from graphquilt.pipeline.index.holdout import Edges, TestEdges
+from graphquilt.pipeline.index.holdout import Edges, NewestEdges
 from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, with_relation
 from graphquilt.pipeline.index.route import Replies, split_graph
 from graphquilt.pipeline.layout import layout
@@ -47,7 +47,7 @@ class LatestEdges(Columns):
 class Dated(Outputs):
     counts: Shuffle[EdgeCounts]
     latest: Shuffle[LatestEdges]
-    newest: TestEdges
+    newest: NewestEdges
     """The drawn sources' edges that are held out."""
     known: Shuffle[Edges]
 
@@ -89,7 +89,7 @@ def date_edges(
     return Dated(
         counts=Shuffle.by(counts, shard_of[ends[firsts]], shards),
         latest=Shuffle.by(latest, shard_of[sources], shards),
-        newest=graph.test_edges(newest, period.tickets(numbers[graph.sources[newest]]), held_out),
+        newest=graph.newest_edges(newest, period.tickets(numbers[graph.sources[newest]]), held_out),
         known=graph.known(tested=drawn, seen=~held_out, shards=shards),
     )
 

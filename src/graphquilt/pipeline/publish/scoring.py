@@ -29,8 +29,9 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
 from graphquilt.pipeline.facts import Forecast, Holdout, Recall, largest_that_fit
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.holdout import Edges, TestEdges, Unseen, fits
+from graphquilt.pipeline.index.holdout import Edges, NewestEdges, TestEdges, Unseen, fits
 from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.index.seen import Entries
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.recent import EdgeCounts, LatestEdges, make_queries
 from graphquilt.pipeline.publish.shards import Listing
@@ -75,10 +76,13 @@ class RandomExam(Outputs):
 
 
 @step("index", per="run")
-def set_random_exam(task: Task, sampled: TestEdges, labels: Labels, unseen_before: BlobRef) -> RandomExam:
+def set_random_exam(
+    task: Task, sampled: TestEdges, entries: Entries, labels: Labels, unseen_before: BlobRef
+) -> RandomExam:
     """Choose the held-out edges that no earlier night has seen. The fit can do with the others too."""
     sampled = sampled.merged()
-    unseen = Unseen.read(task.blobs, unseen_before).after_tonight(sampled)
+    before = Unseen.read(task.blobs, unseen_before)
+    unseen = before.after_tonight(task.spec, sampled, entries, labels.period.watched)
     held_out = sampled.where(sampled.held_out)
     usable = unseen.includes(held_out.tickets) | fits(held_out.tickets)
     edges = held_out.where(usable & _is_tested(held_out, labels))
@@ -109,18 +113,26 @@ def set_random_exam(task: Task, sampled: TestEdges, labels: Labels, unseen_befor
 class NewestExam(Outputs):
     exam: Exam
     edges: TestEdges
+    repeated: Edges
+    """Those that an earlier night may have had. Their targets are known, though no older row may say so."""
 
 
 @step("publish", per="run")
-def set_newest_exam(task: Task, newest: TestEdges, ranking: Ranking, labels: Labels) -> NewestExam:
+def set_newest_exam(
+    task: Task, newest: NewestEdges, ranking: Ranking, labels: Labels, unseen_before: BlobRef
+) -> NewestExam:
     """Choose some distinct edges of each drawn source, and try each half-life at the fitted temperatures."""
     newest = newest.where(_is_tested(newest, labels)).merged()
+    is_repeated = Unseen.read(task.blobs, unseen_before).seen.may_include(newest.entries)
+    repeated = newest.where(is_repeated)
+    newest = newest.where(~is_repeated)
     _, rows, sizes = np.unique(newest.sources, return_inverse=True, return_counts=True)
     lots = hashes(derive("test edges"), newest.targets ^ newest.tickets) % sizes[rows]
     rankings = [ranking.following_time(labels.dated_relations, days) for days in HALF_LIVES]
     return NewestExam(
         exam=Exam(rankings=rankings, cutoff=labels.period.cutoff),
         edges=newest.where(lots < _NEWEST_OF_A_SOURCE),
+        repeated=repeated,
     )
 
 
@@ -288,10 +300,12 @@ def rank_targets(
     vectors: BlobRef,
     degrees: Degrees,
     counts: EdgeCounts,
+    repeated: Edges | None = None,
 ) -> Rivals:
     """Count the shard's nodes that beat each target. The vectors of other types, often most, are not read."""
     shard = _Shard(task, exam, labels, listing, degrees, counts)
     found = Rivals(np.zeros_like(questions.scores, np.uint8), np.zeros_like(questions.across))
+    all_known = [known.rows, repeated] if repeated else [known.rows]
     for kind in np.intersect1d(questions.target_types, listing.types):
         ranks = np.flatnonzero(listing.types == kind).astype(np.int32)
         codes = listing.read_codes(task.blobs, vectors, ranks)
@@ -299,7 +313,9 @@ def rank_targets(
         for relation in np.unique(questions.relations[of_kind]):
             some = of_kind & (questions.relations == relation)
             asked = questions.where(some)
-            excluded = _exclusions(shard, ranks, asked, known.rows.where(known.rows.relations == relation))
+            excluded = _exclusions(
+                shard, ranks, asked, [each.where(each.relations == relation) for each in all_known]
+            )
             found.repeated[some] = excluded.has_target()
             found.better[some] = count_better(
                 queries=published_vectors(asked.queries),
@@ -313,10 +329,12 @@ def rank_targets(
     return found
 
 
-def _exclusions(shard: _Shard, ranks: I32, asked: Edges, known: Edges) -> Exclusions:
+def _exclusions(shard: _Shard, ranks: I32, asked: Edges, known: Sequence[Edges]) -> Exclusions:
     """A source is offered neither itself nor its known targets. All these edges have one relation."""
-    _, lists = np.unique(np.append(asked.sources, known.sources), return_inverse=True)
-    rows = shard.find(np.append(asked.sources, known.targets), among=ranks)
+    _, lists = np.unique(
+        np.concatenate([asked.sources, *(each.sources for each in known)]), return_inverse=True
+    )
+    rows = shard.find(np.concatenate([asked.sources, *(each.targets for each in known)]), among=ranks)
     return Exclusions(
         list_of_query=lists[: len(asked.sources)],
         lists=lists[rows >= 0],
