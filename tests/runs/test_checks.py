@@ -1,3 +1,4 @@
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -126,6 +127,17 @@ def test_a_wreck_that_was_once_current_does_not_excuse_the_same_wreck():
     assert concerns(half, night(), CheckSettings(), [half, night()])
     assert concerns(half, night(), CheckSettings(), [half, night(), night(), half, night()])
     assert not concerns(half, night(), CheckSettings(), [half, half, half, night(), night()])
+
+
+@pytest.mark.parametrize("by", ["the clock", "their dates", "one full night"])
+def test_refreshes_on_other_days_count_as_nights(by):
+    def run(day, edges, is_refresh):
+        figures = night(edges=edges, end=86_400 * day if by == "their dates" else None)
+        return replace(figures, is_refresh=is_refresh, taken=86_400 * day if by == "the clock" else 0)
+
+    without = {"bought": 900}
+    earlier = [run(0, without, False), run(1, EDGES, True), run(2, EDGES, True)]
+    assert concerns(run(4, without, by == "one full night"), run(3, EDGES, True), CheckSettings(), earlier)
 
 
 def surviving(share, nodes=1000):

@@ -445,3 +445,26 @@ def test_a_rollback_that_was_lost_does_not_take_another_rollback_for_its_own(nig
     nights.publish("mon", "tue", "wed")
     lose_an_answer(nights, monkeypatch, applied=False, meanwhile=nights.roll_back)
     assert nights.roll_back() == "mon"
+
+
+def day_of(nights, name, census, refreshes):
+    """A full night, which is promoted if need be, and its refreshes. Returns the night's first state."""
+    if (state := nights.complete(nights.submit(name), census)) == "held":
+        nights.ledger.promote(name)
+    for number in range(refreshes):
+        assert nights.complete(nights.submit(f"{name}-{number}", incremental=True), census) == "published"
+    return state
+
+
+@pytest.mark.parametrize("refreshes", [1, 3])
+def test_the_refreshes_of_a_promoted_wreck_do_not_excuse_the_same_wreck(nights, refreshes):
+    days = [FULL] * refreshes + [HALF, FULL, HALF]
+    states = [day_of(nights, f"n{day}", census, refreshes) for day, census in enumerate(days)]
+    assert states[-3:] == ["held", "published", "held"]
+
+
+@pytest.mark.parametrize("refreshes", [1, 9])
+def test_the_refreshes_of_a_bad_night_do_not_hold_the_good_one_after_it(nights, refreshes):
+    junk = FULL.model_copy(update={"edges": {**FULL.edges, "debug": 300}})
+    days = [FULL, FULL, junk, FULL]
+    assert {day_of(nights, f"n{day}", census, refreshes) for day, census in enumerate(days)} == {"published"}

@@ -333,3 +333,5 @@ class RunFacts(Facts):
     """Likewise: whether it was incremental."""
     slid: list[str] = Field(default_factory=list)
     """Likewise: the relations in which its census `slides_from` that of the run that it replaced."""
+    taken: float = 0
+    """Likewise: when its snapshot was."""

@@ -53,6 +53,8 @@ _SLOWEST_STRETCH: Final = 0.25
 _RECENT_DAYS: Final = 16
 """A log has rows on most of so many, even after a long weekend, or if it is loaded once a week."""
 _DAY: Final = 86_400
+_LONGEST_NIGHT: Final = 1.5 * _DAY
+"""Between full nights that are further apart, each refresh may be a night of its own."""
 _ODD_FOR_EACH_STRAY: Final = 4
 """A night that lies between two others may still differ from both here and there, since edges recur."""
 
@@ -71,6 +73,8 @@ class Figures:
     """Why its vectors have nothing to do with those that they would replace, whatever its drift."""
     is_refresh: bool = False
     slid: Sequence[str] = ()
+    taken: float = 0
+    """When its snapshot was."""
 
     @classmethod
     def of(cls, facts: RunFacts) -> Self:
@@ -83,6 +87,7 @@ class Figures:
             facts.moved,
             is_refresh=facts.is_refresh,
             slid=facts.slid,
+            taken=facts.taken,
         )
 
     @property
@@ -137,7 +142,9 @@ def concerns(
     ]
     alike = [_are_alike(tonight, earlier, limits) for earlier in earlier_nights]
     like_last = [_are_alike(last_night, earlier, limits) for earlier in earlier_nights]
-    if _ends_a_spell(alike, like_last, longest=_longest_spell(tonight, last_night, limits, sum(alike))):
+    within = _within_a_night([*earlier_nights, last_night], tonight)
+    by_counts = _Spell.of(alike, like_last, within)
+    if by_counts.ends(longest=_longest_spell(tonight, last_night, limits, sum(by_counts.alike))):
         changes = []
     # Permuted ids change no count, so only the edges themselves can tell which night is the odd one.
     closer = [
@@ -145,7 +152,8 @@ def concerns(
         for is_alike, earlier in zip(alike, earlier_nights, strict=True)
     ]
     closer_to_last = [_returns_to(earlier, last_night, tonight) for earlier in earlier_nights]
-    if _ends_a_spell(closer, closer_to_last, longest=sum(closer)):
+    by_edges = _Spell.of(closer, closer_to_last, within)
+    if by_edges.ends(longest=sum(by_edges.alike)):
         strangeness = []
     return changes + strangeness
 
@@ -165,15 +173,41 @@ def _returns_to(earlier: Figures, night: Figures, other: Figures) -> bool:
     return _shared_edges(night, earlier) > _shared_edges(night, other) + _CLEARLY_MORE_SHARED
 
 
-def _ends_a_spell(alike: list[bool], like_last: list[bool], *, longest: int) -> bool:
-    """Whether few nights, counting last night, have been unlike tonight since the first that was like it.
+def _within_a_night(runs: Sequence[Figures], tonight: Figures) -> list[bool]:
+    """For each run, whether it is a refresh in the day after a full night, in a home that has several."""
+    within = [False] * len(runs)
+    runs = [*runs, tonight]
+    full = [at for at, run in enumerate(runs) if not run.is_refresh]
+    for first, stop in pairwise([*full, len(within)] if len(full) > 1 else []):
+        by_dates = (lag(runs[first], runs[stop]) or timedelta()).total_seconds()
+        if max(by_dates, runs[stop].taken - runs[first].taken) <= _LONGEST_NIGHT:
+            within[first + 1 : stop] = [True] * (stop - first - 1)
+    return within
 
-    If the graph was like last night for as long before that, then the nights like tonight are the odd ones.
-    """
-    if not any(alike):
-        return False
-    first = alike.index(True)
-    return alike[first:].count(False) + 1 <= longest and sum(like_last[:first]) < sum(alike)
+
+@dataclass(frozen=True)
+class _Spell:
+    """For each night up to the last, whether it is like tonight, and whether it is like last night."""
+
+    alike: list[bool]
+    like_last: list[bool]
+
+    @classmethod
+    def of(cls, alike: list[bool], like_last: list[bool], within_a_night: list[bool]) -> Self:
+        """The first two are for the runs before the last. A refresh that changes neither is not a night."""
+        runs = [*zip(alike, like_last, strict=True), (False, True)]
+        nights = [run for at, run in enumerate(runs) if not (within_a_night[at] and run == runs[at - 1])]
+        return cls([night[0] for night in nights], [night[1] for night in nights])
+
+    def ends(self, *, longest: int) -> bool:
+        """Whether few nights have been unlike tonight since the first that was like it.
+
+        If the graph was like last night for as long before that, the nights like tonight are the odd ones.
+        """
+        if not any(self.alike):
+            return False
+        first = self.alike.index(True)
+        return self.alike[first:].count(False) <= longest and sum(self.like_last[:first]) < sum(self.alike)
 
 
 def _longest_spell(tonight: Figures, last_night: Figures, limits: CheckSettings, alike: int) -> int:

@@ -438,6 +438,7 @@ class Ledger:
                     "follows_night": last_night,
                     "is_refresh": record.spec.is_incremental,
                     "slid": slid,
+                    "taken": record.snapshot_cost.ended,
                 }
                 night = nights[record.id] = record.facts.model_copy(update=update)
                 put[_night_key(record.id)] = night.model_dump_json().encode()

@@ -69,7 +69,7 @@ def census(ledger: Ledger, run: RunRecord) -> Census | None:
 def _figures(ledger: Ledger, run: RunRecord) -> checks.Figures:
     rows = run.spec.snapshot.edge_rows
     figures = checks.Figures.of(run.facts) if run.facts else checks.Figures(rows, census(ledger, run))
-    return replace(figures, edge_rows=rows, is_refresh=run.spec.is_incremental)
+    return replace(figures, edge_rows=rows, is_refresh=run.spec.is_incremental, taken=run.snapshot_cost.ended)
 
 
 def _earlier_nights(ledger: Ledger, current: RunRecord) -> list[checks.Figures]:
