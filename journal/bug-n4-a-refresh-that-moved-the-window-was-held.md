@@ -12,6 +12,9 @@
 
 **Cost.** The home remembers the last three runs that moved a window, too. [n7](bug-n7-expiring-rows-had-every-night-held.md) made that three for each relation.
 
-**Still open.** A window is not seen to move if it has no times, or keeps a row with a very old date. Then the full night should be the run that moves it.
-`test_a_refresh_may_move_a_window_whose_start_does_not_show` is expected to fail. Without times, the lost nodes are the only sign of a move, and they are the sign of wrong ids too.
-The tenth oldest row would see past a few old ones, but ten times as many erasures would then pass for a move. That was not built.
+**A window that is not seen to move,** since it has no times or keeps a very old row, was still held every day. The lost nodes are then the only sign of a move, and they are the sign of wrong ids too.
+So a refresh may lose as many as those did that had its turn on the last two days, whatever the number of runs in a day. The first two moves need a `promote`.
+The cost is that two wrecked refreshes that were promoted excuse a third, if all three are evenly spaced among the last nine runs.
+
+**Still open.** That serves up to four runs a day, since a home remembers eight runs, and a day with another number of runs puts it off for two more.
+A refresh out of turn looks just like one with wrong ids, so it is held. `test_a_refresh_may_move_a_window_whose_start_does_not_show` passes with three and four runs a day, and is expected to fail with eleven.

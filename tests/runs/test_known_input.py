@@ -634,9 +634,16 @@ def test_rows_that_expire_at_any_hour_do_not_hide_which_run_moves_a_window(night
     assert night("wrecked", 0.05, incremental=incremental) == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+@pytest.mark.parametrize(
+    "refreshes",
+    [
+        1,
+        2,
+        pytest.param(9, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md")),
+    ],
+)
 @pytest.mark.parametrize("start", [None, 0], ids=["no times", "a very old row"])
-def test_a_refresh_may_move_a_window_whose_start_does_not_show(nights, start):
+def test_a_refresh_may_move_a_window_whose_start_does_not_show(nights, start, refreshes):
     def night(run_id, share, **request):
         counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * share))
         logs = {} if start is None else {"bought": Log(rows=1000, start=0, end=9, lenient_end=9, sketch="")}
@@ -649,8 +656,11 @@ def test_a_refresh_may_move_a_window_whose_start_does_not_show(nights, start):
     for day in range(3):
         state = night(f"slide-{day}", 0.7, incremental=True)
         night(f"n{day}", 1)
-        night(f"refresh-{day}", 1, incremental=True)
+        for hour in range(refreshes):
+            night(f"refresh-{day}-{hour}", 1, incremental=True)
     assert state == "published"
+    assert night("slide", 0.7, incremental=True) == "published"
+    assert night("wrecked-refresh", 0.7, incremental=True) == "held"
 
 
 def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):

@@ -351,6 +351,8 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
         if len({(night.is_refresh, short_name(relation) in night.slid) for night in nights}) > 1:
             # Of a day's several runs, one may lose all the nodes that go on that day.
             groups += _peers(replace(tonight, slid=slid), telling, short_name(relation))
+        if tonight.is_refresh and not any(short_name(relation) in night.slid for night in nights):
+            groups += _same_turns(telling)
         for kind, survivors in by_type.items():
             recent = min(
                 (_recent_survival(relation, kind, group) for group in groups),
@@ -437,6 +439,15 @@ def _peers(tonight: Figures, nights: Sequence[Figures], relation: str) -> list[l
     alike = [night for night in nights if (relation in night.slid) == has_slid]
     same_sort = [night for night in alike if night.is_refresh == tonight.is_refresh]
     return [alike, same_sort] if has_slid else [same_sort]
+
+
+def _same_turns(runs: Sequence[Figures]) -> list[list[Figures]]:
+    """For each number of runs that a day may have, the refreshes in tonight's turn on the last two days.
+
+    Where no date shows which run moves a window, only its turn does.
+    """
+    pairs = [[runs[-2 * count], runs[-count]] for count in range(2, len(runs) // 2 + 1)]
+    return [pair for pair in pairs if all(run.is_refresh for run in pair)]
 
 
 def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> list[float]:
