@@ -11,3 +11,5 @@
 **Test.** `test_a_second_header_is_known_by_the_columns_that_are_read`.
 
 **Cost.** A true row whose ids are the names of their own columns is refused, unless it has a number.
+
+**Found later,** by a tester who tried to break the fix. A header that both renamed and reordered its columns passed, since only one column was searched. All are now: `test_a_second_header_may_both_reorder_and_rename`.

@@ -11,3 +11,5 @@
 **Test.** `test_a_table_whose_bucket_is_away_is_waited_for`, `test_an_iceberg_catalog_that_is_down_is_waited_for`.
 
 **Cost.** A wrong endpoint is now waited for, with its reason, as it is for Parquet. An outage that a library words in another way still exits with 2.
+
+**Found later,** by a tester who tried to break the fix. A missing table in a folder named `ServerErrors` was waited for: `test_a_missing_table_is_no_outage_whatever_its_name`.

@@ -14,6 +14,7 @@ import psutil
 import pytest
 
 from graphquilt.cluster import dask_setup, health, local, reports
+from graphquilt.cluster.coordinator import Leader
 from graphquilt.cluster.health import cluster_status
 from graphquilt.driver import chores
 from graphquilt.engines.local import LocalEngine
@@ -218,6 +219,18 @@ def test_the_copies_on_a_stores_old_machine_are_not_counted_for_its_new_one(cli,
     finally:
         local.kill_groups({moved})
         os.waitpid(moved, 0)
+
+
+def test_a_leader_connects_afresh_before_it_counts_a_store_that_has_started(monkeypatch):
+    """The store's host name may lead to a new machine, while the old one still answers."""
+    leader = Mock(**{"_repairer.store_starts": {"store-0": "old"}})
+    known_then = []
+    leader._fleet.blobs.reconnect = lambda: known_then.append(leader._repairer.store_starts["store-0"])
+    monkeypatch.setattr(reports, "ask", Mock())
+    monkeypatch.setattr(reports, "store_starts", lambda *_: {"store-0": "new"})
+    for _ in range(2):
+        Leader._note_store_starts(leader)
+    assert known_then == ["old"]
 
 
 def test_a_writer_counts_no_copy_on_a_store_that_was_taken_out_since_it_began(cli, cluster):

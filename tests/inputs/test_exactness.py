@@ -193,6 +193,11 @@ def test_a_second_header_is_known_by_the_columns_that_are_read(graph, pairs_of, 
         pairs_of(write(graph / "a.csv", f"src,dst,{first}\n1,2,\nsrc,dst,{second}\n3,4,\n"))
 
 
+def test_a_second_header_may_both_reorder_and_rename(graph, pairs_of):
+    with pytest.raises(BadInputError, match="header appears again"):
+        pairs_of(write(graph / "a.csv", "qty,src,dst\n1,2,3\nsrc,dst,quantity\n3,4,5\n"))
+
+
 def test_ids_may_be_the_names_of_their_columns_in_a_row_that_has_a_number(graph, pairs_of):
     assert pairs_of(write(graph / "a.csv", "src,dst,qty\nsrc,dst,17\n")) == [("src", "dst")]
 

@@ -89,6 +89,12 @@ def test_a_table_whose_bucket_is_away_is_waited_for(s3_url, bucket_proxy, monkey
         read(source.format(s3_url), "edges", None)
 
 
+@pytest.mark.parametrize("name", ["ServerErrors", "timed out"])
+def test_a_missing_table_is_no_outage_whatever_its_name(tmp_path, name):
+    with pytest.raises(BadInputError):
+        iceberg_files(f"{tmp_path}/{name}/metadata/v9.metadata.json", "edges", None)
+
+
 def test_an_iceberg_catalog_that_is_down_is_waited_for(monkeypatch):
     uri = f"http://127.0.0.1:{free_ports(1)[0]}"
     monkeypatch.setattr("pyiceberg.catalog.load_catalog", lambda name: load_catalog(name, uri=uri))

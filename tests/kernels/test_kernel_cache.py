@@ -98,12 +98,19 @@ def test_a_folder_that_someone_else_could_fill_is_not_used(start, fallback, tmp_
     assert not any(fallback.iterdir())
 
 
-@pytest.mark.parametrize("variable", ["XDG_CACHE_HOME", "NUMBA_CACHE_DIR"])
-def test_numbas_own_choice_is_not_used_if_someone_else_could_fill_it(start, fallback, tmp_path, variable):
+def test_numbas_own_choice_is_not_used_if_someone_else_could_fill_it(start, fallback, tmp_path):
     (shared := tmp_path / "shared").mkdir()
     shared.chmod(0o777)
-    assert [start(**{variable: str(shared / "cache")}) for _ in range(2)] == ["compiled", "loaded"]
+    assert [start(XDG_CACHE_HOME=str(shared / "cache")) for _ in range(2)] == ["compiled", "loaded"]
     assert not any(shared.rglob("*.nbi"))
+
+
+def test_a_cache_that_was_named_is_used_in_a_containers_own_temporary_folder(start, fallback):
+    fallback.parent.chmod(0o777)  # As Kubernetes makes it.
+    assert [start(NUMBA_CACHE_DIR=str(fallback.parent / "kernels")) for _ in range(2)] == [
+        "compiled",
+        "loaded",
+    ]
 
 
 def test_no_cache_in_the_current_folder_is_used(start, tmp_path):

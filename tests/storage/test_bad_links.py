@@ -196,3 +196,15 @@ def test_large_replies_are_no_reason_to_find_silent_stores_a_few_at_a_time(
         for _ in range(9):
             next(late)
         assert client.silent() == set(urls)
+
+
+def test_no_connection_outlasts_reconnecting_even_if_it_was_in_use(stores: Stores) -> None:
+    with closing(StoreConnections(stores.urls, stores.authority.keys(), PATIENT)) as pool:
+        idle, busy = pool.borrow(), pool.borrow()
+        pool.give_back(idle)
+        pool.reconnect()
+        pool.give_back(busy)
+        fresh = pool.borrow()
+        assert fresh not in (idle, busy)
+        pool.give_back(fresh)
+        assert pool.borrow() is fresh

@@ -346,6 +346,8 @@ class Leader:
     def _note_store_starts(self) -> None:
         stores = self._home.stores_used_by(self._fleet.blobs)
         starts = reports.store_starts(reports.ask(self._home, stores), stores)
+        if starts.items() - self._repairer.store_starts.items():
+            self._fleet.blobs.reconnect()  # The copies must be counted on the machine that has just answered.
         self._repairer.store_starts = self._repairer.store_starts | starts
 
     def _follow_the_workers(self) -> None:

@@ -40,7 +40,7 @@ _OUTAGE = re.compile(
     r"error sending request|HTTP error|body error|(status code:?|HTTP status|RESTError) (5\d\d|408|429)"
     r"|AWS Error (NETWORK_CONNECTION|SLOW_DOWN|SERVICE_UNAVAILABLE|INTERNAL_FAILURE|REQUEST_TIMEOUT)"
     r"|Max retries exceeded|Could not connect|Connection (refused|reset|aborted)|timed out|database is locked"
-    r"|AWS Error THROTTLING|ServerError|ServiceUnavailableError",
+    r"|AWS Error THROTTLING|^(ServerError|ServiceUnavailableError):",
     re.IGNORECASE,
 )
 """What the libraries, and those that they use, say of a bucket or a catalog that is away."""
@@ -60,7 +60,9 @@ def _our_errors(source: str, table_format: str) -> Iterator[None]:
     except Exception as error:  # The libraries' errors have no common root.
         # Delta's library breaks its messages into lines, and colours them.
         reason = " ".join(re.sub(r"\x1b\[[\d;]*m|↳", " ", str(error)).split())
-        is_outage = _OUTAGE.search(f"{type(error).__name__}: {reason}")
+        is_outage = not isinstance(error, FileNotFoundError) and _OUTAGE.search(
+            f"{type(error).__name__}: {reason}"
+        )
         if re.search("(?i)<Error>|status code", reason):
             reason = without_reply(reason)
         if is_outage:

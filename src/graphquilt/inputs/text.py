@@ -7,6 +7,7 @@ import tempfile
 from codecs import BOM_UTF8
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import reduce
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -308,11 +309,11 @@ def _refuse_second_header(name: str, table: pa.Table, unread: set[str]) -> None:
     telling = read if len(read) > 1 else named  # One name alone may well be an id.
     if not telling:
         return
-    names = [column.encode() for column in table.column_names]
-    spellings = [
-        mark + quote + one + quote for one in names for mark in (b"", BOM_UTF8) for quote in (b"", b'"')
-    ]
-    suspects = table.filter(pc.is_in(table[telling[-1]], pa.array(spellings, pa.large_binary())))
+    probe = telling[-1].encode()
+    spellings = pa.array(
+        [mark + quote + probe + quote for mark in (b"", BOM_UTF8) for quote in (b"", b'"')], pa.large_binary()
+    )
+    suspects = table.filter(reduce(pc.or_, (pc.is_in(column, spellings) for column in table.columns)))
     for row in suspects.to_pylist():
         fields = {
             (field or b"").removeprefix(BOM_UTF8).strip(b'"').decode(errors="replace")

@@ -220,11 +220,15 @@ def _numba_can_cache(function: Callable[..., object]) -> bool:
         folder = Path(numba.njit(function, cache=True).stats.cache_path)
     except RuntimeError:
         return False
-    if folder.parent == Path(function.__code__.co_filename).parent:
-        return True  # Python runs what it finds there too.
-    # An empty XDG_CACHE_HOME leads into the current folder.
-    is_meant = folder.is_absolute() or folder.parent == Path(numba.config.CACHE_DIR or os.devnull)
-    return is_meant and is_safe_from_others(folder)
+    # Python itself runs what lies beside the source, and the other folder was named on purpose.
+    if folder.parent in (
+        Path(function.__code__.co_filename).parent,
+        Path(numba.config.CACHE_DIR or os.devnull),
+    ):
+        return True
+    return folder.is_absolute() and is_safe_from_others(
+        folder
+    )  # An empty XDG_CACHE_HOME gives a relative one.
 
 
 def _private_temporary_folder() -> Path | None:

@@ -138,6 +138,9 @@ class Blobs(Protocol):
                 lost.add(ref)
         return [ref for ref in refs if ref in lost]
 
+    def reconnect(self) -> None:
+        """Give up the connections that are open, since a host's name may now mean another machine."""
+
     def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
         """Remove one copy of each blob that has too many.
 

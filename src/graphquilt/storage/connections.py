@@ -72,6 +72,8 @@ class StoreConnections:
         """The nodes that a request has missed since a route to them was last looked for."""
         self.keys = keys
         self._idle: list[Links] = []
+        self._to_keep: set[Links] = set()
+        """Those in use that were borrowed since the last `reconnect`."""
         self._silent: set[str] = set()
         self._penalised_until: dict[str, float] = {}
         self._lock = threading.Lock()
@@ -145,17 +147,28 @@ class StoreConnections:
 
     def borrow(self) -> Links:
         with self._lock:
-            return self._idle.pop() if self._idle else Links(self.keys)
+            links = self._idle.pop() if self._idle else Links(self.keys)
+            self._to_keep.add(links)
+            return links
 
     def give_back(self, links: Links) -> None:
         with self._lock:
-            self._idle.append(links)
+            if links in self._to_keep:
+                self._to_keep.remove(links)
+                self._idle.append(links)
+            else:
+                links.close()
+
+    def reconnect(self) -> None:
+        """Later requests look up the hosts' names afresh, and make new connections."""
+        with self._lock:
+            self._to_keep.clear()
+            while self._idle:
+                self._idle.pop().close()
 
     def close(self) -> None:
         self._closed.set()
-        with self._lock:
-            while self._idle:
-                self._idle.pop().close()
+        self.reconnect()
 
     def _keep_probing(self) -> None:
         """The caller holds the lock."""

@@ -217,6 +217,9 @@ class ReplicatedBlobs(Blobs):
     def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
         surplus.trim(self._stores, self._ring, refs, self._catalog_identity(), may_trim)
 
+    def reconnect(self) -> None:
+        self._stores.reconnect()
+
     def close(self) -> None:
         self._stores.close()
 
