@@ -99,11 +99,13 @@ def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[B
 
     Whatever destroyed one blob of scratch has probably destroyed others, so all that the run has `stored` is
     then looked for. Otherwise each loss would be found only after the one before it had been made good.
+    If it is there but corrupt, as after a power cut, the others are read too.
     """
     lost = blobs.repair(suspects, deep=True)
-    if any(is_scratch(ref.space) for ref in lost):
+    if scratch := [ref for ref in lost if is_scratch(ref.space)]:
+        deep = any(copies.corrupt for copies in blobs.examine(scratch, quick=True))
         others = [ref for ref in set(stored()).difference(suspects) if is_scratch(ref.space)]
-        lost += [ref for ref, found in zip(others, blobs.audit(others, deep=False), strict=True) if not found]
+        lost += [ref for ref, found in zip(others, blobs.audit(others, deep=deep), strict=True) if not found]
     return lost
 
 

@@ -140,6 +140,7 @@ class Blobs(Protocol):
 
     def reconnect(self) -> None:
         """Give up the connections that are open, since a host's name may now mean another machine."""
+        return
 
     def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
         """Remove one copy of each blob that has too many.
