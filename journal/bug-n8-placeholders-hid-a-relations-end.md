@@ -14,3 +14,8 @@
 
 **A twin.** A tester suspected, rightly, that the check was still off if most of a relation's rows had a placeholder, since the middle row was then one of them. Each time now counts once, and the first two silences of over a year count wherever they are.
 The same test shows it, with 6,000 placeholders.
+
+**Another.** The developer who mended that found the check off if about 1% of the graph's rows had wrong dates that were spread over weeks. A log had the graph's lenient end, which believes those.
+It now has the strict one, and is excused only if last night's ended between tonight's two. `test_wrong_dates_that_go_on_for_weeks_do_not_hide_where_a_relation_ends` shows it,
+and `test_a_relation_is_not_stale_because_tonight_doubts_its_newest_dates` guards the other side.
+The same dates excused a backfill of the whole graph. The census now notes where the strays begin, and the lenient end counts only if last night ended among them. `..._do_not_hide_where_the_graph_ends` shows that.

@@ -792,3 +792,30 @@ def test_a_few_rows_may_move_from_a_long_archive(nights, shops):
     runs = [(28_000, 28_700), (28_100, 28_800), (28_200, 28_900), (28_185, 29_000)]
     censuses = [shops(range(boundary), range(boundary, rows)) for boundary, rows in runs]
     assert states_of(nights, censuses) == ["published"] * 4
+
+
+@pytest.mark.parametrize(("last", "state"), [(41, "held"), (45, "published")], ids=["backfill", "next"])
+def test_wrong_dates_that_go_on_for_weeks_do_not_hide_where_a_relation_ends(nights, tmp_path, last, state):
+    censuses = []
+    for one, day in [(42, 42), (43, 43), (44, 44), (last, 45)]:
+        bought = log([*range(100 * one), *range(73_000, 76_000, 30)])
+        censuses.append(orders_and_sellers(tmp_path, bought, log(range(100 * day))))
+    assert censuses[-1].stray_times == 100
+    assert states_of(nights, censuses) == ["published"] * 3 + [state]
+
+
+def test_a_relation_is_not_stale_because_tonight_doubts_its_newest_dates(nights, tables):
+    censuses = [tables(bought=range(100 * day)) for day in (42, 43, 44, 40)]
+    censuses[-1] = censuses[-1].model_copy(update={"lenient_end": censuses[-2].end + 86_400})
+    censuses[-1] = censuses[-1].model_copy(update={"distinct": tables(bought=range(4500)).distinct})
+    assert states_of(nights, censuses) == ["published"] * 4
+
+
+def test_wrong_dates_that_go_on_for_weeks_do_not_hide_where_the_graph_ends(nights, tmp_path):
+    censuses = [
+        orders_and_sellers(
+            tmp_path, log([*range(100 * day), *range(73_000, 76_000, 30)]), log(range(100 * day))
+        )
+        for day in (44, 41)
+    ]
+    assert states_of(nights, censuses) == ["published", "held"]

@@ -200,6 +200,8 @@ class Census(Facts):
     """The time of the latest edge whose date is believed, in seconds since the epoch, if any has a time."""
     lenient_end: int | None = None
     """A later one, if the log has dwindled so far that an earlier night may have believed more of it."""
+    first_stray: int = 0
+    """No edge between the two is dated earlier."""
     logs: dict[str, Log] = Field(default_factory=dict)
     """For the largest few relations that have times, by their `short_name`."""
     checksum: str = ""
@@ -219,6 +221,10 @@ class Census(Facts):
                 f"skipped the dates of about {self.stray_times:,} edge(s), long after all the others"
             )
         return lines
+
+    def may_reach(self, moment: int) -> bool:
+        """Whether an earlier night that ended then may only have believed more of these very rows."""
+        return self.lenient_end is not None and self.first_stray <= moment
 
     def slides_from(self, before: "Census | None") -> list[str]:
         """The `logs` whose oldest edges have gone since then, as when a window moves."""

@@ -612,7 +612,7 @@ def _staleness(
     ours = tonight.only(relation, table)
     theirs = [night.only(relation, table) for night in nights]
     behind = lag(ours, theirs[-1])
-    if not behind or ends_wrong_dates(ours, theirs):
+    if not behind or ends_wrong_dates(ours, theirs) or _may_doubt_the_end(tonight, theirs[-1]):
         return None
     log = ours.logs[relation]
     before = theirs[-1].logs[relation]
@@ -630,6 +630,14 @@ def _staleness(
     if is_known and not _keeps_its_pace(before, nights[-1].day):
         return None
     return behind if _lacks_a_stretch(log, before, behind) else None
+
+
+def _may_doubt_the_end(tonight: Figures, before: Figures) -> bool:
+    """Whether the other's newest rows may still be there, but are among tonight's strays."""
+    if not (tonight.census and tonight.census.end and before.census and before.census.end):
+        return False
+    end = before.census.end
+    return tonight.census.end < end and tonight.census.may_reach(end) and not lag(tonight, before)
 
 
 def _keeps_its_pace(log: Log, today: int) -> bool:
@@ -665,7 +673,8 @@ def lag(night: Figures, other: Figures) -> timedelta | None:
     """By how much the night's edges end before the other's, if they clearly do."""
     if not (night.census and other.census) or night.census.end is None or other.census.end is None:
         return None
-    seconds = other.census.end - (night.census.lenient_end or night.census.end)
+    lenient_end = night.census.lenient_end if night.census.may_reach(other.census.end) else None
+    seconds = other.census.end - (lenient_end or night.census.end)
     return timedelta(seconds=seconds) if seconds > _SAME_END_SECONDS else None
 
 

@@ -29,7 +29,7 @@ from graphquilt.pipeline.common import locate
 from graphquilt.pipeline.history import last_run
 from graphquilt.pipeline.index import seen
 from graphquilt.pipeline.index.seen import Entries, Seen
-from graphquilt.pipeline.index.stray_times import Marks, end_of_log
+from graphquilt.pipeline.index.stray_times import Marks, end_of_log, first_stray
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
@@ -247,6 +247,7 @@ class Period(Frozen):
     """No earlier night of the same log had a later `end`."""
     strays: int
     """About how many edges have a date that is too late to be believed. They count as undated."""
+    first_stray: int
     now: int
     """Ages are reckoned from here."""
     cutoff: int
@@ -281,6 +282,7 @@ class Period(Frozen):
             end=end,
             lenient_end=max(end_of_log(marks, lenient=True).time, end),
             strays=strays,
+            first_stray=first_stray(marks, end),
             now=now,
             cutoff=0 if since == UNDATED else int(ages_of(np.array([since]), now)[0]),
             watched=watched if task.spec.snapshot.has_times else 0,

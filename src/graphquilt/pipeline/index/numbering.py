@@ -210,6 +210,7 @@ def census(
         stray_times=labels.period.strays,
         end=None if labels.period.end == UNDATED else labels.period.end,
         lenient_end=labels.period.lenient_end if labels.period.lenient_end > labels.period.end else None,
+        first_stray=labels.period.first_stray,
         logs=labels.logs,
         checksum=labels.checksum,
         survivors=counts.survivors,

@@ -312,7 +312,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
         period=period,
-        logs=merge_logs(logs, believed_until=period.lenient_end),
+        logs=merge_logs(logs, believed_until=period.end),
     )
     type_counts, type_codes = codes_in(labels.types, [[use.name for use in split.types] for split in splits])
     relation_counts, relation_codes = codes_in(

@@ -88,6 +88,12 @@ def end_of_log(splits: Sequence[Marks], trusted_until: int = UNDATED, *, lenient
     return End(end, strays=log.after(end).rows)
 
 
+def first_stray(splits: Sequence[Marks], end: int) -> int:
+    """No row after the `end` is dated before this. It is 0 if there are none."""
+    marks = (mark for each in splits for mark in zip(each.times, each.since, strict=True))
+    return min((since for time, since in marks if time > end), default=0)
+
+
 class _Log(NamedTuple):
     times: I64
     """Those of the marks, in order."""
