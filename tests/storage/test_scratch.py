@@ -161,7 +161,7 @@ def test_a_deletion_passes_over_a_node_that_is_down_and_may_be_repeated(fleet: S
 def test_one_corrupt_blob_of_scratch_has_the_others_read(tmp_path: Path) -> None:
     """Or each would be met only by a later step, which would start the run over once more."""
     with closing(FolderBlobs(tmp_path)) as blobs:
-        refs = [blobs.put_sections(SCRATCH, [b"scratch %d" % number]) for number in range(3)]
+        refs = [blobs.put_sections(SPACE, [b"scratch %d" % number]) for number in range(3)]
         for ref in refs[:2]:
             (tmp_path / ref.space / ref.digest).write_bytes(bytes(ref.size))
         assert find_lost(blobs, refs[:1], lambda: refs) == refs[:2]
