@@ -12,6 +12,7 @@ from graphquilt.cli import app
 from graphquilt.errors import UsageError
 from graphquilt.home import Home, Port
 from graphquilt.home.description import expand
+from graphquilt.home.setup import create_cluster, create_reader
 
 
 def test_settings_have_defaults_which_the_file_overrides(tmp_path: Path) -> None:
@@ -82,3 +83,12 @@ with logs.context(run="r"), logs.context(task="train/3"):
     line = json.loads(subprocess.run([sys.executable, "-c", program], capture_output=True, check=True).stderr)
     assert line.items() >= {"node": "m1", "run": "r", "task": "train/3", "message": "saved 2"}.items()
     assert line["seconds"] == 1.5
+
+
+def test_a_readers_home_gets_no_password_of_etcd(tmp_path: Path) -> None:
+    nodes: list[dict[str, object]] = [{"name": "m[0-1]", "roles": ["coordinator", "store", "worker"]}]
+    endpoints = ["https://e0:2379", "https://root:s3@cret@e1:2379", "https://token@e2:2379"]
+    create_cluster(home := Home(tmp_path / "node"), nodes, {"endpoints": endpoints, "prefix": "ours/"})
+    create_reader(home, reader := Home(tmp_path / "reader"))
+    etcd = reader.require_cluster().etcd
+    assert etcd and etcd.endpoints == ("https://e0:2379", "https://e1:2379", "https://e2:2379")

@@ -256,6 +256,16 @@ def scored(recall):
     return Holdout(**figures, held_out=4000, seen_before=0, by_relation={"bought": Recall(**figures)})
 
 
+def test_metrics_pass_on_no_control_code_of_a_name(nights):
+    holdout = scored(0.2)
+    by_relation = {"købt\x1b]0;title\x07": holdout.by_relation["bought"]}
+    nights.complete(nights.submit("mon"), holdout=holdout.model_copy(update={"by_relation": by_relation}))
+    metrics = RunMetrics(nights.ledger)
+    metrics.refresh()
+    groups = {sample.labels.get("group") for family in metrics.collect() for sample in family.samples}
+    assert groups == {None, "all", r"købt\x1b]0;title\x07"}
+
+
 def test_a_night_whose_recall_falls_is_held_and_the_current_runs_recall_is_a_metric(nights):
     assert nights.complete(nights.submit("mon"), holdout=scored(0.2)) == "published"
     assert nights.complete(nights.submit("tue"), holdout=scored(0.19)) == "published"

@@ -181,5 +181,13 @@ def test_a_long_listing_is_refused_without_an_error_for_each_item(node: Store) -
         assert refusal == (400, b"too many items in one request")
 
 
+@pytest.mark.parametrize("name", ["😀".encode(), rb"\ud83d\ude00", b"\x7f"])
+def test_a_listing_whose_text_would_swell_is_refused_unparsed(node: Store, name: bytes) -> None:
+    """One wide letter makes every letter take four bytes, and an error quotes a control code as four."""
+    listing = b'["%b"]' % name
+    refusal = ask(node, "POST", "/blobs", wire.LENGTH.pack(len(listing)) + listing, role=wire.READER)
+    assert refusal == (400, b"expected a listing in plain ASCII")
+
+
 def test_only_its_owner_can_read_a_stores_disk(node: Store) -> None:
     assert node.folder.stat().st_mode & 0o077 == 0

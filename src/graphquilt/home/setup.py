@@ -1,6 +1,7 @@
 """Turns a folder into the home of a cluster, or of one of its readers."""
 
 import json
+import re
 import shutil
 
 from graphquilt.errors import UsageError
@@ -34,7 +35,9 @@ def create_reader(home: Home, reader: Home) -> None:
         raise UsageError(f"{home.path} is itself a reader's home: copy it")
     _require_unused(reader)
     shutil.copytree(home.credentials.reader.folder, reader.credentials.folder)
-    shutil.copyfile(home.description_file, reader.description_file)
+    # Readers never use etcd's endpoints, so they need no login that one of those may hold.
+    description = re.sub(rb"https://[^/\s]*@", b"https://", home.description_file.read_bytes())
+    reader.description_file.write_bytes(description)
 
 
 def _as_toml(heading: str, entry: dict[str, object]) -> str:

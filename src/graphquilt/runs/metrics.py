@@ -1,5 +1,6 @@
 """Prometheus metrics about the current run. A cluster's leader serves them, and a command prints them."""
 
+import re
 from collections.abc import Iterator
 from typing import Final
 
@@ -59,8 +60,13 @@ def _holdout_gauges(holdout: Holdout) -> Iterator[Metric]:
         for by, groups in breakdowns.items():
             for group, recall in groups.items():
                 if (value := getattr(recall, figure)) is not None:
-                    gauge.add_metric((by, group), value)
+                    gauge.add_metric((by, _printable(group)), value)
         yield gauge
+
+
+def _printable(name: str) -> str:
+    """A name comes from the input, and the format leaves a terminal's control codes as they are."""
+    return re.sub(r"[\x00-\x09\x0b-\x1f\x7f-\x9f]", lambda code: f"\\x{ord(code[0]):02x}", name)
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:

@@ -58,6 +58,7 @@ _MAX_BLOB_BYTES = 1 << 40
 _MAX_PART_OF_ROWS = 32 << 20
 _MOST_VALUES = 600_000
 """In the listing of a read, which is twice what our client sends. Parsing takes memory for each value."""
+_PLAIN_ASCII = bytes(range(0x20, 0x7F)).replace(b"\\", b"") + b"\t\n\r"
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _READING_ROUTES = ("GET", "/sections", "/rows", "/blobs", "/audit", "/scrub", "/spaces")
 _COUNTERS = {
@@ -249,8 +250,8 @@ class _Session:
             case _:
                 listing, tail = wire.split_request(self._incoming.read(self._unread))
                 self._unread = 0
-                if route in _READING_ROUTES and sum(map(listing.count, b",[{")) > _MOST_VALUES:
-                    raise UsageError("too many items in one request")
+                if route in _READING_ROUTES:
+                    _check_cheap_to_parse(listing)
                 self._send_parts(self._reply(route, listing, tail))
 
     def _admit(self, route: str, headers: dict[str, str]) -> None:
@@ -429,6 +430,14 @@ class _Session:
         self._connection.sendall(b"".join([head, *framed, ending]))
         self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
         self._store.count("sent_bytes", len(chunk))
+
+
+def _check_cheap_to_parse(listing: bytes) -> None:
+    if sum(map(listing.count, b",[{")) > _MOST_VALUES:
+        raise UsageError("too many items in one request")
+    # No name has any other letter, and an error that quoted one would take thirty times the listing's size.
+    if listing.translate(None, delete=_PLAIN_ASCII):
+        raise UsageError("expected a listing in plain ASCII")
 
 
 def _filling(fill: Fill, listing: bytes, *, deep: bool) -> _Parts:
