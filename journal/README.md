@@ -135,7 +135,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | The driver | [d1](bug-d1-cut-off-leader-retrained.md), [d1b](bug-d1b-cut-off-leader-remakes-scratch.md), [d2](bug-d2-a-disputed-result.md), [d3](bug-d3-one-worker-refused-the-night.md), [d4](bug-d4-thread-dies-unnoticed.md), [d5](bug-d5-retries-stay-on-one-worker.md), [d6](bug-d6-straggler-never-raced-again.md), [d7](bug-d7-blocked-leader.md), [d8](bug-d8-spinning-scheduler.md), [d9](bug-d9-leader-without-stores.md), [d10](bug-d10-leader-short-of-memory.md), [d11](bug-d11-new-version-discards-saved-partitions.md), [d11b](bug-d11b-old-leader-restarts-a-newer-run.md), [d12](bug-d12-a-late-loss-of-last-night.md), [d13](bug-d13-late-commit.md), [d14](bug-d14-looping-task.md), [d15](bug-d15-remake-was-not-called-off.md), [d16](bug-d16-long-remake-gives-up.md), [d17](bug-d17-zombies.md), [d18](bug-d18-silent-stores-blame-workers.md) |
 | Found in recorded histories | [p1](bug-p1-leader-without-workers.md), [p1b](bug-p1b-leader-with-few-workers.md), [p1c](bug-p1c-slow-job-relieves-a-sound-leader.md), [p1d](bug-p1d-waits-in-series.md), [p1e](bug-p1e-lossy-machine.md), [p2](bug-p2-a-rollback-across-a-cut-link.md), [p3](bug-p3-a-leader-that-loses-large-packets.md), [p4](bug-p4-a-pause-put-off-the-scrub.md) |
 | Storage nodes | [s1](bug-s1-verify-covered-one-run.md), [s1b](bug-s1b-verify-passed-over-lost-blobs.md), [s2](bug-s2-upload-with-lost-blobs.md), [s2b](bug-s2b-partition-saved-with-no-copy.md), [s3](bug-s3-requeued-run-was-not-repaired.md), [s4](bug-s4-late-sweep-of-a-snapshot.md), [s5](bug-s5-busy-stores-taken-for-lost.md), [s5b](bug-s5b-vanished-volume.md), [s6](bug-s6-dead-disk-counted.md), [s7](bug-s7-verify-read-the-cache.md), [s8](bug-s8-one-lost-part.md), [s9](bug-s9-silent-stores-hung-a-read.md), [s10](bug-s10-scrub-multiplied-copies.md), [s11](bug-s11-surplus-copies.md), [s12](bug-s12-another-catalog-took-a-store.md), [s13](bug-s13-removed-graph-stayed.md), [s14](bug-s14-unsynced-copy-counted.md), [s15](bug-s15-slow-disk-held-up-repairs.md) |
-| The catalog, and security | [x1](bug-x1-iceberg-runs-code.md), [x1b](bug-x1b-a-planted-token-server.md), [x1c](bug-x1c-a-manifest-outside.md), [x2](bug-x2-current-folder.md), [x2b](bug-x2b-numba-overwrites-a-file.md), [x2c](bug-x2c-a-planted-cache.md), [x3](bug-x3-dasks-folder.md), [x3b](bug-x3b-the-lock-for-compiling.md), [x4](bug-x4-a-flipped-bit-in-one-member.md), [x4b](bug-x4b-reads-failed-under-a-sick-leader.md), [x5](bug-x5-one-voter.md), [x6](bug-x6-two-voters.md), [x6b](bug-x6b-racing-rejoins.md), [x7](bug-x7-snapshot-of-a-stopped-machine.md), [x7b](bug-x7b-the-only-listener-is-lost.md), [x7c](bug-x7c-clients-that-reach-only-etcd.md), [x7d](bug-x7d-a-snapshot-with-memory.md), [x7e](bug-x7e-a-witness-from-another-cluster.md), [x7f](bug-x7f-two-clusters-with-the-same-witnesses.md), [x8](bug-x8-waiting-for-an-operator.md), [x9](bug-x9-idle-connections-kill-etcd.md), [x10](bug-x10-idle-connections-stall-dask.md), [x10b](bug-x10b-strangers-crowd-etcd.md), [x11](bug-x11-guest-scratch-folder.md), [x11b](bug-x11b-a-taken-name.md), [x12](bug-x12-secret-in-a-url.md), [x12b](bug-x12b-more-urls-with-secrets.md), [x12c](bug-x12c-a-reply-that-quotes-a-token.md), [x13](bug-x13-readable-blobs.md), [x13b](bug-x13b-a-swapped-disk-was-open.md), [x14](bug-x14-a-stalled-leader-confirms-renewals.md), [x15](bug-x15-the-current-disk-passed-over.md), [x16](bug-x16-request-kills-a-store.md) |
+| The catalog, and security | [x1](bug-x1-iceberg-runs-code.md), [x1b](bug-x1b-a-planted-token-server.md), [x1c](bug-x1c-a-manifest-outside.md), [x2](bug-x2-current-folder.md), [x2b](bug-x2b-numba-overwrites-a-file.md), [x2c](bug-x2c-a-planted-cache.md), [x3](bug-x3-dasks-folder.md), [x3b](bug-x3b-the-lock-for-compiling.md), [x4](bug-x4-a-flipped-bit-in-one-member.md), [x4b](bug-x4b-reads-failed-under-a-sick-leader.md), [x5](bug-x5-one-voter.md), [x6](bug-x6-two-voters.md), [x6b](bug-x6b-racing-rejoins.md), [x7](bug-x7-snapshot-of-a-stopped-machine.md), [x7b](bug-x7b-the-only-listener-is-lost.md), [x7c](bug-x7c-clients-that-reach-only-etcd.md), [x7d](bug-x7d-a-snapshot-with-memory.md), [x7e](bug-x7e-a-witness-from-another-cluster.md), [x7f](bug-x7f-two-clusters-with-the-same-witnesses.md), [x8](bug-x8-waiting-for-an-operator.md), [x9](bug-x9-idle-connections-kill-etcd.md), [x10](bug-x10-idle-connections-stall-dask.md), [x10b](bug-x10b-strangers-crowd-etcd.md), [x11](bug-x11-guest-scratch-folder.md), [x11b](bug-x11b-a-taken-name.md), [x12](bug-x12-secret-in-a-url.md), [x12b](bug-x12b-more-urls-with-secrets.md), [x12c](bug-x12c-a-reply-that-quotes-a-token.md), [x12d](bug-x12d-a-password-in-a-readers-home.md), [x13](bug-x13-readable-blobs.md), [x13b](bug-x13b-a-swapped-disk-was-open.md), [x14](bug-x14-a-stalled-leader-confirms-renewals.md), [x15](bug-x15-the-current-disk-passed-over.md), [x16](bug-x16-request-kills-a-store.md), [x16b](bug-x16b-a-listing-that-swelled.md) |
 | Dask, Ray, buckets and folders | [g1](bug-g1-an-old-client-overwrites-a-new-catalog.md), [g2](bug-g2-other-driver-discards-saved-partitions.md), [g3](bug-g3-a-later-night-overtakes.md), [g4](bug-g4-a-distant-writer-never-wins.md), [g5](bug-g5-readers-starve-the-driver.md), [g6](bug-g6-a-slow-bucket-stops-the-run.md), [g7](bug-g7-a-paused-writer-locks-the-folder.md), [g8](bug-g8-a-folder-home-on-two-machines.md), [g8b](bug-g8b-the-move-strands-a-run.md), [g9](bug-g9-first-failure-is-final.md), [g9b](bug-g9b-no-process-for-a-task.md), [g10](bug-g10-paused-ray-driver-keeps-the-port.md), [g11](bug-g11-one-live-night-fails-another.md), [g12](bug-g12-copied-home.md), [g13](bug-g13-clock-steps-back.md), [g14](bug-g14-plugin-sent-once.md), [g15](bug-g15-one-store-of-two.md), [g16](bug-g16-rays-head-kills-the-driver.md), [g17](bug-g17-a-short-outage-ends-the-command.md), [g18](bug-g18-a-damaged-log-locks-the-home.md), [g19](bug-g19-read-error-taken-for-a-loss.md), [g20](bug-g20-killed-drivers-leftovers.md), [g21](bug-g21-a-reader-that-cannot-write.md), [g22](bug-g22-a-deposed-driver-commits-rosters.md), [g23](bug-g23-late-sweep-in-a-bucket.md), [g24](bug-g24-given-client.md), [g25](bug-g25-a-neighbour-under-catalog.md), [g26](bug-g26-workers-without-the-folder.md), [g27](bug-g27-ray-client-never-reconnects.md), [g28](bug-g28-saved-into-an-empty-mount-point.md), [g29](bug-g29-stamp-of-another-user.md), [g30](bug-g30-one-port-resumed-run.md), [g31](bug-g31-a-cluster-that-had-scaled-to-zero.md), [g32](bug-g32-hidden-processes.md) |
 | Runs and exports | [r1](bug-r1-stale-input-replaced-a-newer-night.md), [r2](bug-r2-a-refused-upload-broke-later-nights.md), [r3](bug-r3-an-export-inside-an-export.md), [r4](bug-r4-rejected-input-returned-under-another-name.md), [r4b](bug-r4b-a-stamp-made-rejected-rows-new.md), [r5](bug-r5-a-repeat-ignored-changed-settings.md), [r6](bug-r6-a-rolled-back-night-was-delivered.md), [r6b](bug-r6b-a-store-that-will-not-copy.md), [r6c](bug-r6c-a-rollback-missed-an-earlier-place.md), [r7](bug-r7-an-export-was-forgotten.md), [r8](bug-r8-replaced-ids-were-published.md), [r8b](bug-r8b-a-halved-night-was-said-to-have-wrong-ids.md), [r8b](bug-r8b-guests-held-a-sound-night.md), [r9](bug-r9-partly-permuted-ids-were-published.md), [r10](bug-r10-a-lost-feed-was-excused.md), [r11](bug-r11-an-unanswered-rollback-went-back-twice.md), [r12](bug-r12-the-fleet-gave-up-an-export-in-seconds.md), [r13](bug-r13-an-upload-failed-on-one-lost-answer.md), [r14](bug-r14-paths-that-took-turns-were-held.md), [r15](bug-r15-a-damaged-export-was-marked-complete.md), [r16](bug-r16-a-child-ends-its-parents-hold.md), [r17](bug-r17-an-export-needed-hard-links.md), [r17b](bug-r17b-half-a-claim.md), [r18](bug-r18-a-resumed-run-missed-an-unknown-relation.md), [r19](bug-r19-settings-were-ignored-in-silence.md), [r20](bug-r20-status-warned-of-a-sound-queued-run.md), [r21](bug-r21-a-doubled-slash-crashed.md), [r22](bug-r22-queued-runs-go-in-any-order.md), [r23](bug-r23-another-spelling-of-an-old-path.md), [r24](bug-r24-a-backfill-became-current.md), [r24b](bug-r24b-a-fading-burst-was-held.md) |
 | Inputs and readers | [i1](bug-i1-a-forked-reader-ruins-the-catalog.md), [i2](bug-i2-pandas-ids.md), [i3](bug-i3-series-of-exclusions.md), [i4](bug-i4-renamed-columns.md), [i5](bug-i5-ids-that-changed-kind-were-published.md), [i6](bug-i6-stray-quotes.md), [i6b](bug-i6b-a-quote-in-an-unread-column.md), [i7](bug-i7-exclude-edges.md), [i8](bug-i8-window-bounds.md), [i9](bug-i9-graph-without-edges.md), [i10](bug-i10-a-forked-reader-of-a-bucket-hangs.md), [i11](bug-i11-arrow-backed-times.md), [i12](bug-i12-newer-encodings.md), [i13](bug-i13-bad-row-not-skipped.md), [i14](bug-i14-iceberg-schema-change.md), [i15](bug-i15-times-of-spark-wrapped-around.md), [i16](bug-i16-two-odd-frames-were-refused.md) |
@@ -144,3 +144,8 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Found by testers of the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o6b](bug-o6b-a-swapped-disk-looked-whole.md), [o6c](bug-o6c-no-warning-of-copies-beside-0-3.md), [o6d](bug-o6d-a-new-store-was-never-counted.md), [o6e](bug-o6e-no-leader-no-warning.md), [o6f](bug-o6f-a-moved-store-looked-whole.md), [o6g](bug-o6g-a-name-that-moved.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md), [o8](bug-o8-root-took-the-credentials.md), [o9](bug-o9-an-upload-beside-stores-that-were-taken-out.md), [o10](bug-o10-a-return-by-0-3.md) |
 | Found by testers of the promises | [h1](bug-h1-two-rollbacks-at-once.md), [h3](bug-h3-a-dead-link-to-the-catalogs-leader.md), [h4](bug-h4-corrupt-scratch-again-and-again.md) |
 | Found by testers of the fixes | [f2](bug-f2-a-restored-catalog-took-the-later-disks.md), [f3](bug-f3-another-clusters-counts-condemned-disks.md), [f4](bug-f4-a-foreign-disk-counted-as-a-voter.md), [f5](bug-f5-a-hold-was-renewed-at-an-old-address.md), [f6](bug-f6-a-disk-of-0-3-was-set-aside.md), [f7](bug-f7-a-member-far-behind-could-not-move.md), [f8](bug-f8-later-disks-beside-a-restored-one.md), [f9](bug-f9-a-copy-joined-the-live-catalog.md), [f10](bug-f10-a-crash-forgot-the-doubt.md), [l1](bug-l1-a-graph-was-removed-under-a-submission.md), [l2](bug-l2-a-backup-from-during-an-upload.md), [l3](bug-l3-an-emptied-place-was-claimed-again.md), [l4](bug-l4-text-with-two-readings.md), [l5](bug-l5-a-store-emptied-under-its-stamp.md), [l6](bug-l6-a-failed-run-keeps-more-than-its-partitions.md), [l7](bug-l7-the-wrong-kernel-was-loaded.md), [l8](bug-l8-a-lost-rollback-took-anothers-for-its-own.md), [l9](bug-l9-a-reader-was-told-of-a-loss.md), [n1](bug-n1-deleted-rows-excused-a-backfill.md), [n2](bug-n2-wrong-dates-in-a-table-that-never-changes.md), [n3](bug-n3-an-escaped-quote-closed-a-field.md), [n4](bug-n4-a-refresh-that-moved-the-window-was-held.md), [n5](bug-n5-a-dated-table-excused-a-backfill.md), [n6](bug-n6-a-loose-crowd-was-refused.md), [n7](bug-n7-expiring-rows-had-every-night-held.md), [n8](bug-n8-placeholders-hid-a-relations-end.md), [n9](bug-n9-the-end-of-a-sale-was-held.md), [n10](bug-n10-a-log-whose-edges-recur.md), [n11](bug-n11-a-table-that-loses-its-newest-rows.md), [n12](bug-n12-several-runs-a-day-hid-a-daily-table.md), [n13](bug-n13-another-table-hid-a-backfill.md), [n14](bug-n14-refreshes-counted-as-nights.md) |
+| Found by testers of the core | [k1](bug-k1-a-cancelled-runs-permits.md), [k2](bug-k2-a-late-removal.md), [k3](bug-k3-a-torn-file-of-compiled-code.md), [k4](bug-k4-a-reader-kept-its-first-stores.md), [k5](bug-k5-a-catalog-stayed-full.md), [k6](bug-k6-a-late-receipt.md), [k7](bug-k7-cancelled-runs-pushed-out-saved-partitions.md), [k8](bug-k8-a-leader-did-not-know-new-stores.md), [k8b](bug-k8b-a-new-node-left-scratch-behind.md), [k9](bug-k9-refreshes-hid-a-backfill.md), [k10](bug-k10-a-retry-was-not-counted.md), [k11](bug-k11-a-reader-let-go-before-it-held-again.md) |
+| Found by testers of the clients and connectors | [c1](bug-c1-an-undated-table-excused-a-backfill.md), [c2](bug-c2-equal-dates-turned-the-checks-off.md), [c3](bug-c3-a-killed-export-took-the-next-place.md), [c4](bug-c4-the-index-missed-scattered-answers.md), [c5](bug-c5-refreshes-had-sound-nights-held.md), [c6](bug-c6-a-paused-reader-lost-its-run.md), [c7](bug-c7-a-fresh-night-hid-a-backfill.md), [c8](bug-c8-a-corrected-delta-table-was-held.md), [c9](bug-c9-the-top-of-a-joined-file-became-a-row.md), [c10](bug-c10-exclude-edges-and-a-file-of-tables.md), [c11](bug-c11-an-empty-folder-on-each-worker.md), [c12](bug-c12-a-paused-verify-called-a-deleted-run-sound.md), [c13](bug-c13-ids-in-a-delta-partition.md), [c14](bug-c14-a-second-header.md), [c15](bug-c15-a-table-whose-bucket-is-away.md) |
+| Found by testers of the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o6b](bug-o6b-a-swapped-disk-looked-whole.md), [o6c](bug-o6c-no-warning-of-copies-beside-0-3.md), [o6d](bug-o6d-a-new-store-was-never-counted.md), [o6e](bug-o6e-no-leader-no-warning.md), [o6f](bug-o6f-a-moved-store-looked-whole.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md), [o8](bug-o8-root-took-the-credentials.md), [o9](bug-o9-an-upload-beside-stores-that-were-taken-out.md), [o10](bug-o10-a-return-by-0-3.md), [o11](bug-o11-taking-a-store-out-turned-readers-away.md), [o12](bug-o12-workers-did-not-know-new-stores.md), [o13](bug-o13-verify-passed-over-far-copies.md), [o14](bug-o14-control-codes-in-metrics.md) |
+| Found by testers of the promises | [h1](bug-h1-two-rollbacks-at-once.md), [h3](bug-h3-a-dead-link-to-the-catalogs-leader.md) |
+| Found by testers of the fixes | [f2](bug-f2-a-restored-catalog-took-the-later-disks.md), [f3](bug-f3-another-clusters-counts-condemned-disks.md), [f4](bug-f4-a-foreign-disk-counted-as-a-voter.md), [f5](bug-f5-a-hold-was-renewed-at-an-old-address.md), [f6](bug-f6-a-disk-of-0-3-was-set-aside.md), [f7](bug-f7-a-member-far-behind-could-not-move.md), [f8](bug-f8-later-disks-beside-a-restored-one.md), [f9](bug-f9-a-copy-joined-the-live-catalog.md), [f10](bug-f10-a-crash-forgot-the-doubt.md), [n1](bug-n1-deleted-rows-excused-a-backfill.md), [n2](bug-n2-wrong-dates-in-a-table-that-never-changes.md), [n3](bug-n3-an-escaped-quote-closed-a-field.md), [n4](bug-n4-a-refresh-that-moved-the-window-was-held.md), [n5](bug-n5-a-dated-table-excused-a-backfill.md), [n6](bug-n6-a-loose-crowd-was-refused.md), [n7](bug-n7-expiring-rows-had-every-night-held.md), [n8](bug-n8-placeholders-hid-a-relations-end.md), [n9](bug-n9-the-end-of-a-sale-was-held.md), [n10](bug-n10-a-log-whose-edges-recur.md), [n11](bug-n11-a-table-that-loses-its-newest-rows.md) |

@@ -7,7 +7,7 @@ import socket
 import ssl
 import subprocess
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from unittest.mock import Mock
 
 import psutil
@@ -22,9 +22,12 @@ from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.home import Home, Port
 from graphquilt.runs.copies import verify
 from graphquilt.runs.ledger import Ledger
-from tests.local_cluster import eventually
+from graphquilt.storage.disk import Disk
+from graphquilt.storage.formats import seal_sections
+from tests.local_cluster import LocalCluster, eventually
 from tests.runs import toy
 from tests.runs.calm_run import DIGEST, run_until_saved, train_starts
+from tests.runs.commands import Commands
 
 
 def is_running(pid):
@@ -405,3 +408,68 @@ def test_a_leader_counts_the_copies_on_a_store_that_was_added_since_it_started(c
     cli.finish(client)
     assert cli.status()["digest"] == DIGEST
     eventually(lambda: not doubts_copies(cli.home))
+
+
+def describe_without(home, *names):
+    """Take these nodes out of cluster.toml."""
+    file = home.description_file
+    kept = [node for node in file.read_text().split("[[nodes]]") if not any(f'"{n}"' in node for n in names)]
+    (edited := file.with_name("edited")).write_text("[[nodes]]".join(kept))
+    edited.replace(file)
+
+
+def test_a_leader_replaces_the_copies_on_a_store_that_was_taken_out_since_it_started(cli, cluster, gate):
+    gate.touch()
+    cli.run("a")
+    eventually(lambda: is_clear(cli))
+    describe_without(cli.home, "store-2")
+    operator = Mock(home=Home(cli.home.location))
+    eventually(lambda: is_sound(operator))
+    eventually(lambda: any("does not name" in each for each in cluster_status(operator.home).warnings))
+    cluster.restart(*cluster.names("coordinator"))
+    eventually(lambda: is_clear(operator))
+
+
+def test_a_client_finds_a_blob_on_stores_that_were_added_since_it_began(idle_cluster):
+    """As a worker must, until it is restarted."""
+    home = idle_cluster.home
+    whole = home.description_file.read_text()
+    idle_cluster.start(*idle_cluster.names("store"))
+    idle_cluster.wait_until_ready(*idle_cluster.names("store"))
+    describe_without(home, "store-2")
+    with closing(Home(home.location).blobs()) as worker, closing(Home(home.location).blobs()) as leader:
+        home.description_file.write_text(whole)
+        blob = seal_sections("run", [b"saved"])
+        Disk(home.data_dir("store-2") / "store", "store-2").put(blob, "ours")
+        assert worker.read_sections([(blob.ref, 0)]) == [b"saved"]
+        assert leader.surely_lost([blob.ref], overdue=True) == []
+
+
+def test_workers_that_were_not_restarted_read_saved_partitions_from_added_stores(cli, gate, tmp_path):
+    """Both copies must be on new stores, so this takes a cluster of four."""
+    with ExitStack() as stack:
+        cluster = LocalCluster(tmp_path / "growing", workers=1, stores=4)
+        stack.callback(shutil.rmtree, cluster.home.path / "nodes", ignore_errors=True)
+        stack.callback(cluster.down)
+        cli = Commands(tmp_path, cluster.home)
+        file = cluster.home.description_file
+        (tmp_path / "whole").write_text(file.read_text())
+        describe_without(cluster.home, "store-2", "store-3")
+        cluster.start(*cluster.names("catalog"), "coordinator-0", "store-0", "store-1", "worker-0")
+        client, starts = run_until_saved(cli), train_starts(cli)
+        (tmp_path / "whole").replace(file)
+        cluster.start("store-2", "store-3")
+        cluster.wait_until_ready("store-2", "store-3")
+        eventually(lambda: not doubts_copies(cluster.home))
+        with closing(cluster.home.catalog()) as catalog:
+            space = Ledger(catalog).run("a").space
+        for old, new in [("store-0", "store-2"), ("store-1", "store-3")]:  # As repairs and trims may do.
+            folder = cluster.home.data_dir(old) / "store" / space
+            shutil.copytree(folder, cluster.home.data_dir(new) / "store" / space, dirs_exist_ok=True)
+        for old in ("store-0", "store-1"):
+            shutil.rmtree(cluster.home.data_dir(old) / "store" / space)
+        gate.touch()
+        eventually(lambda: client.poll() is not None)
+        cli.finish(client)
+        assert cli.status()["digest"] == DIGEST
+        assert train_starts(cli) == starts

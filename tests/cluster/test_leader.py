@@ -67,7 +67,7 @@ def queue(ledger, order):
 
 def leader_duties(ledger, blobs, term, engine=None):
     fleet = Fleet(engine or Mock(machines=dict), ledger, blobs, Mock(), term, Health())
-    return coordinator.Leader(Mock(config=Mock(keep_runs=1)), fleet)
+    return coordinator.Leader(Mock(config=Mock(keep_runs=1), stores_taken_out=lambda _: set()), fleet)
 
 
 def test_a_background_job_that_raises_is_tried_again():
@@ -314,3 +314,11 @@ def test_a_leader_trims_only_once_its_predecessors_warrants_have_expired(ledger,
     assert may_trim()
     elect()
     assert not may_trim()
+
+
+def test_a_leader_trims_nothing_while_it_uses_a_store_that_was_taken_out(ledger, elect):
+    leader = leader_duties(ledger, Mock(), elect())
+    leader._elected_at -= coordinator.SCRUB_SECONDS
+    assert leader._may_trim()
+    leader._home.stores_taken_out = lambda _: {"store-2"}
+    assert not leader._may_trim()

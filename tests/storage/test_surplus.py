@@ -2,6 +2,7 @@
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from graphquilt.runs.copies import in_need_of_repair
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import StoreConnections
-from support.services import NODE, Stores, eventually, flip_byte
+from support.services import NODE, Authority, Stores, eventually, flip_byte
 from tests.storage.test_failing_disks import PATIENT, afflict
 
 
@@ -94,3 +95,17 @@ def test_a_removal_that_hangs_on_the_disk_takes_no_copy_that_has_since_been_coun
             ends.touch()
     assert hangs.exists()
     assert len(stores.holders(ref)) == 2
+
+
+def test_a_copy_beyond_the_likely_holders_is_read_and_mended(tmp_path: Path, authority: Authority) -> None:
+    """A blob's old stores may be far down its order once many have been added."""
+    with closing(Stores(tmp_path, authority, 5, cores=1)) as stores:
+        blobs = stores.client(timing=PATIENT)
+        ref = blobs.put_sections("run", [b"precious" * 10])
+        *_, last = blobs._ring.order(ref)
+        (stray := tmp_path / last / "run" / ref.digest).parent.mkdir()
+        shutil.copy(stores.holders(ref)[0].file(ref), stray)
+        flip_byte(stray, 30)
+        assert blobs.examine([ref]) == [(2, 1)]
+        assert blobs.repair([ref], deep=True) == []
+        assert blobs.examine([ref]) == [(3, 0)]

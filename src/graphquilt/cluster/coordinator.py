@@ -37,7 +37,7 @@ from graphquilt.runs.ledger import COUNTED, FAILING, LEADER, REASONS, SCRUB, SHO
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.surplus import WARRANT_SECONDS
 
@@ -289,6 +289,7 @@ class Leader:
             jobs.repeat(self._export, 2 * POLL_SECONDS)
             jobs.repeat(self._repairer.repair, REPAIR_SECONDS, share=0.5)
             jobs.repeat(self._note_store_starts, REPAIR_SECONDS, share=0.1)
+            jobs.repeat(self._replace_stores_taken_out, REPAIR_SECONDS, share=0.2)
             jobs.repeat(self._scrub, SCRUB_SECONDS)
             jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)
             jobs.repeat(self._follow_the_workers, VERSION_SECONDS)
@@ -349,6 +350,13 @@ class Leader:
         if starts.items() - self._repairer.store_starts.items():
             self._fleet.blobs.reconnect()  # The copies must be counted on the machine that has just answered.
         self._repairer.store_starts = self._repairer.store_starts | starts
+
+    def _replace_stores_taken_out(self) -> None:
+        """We use them until we are restarted, but readers do not. So make the copies that a reader lacks."""
+        if self._home.stores_taken_out(self._fleet.blobs):
+            precious = [ref for ref in self._repairer.wanted() if not is_scratch(ref.space)]
+            with closing(Home(self._home.location).blobs()) as blobs:
+                blobs.repair(precious, deep=False)
 
     def _follow_the_workers(self) -> None:
         """While machines are upgraded in turn, step down for a standby that has the version that is needed.
@@ -430,6 +438,8 @@ class Leader:
 
     def _may_trim(self) -> bool:
         """The last leader's warrants have expired. So have those of our last scrub, which is longer ago."""
+        if self._home.stores_taken_out(self._fleet.blobs):
+            return False  # Their copies would be counted, and those that replace them removed.
         is_settled = time.monotonic() > self._elected_at + 2 * WARRANT_SECONDS
         return is_settled and self._ledger.is_leader(self._fleet.term.fence)
 

@@ -174,6 +174,11 @@ def _doubts_of_copies(
     if not any(report.store_catalog for report in answers.values()):
         return
     stores = cluster.having("store")
+    if len(known.counted) > len(stores):
+        yield (
+            "copies may still be lacking, since the leader counts those on a store that cluster.toml "
+            "does not name: restart the coordinators before any store"
+        )
     if not leaders or any(leader.store_start for leader in leaders):
         starts = reports.store_starts(answers, stores)
         if uncounted := [name for name, start in starts.items() if start not in known.counted]:

@@ -284,6 +284,10 @@ class Home:
             return list(stores)
         return [node for node in stores if blobs.url_of(node.name) == node.url(Port.STORE)]
 
+    def stores_taken_out(self, blobs: "Blobs") -> set[str]:
+        """Those that this client still uses, and that the file no longer names."""
+        return set(blobs.nodes) - {node.name for node in self.latest_cluster().having("store")}
+
     def precious_blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
         """The blobs that lie in the home itself. A cluster's home has none."""
         if self._bucket:

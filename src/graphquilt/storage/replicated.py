@@ -75,6 +75,10 @@ class ReplicatedBlobs(Blobs):
             self._former_rings.append(ring)
             self.use({**workers, **stores, **self._urls}, wider)
 
+    def _include_latest(self) -> None:
+        if self._latest:
+            self.include(*self._latest())
+
     def url_of(self, node: str) -> str | None:
         return self._urls.get(node)
 
@@ -101,13 +105,24 @@ class ReplicatedBlobs(Blobs):
         failed = self._read_here(self._here, reading) if self._here else set()
         try:
             if reading.missing:
-                fetch(reading, self._stores, self._ring, on_bad_part=failed.add)
+                self._fetch(reading, on_bad_part=failed.add)
         except BlobLostError as error:
             if self._is_reader and error.unreached:
                 raise BlobUnreachedError(error.digests, error.unreached) from None
             raise
         finally:
             report(self._stores, failed)
+
+    def _fetch(self, reading: Reading, on_bad_part: Callable[[tuple[str, BlobRef]], None]) -> None:
+        """What our stores lack may lie on some that were added since we began."""
+        ring = self._ring
+        try:
+            fetch(reading, self._stores, ring, on_bad_part)
+        except (BlobLostError, UnavailableError):
+            self._include_latest()
+            if self._ring is ring:
+                raise
+            fetch(reading, self._stores, self._ring, on_bad_part)
 
     def _read_here(self, here: Disk, reading: Reading) -> set[tuple[str, BlobRef]]:
         """Take what is on our own disk, and return the precious copies there that gave a bad part."""
@@ -202,6 +217,8 @@ class ReplicatedBlobs(Blobs):
         return super().secure(refs, deep=deep)
 
     def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        self._include_latest()
+
         def is_lost(findings: Findings) -> bool:
             answers = (
                 findings.others.get(node, Condition.UNKNOWN) for node in self._ring.order(findings.ref)

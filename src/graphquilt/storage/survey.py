@@ -1,6 +1,7 @@
 """Finds out which storage nodes hold each of many blobs."""
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from functools import partial
 from itertools import islice, pairwise
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 
 _CONDITIONS = {condition.value: condition for condition in Condition}
+_BLOBS_ASKED_OF_ALL = 5_000
 _TRICKLE_BYTES = 200 * (wire.LENGTH.size + 1)
 """A disk that gives fewer answers than these in the time after which a node is late must hold up nobody."""
 
@@ -58,6 +60,9 @@ def survey(
         requests = _requests(pairs, skipping=silent, deep=deep)
         silent |= stores.broadcast(requests, deep=deep, least_progress=0 if deep else _TRICKLE_BYTES)
 
+    if deep and not quick:
+        _read_strays(stores, ring, blobs, skipping=silent | stores.silent())
+
     unheard = silent.difference(without)
     unfound = [blob for blob in blobs if not blob.sound]
     if deep and not unheard.issuperset(ring.names):
@@ -68,6 +73,34 @@ def survey(
         if stores.broadcast(_requests(pairs, deep=deep), patient=True, deep=deep).issuperset(ring.names):
             raise UnavailableError(f"waiting for any of {len(ring.names)} storage node(s)")
     return blobs
+
+
+def _read_strays(
+    stores: StoreConnections, ring: Ring, blobs: Sequence[Findings], *, skipping: set[str]
+) -> None:
+    """Once stores have been added, a precious blob may have a further copy on any of the old ones.
+
+    Nearly every answer is a miss, so all the stores get the same request, and no miss is remembered.
+    """
+    if len(ring.names) <= LIKELY_HOLDERS:
+        return
+    whole = [blob for blob in blobs if len(blob.sound) >= COPIES and not is_scratch(blob.ref.space)]
+    strays: list[tuple[str, Findings]] = []
+
+    def note(node: str, blob: Findings, part: memoryview) -> None:
+        if not (_CONDITIONS[bytes(part)].is_absent or node in blob.sound or node in blob.others):
+            strays.append((node, blob))
+
+    nodes = set(ring.names) - skipping
+    for start in range(0, len(whole), _BLOBS_ASKED_OF_ALL):
+        share = whole[start : start + _BLOBS_ASKED_OF_ALL]
+        body = wire.request_body([(ref.space, ref.digest, ref.size) for ref, _, _ in share])
+        requests = [
+            (node, HttpRequest("POST", "/audit", body, wire.in_turn(share, partial(note, node))))
+            for node in nodes
+        ]
+        nodes -= stores.broadcast(requests, least_progress=_TRICKLE_BYTES)
+    stores.broadcast(_requests(strays, deep=True), deep=True)
 
 
 def report(stores: StoreConnections, failed: Collection[tuple[str, BlobRef]]) -> None:

@@ -1,0 +1,15 @@
+# o11: taking a store out turned readers away
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A store was taken out of `cluster.toml`, and the other nodes were restarted in turn, stores first. While one restarted, a reader got `BlobLostError` for 2 s. `cluster status` had no warning.
+
+**Cause.** Readers drop a store as soon as their file does. The leader [drops none until it is restarted](bug-k8-a-leader-did-not-know-new-stores.md), so it counted that store's copies and made no others.
+
+**Fix.** While the leader uses a store that its file no longer names, it also repairs the precious blobs through a client that goes by the file, and it trims nothing. That only adds copies, and what counts as lost is unchanged.
+Copying takes time, so `cluster status` warns until the coordinators are restarted, and the runbook now gives the order.
+
+**Test.** `test_a_leader_replaces_the_copies_on_a_store_that_was_taken_out_since_it_started`, `test_a_leader_trims_nothing_while_it_uses_a_store_that_was_taken_out`.
+
+**Cost.** The leader reads the file once more every 3 s. From the edit until its restart it audits all precious blobs for up to a fifth of its time, and the copies pass through it.
+A reader whose file is edited before those copies are made has only one of some blobs meanwhile.
