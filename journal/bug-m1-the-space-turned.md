@@ -54,7 +54,23 @@ Three homes of 3bd8dba (a market, Gowalla and yelp) were continued by 7febe56 wi
 | ... its recall of new items on Online Retail | .103 | .088 |
 | `takeover.py` on Gowalla, the next night | .47 | .49 |
 
-Blogcatalog's difference is noise: over ten seeds the means are .3090 and .3095. We have not found which change costs the new items their recall.
+Blogcatalog's difference is noise: over ten seeds the means are .3090 and .3095.
+
+**The new items' loss** was found by measuring again: .099 to .102 over six seeds at 3bd8dba, and .083 to .091 after the second fix. Steadying moved every unchanged node back, but left a
+changed one where it was trained, among vectors that were no longer there. A new item is a changed node on most nights. The loss came with 2ef3b8a, probably because it put steadying before the rotation, so that changed nodes missed that too.
+Now they go back with the quiet nodes four hops away. Nearer ones will not do, since an account that is taken over drags those after it.
+
+| What is done with a changed node | New items, with seed 1 and seed 2 | `takeover.py` |
+|---|---|---|
+| Nothing | .083, .091 | .487 |
+| Nothing, and no steadying or sitting out for any node | .098 | |
+| It is turned by the rotation that best fits the others' way back | .093 | .452 |
+| It goes back like the others | .100 | .230 |
+| ... with the quiet nodes two hops away | .103, .101 | .410 |
+| **... four hops away** | .098, .098 | .469 |
+
+Seed 0 gives .098 too, and gave .088. So the takeover's score is back at the .47 of 3bd8dba, and the new items are still about .003 short of theirs. Online Retail's whole recall is .117 with both seeds, where it was .116 and .117, and Beauty's is still .141.
+Fresh runs are not affected. Steadying takes eight passes over a partition's arcs, and took four. The tests are in `tests/method/test_steadying.py`. The tables of 20 nights above were not measured again.
 
 **Open.** Vectors still wander slowly, and `test_rings_do_not_wander_while_the_input_stays_the_same` is expected to fail: after a week a ring member's cosine is .985.
 We tried more weight on a quiet node's old vector, in a market of 400,000 edges over 14 nights:

@@ -31,7 +31,7 @@ def steady(codes: U8, last_night: U8, touched: Mask, rewired: Mask, nodes: I64, 
 
 
 def _take_back(codes: U8, last_night: U8, rewired: Mask, nodes: I64, arcs: Arcs) -> Mask:
-    """Returns the nodes that were moved back, which are those that have stayed near their old vectors."""
+    """Returns the nodes that have stayed near their old vectors."""
     moves = fixed_point.empty_table(arcs.nodes)
     has_stayed = np.empty(arcs.nodes, np.bool_)
     for rows in in_blocks(np.arange(arcs.nodes, dtype=np.int32)):
@@ -45,10 +45,16 @@ def _take_back(codes: U8, last_night: U8, rewired: Mask, nodes: I64, arcs: Arcs)
     near, has_near = _means(arcs, nodes, moves, among=is_quiet)
     far, has_far = _means(arcs, nodes, near, among=has_near)
     shares = 1 / np.maximum(has_near.astype(np.float32) + has_far, 1)
-    # A node that has changed stays as it was trained, or an account that is taken over would be pulled back.
     for rows in in_blocks(np.flatnonzero(has_stayed).astype(np.int32)):
         wandered = fixed_point.as_floats(near[rows]) + fixed_point.as_floats(far[rows])
         codes[rows] = quantization.encode(unit(_vectors(codes, rows) - shares[rows, None] * wandered))
+
+    # The others were trained among the wandered vectors, and must come along. But each has dragged the nodes
+    # around it, and to go back with those would hide an account that is taken over. So it looks farther.
+    for _ in range(tuning.FURTHER_HOPS_OF_A_CHANGED_NODE):
+        far, has_far = _means(arcs, nodes, far, among=has_far & has_stayed)
+    for rows in in_blocks(np.flatnonzero(~has_stayed & has_far).astype(np.int32)):
+        codes[rows] = quantization.encode(unit(_vectors(codes, rows) - fixed_point.as_floats(far[rows])))
     return has_stayed
 
 

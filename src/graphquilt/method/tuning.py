@@ -125,6 +125,8 @@ LEAST_COSINE_OF_A_QUIET_NODE = 0.9
 TAKINGS_BACK = 2
 """Of the movement that the quiet nodes around a node have in common: see `steadying`. The first leaves some,
 since not all of them are of its group."""
+FURTHER_HOPS_OF_A_CHANGED_NODE = 2
+"""It goes back with the quiet nodes that lie so many hops beyond the second, which it has hardly dragged."""
 MEMORY_OF_A_QUIET_NODE = 1.0
 """The weight of its vector of last night, against 1 for tonight's. It averages out the noise of training."""
 
