@@ -119,7 +119,7 @@ def ask_addresses(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:
         try:
             answer = httpx.get(url, verify=tls, timeout=_TIMEOUT_SECONDS, trust_env=False)
             return NodeReport.model_validate_json(answer.content)
-        except (httpx.HTTPError, ValidationError):
+        except (httpx.HTTPError, httpx.InvalidURL, UnicodeError, ValidationError):
             return None
 
     with ThreadPoolExecutor(max_workers=128) as pool:

@@ -10,7 +10,7 @@ import errno
 import re
 import shutil
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, Literal, NamedTuple
@@ -34,6 +34,17 @@ _LOG_HEADING: Final = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % ((_NU
 """The Protobuf record near the start of each file of etcd's log: a checksum, the member and its cluster."""
 _ADDRESS: Final = re.compile(rb'clientURLs\\?":\[\\?"https://([\w.-]+):(\d{1,5})\\?"')
 """Each member announces it at each start. In a snapshot the quotes are escaped."""
+_ANNOUNCEMENT: Final = re.compile(
+    (
+        rb"\x08\x02\x10%b\x1a%b"  # A record of an entry: its checksum and its size.
+        rb"\x08\x00\x10%b\x18%b\x22%b"  # An ordinary entry: its term, its index and its size.
+        rb"\x08%b\x12\x03PUT\x1a./0/members/\w+/attributes"  # A request that no client can make.
+    )
+    % ((_NUMBER,) * 6),
+    re.DOTALL,
+)
+_FRAME_BYTES: Final = 8
+"""Each record of the log is padded to a multiple of this. So is its size, of seven bytes, before it."""
 
 
 class Count(NamedTuple):
@@ -195,10 +206,13 @@ class MemberDisk:
     def addresses(self, slot: str) -> set[tuple[str, int]]:
         """Each host and client port that a member has had. etcd may call any, while it replays its log."""
         found = set()
-        for pattern in ("member/wal/*.wal", "member/snap/*.snap"):
-            for path in (self.folder / slot).glob(pattern):
-                with suppress(OSError):
-                    found.update(_ADDRESS.findall(path.read_bytes()))
+        for path in (self.folder / slot).glob("member/wal/*.wal"):
+            with suppress(OSError):
+                for announcement in _announcements(path.read_bytes()):
+                    found.update(_ADDRESS.findall(announcement))
+        for path in (self.folder / slot).glob("member/snap/*.snap"):  # It has the members, but no keys.
+            with suppress(OSError):
+                found.update(_ADDRESS.findall(path.read_bytes()))
         return {(host.decode(), int(port)) for host, port in found}
 
     def came_as_a_whole(self, slot: str) -> bool:
@@ -240,3 +254,12 @@ class MemberDisk:
             return self._seal.read_text(errors="replace")
         except FileNotFoundError:
             return ""
+
+
+def _announcements(log: bytes) -> Iterator[bytes]:
+    """A client's request may contain what looks like a record, so we go from each true one to the next."""
+    start = _FRAME_BYTES
+    while size := int.from_bytes(log[start - _FRAME_BYTES : start - 1], "little"):
+        if _ANNOUNCEMENT.match(log, start):
+            yield log[start : start + size]
+        start += size + -size % _FRAME_BYTES + _FRAME_BYTES
