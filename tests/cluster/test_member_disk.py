@@ -8,7 +8,7 @@ import pytest
 
 from graphquilt.cluster import reports
 from graphquilt.home import Port
-from tests.cluster.test_membership import MEMBERS, A, assert_whole, disk_of, members, write
+from tests.cluster.test_membership import MEMBERS, A, assert_whole, connect, disk_of, members, write
 from tests.local_cluster import LocalCluster, eventually
 
 __all__ = ["members"]
@@ -51,3 +51,12 @@ def test_a_reader_cannot_put_an_address_on_a_members_disk(members: LocalCluster)
 def test_nobody_answers_at_a_host_that_cannot_exist(idle_cluster: LocalCluster, host: str) -> None:
     node = idle_cluster.description.node(A).model_copy(update={"host": host})
     assert not reports.ask(idle_cluster.home, [node])
+
+
+def test_a_reader_cannot_make_a_disk_seem_to_have_followed_an_era(members: LocalCluster) -> None:
+    """It may have read the era from a restored catalog that runs beside this one."""
+    disk, era = disk_of(members, A), "0123456789abcdef"
+    with connect(members, A) as catalog:
+        catalog.commit(expect={}, put={f"holds/{era}/1": b""})
+    eventually(lambda: era.encode() in (disk.folder / disk.slot() / "member/snap/db").read_bytes())
+    assert not disk.has_followed(disk.slot(), era)

@@ -165,8 +165,9 @@ class MemberDisk:
         """Version 0.3 notes no era. But an era's name is random, so only a copy from that era contains it."""
         if self.era(slot) or not era:
             return self.era(slot) == era
+        as_a_value = b"\x2a%c%b" % (len(era), era.encode())  # A reader could put the bare name in a key.
         with suppress(OSError), (self.folder / slot / "member/snap/db").open("rb") as database:
-            return any(era.encode() in line for line in database)
+            return any(as_a_value in line for line in database)
         return False
 
     def record_era(self, slot: str, era: str) -> None:
