@@ -10,6 +10,21 @@
 
 **The test.** `test_a_backup_that_was_made_during_an_upload_does_not_delete_that_graph`. `test_an_upload_that_does_not_succeed_leaves_no_blobs` now expects that blob too.
 
-**The cost.** One more blob for each part. It has two copies, but only a repeated upload repairs it. Under the backup the graph's blobs stay until `adopt --delete-unknown`.
+**The cost.** One more blob for each part. Under the backup the graph's blobs stay until `adopt --delete-unknown`.
 
 A run's snapshot from such a moment is still freed. Repeating the command takes it again from the input.
+
+## The blob was away, or had not been repaired
+
+**Who found it.** A tester of the fixes.
+
+**How it showed.** The graph was still deleted under the backup if the two stores with that blob started late, or if their disks had been replaced, one at a time.
+
+**The cause.** No answer was taken for no blob, and the leader did not list the blob for repair.
+
+**The fix.** Such a space is freed only when every store has said that it has no such blob. The leader and `verify` list each one of which a likely holder has a copy.
+
+**The test.** `tests/storage/test_confirmations.py`. `test_a_part_whose_list_is_lost_does_not_stop_the_repair_of_the_others` now expects those blobs too.
+
+**The cost.** A killed upload's blobs stay while any store is away. Each listing for repair asks the stores once more.
+A part of 0.3 has no such blob, so one that is not found is not missed. That includes one whose holders have both stopped being likely, because many stores were added at once. A repeated upload writes it again.

@@ -102,6 +102,7 @@ def test_a_part_whose_list_is_lost_does_not_stop_the_repair_of_the_others(nights
     lost = refs[0]
     nights.blobs.delete([lost])
     wanted = {lost, *(ref for ref in refs if ref.space != lost.space)}
+    wanted |= {stored._confirmation(space).ref for space in graphs.spaces()}
     assert set(Inventory(nights.ledger, nights.blobs).refs()) == wanted
 
 

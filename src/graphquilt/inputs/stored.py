@@ -198,10 +198,21 @@ class StoredGraphs:
             self._blobs.sweep(space)
 
     def confirmed_later(self, spaces: set[str], notes: Mapping[str, bytes]) -> set[str]:
-        """Those that were still being written when this catalog's backup was made, and were then finished."""
+        """Those that were still being written when this catalog's backup was made, and were then finished.
+
+        A store that does not answer may have the proof of that.
+        """
         begun = [space for space in spaces if space.startswith(SPACE_PREFIX) and notes.get(space) == BEGUN]
-        found = self._blobs.examine([_confirmation(space).ref for space in begun], deep=False)
-        return {space for space, copies in zip(begun, found, strict=True) if any(copies)}
+        refs = [_confirmation(space).ref for space in begun]
+        found = self._blobs.examine(refs, deep=False)
+        unfound = [ref for ref, copies in zip(refs, found, strict=True) if not any(copies)]
+        return set(begun) - {ref.space for ref in self._blobs.surely_lost(unfound, overdue=False)}
+
+    def confirmations(self) -> list[BlobRef]:
+        """Those that are there to be repaired. A part has none if 0.3 stored it, or its upload was killed."""
+        refs = [_confirmation(space).ref for space in sorted(self.spaces())]
+        found = self._blobs.examine(refs, deep=False, quick=True)
+        return [ref for ref, copies in zip(refs, found, strict=True) if copies.sound]
 
     def files(self, url: str) -> list[StoredFile]:
         """List the graph's files in the same order as a folder's. An incomplete graph is refused."""

@@ -191,4 +191,4 @@ class Inventory:
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
         for url in graphs.urls():
             refs += graphs.blobs(url)
-        return refs
+        return refs + graphs.confirmations()

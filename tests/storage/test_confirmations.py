@@ -1,0 +1,49 @@
+"""The small blob which shows a restored catalog that an upload was finished after its backup."""
+
+from contextlib import closing
+
+import pytest
+
+from graphquilt.home import Home
+from graphquilt.inputs.stored import StoredGraphs, _confirmation
+from graphquilt.runs.copies import Inventory
+from graphquilt.runs.ledger import Ledger
+from graphquilt.storage.holds import BEGUN
+from support.services import eventually
+
+
+@pytest.fixture
+def catalog(tmp_path):
+    with closing(Home(tmp_path / "home").catalog()) as catalog:
+        yield catalog
+
+
+@pytest.fixture
+def confirmation(stores, catalog, tmp_path):
+    (edges := tmp_path / "edges.csv").write_text("src,dst\n1,2\n")
+    graphs = StoredGraphs(catalog, stores.client())
+    graphs.upload(str(edges), "store://g")
+    [space] = graphs.spaces()
+    return _confirmation(space).ref
+
+
+def test_a_graph_is_spared_while_the_stores_that_may_confirm_it_are_away(stores, catalog, confirmation):
+    notes = dict.fromkeys([confirmation.space, "graph-6-killed-0-0"], BEGUN)
+    away = stores.holders(confirmation)
+    for node in away:
+        node.kill()
+    graphs = StoredGraphs(catalog, stores.client())
+    assert confirmation.space in graphs.confirmed_later(set(notes), notes)
+    for node in away:
+        node.restart()
+    eventually(lambda: graphs.confirmed_later(set(notes), notes) == {confirmation.space})
+
+
+def test_a_confirmation_is_repaired_and_one_that_never_was_is_not_missed(stores, catalog, confirmation):
+    blobs = stores.client()
+    inventory = Inventory(Ledger(catalog), blobs)
+    stores.holders(confirmation)[0].file(confirmation).unlink()
+    blobs.repair(inventory.refs(), deep=True)
+    assert len(stores.holders(confirmation)) == 2
+    blobs.delete([confirmation])
+    assert confirmation not in inventory.refs()
