@@ -13,3 +13,17 @@
 **The cost.** Whoever deletes an unfinished export must repeat its command.
 
 An export that has not begun still gets its place, even if a later run wants that too. A cluster has promised to finish it, and nothing shows that the place was emptied. `_EXPORT` names the run, and the later command exits 2.
+
+## A client that wrote by itself
+
+**Who found it.** A tester of the fixes.
+
+**How it showed.** The same, after `promote` was killed in its export.
+
+**The cause.** Only a leader recorded that it was writing. `promote` does not lead, and nor does a client that no worker helps.
+
+**The fix.** A client records `client_has_claimed` after its claim, and a leader heeds that too. The state stays as it was, since "writing" tells other clients that they need not help.
+
+**The test.** `test_no_leader_claims_again_a_place_that_was_emptied_after_its_client_began`.
+
+**The cost.** One more field and one more commit. A writer that is killed between its claim and that commit counts as not begun.

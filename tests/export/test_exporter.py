@@ -455,3 +455,17 @@ def test_a_manifest_that_cannot_be_read_keeps_no_later_export_from_being_written
     fleet.request("new", tmp_path / "place")
     fleet.end_due()
     assert (fleet.exports.latest(old).state, exported_run(tmp_path / "place")) == ("failed", "new")
+
+
+def test_no_leader_claims_again_a_place_that_was_emptied_after_its_client_began(fleet, tmp_path, monkeypatch):
+    """`promote` writes without leading, and so does a client that no worker helps."""
+    place = tmp_path / "place"
+    export = fleet.request("mon", place)
+    with monkeypatch.context() as patch, pytest.raises(LeaderDied):
+        patch.setattr(tasks, "_draft", Mock(side_effect=LeaderDied))
+        ExportClient(fleet.ledger, fleet.blobs, print, has_fleet=False).wait(export)
+    shutil.rmtree(place)
+    place.mkdir()
+    fleet.end_due()
+    assert not contents(place)
+    assert fleet.client.wait(export).state == "complete"

@@ -118,7 +118,11 @@ class ExportClient:
     def _write(self, export: ExportRecord, run: RunRecord) -> dict[str, Any]:
         def perform_all(tasks: "Sequence[ExportTask]") -> "list[Written]":
             patiently(lambda: self._exports.require_due(export))
-            return exporter.in_this_process(self._blobs)(tasks)
+            written = exporter.in_this_process(self._blobs)(tasks)
+            if any(task.action == "claim" for task in tasks):
+                claimed = {"client_has_claimed": True}
+                patiently(lambda: self._exports.change(export, claimed, states=OPEN, fence={}))
+            return written
 
         places.prepare(export.options, run.id)
         return exporter.write(self._blobs, export, run, perform_all)

@@ -43,7 +43,7 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
 
     for export, run in exports.due():
         # If a claim that was made has gone, the place was emptied, perhaps for the next night.
-        may_claim = export.state != "writing"
+        may_claim = export.state != "writing" and not export.client_has_claimed
         try:
             ending = write(blobs, export, run, partial(perform_for, export), may_claim=may_claim)
         except OutOfReachError as error:

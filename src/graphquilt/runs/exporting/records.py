@@ -54,6 +54,8 @@ class ExportRecord(ExportStatus):
     requested: float
     replaced: tuple[ExportStatus, ...] = ()
     """The unfinished exports to other places that had this key. Their writers may only be paused."""
+    client_has_claimed: bool = False
+    """Whether a client has claimed the place by itself. The state "writing" says that of a leader."""
 
     @classmethod
     def of(cls, run: RunRecord, options: ExportOptions, *, with_run: bool) -> Self:
