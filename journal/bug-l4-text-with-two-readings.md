@@ -15,3 +15,17 @@
 **The test.** `test_the_top_of_a_second_file_is_no_row`, `test_a_field_of_two_lines_is_refused_though_each_is_a_sound_row`. One case of `test_a_marked_line_that_has_one_reading_is_read_so` had two readings, and now has quotes.
 
 **The cost.** Hashtags in the first column of such files now need quotes. A block that has `\"` is searched once more.
+
+## The fix refused sound files
+
+**Who found it.** A tester of the fixes.
+
+**How it showed.** `order,src,dst` was refused if one of many orders such as `#1000` was a plain number, or if one of many numbers was `#N/A`.
+
+**The cause.** One numbered line made a file numbered, and the ids of a marked line were not looked at.
+
+**The fix.** A file is not numbered if more lines begin with a name such as `#1000` than with a number. Under a header with no comment above it, a line that begins with such a name and has integer ids is a row.
+
+**The test.** `test_a_marked_line_that_has_one_reading_is_read_so`.
+
+**The cost.** In such a file a row that was commented out is read, as in 0.3, if its first column is no id. `#N/A` among numbers still needs quotes if the ids are strings.

@@ -102,6 +102,10 @@ def test_a_long_file_is_cut_between_lines(graph, read, monkeypatch, block_bytes)
         ("src\tdst\n1\t2\n# From\tTo\n3\t4\n", {}),
         ("src\tdst\n1\t2\n\ufeff3\t4\n", {}),
         ("# Monday\nsrc\tdst\nann\tbob\n# From\tTo\ncy\tdi\n", {}),
+        ("# Monday\nn\tsrc\tdst\n1\t2\t3\n#2\t4\t5\n", {}),
+        ("n\tsrc\tdst\n1\t2\t3\n#N\tFrom\tTo\n", {}),
+        ("n\tsrc\tdst\n1\t2\t3\n# Size\t4\t5\n", {}),
+        ("src\tdst\n1\t2\n#3\t4\n", {}),
     ],
 )
 @pytest.mark.parametrize("block_bytes", [13, 1000])
@@ -116,6 +120,8 @@ def test_the_top_of_a_second_file_is_no_row(graph, read, monkeypatch, content, s
     [
         ('ann,bob\n"#cats",di\n', {"csv_header": False}, [("ann", "bob"), ("#cats", "di")]),
         ("src,dst\nann,bob\n#cats,di\n", {}, [("ann", "bob"), ("#cats", "di")]),
+        ("order,src,dst\n#1,a,b\n2,c,d\n#3,e,f\n", {}, [("a", "b"), ("c", "d"), ("e", "f")]),
+        ("order,src,dst\n1,2,3\n#N/A,4,5\n3,6,7\n", {}, [(2, 3), (4, 5), (6, 7)]),
         ("src,dst\n7,bob\n#cats,di\nann,cy\n", {}, [("7", "bob"), ("#cats", "di"), ("ann", "cy")]),
         ('ann,bob\n"# 1",di\n', {"csv_header": False}, [("ann", "bob"), ("# 1", "di")]),
         ("src,dst\n\ufeffa,b\n% off,di\n", {}, [("\ufeffa", "b"), ("% off", "di")]),

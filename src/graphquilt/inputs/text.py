@@ -54,6 +54,8 @@ class _Layout(NamedTuple):
     """The offset of the first row of data."""
     may_have_comments: bool = True
     """Under a header only if the top has some, or if the rows begin with numbers. Plain CSV has none."""
+    has_bare_header: bool = False
+    """Whether it has a header with no comment above it."""
 
 
 def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
@@ -74,8 +76,8 @@ def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
             raise BadInputError(f"{name}: a column's name is repeated in {', '.join(fields)}")
         first_row = start + len(line) + 1
         has_comments = bool(head[:start].removeprefix(BOM_UTF8).strip())
-        is_numbered = not _UNNUMBERED_LINE.search(head, first_row) and _NUMBERED_LINE.search(head, first_row)
-        return _Layout(delimiter, fields, first_line.encode(), first_row, has_comments or bool(is_numbered))
+        may_have_comments = has_comments or _is_numbered(head[first_row:])
+        return _Layout(delimiter, fields, first_line.encode(), first_row, may_have_comments, not has_comments)
     begins_with_number = bool(fields and _NUMBER.fullmatch(fields[0]))
     if _HASHTAG.search(head[:start].removeprefix(BOM_UTF8)) and not begins_with_number:
         raise BadInputError(
@@ -86,11 +88,18 @@ def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
     return _Layout(delimiter, columns, None, start)
 
 
+def _is_numbered(lines: bytes) -> bool:
+    """Whether the rows begin with numbers. They do not if more of them begin with a name such as #1001."""
+    if _UNNUMBERED_LINE.search(lines):
+        return False
+    return len(_NUMBERED_LINE.findall(lines)) >= max(len(_HASHTAG.findall(lines)), 1)
+
+
 def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     """Scan the whole file, and cut it into blocks of whole lines."""
     name = file.name
     layout = _layout(file, settings)
-    delimiter, columns, header, start, may_have_comments = layout
+    delimiter, columns, header, start, may_have_comments, _ = layout
     is_in_field = False
     blocks = []
     integers = set(columns)
@@ -335,7 +344,15 @@ def _refuse_second_top(
     if not (marked := _MARKED_LINE.findall(lines)):
         return
     table = _parse(file.name, b"\n".join(marked), layout.delimiter, layout.columns, settings)
-    if firsts := _rows_that_are_used(file, table, ids, settings).columns[0].to_pylist():
+    table = _rows_that_are_used(file, table, ids, settings)
+    firsts = table.columns[0].to_pylist()
+    # A name such as #N/A beside integer ids is no comment.
+    are_rows = (
+        layout.has_bare_header
+        and all(_HASHTAG.match(first) for first in firsts)
+        and all(_are_canonical_integers(table[column]) for column in ids)
+    )
+    if firsts and not are_rows:
         raise BadInputError(
             f"{file.name}: a line among its rows begins with a comment's mark or a byte order mark, as if "
             f"files were joined: {firsts[0][:100].decode(errors='replace')!r}. "
