@@ -11,3 +11,6 @@
 **Test.** `test_a_disk_that_fails_is_no_bad_input`.
 
 **Cost.** None.
+
+**What that missed.** A tester of the fixes found the same under a Delta log and a file of tables. Delta's errors give the number only in words, which are now read, and `read_toml` had its own handler.
+Under a home's own TOML files, a failing disk is an outage, for which `run` waits. The tests are `test_a_disk_that_fails_under_a_log_or_a_description_is_no_bad_input` and `test_a_disk_that_fails_under_a_homes_settings_is_an_outage`.

@@ -16,12 +16,18 @@ GraphquiltError                 exit code 1
 └── BrokenPromiseError          a bug of ours, never retried
 """
 
+import errno
+import re
 from collections.abc import Iterable
 from typing import Final
 
 LONGEST_MESSAGE: Final = 2000
 _LONGEST_USAGE_MESSAGE: Final = 1000
 _GAP: Final = " [...] "
+_MACHINE_ERRORS: Final = (
+    *(errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.ENOMEM, errno.EMFILE, errno.ENFILE),
+    *(errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.EHOSTDOWN),
+)
 
 
 def brief(message: str, longest: int = LONGEST_MESSAGE) -> str:
@@ -37,6 +43,12 @@ def brief(message: str, longest: int = LONGEST_MESSAGE) -> str:
 def describe(error: BaseException) -> str:
     """A message for people. If we did not raise the error on purpose, the message includes its type."""
     return brief(str(error) if isinstance(error, GraphquiltError) else f"{type(error).__name__}: {error}")
+
+
+def is_the_machines(error: Exception) -> bool:
+    """Whether a disk has failed, say. Libraries that are written in Rust give the number only in words."""
+    in_words = re.search(r"\(os error (\d{1,3})\)", str(error))
+    return (int(in_words[1]) if in_words else getattr(error, "errno", None)) in _MACHINE_ERRORS
 
 
 class GraphquiltError(Exception):

@@ -178,7 +178,7 @@ class Pin:
 
     def _follow_the_cluster(self) -> None:
         """Its machines may all be replaced while we are open. Reads under way keep their old clients."""
-        with self._changing, self._connecting, suppress(UsageError):
+        with self._changing, self._connecting, suppress(UnavailableError, UsageError):
             if not (self.closed.is_set() or self._is_inherited) and self._connections.refresh():
                 self._hold_is_outdated = True
                 self._open_blobs()

@@ -9,8 +9,9 @@ from unittest import mock
 
 import pyarrow as pa
 import pytest
+from deltalake import write_deltalake
 
-from graphquilt.errors import BadInputError, GraphquiltError, UsageError
+from graphquilt.errors import BadInputError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.inputs.stored import StoredGraphs
@@ -225,3 +226,22 @@ def test_a_disk_that_fails_is_no_bad_input(graph, read, step, number):
     ):
         read(file)
     assert failure.value.exit_code == 1
+
+
+def test_a_disk_that_fails_under_a_log_or_a_description_is_no_bad_input(graph, blobs):
+    write_deltalake(graph / "delta", edges())
+    as_delta_says = OSError("Generic LocalFileSystem error: Input/output error (os error 5)")
+    for source, step, error in [
+        (graph / "delta", "deltalake.DeltaTable", as_delta_says),
+        (graph / "graph.toml", "pathlib.Path.read_bytes", OSError(errno.EIO, os.strerror(errno.EIO))),
+    ]:
+        with mock.patch(step, side_effect=error), pytest.raises(GraphquiltError) as failure:
+            take_snapshot(source, blobs, "run", InputSettings())
+        assert type(failure.value) is GraphquiltError
+
+
+def test_a_disk_that_fails_under_a_homes_settings_is_an_outage(tmp_path):
+    (tmp_path / "graphquilt.toml").touch()
+    error = OSError(errno.EIO, os.strerror(errno.EIO))
+    with mock.patch("pathlib.Path.read_bytes", side_effect=error), pytest.raises(UnavailableError):
+        _ = Home(tmp_path).config

@@ -23,7 +23,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
-from graphquilt.errors import UsageError
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.forks import cached_property
 from graphquilt.home.config import Config
 from graphquilt.home.credentials import Credentials
@@ -128,7 +128,7 @@ class Home:
 
     def latest_cluster(self) -> ClusterDescription:
         """As the file has it now, and not as it was when this process started."""
-        with suppress(UsageError):  # Someone may be editing the file.
+        with suppress(UnavailableError, UsageError):  # Someone may be editing the file.
             return Home(self.location).require_cluster()
         return self.require_cluster()
 

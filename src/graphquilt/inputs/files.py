@@ -3,7 +3,6 @@
 An object is pinned by its ETag. Any other file could change unnoticed, so it is copied into blobs.
 """
 
-import errno
 import io
 import math
 import os
@@ -18,7 +17,13 @@ import xxhash
 from obstore import exceptions
 from pydantic import Field
 
-from graphquilt.errors import AccessDeniedError, BadInputError, GraphquiltError, UnavailableError
+from graphquilt.errors import (
+    AccessDeniedError,
+    BadInputError,
+    GraphquiltError,
+    UnavailableError,
+    is_the_machines,
+)
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
@@ -41,10 +46,6 @@ ReadRange: TypeAlias = Callable[[int, int], memoryview]
 """A function that returns the bytes `start:stop` of one file. `stop` must not lie past the file's end."""
 Put: TypeAlias = Callable[[Sequence[memoryview]], BlobRef]
 FileKind: TypeAlias = Literal["edges", "nodes"]
-_MACHINE_ERRORS = (
-    *(errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.ENOMEM, errno.EMFILE, errno.ENFILE),
-    *(errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.EHOSTDOWN),
-)
 
 
 class Extent(NamedTuple):
@@ -199,8 +200,7 @@ def open_local(path: Path, name: str, holds: FileKind) -> SourceFile:
 
 def failure_to_read(message: str, cause: Exception) -> GraphquiltError:
     """The input is not to blame for a disk that fails or is full, and a retry may succeed."""
-    is_the_machines = getattr(cause, "errno", None) in _MACHINE_ERRORS
-    return GraphquiltError(message) if is_the_machines else BadInputError(message)
+    return GraphquiltError(message) if is_the_machines(cause) else BadInputError(message)
 
 
 def _version_of(found: os.stat_result) -> tuple[int, ...]:

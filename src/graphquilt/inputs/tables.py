@@ -10,7 +10,7 @@ from typing import Annotated, Any, Literal, Protocol, TypeAlias, get_args
 
 from pydantic import Field, SkipValidation, ValidationError
 
-from graphquilt.errors import UsageError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.settings import (
     IGNORED,
@@ -161,7 +161,7 @@ def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputS
 def _read_tables(path: Path) -> list[Table]:
     """A relative path in the file starts from the file's own folder."""
     tables = []
-    for table in read_toml(path, _TablesFile).table:
+    for table in read_toml(path, _TablesFile, on_failing_disk=GraphquiltError).table:
         source = str(table.source)
         is_relative = "://" not in source and not source.startswith("~/")
         tables.append(replace(table, source=path.parent / source) if is_relative else table)
