@@ -282,6 +282,25 @@ def test_no_night_is_asked_about_a_pair_that_an_earlier_night_trained_on(nights)
     assert scored_edges(done) == scored_edges(nights.runs[-2])
 
 
+@pytest.mark.parametrize("spare_exceptions", [20, 1000])
+def test_scores_go_on_and_leak_nothing_when_the_record_of_unseen_pairs_is_lost(
+    nights, monkeypatch, spare_exceptions
+):
+    monkeypatch.setattr("graphquilt.pipeline.index.holdout._SPARE_EXCEPTIONS", spare_exceptions)
+    edges = noise(edges=12_000)
+    settings = {"holdout_share": 0.3, "effort": 0.1}
+    first = nights.next(table(edges[:, :3000]), **settings)
+    graph = write_graph(nights.folder / "grown", table(edges))
+    spec, blobs = prepare(graph, nights.folder / "blobs", first.manifest, partitions=2, **settings)
+    lost = Manifest.read(blobs, first.manifest).unseen
+    blobs.delete([lost])
+    second = run(spec.model_copy(update={"lost": (lost.digest,)}), blobs)
+    nights.manifest = second.manifest
+    for done in (second, nights.next(table(edges), **settings)):
+        assert len(scored_edges(done)) > 20
+        assert not pairs_of(scored_edges(done)) & trained_pairs(first)
+
+
 def test_after_a_night_that_held_nothing_out_there_is_no_score_until_a_fresh_run(nights):
     edges = table(noise(edges=3000))
     off = nights.next(edges, holdout_share=0)

@@ -67,6 +67,7 @@ class Outline(Frozen):
     night: int
     training_temperature: float = TEMPERATURE
     unseen: BlobRef
+    spare_unseen: tuple[int, ...] = (0,)
     latest: int = UNDATED
     ranking: Ranking = Ranking(temperature=TEMPERATURE)
 
@@ -90,6 +91,8 @@ class Manifest(Frozen):
     """These two are the search index: see `published.cells`. A run of version 0.2 has none."""
     unseen: BlobRef
     """Which edges the next night may be scored on: see `holdout.Unseen`."""
+    spare_unseen: tuple[int, ...] = (0,)
+    """Enough of that to go on if it is lost. The default, for a run of 0.3, allows no edge."""
     latest: int = UNDATED
     """The edges after this time will be the next night's newest: see `holdout.Period`."""
     statistics: dict[str, JsonValue] = Field(default_factory=dict)

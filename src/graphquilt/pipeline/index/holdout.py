@@ -41,6 +41,8 @@ _NEWEST_SHARE = 0.02
 _MOST_DRAWN = 0.2
 """The share of the nodes that may be drawn. Only a small graph needs so many to give enough test edges."""
 _MOST_DRAWN_OF_THE_WATCHED = 0.5
+_SPARE_EXCEPTIONS = 1000
+"""How many of the exceptions of `Unseen` a manifest repeats."""
 
 
 def fits(tickets: I64) -> Mask:
@@ -205,12 +207,15 @@ class Unseen(NamedTuple):
 
     @classmethod
     def before_tonight(cls, task: Task) -> Self:
-        """Up to tonight's threshold. If the last run's record is lost, any edge may have been trained on."""
+        """Up to tonight's threshold. If the last run's record is lost, its manifest has a spare."""
         none = np.empty(0, np.int64)
         if not task.spec.continues:
             return cls(threshold(task.spec), none, Seen.nothing())
-        record = last_run(task).unseen
-        before = cls.read(task.blobs, record) if task.spec.can_use(record) else cls(0, none)
+        last = last_run(task)
+        if task.spec.can_use(last.unseen):
+            before = cls.read(task.blobs, last.unseen)
+        else:
+            before = cls(last.spare_unseen[-1], np.array(last.spare_unseen[:-1], np.int64))
         return before._replace(threshold=min(threshold(task.spec), before.threshold))
 
     def after_tonight(self, spec: RunSpec, sampled: TestEdges, entries: Entries, watched: int) -> Self:
@@ -228,6 +233,12 @@ class Unseen(NamedTuple):
         if self.seen.watched:
             sections.append(np.append(self.seen.entries, self.seen.watched))
         return blobs.put_sections(space, sections)
+
+    @staticmethod
+    def spare_of(blobs: Blobs, ref: BlobRef) -> tuple[int, ...]:
+        """A record's lowest exceptions, and then a threshold: the next exception, or else its own."""
+        [section] = blobs.read_sections([(ref, 0)])
+        return tuple(np.frombuffer(section, np.int64)[: _SPARE_EXCEPTIONS + 1].tolist())
 
     @classmethod
     def read(cls, blobs: Blobs, ref: BlobRef) -> Self:

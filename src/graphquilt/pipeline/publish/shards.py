@@ -20,6 +20,7 @@ from graphquilt.pipeline.common import Addresses, Embedding, Signed, Vectors, lo
 from graphquilt.pipeline.facts import Census, Holdout, Moved, PartitionFacts, RunFacts, fitting_names
 from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.imprints import Sample
+from graphquilt.pipeline.index.holdout import Unseen
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.inspection import ProbeCounts
@@ -223,6 +224,7 @@ def write_manifest(
         directory=listed,
         training_temperature=agreed_temperature(night, proposals),
         unseen=unseen,
+        spare_unseen=Unseen.spare_of(task.blobs, unseen),
         latest=labels.period.latest,
         statistics={
             "cut": statistics.model_dump(mode="json"),
