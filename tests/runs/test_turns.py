@@ -310,6 +310,21 @@ def test_a_deadline_passes_though_nobody_can_lead(cli, toy, monkeypatch):
         embed(cli.graph, cli.home.path, deadline="2s", progress=False)
 
 
+def test_a_deadline_passes_while_the_leader_drives_no_run(cli, ledger, toy, monkeypatch):
+    """It may be exporting, or cleaning up."""
+    assert election.campaign(ledger.catalog, "1@elsewhere", "", seconds=600, is_dead=lambda _: False)
+    polls = itertools.count()
+    campaign = election.campaign
+
+    def counted(*args, **more):
+        assert next(polls) < 100
+        return campaign(*args, **more)
+
+    monkeypatch.setattr(election, "campaign", counted)
+    with pytest.raises(GraphquiltError, match="deadline of 0:00:02 passed"):
+        embed(cli.graph, cli.home.path, deadline="2s", progress=False)
+
+
 def test_the_time_that_it_takes_to_get_a_turn_counts_towards_the_deadline(cli, ledger, toy, monkeypatch):
     campaign = election.campaign
     monkeypatch.setattr(election, "campaign", lambda *args, **more: time.sleep(2) or campaign(*args, **more))

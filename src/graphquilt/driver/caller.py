@@ -33,7 +33,6 @@ from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
-from graphquilt.storage.catalog import ABSENT
 
 if TYPE_CHECKING:
     from distributed import Client
@@ -212,8 +211,9 @@ class Caller:
         self._note_if_overdue(run)
 
     def _fail(self, stored: Stored) -> None:
+        """Another command may lead and yet count no time, as it does while it exports."""
         fleet = self._fleet
-        expect = {LEADER: fleet.term.fence if fleet else ABSENT}
+        expect = {LEADER: fleet.term.fence} if fleet else {}
         reason = deadline_reason(stored.record.terms.deadline or 0)
         if self._ledger.stop(stored, "failed", reason, expect=expect):
             self._note_if_overdue(stored.record.changed(state="failed", reason=reason))
