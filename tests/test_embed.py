@@ -10,9 +10,12 @@ from contextlib import suppress
 import nbclient
 import nbformat
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 import graphquilt
+from graphquilt.errors import UnavailableError
+from graphquilt.runs import submission
 from graphquilt.runs.pipeline_loader import load_pipeline
 
 ORDERS = pd.DataFrame(
@@ -109,3 +112,18 @@ def test_commands_that_only_use_the_catalog_do_not_load_numba():
         python = [sys.executable, "-X", "importtime", "-m", "graphquilt"]
         done = subprocess.run([*python, *command, "--home=home"], capture_output=True, text=True, check=True)
         assert "numba" not in done.stderr, command
+
+
+@pytest.mark.parametrize("described", [lambda stream: stream, graphquilt.Table], ids=["bare", "described"])
+def test_a_stream_keeps_its_rows_when_the_snapshot_is_taken_again(monkeypatch, described):
+    take_snapshot = submission.take_snapshot
+
+    def lost_once(*args):
+        take_snapshot(*args)
+        monkeypatch.setattr(submission, "take_snapshot", take_snapshot)
+        raise UnavailableError("the snapshot was lost")
+
+    monkeypatch.setattr(submission, "take_snapshot", lost_once)
+    stream = pa.table(ORDERS[:120]).to_reader()
+    with graphquilt.embed([described(stream), ORDERS[120:]], progress=False) as run:
+        assert run.types["shopper"].nodes == 60

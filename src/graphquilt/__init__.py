@@ -88,6 +88,7 @@ def embed(
     """
     from graphquilt.embedding import carried_out, once_reached, raise_unless_usable, settings_of
     from graphquilt.home import Home
+    from graphquilt.inputs.table_formats import rereadable
     from graphquilt.runs.submission import Submission, new_run_id
 
     if workers is not None and workers < 1:
@@ -97,7 +98,7 @@ def embed(
     # As a `Table`, a plain path gets advice in Python's words, and not in those of the command line.
     is_plain_path = isinstance(edges, str | os.PathLike) and not str(edges).endswith(".toml")
     request = Submission(
-        source=Table(edges) if is_plain_path else edges,
+        source=Table(edges) if is_plain_path else rereadable(edges),
         run_id=new_run_id() if run_id is None else run_id,
         overrides=settings,
         fresh=fresh or not (named or incremental),

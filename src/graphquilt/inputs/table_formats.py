@@ -7,10 +7,11 @@ version that deletes rows without rewriting their files is refused.
 import os
 import posixpath
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sized
 from contextlib import contextmanager
 from dataclasses import replace
 from datetime import datetime
+from functools import cached_property
 from pathlib import Path, PurePosixPath
 from typing import Any, get_args
 from urllib.parse import unquote
@@ -22,6 +23,7 @@ import pyarrow.parquet as pq
 from graphquilt.errors import BadInputError, UnavailableError, UsageError
 from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, failure_to_read, open_file
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
+from graphquilt.inputs.tables import InMemory, Table
 from graphquilt.paths import refuse_secrets
 from graphquilt.settings import InputColumn, InputSettings
 from graphquilt.storage.bucket import in_parallel
@@ -162,6 +164,30 @@ def _open_logged(
         return replace(file, constants=constants[location], names=names, version=version)
 
     return in_parallel(open_logged, constants)
+
+
+class _KeptStream:
+    """A stream gives its rows only once, and a snapshot may have to be taken again."""
+
+    def __init__(self, stream: InMemory) -> None:
+        self._stream = stream
+
+    @cached_property
+    def _table(self) -> pa.Table:
+        return pa.table(self._stream)
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object:
+        return self._table.__arrow_c_stream__(requested_schema)
+
+
+def rereadable(given: Any) -> Any:
+    """The same graph, with each of its streams kept once it is read. A table, unlike those, has a length."""
+    if isinstance(given, list | tuple):
+        return [rereadable(each) for each in given]
+    if isinstance(given, Table):
+        return replace(given, source=rereadable(given.source))
+    is_stream = hasattr(given, "__arrow_c_stream__") and not isinstance(given, Sized)
+    return _KeptStream(given) if is_stream else given
 
 
 def memory_file(given: Any, name: str, holds: FileKind, settings: InputSettings) -> SourceFile:

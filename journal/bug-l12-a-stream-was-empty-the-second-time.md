@@ -1,0 +1,13 @@
+# l12: a stream was empty the second time
+
+**Who found it.** A tester of the core suspected it, and a developer reproduced it.
+
+**How it showed.** `embed` was given an Arrow stream, and its snapshot had to be taken again. It raised `BadInputError`, which said that the table had no rows.
+
+**The cause.** A stream gives its rows once, and each try read it anew.
+
+**The fix.** `embed` keeps the rows of any source in memory that has no length, once it has read them.
+
+**The test.** `test_a_stream_keeps_its_rows_when_the_snapshot_is_taken_again`.
+
+**The cost.** Those rows stay in memory until `embed` returns, as a table's do.
