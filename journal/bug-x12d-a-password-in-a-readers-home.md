@@ -11,3 +11,5 @@
 **Test.** `test_a_readers_home_gets_no_password_of_etcd`.
 
 **Cost.** None. Folders that were written earlier, and files that are copied by hand, still have it.
+
+**Found later,** by a tester who tried to break the fix. When two members disagreed, a gateway's error named them to a reader by their whole URLs. Errors now leave the login out: `test_no_error_quotes_the_password_of_an_endpoint`.

@@ -430,6 +430,18 @@ def test_a_leader_replaces_the_copies_on_a_store_that_was_taken_out_since_it_sta
     eventually(lambda: is_clear(operator))
 
 
+def test_a_standby_that_takes_over_says_that_it_too_counts_a_store_that_was_taken_out(cli, cluster, gate):
+    gate.touch()
+    cli.run("a")
+    eventually(lambda: is_clear(cli))
+    describe_without(cli.home, "store-2")
+    first = cluster.leader()
+    cluster.kill(first)
+    eventually(lambda: cluster.leader() not in (None, first))
+    home = Home(cli.home.location)
+    eventually(lambda: any("does not name" in each for each in cluster_status(home).warnings), 60)
+
+
 def test_a_client_finds_a_blob_on_stores_that_were_added_since_it_began(idle_cluster):
     """As a worker must, until it is restarted."""
     home = idle_cluster.home

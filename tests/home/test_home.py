@@ -1,18 +1,21 @@
 """Settings, the cluster's description, and logs."""
 
 import json
+import ssl
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 from typer.testing import CliRunner
 
 from graphquilt.cli import app
-from graphquilt.errors import UsageError
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Port
 from graphquilt.home.description import expand
 from graphquilt.home.setup import create_cluster, create_reader
+from graphquilt.storage.etcd_members import Members
 
 
 def test_settings_have_defaults_which_the_file_overrides(tmp_path: Path) -> None:
@@ -83,6 +86,16 @@ with logs.context(run="r"), logs.context(task="train/3"):
     line = json.loads(subprocess.run([sys.executable, "-c", program], capture_output=True, check=True).stderr)
     assert line.items() >= {"node": "m1", "run": "r", "task": "train/3", "message": "saved 2"}.items()
     assert line["seconds"] == 1.5
+
+
+def test_no_error_quotes_the_password_of_an_endpoint(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A gateway passes such errors on to readers."""
+    endpoints = [f"https://root:SECRET@e{number}:2379" for number in range(3)]
+    monkeypatch.setattr(Members, "_post", lambda _, url, *__: {"header": {"revision": "1"}, "kvs": url})
+    with closing(Members(endpoints, ssl.create_default_context(), patience=0)) as members:
+        with pytest.raises(UnavailableError, match="e1:2379") as error:
+            members.read({})
+        assert "SECRET" not in str(error.value)
 
 
 def test_a_readers_home_gets_no_password_of_etcd(tmp_path: Path) -> None:

@@ -265,6 +265,7 @@ class Leader:
         self._failing_key = OrderedKey(FAILING)
         self._copies: dict[str, bytes] | None = None
         """What the catalog was last told about the copies of blobs."""
+        self._uses_former_stores = False
         self._short_key = OrderedKey(SHORT)
         self._versions_seen: list[str | None] = [None] * 3
         """The code version that most workers had, at each of the last few looks."""
@@ -345,6 +346,7 @@ class Leader:
         end_due(self._ledger, self._fleet.blobs, perform_all, self._fleet.term.fence)
 
     def _note_store_starts(self) -> None:
+        self._uses_former_stores = bool(self._home.stores_taken_out(self._fleet.blobs))
         stores = self._home.stores_used_by(self._fleet.blobs)
         starts = reports.store_starts(reports.ask(self._home, stores), stores)
         if starts.items() - self._repairer.store_starts.items():
@@ -407,7 +409,8 @@ class Leader:
             term = self._fleet.term
             self._failing_key.commit(self._ledger, term.fence, put, lease=term.lease.id)
             self._failing = failing
-        copies = {SHORT: b"%d" % short, COUNTED: " ".join(counted.values()).encode()}
+        marks = [*counted.values(), *[reports.FORMER_STORES] * self._uses_former_stores]
+        copies = {SHORT: b"%d" % short, COUNTED: " ".join(marks).encode()}
         if copies != self._copies:
             term = self._fleet.term
             self._short_key.commit(self._ledger, term.fence, copies, lease=term.lease.id)

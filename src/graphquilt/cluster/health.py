@@ -174,7 +174,7 @@ def _doubts_of_copies(
     if not any(report.store_catalog for report in answers.values()):
         return
     stores = cluster.having("store")
-    if len(known.counted) > len(stores):
+    if len(known.counted) > len(stores) or reports.FORMER_STORES in known.counted:
         yield (
             "copies may still be lacking, since the leader counts those on a store that cluster.toml "
             "does not name: restart the coordinators before any store"

@@ -18,6 +18,8 @@ NO_CATALOG: Final = (
     "or start a new catalog with `graphquilt cluster found`"
 )
 """What a catalog member says that it waits for when only an operator can help."""
+FORMER_STORES: Final = "former"
+"""Stands among the starts that a leader has counted, if it uses stores that have been taken out."""
 NO_LEADER: Final = "a coordinator to join"
 """What a worker waits for until it can take a leader's calls."""
 _TIMEOUT_SECONDS: Final = 1.5

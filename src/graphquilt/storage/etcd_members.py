@@ -90,7 +90,7 @@ class Members:
                     failure = error
                 self._order = sorted(self._order, key=member.__eq__)
                 if isinstance(failure, _NoAnswerError) and not repeatable:
-                    raise OutcomeUnknownError(f"{member} did not confirm a commit: {failure}")
+                    raise OutcomeUnknownError(f"{_shown(member)} did not confirm a commit: {failure}")
             if time.monotonic() > deadline:
                 break
             time.sleep(_RETRY_SECONDS)
@@ -229,7 +229,9 @@ class Members:
         finally:
             has_enough.set()
         if len(answered) >= at_once:
-            raise UnconfirmedError(f"waiting for the catalog to agree: {', '.join(answered)} differ")
+            raise UnconfirmedError(
+                f"waiting for the catalog to agree: {', '.join(map(_shown, answered))} differ"
+            )
         raise (UnconfirmedError if answered else UnavailableError)(self._waiting(failure))
 
     def _prefer(self, members: Sequence[str]) -> None:
@@ -254,6 +256,11 @@ class Members:
         if "error" in reply:
             raise _interpret(str(reply["error"]))
         return reply
+
+
+def _shown(member: str) -> str:
+    """Without the login that an endpoint may hold."""
+    return re.sub("//.*@", "//", member)
 
 
 def _content(reply: Json) -> tuple[object, object]:
