@@ -13,3 +13,4 @@
 **Cost.** A true row whose ids are the names of their own columns is refused, unless it has a number.
 
 **Found later,** by a tester who tried to break the fix. A header that both renamed and reordered its columns passed, since only one column was searched. All are now: `test_a_second_header_may_both_reorder_and_rename`.
+That in turn refused sound rows which had the names only in columns that are not read. One must now be in a column that is: `test_columns_that_are_not_read_may_hold_the_names_of_those_that_are`.

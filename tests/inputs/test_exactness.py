@@ -198,6 +198,10 @@ def test_a_second_header_may_both_reorder_and_rename(graph, pairs_of):
         pairs_of(write(graph / "a.csv", "qty,src,dst\n1,2,3\nsrc,dst,quantity\n3,4,5\n"))
 
 
+def test_columns_that_are_not_read_may_hold_the_names_of_those_that_are(graph, pairs_of):
+    assert pairs_of(write(graph / "a.csv", "src,dst,one,other\nu1,p7,src,dst\n")) == [("u1", "p7")]
+
+
 def test_ids_may_be_the_names_of_their_columns_in_a_row_that_has_a_number(graph, pairs_of):
     assert pairs_of(write(graph / "a.csv", "src,dst,qty\nsrc,dst,17\n")) == [("src", "dst")]
 

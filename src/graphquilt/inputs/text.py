@@ -318,18 +318,20 @@ def _refuse_second_header(name: str, table: pa.Table, unread: set[str]) -> None:
     telling = read if len(read) > 1 else named  # One name alone may well be an id.
     if not telling:
         return
-    probe = telling[-1].encode()
-    spellings = pa.array(
-        [mark + quote + probe + quote for mark in (b"", BOM_UTF8) for quote in (b"", b'"')], pa.large_binary()
-    )
-    suspects = table.filter(reduce(pc.or_, (pc.is_in(column, spellings) for column in table.columns)))
+    suspects = _rows_with(table, telling, among=read or named)
+    for column in telling:
+        suspects = _rows_with(suspects, [column], among=table.column_names)
     for row in suspects.to_pylist():
-        fields = {
-            (field or b"").removeprefix(BOM_UTF8).strip(b'"').decode(errors="replace")
-            for field in row.values()
-        }
-        if fields.issuperset(telling) and not any(map(_NUMBER.fullmatch, fields.difference(named))):
+        fields = {(field or b"").decode(errors="replace") for field in row.values()}
+        if not any(map(_NUMBER.fullmatch, fields.difference(named))):
             raise BadInputError(f"{name}: its header appears again among its rows, as if files were joined")
+
+
+def _rows_with(table: pa.Table, names: Sequence[str], *, among: Sequence[str]) -> pa.Table:
+    """The rows that have any of these names, as a header would write it, in any of those columns."""
+    forms = (b"%b", BOM_UTF8 + b"%b", b'"%b"', BOM_UTF8 + b'"%b"')
+    spellings = pa.array([form % name.encode() for name in names for form in forms], pa.large_binary())
+    return table.filter(reduce(pc.or_, (pc.is_in(table[column], spellings) for column in among)))
 
 
 def _refuse_second_top(
