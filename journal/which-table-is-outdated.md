@@ -16,7 +16,7 @@ A sale that ends in a table that gains a row now and then was held once in 300, 
 
 The rule is that a log which ends before last night's is stale, unless its dates were wrong or its rows have moved, if
 
-- it went on in most of the days that the home remembers, or
+- it went on in most of the runs or of the days that the home remembers, or
 - it lacks a stretch of days, and either its own dates keep a pace or the home remembers too few days to tell.
 
 ## Real nights
@@ -29,3 +29,5 @@ Each night was judged by these two rules alone, as if in an old home, on a secon
 | The market | 174 | 0 | 0 |
 | The shops | 4,752 | 30 | 0 |
 | The shops, with one table four days old | 624 | 516 | 624 |
+
+These counts are from before [n15](bug-n15-a-live-table-older-than-its-window.md) and [n16](bug-n16-hourly-runs-and-an-old-file.md), which added four scenes.

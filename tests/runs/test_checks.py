@@ -140,6 +140,23 @@ def test_refreshes_on_other_days_count_as_nights(by):
     assert concerns(run(4, without, by == "one full night"), run(3, EDGES, True), CheckSettings(), earlier)
 
 
+def friday(edges, refreshes):
+    """A full night and the refreshes of that day. Nothing runs at the weekend."""
+    hours = range(0, 3 * refreshes + 1, 3)
+    return [replace(night(edges=edges), is_refresh=hour > 0, taken=3600 * hour) for hour in hours]
+
+
+@pytest.mark.parametrize("refreshes", [1, 3])
+def test_a_weekend_makes_no_nights_of_fridays_refreshes(refreshes):
+    week = [replace(night(), taken=86_400 * day) for day in (-3, -2, -1)]
+    monday = replace(night(), taken=3 * 86_400)
+    *junk, last = friday(EDGES | {"debug": 300}, refreshes)
+    assert not concerns(monday, last, CheckSettings(), [*week, *junk])
+    half = {"bought": 450, "rated": 50}
+    tuesday = replace(night(edges=half), taken=4 * 86_400)
+    assert concerns(tuesday, monday, CheckSettings(), [*week, *friday(half, refreshes)])
+
+
 def surviving(share, nodes=1000):
     counts = Survivors(nodes_before=nodes, weight_before=1000, weight=round(1000 * share))
     return night(survivors={"bought": {"shopper": counts}})
@@ -200,6 +217,25 @@ def test_a_night_of_wrong_ids_and_the_return_from_it_do_not_excuse_another(wrong
     earlier = [having("0a01", 0.99), having("0b01", 0.99), having("0202", 0)]
     assert not concerns(having("0c01", 0), earlier[-1], CheckSettings(), earlier[:-1])
     assert concerns(having(f"0e{wrong_ids}", 0), having("0c01", 0), CheckSettings(), earlier)
+
+
+@pytest.mark.parametrize("is_daily", [False, True], ids=["every hour", "between full nights"])
+def test_a_refresh_with_wrong_ids_and_a_later_return_from_it_do_not_excuse_another(is_daily):
+    runs = [("0a01", 1), ("0b01", 1), ("0202", 0), ("0302", 1), ("0c01", 0), ("0d01", 1), ("0402", 0)]
+    *earlier, last_night, tonight = (
+        replace(having(*run), is_refresh=at > 0 and not (is_daily and at % 2), taken=3600 * at)
+        for at, run in enumerate(runs)
+    )
+    assert concerns(tonight, last_night, CheckSettings(), earlier)
+
+
+@pytest.mark.parametrize(("hours", "is_held"), [(1, True), (12, False), (24, True)])
+def test_refreshes_have_the_same_turn_only_if_they_are_a_day_apart(hours, is_held):
+    *earlier, last_night, tonight = (
+        replace(surviving(share), is_refresh=at > 0, taken=3600 * hours * at)
+        for at, share in enumerate([1, 1, 0.3, 1, 0.3, 1, 0.3])
+    )
+    assert bool(concerns(tonight, last_night, CheckSettings(), earlier)) == is_held
 
 
 def renaming(passed, shared=0):

@@ -182,6 +182,41 @@ def one_of_two_tables_with_the_same_edges_is_backfilled(shop):
     return shop.holds(lambda now: [shop.until(till, now), shop.until(web, now)], tonight)
 
 
+def the_live_table_is_older_than_its_window(shop):
+    web, app = shop.log(), shop.log()
+    window = shop.pick(1, 3, 7)
+    others = shop.pick([], [shop.rows(300, 0, 10)])
+
+    def tables(today, live):
+        return [
+            web.between(0, today - window),
+            web.between(live - window, live),
+            shop.until(app, today),
+            *others,
+        ]
+
+    tonight = tables(TODAY + shop.pick(0, 1), TODAY - shop.pick(7, 20))
+    return shop.holds(lambda now: tables(int(now), int(now)), tonight)
+
+
+def a_short_window_whose_edges_recur_is_backfilled(shop):
+    visits = shop.rows(40_000, 70, 100)
+    visits.edges[:] = shop.random.choice(visits.edges[: shop.pick(700, 1800, 4000)], 40_000)
+    others = shop.pick([], [shop.log()])
+
+    def tables(now, until):
+        return [visits.between(until - 2, until), *(shop.until(log, now) for log in others)]
+
+    return shop.holds(lambda now: tables(now, now), tables(TODAY + 1, TODAY - shop.pick(1, 3, 10)))
+
+
+def the_day_after_a_holiday_is_missing(shop):
+    shop.runs, shop.runs_a_day = 12, shop.pick(12, 24)
+    log = shop.rows(8000, 0, 100)
+    log = log.between(0, TODAY - 7) + log.between(TODAY, 100)
+    return shop.holds(lambda now: [log.between(0, now)], [log.between(0, TODAY - 7)])
+
+
 def the_logs_go_on(shop):
     web, till = shop.log(), shop.log()
     tonight = [shop.until(web, TODAY + shop.pick(0, 1)), shop.until(till, TODAY + shop.pick(-4, 1))]
@@ -220,6 +255,17 @@ def open_orders_are_shipped_and_none_is_taken(shop):
         return [log.between(0, shipped), waiting + log.between(shipped, now)]
 
     return shop.holds(lambda now: tables(int(now), int(now) - 1), tables(TODAY, TODAY))
+
+
+def a_short_live_table_goes_on_beside_its_archive(shop):
+    web, till = shop.log(), shop.log()
+    window = shop.pick(1, 3)
+    others = shop.pick([], [shop.rows(shop.pick(12, 300), 0, 10)])
+
+    def tables(day, live):
+        return [web.between(0, day - live), web.between(day - live, day), till.between(day - 1, day), *others]
+
+    return shop.holds(lambda now: tables(int(now), window), tables(TODAY + 1, shop.pick(window, 10, 70)))
 
 
 def a_table_is_split(shop):
@@ -271,6 +317,9 @@ OUTDATED = [
     one_is_backfilled_while_another_goes,
     the_live_table_is_backfilled_beside_todays_archive,
     one_of_two_tables_with_the_same_edges_is_backfilled,
+    the_live_table_is_older_than_its_window,
+    a_short_window_whose_edges_recur_is_backfilled,
+    the_day_after_a_holiday_is_missing,
 ]
 SOUND = [
     the_logs_go_on,
@@ -278,6 +327,7 @@ SOUND = [
     a_sale_ends_in_a_table_that_gains_a_row_now_and_then,
     the_live_table_takes_rows_from_the_archive,
     open_orders_are_shipped_and_none_is_taken,
+    a_short_live_table_goes_on_beside_its_archive,
     a_table_is_split,
     two_tables_are_joined,
     an_old_table_is_added,

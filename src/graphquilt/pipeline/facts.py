@@ -21,6 +21,8 @@ _LARGEST_LISTING_BYTES = 64 << 10
 _SHORT_NAME_BYTES = 32
 _HASH_DIGITS = 12
 _CUT = "…"
+_MOST_EDGES = 0.75
+"""A window of a week keeps about this share of its sketch from one day to the next."""
 
 
 def short_name(name: str) -> str:
@@ -120,18 +122,19 @@ class Log(Frozen):
         """From each of its `days` to the next."""
         return [later - earlier for earlier, later in pairwise(self.days)]
 
-    def likeness(self, other: "Log") -> tuple[int, int]:
-        """How many sampled rows they share, and then how many bytes of their sketches that are not empty."""
-        pairs = zip(bytes.fromhex(self.sketch), bytes.fromhex(other.sketch), strict=True)
-        return len({*self.sample} & {*other.sample}), sum(ours == theirs != 0 for ours, theirs in pairs)
-
     def has_newest_of(self, other: "Log") -> bool:
         """Whether it has most of the other's newest edges, whatever their dates."""
         return 2 * self._newest_of(other) > len(other.newest_bins)
 
     def goes_on_from(self, other: "Log") -> bool:
-        """Whether it has those, and some of its own newest edges are not the other's."""
-        return self.has_newest_of(other) and other._newest_of(self) < len(self.newest_bins)
+        """Whether it has those and most of the rest, and its own newest edges are not the other's.
+
+        Where edges recur, any other stretch of the log has some of each by chance.
+        """
+        pairs = zip(bytes.fromhex(self.sketch), bytes.fromhex(other.sketch), strict=True)
+        same = [ours == theirs for ours, theirs in pairs if theirs]
+        is_new = bool(self.newest_bins) and not other._newest_of(self)
+        return is_new and self.has_newest_of(other) and sum(same) > _MOST_EDGES * len(same)
 
     def _newest_of(self, other: "Log") -> int:
         ours = bytes.fromhex(self.sketch)

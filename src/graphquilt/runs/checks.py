@@ -9,7 +9,7 @@ import operator
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
-from itertools import pairwise, takewhile
+from itertools import pairwise, product, takewhile, zip_longest
 from statistics import median_low
 from typing import Final, Self
 
@@ -52,9 +52,12 @@ _SLOWEST_STRETCH: Final = 0.25
 """A log that goes on may pause, and have rows on only this share of its usual days."""
 _RECENT_DAYS: Final = 16
 """A log has rows on most of so many, even after a long weekend, or if it is loaded once a week."""
+_FEWEST_NIGHTS: Final = 3
+"""It takes so many to show whether a log usually goes on."""
 _DAY: Final = 86_400
 _LONGEST_NIGHT: Final = 1.5 * _DAY
-"""Between full nights that are further apart, each refresh may be a night of its own."""
+_SHORTEST_NIGHT: Final = 0.9 * _DAY
+"""Runs that are meant to be a day apart are within these."""
 _ODD_FOR_EACH_STRAY: Final = 4
 """A night that lies between two others may still differ from both here and there, since edges recur."""
 
@@ -103,15 +106,14 @@ class Figures:
     def logs(self) -> Mapping[str, Log]:
         return self.census.logs if self.census else {}
 
-    def only(self, relation: str, like: Log | None = None) -> "Figures":
+    def only(self, relation: str, table: Log | None = None) -> "Figures":
         """The dates and the sketch that the run would have if that relation's log were all of it.
 
-        If a table is given, then only the one that is most `like` it counts.
+        If one of its tables is given, then only that counts.
         """
         if not (self.census and self.census.end is not None and (log := self.logs.get(relation))):
             return Figures(0)
-        if like:
-            log = max(log.tables, key=like.likeness, default=log)
+        log = table or log
         census = Census(
             nodes={},
             edges={relation: log.rows},
@@ -174,15 +176,22 @@ def _returns_to(earlier: Figures, night: Figures, other: Figures) -> bool:
 
 
 def _within_a_night(runs: Sequence[Figures], tonight: Figures) -> list[bool]:
-    """For each run, whether it is a refresh in the day after a full night, in a home that has several."""
+    """For each run, whether it is a refresh on the same day as a night, in a home with several full ones."""
     within = [False] * len(runs)
     runs = [*runs, tonight]
     full = [at for at, run in enumerate(runs) if not run.is_refresh]
     for first, stop in pairwise([*full, len(within)] if len(full) > 1 else []):
-        by_dates = (lag(runs[first], runs[stop]) or timedelta()).total_seconds()
-        if max(by_dates, runs[stop].taken - runs[first].taken) <= _LONGEST_NIGHT:
-            within[first + 1 : stop] = [True] * (stop - first - 1)
+        night = runs[first]
+        is_daily = _seconds_between(night, runs[stop]) <= _LONGEST_NIGHT
+        for at in range(first + 1, stop):
+            within[at] = is_daily or _seconds_between(night, runs[at]) < _SHORTEST_NIGHT
+            night = night if within[at] else runs[at]
     return within
+
+
+def _seconds_between(earlier: Figures, later: Figures) -> float:
+    """By the clock or by their newest edges, whichever says more."""
+    return max((lag(earlier, later) or timedelta()).total_seconds(), later.taken - earlier.taken)
 
 
 @dataclass(frozen=True)
@@ -352,7 +361,7 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
             # Of a day's several runs, one may lose all the nodes that go on that day.
             groups += _peers(replace(tonight, slid=slid), telling, short_name(relation))
         if tonight.is_refresh and not any(short_name(relation) in night.slid for night in nights):
-            groups += _same_turns(telling)
+            groups += _same_turns(tonight, telling)
         for kind, survivors in by_type.items():
             recent = min(
                 (_recent_survival(relation, kind, group) for group in groups),
@@ -438,16 +447,28 @@ def _peers(tonight: Figures, nights: Sequence[Figures], relation: str) -> list[l
     has_slid = relation in tonight.slid
     alike = [night for night in nights if (relation in night.slid) == has_slid]
     same_sort = [night for night in alike if night.is_refresh == tonight.is_refresh]
-    return [alike, same_sort] if has_slid else [same_sort]
+    if has_slid:
+        return [alike, same_sort]
+    return [same_sort] if len(same_sort) > 1 or not tonight.is_refresh else []  # One may have been a wreck.
 
 
-def _same_turns(runs: Sequence[Figures]) -> list[list[Figures]]:
+def _same_turns(tonight: Figures, runs: Sequence[Figures]) -> list[list[Figures]]:
     """For each number of runs that a day may have, the refreshes in tonight's turn on the last two days.
 
     Where no date shows which run moves a window, only its turn does.
     """
-    pairs = [[runs[-2 * count], runs[-count]] for count in range(2, len(runs) // 2 + 1)]
-    return [pair for pair in pairs if all(run.is_refresh for run in pair)]
+    runs = [*runs, tonight]
+    turns = []
+    for count in range(2, (len(runs) + 1) // 2):
+        days = [runs[-2 * count - 1 : -count], runs[-count - 1 :]]
+        if all(day[0].is_refresh and _is_a_day(day) for day in days):
+            turns.append([day[0] for day in days])
+    return turns
+
+
+def _is_a_day(runs: Sequence[Figures]) -> bool:
+    has_one_full_night = sum(not run.is_refresh for run in runs) == 1
+    return has_one_full_night or _SHORTEST_NIGHT <= _seconds_between(runs[0], runs[-1]) <= _LONGEST_NIGHT
 
 
 def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> list[float]:
@@ -460,10 +481,10 @@ def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> lis
 
 
 def _telling(nights: Sequence[Figures]) -> list[Figures]:
-    """A night that only repeats the last, or undoes it, does not show what is usual."""
+    """A night that only repeats the last, or goes back to an earlier one, does not show what is usual."""
     changed = [nights[0]]
     for at, (last, night) in enumerate(pairwise(nights)):
-        if not (_has_same_edges(last, night) or (at and _returns_to(nights[at - 1], night, last))):
+        if not (_has_same_edges(last, night) or any(_returns_to(each, night, last) for each in nights[:at])):
             changed.append(night)
     return changed
 
@@ -578,22 +599,53 @@ def stale_tables(tonight: Figures, nights: Sequence[Figures]) -> Iterator[tuple[
         before = nights[-1].logs.get(relation)
         if not (before and before.tables):
             continue
-        for table in log.tables:
-            if _lacks_rows(table, log, before) and (behind := _staleness(tonight, nights, relation, table)):
+        for table, former in _pairs(log, before):
+            if not _lacks_rows(table, former, log, before):
+                continue
+            if behind := _staleness(tonight, nights, relation, _lineage(table, former, nights, relation)):
                 yield relation, behind
+                break
 
 
-def _lacks_rows(table: Log, log: Log, before: Log) -> bool:
+def _pairs(log: Log, before: Log) -> list[tuple[Log, Log]]:
+    """Each table with the one that it was. Only if none is left over can two have been the same one."""
+    rows = {row for table in log.tables for row in table.sample}
+
+    def kinship(pair: tuple[Log, Log]) -> tuple[int, bool, int]:
+        """Short windows share no rows. Those whose rows are gone choose first, and by their ends."""
+        table, former = pair
+        shared = {*table.sample} & {*former.sample}
+        return len(shared), rows.isdisjoint(former.sample), -abs(table.end - former.end)
+
+    ranked = sorted(product(log.tables, before.tables), key=kinship, reverse=True)
+    pairs: list[tuple[Log, Log]] = []
+    for may_share, (table, former) in product((False, True), ranked):
+        if not any(table is ours or (former is theirs and not may_share) for ours, theirs in pairs):
+            pairs.append((table, former))
+    return pairs
+
+
+def _lineage(table: Log, former: Log, nights: Sequence[Figures], relation: str) -> list[Log | None]:
+    """What the table was on each of the nights, and is tonight."""
+    line: list[Log | None] = [table, former]
+    for later, earlier in pairwise(night.logs.get(relation) for night in reversed(nights)):
+        pairs = _pairs(later, earlier) if later and earlier else []
+        line.append(next((theirs for ours, theirs in pairs if ours is line[-1]), earlier))
+    return line[::-1]
+
+
+def _lacks_rows(table: Log, former: Log, log: Log, before: Log) -> bool:
     """Whether the table's newest rows are gone, and have not merely moved to another of its relation."""
-    former = max(before.tables, key=table.likeness)
     if table.goes_on_from(former):
         return False
     kept = set(table.sample)
     lost = set(takewhile(lambda row: row not in kept, reversed(former.sample)))
+    elsewhere = {row for other in log.tables if other is not table for row in other.sample}
+    # Rows that have come back from another table, and are still in it, are those of an old copy.
+    has_moved = 2 * len(lost & elsewhere) > len(lost) and not (kept & elsewhere).difference(former.sample)
     if not lost or kept.isdisjoint(former.sample):  # They are too few to show, or it may be a new table.
-        return _has_an_earlier_end(log, before)
-    moved = lost & {row for other in log.tables for row in other.sample}
-    return 2 * len(moved) <= len(lost)
+        return not has_moved and _has_an_earlier_end(log, before)
+    return not has_moved
 
 
 def _has_an_earlier_end(log: Log, before: Log) -> bool:
@@ -606,11 +658,10 @@ def _has_an_earlier_end(log: Log, before: Log) -> bool:
 
 
 def _staleness(
-    tonight: Figures, nights: Sequence[Figures], relation: str, table: Log | None = None
+    tonight: Figures, nights: Sequence[Figures], relation: str, line: Sequence[Log | None] = ()
 ) -> timedelta | None:
     """A table that seldom gains a row may also lose its newest ones, as when an offer ends."""
-    ours = tonight.only(relation, table)
-    theirs = [night.only(relation, table) for night in nights]
+    *theirs, ours = (night.only(relation, table) for night, table in zip_longest([*nights, tonight], line))
     behind = lag(ours, theirs[-1])
     if not behind or ends_wrong_dates(ours, theirs) or _may_doubt_the_end(tonight, theirs[-1]):
         return None
@@ -618,16 +669,16 @@ def _staleness(
     before = theirs[-1].logs[relation]
     if _has_same_edges(ours, theirs[-1]) and log.newest_bins == before.newest_bins:
         return None  # Its dates have only been shifted.
-    # A day counts once, however many runs it had.
-    by_day = {
-        night.day: night.only(relation, table) for night in nights if night.logs and not night.is_refresh
+    # It may go on with every run, or only with one of each day.
+    days = {
+        night.day: its
+        for night, its in zip(nights, theirs, strict=True)
+        if night.logs and not night.is_refresh
     }
-    gains = [_goes_on(relation, *step) for step in pairwise(by_day.values())]
-    is_known = len(gains) > 1
-    if is_known and 2 * sum(gains) > len(gains):
+    if _usually_goes_on(relation, theirs) or _usually_goes_on(relation, list(days.values())):
         return behind
     # The few days that a home remembers may be a weekend's, so the log's own dates count too.
-    if is_known and not _keeps_its_pace(before, nights[-1].day):
+    if len(days) >= _FEWEST_NIGHTS and not _keeps_its_pace(before, nights[-1].day):
         return None
     return behind if _lacks_a_stretch(log, before, behind) else None
 
@@ -653,6 +704,11 @@ def _lacks_a_stretch(log: Log, before: Log, behind: timedelta) -> bool:
     missing = sum(day > log.lenient_end // _DAY for day in before.days)
     usual_gap = median_low([1, *log.gaps])
     return missing == len(before.days) or max(missing, 1) * usual_gap >= _SLOWEST_STRETCH * behind.days
+
+
+def _usually_goes_on(relation: str, nights: Sequence[Figures]) -> bool:
+    gains = [_goes_on(relation, *step) for step in pairwise(nights)]
+    return len(nights) >= _FEWEST_NIGHTS and 2 * sum(gains) > len(gains)
 
 
 def _goes_on(relation: str, earlier: Figures, later: Figures) -> bool:
