@@ -11,3 +11,6 @@
 **Test.** `test_a_leader_connects_afresh_before_it_counts_a_store_that_has_started`, `test_no_connection_outlasts_reconnecting_even_if_it_was_in_use`.
 
 **Cost.** The leader shakes hands with every store again after any of them has started.
+
+**Found later,** by another such tester. Workers kept their connections to the old machines, so the next night waited for a blob that only the new ones had.
+A client now gives up its connections when a read fails, and uses none for more than five minutes. That costs a handshake with each store so often. The test is `test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up`.

@@ -3,18 +3,21 @@
 import itertools
 import socket
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
+import psutil
 import pytest
 
 from graphquilt.errors import BlobLostError
 from graphquilt.storage import connections, links
 from graphquilt.storage.connections import RequestGroup, StoreCall, StoreConnections, Timing
 from graphquilt.storage.disk import Disk
+from graphquilt.storage.formats import seal_sections
 from graphquilt.storage.links import Address, HttpRequest, Links, Transfer
 from graphquilt.storage.placement import Ring
 from graphquilt.storage.replicated import ReplicatedBlobs
@@ -208,3 +211,28 @@ def test_no_connection_outlasts_reconnecting_even_if_it_was_in_use(stores: Store
         assert fresh not in (idle, busy)
         pool.give_back(fresh)
         assert pool.borrow() is fresh
+
+
+@pytest.mark.parametrize("reason", ["a blob is missing", "it is old"])
+def test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up(
+    stores: Stores, monkeypatch: pytest.MonkeyPatch, reason: str
+) -> None:
+    def connections_after_a_ping() -> set[int]:
+        assert not blobs.unreachable(60)
+        ports = {node.port for node in stores.nodes}
+        return {
+            one.laddr.port
+            for one in psutil.Process().net_connections()
+            if one.raddr and one.raddr.port in ports
+        }
+
+    if reason == "it is old":
+        monkeypatch.setattr(links, "_LIFETIME_SECONDS", 1, raising=False)
+    blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
+    before = connections_after_a_ping()
+    if reason == "it is old":
+        time.sleep(2.1)
+    else:
+        with pytest.raises(BlobLostError):
+            blobs.read_sections([(seal_sections("run", [b"never written"]).ref, 0)])
+    assert connections_after_a_ping() - before

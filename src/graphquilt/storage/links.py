@@ -13,6 +13,8 @@ from graphquilt.storage.wire import Keys
 
 _BUFFER_BYTES = 512 << 10
 _MOST_CONNECTIONS = 1 << 16
+_LIFETIME_SECONDS = 300
+"""Or a busy connection would go on for good to a machine whose name has been given to another."""
 _EVENTS = {
     pycurl.POLL_IN: selectors.EVENT_READ,
     pycurl.POLL_OUT: selectors.EVENT_WRITE,
@@ -172,6 +174,7 @@ class Links:
             pycurl.UPLOAD: True,
             pycurl.NOSIGNAL: True,
             pycurl.MAXAGE_CONN: wire.IDLE_SECONDS,
+            pycurl.MAXLIFETIME_CONN: _LIFETIME_SECONDS,
             pycurl.NOPROXY: "",
             pycurl.BUFFERSIZE: _BUFFER_BYTES,
             pycurl.UPLOAD_BUFFERSIZE: _BUFFER_BYTES,

@@ -114,11 +114,12 @@ class ReplicatedBlobs(Blobs):
             report(self._stores, failed)
 
     def _fetch(self, reading: Reading, on_bad_part: Callable[[tuple[str, BlobRef]], None]) -> None:
-        """What our stores lack may lie on some that were added since we began."""
+        """What our stores lack may lie on some that were added since we began, or on their new machines."""
         ring = self._ring
         try:
             fetch(reading, self._stores, ring, on_bad_part)
         except (BlobLostError, UnavailableError):
+            self.reconnect()
             self._include_latest()
             if self._ring is ring:
                 raise
