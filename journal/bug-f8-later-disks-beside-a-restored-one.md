@@ -19,5 +19,5 @@ It joins them afterwards, and its disk is set aside with a warning.
 **The cost.** One more field in a report, which 0.3 ignores. One disk of each history no longer make a quorum, even with `cluster resume`.
 
 **Still open.** A disk of 0.3 has no note, and any other's is up to five seconds old. A later disk whose note does not reach the restore looks like an older backup, and behaves as before.
-So does one beside a restored catalog that has since passed its revision, and then restarted again. Nothing was tried for that: it would take each disk's whole list of restarts.
+Since [f13](bug-f13-a-member-that-was-passed-over-led-again.md) a disk notes its list of restarts, so later restarts of either catalog hide nothing.
 `test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_one`, whose disks are one commit later, is expected to fail.

@@ -33,11 +33,24 @@ class Position(NamedTuple):
     revision: int = 0
     restarted_at: int = 0
     restart: str = ""
+    earlier: tuple[tuple[int, str], ...] = ()
+    """The restarts before that, the newest first. If none is left out, they end in (0, "")."""
+
+    @property
+    def restarts(self) -> tuple[tuple[int, str], ...]:
+        return ((self.restarted_at, self.restart), *self.earlier)
 
     def contradicts(self, other: "Position") -> bool:
-        """Whether they cannot be of one history. There, both would know of the later restart."""
-        have_passed_both = min(self.revision, other.revision) >= max(self.restarted_at, other.restarted_at)
-        return have_passed_both and self.restart != other.restart
+        """Whether they cannot be of one history. There, they would agree as far as both have got."""
+        revision = min(self.revision, other.revision)
+        names = {self._restart_by(revision), other._restart_by(revision)}
+        return len(names - {None}) > 1
+
+    def lacks_restart_of(self, other: "Position") -> bool:
+        return self._restart_by(other.restarted_at) not in (None, other.restart)
+
+    def _restart_by(self, revision: int) -> str | None:
+        return next((name for made_at, name in self.restarts if made_at <= revision), None)
 
 
 class RoleState:
@@ -81,6 +94,8 @@ class NodeReport(Frozen):
     """etcd's ID for the catalog on its disk."""
     catalog_position: Position = Position()
     """How far its disk is known to have followed that catalog."""
+    catalog_passed_over: list[str] = Field(default_factory=list)
+    """The members that its catalog went on without, from an old copy, and that were not back by then."""
     catalog_peer_url: str | None = None
     """That of the identity whose data is on its disk."""
     catalog_voters: list[str] = Field(default_factory=list)

@@ -122,6 +122,7 @@ class Supervisor:
         owner = None
         count = catalog_id = None
         position = Position()
+        passed_over = []
         member = self._member
         with suppress(OSError):  # A node whose disk has failed still reports.
             heartbeats = self._witness.counts()
@@ -131,6 +132,7 @@ class Supervisor:
                 count = member.disk.count(slot).heartbeats
                 catalog_id = member.disk.catalog(slot)
                 position = member.disk.position(slot)
+                passed_over = member.disk.passed_over(slot)
         return NodeReport(
             name=self._node.name,
             pgid=os.getpgrp(),
@@ -143,6 +145,7 @@ class Supervisor:
             catalog_count=count,
             catalog_id=catalog_id,
             catalog_position=position,
+            catalog_passed_over=passed_over,
             catalog_peer_url=self._node.url(SLOTS[slot]) if member and (slot := member.disk.slot()) else None,
             catalog_voters=member.voters if member else [],
             catalog_set_aside=member.disk.folders_set_aside() if member else [],

@@ -222,8 +222,8 @@ class Admin:
         found = self._call("kv/range", key=_text(key)).get("kvs")
         return int(found[0]["mod_revision"]) if found else 0
 
-    def newest(self, folder: str, up_to: int = 0) -> tuple[int, int, str]:
-        """The catalog's revision, and that and the name of the last key made in `folder/` by `up_to`."""
+    def newest(self, folder: str, limit: int, up_to: int = 0) -> tuple[int, list[tuple[int, str]]]:
+        """The catalog's revision, and that and the name of the last keys made in `folder/` by `up_to`."""
         answer = self._call(
             "kv/range",
             key=_text(folder),
@@ -231,11 +231,13 @@ class Admin:
             max_create_revision=up_to,
             sort_target="CREATE",
             sort_order="DESCEND",
-            limit=1,
+            limit=limit,
         )
-        (found,) = answer.get("kvs", [{}])
-        name = b64decode(found.get("key", "")).decode().removeprefix(folder)
-        return int(answer["header"]["revision"]), int(found.get("create_revision", 0)), name
+        found = [
+            (int(each["create_revision"]), b64decode(each["key"]).decode().removeprefix(folder))
+            for each in answer.get("kvs", [])
+        ]
+        return int(answer["header"]["revision"]), found
 
     def put(self, key: str, value: str = "") -> None:
         self._call("kv/put", _COMMIT_SECONDS, key=_text(key), value=_text(value))

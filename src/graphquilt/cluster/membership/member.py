@@ -343,7 +343,10 @@ class Member:
                     self._note_position(slot)
 
     def _note_position(self, slot: str) -> None:
-        self.disk.record_position(slot, restarts.position(self._me))
+        position = restarts.position(self._me)
+        passed_over = [name for name in self._me.unreachable_peers() if self._me.has(_passed_over_key(name))]
+        self.disk.record_passed_over(slot, passed_over)
+        self.disk.record_position(slot, position)
         for other in SLOTS.keys() - {slot}:
             if self.disk.has_mark(other, "later"):
                 self.disk.set_aside(other)

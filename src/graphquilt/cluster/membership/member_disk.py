@@ -177,11 +177,26 @@ class MemberDisk:
     def position(self, slot: str) -> Position:
         """How far the slot was last known to have followed the catalog. Version 0.3 notes nothing."""
         revision, restarted_at, restart = (read_checked(self.folder / slot / "position") or "0 0 ").split(" ")
-        return Position(int(revision), int(restarted_at), restart)
+        pairs = (each.split(":") for each in (read_checked(self.folder / slot / "restarts") or "").split())
+        earlier = tuple((int(made_at), name) for made_at, name in pairs if int(made_at) < int(restarted_at))
+        return Position(int(revision), int(restarted_at), restart, earlier)
 
     def record_position(self, slot: str, position: Position) -> None:
-        if position != self.position(slot):
-            overwrite_checked(self.folder / slot / "position", " ".join(map(str, position)))
+        noted = self.position(slot)
+        if position.earlier != noted.earlier:  # They do not fit in a sector.
+            pairs = (f"{made_at}:{name}" for made_at, name in position.earlier)
+            write_checked(self.folder / slot / "restarts", " ".join(pairs))
+        if position != noted:
+            text = f"{position.revision} {position.restarted_at} {position.restart}"
+            overwrite_checked(self.folder / slot / "position", text)
+
+    def passed_over(self, slot: str) -> list[str]:
+        """The members that the slot's catalog went on without, and that were still away at the last look."""
+        return (read_checked(self.folder / slot / "passed-over") or "").split()
+
+    def record_passed_over(self, slot: str, names: Collection[str]) -> None:
+        if sorted(names) != self.passed_over(slot):
+            write_checked(self.folder / slot / "passed-over", " ".join(sorted(names)))
 
     def mark(self, slot: str, mark: Mark) -> None:
         replace_file(self.folder / slot / mark, b"")

@@ -13,6 +13,7 @@ from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.reports import Position
 
 _PREFIX: Final = "restarts/"
+_MOST_NOTED: Final = 1000
 
 
 def record(catalog: Admin) -> None:
@@ -21,14 +22,16 @@ def record(catalog: Admin) -> None:
 
 def position(catalog: Admin, up_to: int = 0) -> Position:
     """Where the catalog is, or where it was at an earlier revision."""
-    revision, restarted_at, restart = catalog.newest(_PREFIX, up_to)
-    return Position(min(revision, up_to or revision), restarted_at, restart)
+    revision, found = catalog.newest(_PREFIX, _MOST_NOTED, up_to)
+    (restarted_at, restart), *earlier = [*found, (0, "")][:_MOST_NOTED]
+    return Position(min(revision, up_to or revision), restarted_at, restart, tuple(earlier))
 
 
 def judge(disk: MemberDisk, slot: str, catalog: Admin) -> None:
     """Mark the slot, unless the catalog is known to have all that it has."""
     noted = disk.position(slot)
-    if noted.revision and noted != position(catalog, noted.revision):
+    then = position(catalog, noted.revision)
+    if noted.revision and (noted.revision, noted.restart) != (then.revision, then.restart):
         disk.mark(slot, "later")
     elif noted.restart != position(catalog).restart:
         disk.mark(slot, "unproven")  # Its note may be a few seconds behind its log.

@@ -192,8 +192,18 @@ class Starter:
         if (slot := self._disk.slot()) is None:
             return []
         own, catalog = self._disk.position(slot), self._disk.catalog(slot)
-        same = (each for each in answers.values() if each.catalog_id == catalog)
-        return [each.name for each in same if own.contradicts(each.catalog_position)]
+        passed_over = self._disk.passed_over(slot)
+
+        def has_parted(other: NodeReport) -> bool:
+            """One that was passed over may seem only to lag, and yet have a log that Raft would prefer."""
+            its = other.catalog_position
+            return (
+                own.contradicts(its)
+                or (other.name in passed_over and its.lacks_restart_of(own))
+                or (self._name in other.catalog_passed_over and own.lacks_restart_of(its))
+            )
+
+        return [each.name for each in answers.values() if each.catalog_id == catalog and has_parted(each)]
 
     def _objection_to_rivals(self, answers: Mapping[str, NodeReport]) -> str | None:
         """Raft would mix two histories. So only that of most disks runs, once the other has stopped."""

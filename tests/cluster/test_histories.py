@@ -1,0 +1,86 @@
+"""A member that a restored catalog went on without, and that is back when all start after a power cut."""
+
+import pytest
+
+from graphquilt.cluster.membership import starting
+from graphquilt.cluster.reports import Position
+from tests.cluster.test_membership import (
+    MEMBERS,
+    A,
+    B,
+    C,
+    assert_whole,
+    await_reason,
+    connect,
+    disk_of,
+    members,
+    write,
+)
+from tests.local_cluster import LocalCluster, eventually
+
+__all__ = ["members"]
+
+
+def commit(cluster: LocalCluster, key: str, *, times: int, noted_by: tuple[str, ...]) -> None:
+    write(cluster, key, through=A)
+    with connect(cluster, A) as catalog:
+        revision = max(catalog.commit(expect={}, put={f"test/{key}": b"x"}) for _ in range(times))
+    disks = [disk_of(cluster, name) for name in noted_by]
+    eventually(lambda: all(disk.position(disk.slot()).revision >= revision for disk in disks))
+
+
+def restore_two_and_cut_the_power(cluster: LocalCluster) -> None:
+    cluster.kill(*MEMBERS)
+    for name in (A, B):
+        cluster.restore(name)
+    cluster.start(A, B)
+    eventually(lambda: cluster.report(A) and cluster.report(B))
+    starting.resume(cluster.home)
+    commit(cluster, "after the restore", times=1, noted_by=(A, B))
+    cluster.kill(A, B)
+
+
+def assert_that_it_gives_way(cluster: LocalCluster) -> None:
+    cluster.start(C, A)
+    await_reason(cluster, C, "a restore has parted")
+    cluster.start(B)
+    assert_whole(cluster, {"after the restore"})
+    eventually(disk_of(cluster, C).folders_set_aside)
+
+
+def test_a_later_disk_gives_way_though_it_was_restarted_further_on_than_the_restored_ones_are(
+    members: LocalCluster,
+) -> None:
+    for name in (A, B):
+        members.back_up(name)
+    commit(members, "later", times=40, noted_by=())
+    members.kill(*MEMBERS)
+    members.start(*MEMBERS)
+    disk = disk_of(members, C)
+    eventually(lambda: (slot := disk.slot()) and disk.position(slot).restart)
+    restore_two_and_cut_the_power(members)
+    restored = disk_of(members, A)
+    assert restored.position(restored.slot()).contradicts(disk.position(disk.slot()))
+    assert_that_it_gives_way(members)
+
+
+def test_a_disk_that_was_passed_over_gives_way_though_it_seems_only_to_lag(members: LocalCluster) -> None:
+    """Its log goes on without any commit, and Raft may prefer that to the restored catalog's."""
+    for name in (A, B):
+        members.back_up(name)
+    restore_two_and_cut_the_power(members)
+    assert_that_it_gives_way(members)
+
+
+@pytest.mark.parametrize(
+    ("earlier", "expected"),
+    [
+        (((0, ""),), True),
+        (((20, "z"), (10, "y"), (0, "")), True),
+        (((25, "z"), (10, "y"), (0, "")), False),
+        (((25, "z"),), False),
+    ],
+)
+def test_disks_are_compared_at_the_last_revision_that_both_have(earlier: tuple, expected: bool) -> None:
+    first, second = Position(35, 31, "x", earlier), Position(22, 10, "y", ((0, ""),))
+    assert first.contradicts(second) == second.contradicts(first) == expected
