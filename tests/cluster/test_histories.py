@@ -2,8 +2,11 @@
 
 import pytest
 
+from graphquilt.cluster import processes, reports
 from graphquilt.cluster.membership import starting
+from graphquilt.cluster.membership.etcd import Admin
 from graphquilt.cluster.reports import Position
+from graphquilt.errors import UnavailableError
 from tests.cluster.test_membership import (
     MEMBERS,
     A,
@@ -13,6 +16,7 @@ from tests.cluster.test_membership import (
     await_reason,
     connect,
     disk_of,
+    is_witnessed,
     members,
     write,
 )
@@ -84,3 +88,28 @@ def test_a_disk_that_was_passed_over_gives_way_though_it_seems_only_to_lag(membe
 def test_disks_are_compared_at_the_last_revision_that_both_have(earlier: tuple, expected: bool) -> None:
     first, second = Position(35, 31, "x", earlier), Position(22, 10, "y", ((0, ""),))
     assert first.contradicts(second) == second.contradicts(first) == expected
+
+
+def test_an_old_copy_that_never_had_a_quorum_has_passed_over_nobody(members: LocalCluster) -> None:
+    members.restart(C)  # So it has a former slot.
+    eventually(lambda: is_witnessed(members, C))
+    members.back_up(A)
+    members.kill(*MEMBERS)
+    members.restore(A)
+    members.start(B)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("GRAPHQUILT_CRASH_AT", "member-resuming")
+        members.start(A)
+    eventually(lambda: members.report(A) and members.report(B))
+    with pytest.raises(UnavailableError, match=f"{A} did not take the request"):
+        starting.resume(members.home)
+    eventually(lambda: not processes.supervisor_pid(members.home, A))
+    assert disk_of(members, A).doubt() == {C}
+    members.start(C)
+    members.wait_until_ready(B, C)
+    members.start(A)
+    assert_whole(members, set())
+    eventually(lambda: disk_of(members, A).doubt() is None)
+    with reports.client(members.home, 60) as http:
+        assert not Admin(http, members.description.node(C)).has("era")
+    assert not disk_of(members, C).folders_set_aside()

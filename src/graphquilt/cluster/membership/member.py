@@ -190,6 +190,7 @@ class Member:
         log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
         self.state.waiting_for = _CATCHING_UP
         self._doubles = []
+        self._forget_needless_doubt()
         heartbeats = self.starter.highest_count()
         old = [identity for identity in leader.identities() if self._is_mine(identity)]
         taken = {identity.peer_url for identity in old}
@@ -228,6 +229,15 @@ class Member:
             crash_point("member-sealed")
             self._promote(etcd, leader, new)
             self._watch(etcd, slot)
+
+    def _forget_needless_doubt(self) -> None:
+        """We crashed while we resumed an old copy. If all whom we passed over vote, that came to nothing."""
+        if passed_over := self.disk.doubt():
+            with suppress(UnavailableError):
+                for node in self._others:
+                    if node.name in passed_over:
+                        Admin(self._http, node).confirm()
+                self.disk.forget_doubt()
 
     def _judge_former_slot(self, catalog: Admin) -> None:
         """Only once we have caught up, since the catalog may be about to record a restart."""
