@@ -8,7 +8,7 @@ import pytest
 
 from graphquilt.cluster import reports
 from graphquilt.home import Port
-from tests.cluster.test_membership import MEMBERS, A, assert_whole, connect, disk_of, members, write
+from tests.cluster.test_membership import MEMBERS, A, B, assert_whole, connect, disk_of, members, write
 from tests.local_cluster import LocalCluster, eventually
 
 __all__ = ["members"]
@@ -60,3 +60,16 @@ def test_a_reader_cannot_make_a_disk_seem_to_have_followed_an_era(members: Local
         catalog.commit(expect={}, put={f"holds/{era}/1": b""})
     eventually(lambda: era.encode() in (disk.folder / disk.slot() / "member/snap/db").read_bytes())
     assert not disk.has_followed(disk.slot(), era)
+
+
+def test_a_member_that_has_rejoined_is_ready_only_once_its_witnesses_could_vouch_for_it(
+    members: LocalCluster,
+) -> None:
+    disk = disk_of(members, A)
+    members.kill(A)
+    members.start(A)
+    eventually(lambda: (report := members.report(A)) and not report.waiting)
+    members.kill(*MEMBERS)
+    assert disk.listeners(disk.slot())
+    members.start(A, B)
+    members.wait_until_ready(A, B)

@@ -33,6 +33,8 @@ _ELECTION_SECONDS = 3.0
 _TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.05
 _ALARM_SECONDS = 5
+_LISTENING_SECONDS = 5
+"""Nobody can vouch for a new copy until it names its listeners. It serves though none can be reached."""
 _COMPARISONS = 3
 """How often a new copy must differ from the others before we believe it. They may be compacting."""
 _TAKE_BACK_SECONDS = 60
@@ -40,6 +42,7 @@ _ERA_KEY = "era"
 """It changes whenever the catalog goes on in doubt. A disk of another era may have what was lost then."""
 
 _CATCHING_UP = "its copy to catch up"
+_WITNESSES = "its witnesses to hear of its new copy"
 _AGREEMENT = (
     "the other members to agree, since one of their copies is damaged; "
     "`graphquilt cluster resume` takes the leader's"
@@ -340,6 +343,8 @@ class Member:
                         restarts.record(self._me)
                         self._has_restarted = False
                 trouble = checkup.look() or _for_listeners(heartbeats.awaited)
+                if second < _LISTENING_SECONDS and not heartbeats.has_listeners:
+                    trouble = trouble or _WITNESSES
                 if trouble == QUORUM:
                     self._stop_if_alone()
                 self.voters = checkup.voters

@@ -188,6 +188,10 @@ class Heartbeats:
         """How many heartbeats have passed since each witness last answered."""
 
     @property
+    def has_listeners(self) -> bool:
+        return bool(self._listeners)
+
+    @property
     def awaited(self) -> list[str]:
         """The former listeners that have gone, if nothing can be confirmed without them."""
         former, listening = self._former, self._listening()
