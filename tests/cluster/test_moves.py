@@ -1,13 +1,17 @@
 """Catalog members whose hosts change together, so that none is where etcd's list has it."""
 
 import re
+import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.client import HTTPSConnection
+from pathlib import Path
 
 import pytest
 
 from graphquilt.cluster import reports
+from graphquilt.cluster.membership import starting
 from graphquilt.cluster.membership.etcd import Peer
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.errors import UnavailableError
@@ -17,6 +21,7 @@ from tests.cluster.test_membership import (
     A,
     B,
     C,
+    KnownIssueError,
     assert_whole,
     disk_of,
     identities,
@@ -120,3 +125,71 @@ def test_members_may_take_each_others_addresses(catalog: LocalCluster) -> None:
     catalog.start(*MEMBERS)
     await_listed(catalog, *MEMBERS)
     assert_whole(catalog, {"early"})
+
+
+def test_a_copy_of_two_disks_stops_calling_the_third_member_of_an_original_that_is_down(
+    catalog: LocalCluster, tmp_path: Path
+) -> None:
+    copy = LocalCluster(tmp_path / "copy")
+    shutil.copytree(catalog.home.credentials.folder, copy.home.credentials.folder, dirs_exist_ok=True)
+    originals = {each.peer_url for each in identities(catalog, A)}
+    catalog.kill(*MEMBERS)
+    for name in (A, B):
+        shutil.copytree(catalog.home.data_dir(name), copy.home.data_dir(name))
+    try:
+        copy.start(A, B)
+        eventually(lambda: copy.report(A) and copy.report(B))
+        starting.resume(copy.home)
+        await_listed(copy, A, B)
+        assert originals.isdisjoint(each.peer_url for each in identities(copy, A))
+        write(copy, "the copy's own", through=A)
+        catalog.start(B, C)
+        catalog.wait_until_ready(B, C)
+        assert keys(catalog, C) == {"early"}
+    finally:
+        copy.down()
+
+
+def test_a_member_that_was_left_behind_makes_a_quorum_with_one_that_moved(catalog: LocalCluster) -> None:
+    catalog.kill(*MEMBERS)
+    describe(catalog, {name: ("127.0.4.1", catalog.description.node(name).port) for name in MEMBERS})
+    catalog.start(A, B)
+    await_listed(catalog, A, B)
+    write(catalog, "late", through=A)
+    catalog.kill(B)
+    catalog.start(C)
+    await_listed(catalog, A, C)
+    assert keys(catalog, C) == {"early", "late"}
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=False, reason="a known issue in README.md, and a race")
+def test_a_copy_of_two_disks_that_names_the_originals_third_member_leaves_it_alone(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    copy = LocalCluster(tmp_path / "copy")
+    shutil.copytree(members.home.credentials.folder, copy.home.credentials.folder, dirs_exist_ok=True)
+    third = members.description.node(C)
+    describe(copy, {C: (third.host, third.port)})
+    members.kill(*MEMBERS)
+    for name in (A, B):
+        shutil.copytree(members.home.data_dir(name), copy.home.data_dir(name))
+    try:
+        copy.start(A, B)
+        eventually(lambda: copy.report(A) and copy.report(B))
+        starting.resume(copy.home)
+        await_listed(copy, A, B)
+        write(copy, "the copy's own", through=A)
+        members.start(B, C)
+        eventually(lambda: members.report(B) and members.report(C))
+        for _ in range(40):
+            time.sleep(0.5)
+            if any(
+                b"the copy's own" in log.read_bytes() for log in disk_of(members, C).folder.rglob("*.wal")
+            ):
+                raise KnownIssueError("the original's third member has followed the copy")
+        try:
+            keys(members, C, patience=10)
+        except UnavailableError as error:
+            raise KnownIssueError("the copy keeps the original from a quorum") from error
+    finally:
+        copy.down()

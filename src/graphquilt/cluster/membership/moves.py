@@ -56,7 +56,7 @@ class Moves:
                     job.result()
 
     def _keep_listed(self, others: list[Node]) -> None:
-        """Each member corrects only its own address, since the others may have another cluster.toml."""
+        """Each member gives only its own new address, since the others may have another cluster.toml."""
         while not self._stop.wait(_LOOK_SECONDS):
             with suppress(UnavailableError):
                 if self._misplaced(Peer(self._http, self._url).identities()):
@@ -79,14 +79,29 @@ class Moves:
         identities = admin.identities()
         if not (mine := self._misplaced(identities)):
             return
-        # etcd lists an address only once, and two members may have exchanged theirs.
-        for former in (each for each in identities if each.peer_url == self._url):
-            if former.is_learner:
-                admin.remove(former)
-            else:
-                admin.move(former, f"https://{former.id}.invalid:1")
+        for former in identities:
+            # etcd lists an address only once, and two members may have exchanged theirs.
+            if former.peer_url == self._url or (former != mine and self._is_left_behind(former)):
+                if former.is_learner:
+                    admin.remove(former)
+                else:
+                    admin.move(former, _nowhere(former))
         admin.move(mine, self._url)
         log.info("the catalog member has moved from %s to %s", mine.peer_url, self._url)
+
+    def _is_left_behind(self, identity: Identity) -> bool:
+        """Whether it is to move too, and is at neither address. If we are a copy, its original may return.
+
+        So we stop calling it. It can still call us, and then corrects its own address.
+        """
+        members = self._home.require_cluster().having("catalog")
+        member = next((each for each in members if each.name == identity.node), None)
+        if not member or identity.peer_url in (_nowhere(identity), *map(member.url, SLOTS.values())):
+            return False
+        with suppress(UnavailableError):
+            Peer(self._http, identity.peer_url).version()
+            return False
+        return not reports.ask(self._home, [member])
 
     def _keep_fetching(self, member: Node) -> None:
         described = {member.url(port) for port in SLOTS.values()}
@@ -117,6 +132,10 @@ class Moves:
                     return
                 if _ADDRESSED.match(message):
                     self._http.post(f"{self._url}/raft", content=message, headers=headers)
+
+
+def _nowhere(identity: Identity) -> str:
+    return f"https://{identity.id}.invalid:1"
 
 
 def _messages(chunks: Iterable[bytes]) -> Iterator[bytes]:
