@@ -142,6 +142,7 @@ class Member:
             self.disk.record_doubt(self.starter.passed_over)
         if self.disk.state() == "suspect":
             log.warning("most catalog disks are restored copies: whatever the voters all lack is lost")
+            self.disk.mark(slot, "restored")
             self._seal(slot, self.starter.highest_count())
         crash_point("member-resuming")
         log.info("resuming the catalog member from its disk, since the others have no quorum")
@@ -359,8 +360,11 @@ class Member:
 
     def _note_position(self, slot: str) -> None:
         position = restarts.position(self._me)
-        passed_over = [name for name in self._me.unreachable_peers() if self._me.has(_passed_over_key(name))]
-        self.disk.record_passed_over(slot, passed_over)
+        if self.disk.has_mark(slot, "restored"):  # After a mere doubt, their votes are worth more.
+            away = self._me.unreachable_peers()
+            self.disk.record_passed_over(
+                slot, [name for name in away if self._me.has(_passed_over_key(name))]
+            )
         self.disk.record_position(slot, position)
         for other in SLOTS.keys() - {slot}:
             if self.disk.has_mark(other, "later"):

@@ -55,8 +55,8 @@ class Count(NamedTuple):
     """Whether a majority of its witnesses were listening."""
 
 
-Mark = Literal["later", "unproven"]
-"""That a slot has what the catalog has lost, or that it may have a few seconds of that."""
+Mark = Literal["later", "unproven", "restored"]
+"""That a slot has what the catalog has lost, may have a few seconds of that, or was resumed as a copy."""
 
 
 class MemberDisk:
@@ -245,7 +245,7 @@ class MemberDisk:
         return sorted(map(str, self.folder.glob(f"{_SET_ASIDE}*")))
 
     def wipe(self, slot: str) -> None:
-        """Free the slot's place. Only one without a mark is deleted."""
+        """Free the slot's place. One that may have what the catalog has lost is not deleted."""
         self._unseal(slot)
         if self.has_mark(slot, "later"):
             self.set_aside(slot)

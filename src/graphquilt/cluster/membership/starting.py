@@ -211,6 +211,10 @@ class Starter:
             return None
         with_data = {name for name, each in answers.items() if each.catalog_disk in ("sound", "suspect")}
         allies = with_data.difference(rivals, self._other_catalogs(answers))
+        for rival in (answers[name] for name in rivals):
+            if self._name in rival.catalog_passed_over:  # A disk that fits both sides is on the operator's.
+                its = rival.catalog_position
+                allies = {name for name in allies if answers[name].catalog_position.contradicts(its)}
         if 1 + len(allies) < majority_of(len(self._members)):
             return _ITS_OWN_HISTORY
         if names := ", ".join(
