@@ -17,3 +17,5 @@ The same edges and the same count also passed for a correction of the dates. Now
 
 **The cost.** 32 numbers for each log. Until a home remembers full nights on three days, a sale that ends needs a `promote` if it began within about four days of the table's other newest rows.
 That is, row for row, a backfill of a log whose last days were quiet, and those were missed before.
+
+A tester found one more cost. A night that an earlier build of 0.4.0 recorded has no days, so nothing tells a sale's end from a backfill, and both are held while that home is young. Homes of 0.3.0 have no logs, and are not affected.

@@ -819,3 +819,19 @@ def test_wrong_dates_that_go_on_for_weeks_do_not_hide_where_the_graph_ends(night
         for day in (44, 41)
     ]
     assert states_of(nights, censuses) == ["published", "held"]
+
+
+@pytest.mark.parametrize(("pairs", "ahead"), [(10**6, 20), (1000, 20), (10**6, 8)])
+@pytest.mark.parametrize(("last", "state"), [(37, "held"), (63, "published")], ids=["backfill", "next"])
+def test_a_backfill_is_held_though_its_stray_dates_reach_last_night(
+    nights, tmp_path, last, state, pairs, ahead
+):
+    censuses = []
+    for day in (62, last):
+        rows = np.append(np.arange(-3000, 0), 100 * np.arange(ahead, ahead + 30) + 50) + 100 * day
+        ends, seconds = log(rows, pairs=pairs)
+        for end in ends:
+            end[3000:] += 10**7  # No other night has the edges of the strays.
+        censuses.append(orders_and_sellers(tmp_path, (ends, seconds), log(range(100 * day - 50, 100 * day))))
+    assert censuses[-1].stray_times == 30
+    assert states_of(nights, censuses) == ["published", state]

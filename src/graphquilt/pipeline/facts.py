@@ -21,6 +21,7 @@ _LARGEST_LISTING_BYTES = 64 << 10
 _SHORT_NAME_BYTES = 32
 _HASH_DIGITS = 12
 _CUT = "…"
+_DAY = 86_400
 _MOST_EDGES = 0.75
 """A window of a week keeps about this share of its sketch from one day to the next."""
 
@@ -225,9 +226,19 @@ class Census(Facts):
             )
         return lines
 
-    def may_reach(self, moment: int) -> bool:
-        """Whether an earlier night that ended then may only have believed more of these very rows."""
-        return self.lenient_end is not None and self.first_stray <= moment
+    def may_reach(self, other: "Census") -> bool:
+        """Whether the other may be an earlier night that only believed more of these very rows."""
+        if self.end is None or other.end is None or self.lenient_end is None or self.first_stray > other.end:
+            return False
+        if not self.first_stray:  # It is not known where they begin, if there are any.
+            return True
+        silent = range(self.end // _DAY + 1, self.first_stray // _DAY)
+        return all(
+            (self.logs[name].has_newest_of(log) or not log.newest_bins)
+            and not any(day in silent for day in log.days)
+            for name, log in other.logs.items()
+            if name in self.logs and log.end > self.end
+        )
 
     def slides_from(self, before: "Census | None") -> list[str]:
         """The `logs` whose oldest edges have gone since then, as when a window moves."""

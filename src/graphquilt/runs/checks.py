@@ -685,10 +685,10 @@ def _staleness(
 
 def _may_doubt_the_end(tonight: Figures, before: Figures) -> bool:
     """Whether the other's newest rows may still be there, but are among tonight's strays."""
-    if not (tonight.census and tonight.census.end and before.census and before.census.end):
+    ours, theirs = tonight.census, before.census
+    if not (ours and ours.end and theirs and theirs.end):
         return False
-    end = before.census.end
-    return tonight.census.end < end and tonight.census.may_reach(end) and not lag(tonight, before)
+    return ours.end < theirs.end and ours.may_reach(theirs) and not lag(tonight, before)
 
 
 def _keeps_its_pace(log: Log, today: int) -> bool:
@@ -729,7 +729,7 @@ def lag(night: Figures, other: Figures) -> timedelta | None:
     """By how much the night's edges end before the other's, if they clearly do."""
     if not (night.census and other.census) or night.census.end is None or other.census.end is None:
         return None
-    lenient_end = night.census.lenient_end if night.census.may_reach(other.census.end) else None
+    lenient_end = night.census.lenient_end if night.census.may_reach(other.census) else None
     seconds = other.census.end - (lenient_end or night.census.end)
     return timedelta(seconds=seconds) if seconds > _SAME_END_SECONDS else None
 
