@@ -1,6 +1,7 @@
 """Runs of the toy pipeline on a real cluster, while its nodes fail."""
 
 import os
+import re
 import shutil
 import signal
 import socket
@@ -198,14 +199,22 @@ def test_status_doubts_a_replaced_store_while_nobody_can_count_its_copies(cli, c
     eventually(lambda: doubts_copies(cli.home), 30)
 
 
-def test_the_copies_on_a_stores_old_machine_are_not_counted_for_its_new_one(cli, cluster, gate, tmp_path):
+@pytest.mark.parametrize("changed", ["host", "port"])
+def test_the_copies_on_a_stores_old_machine_are_not_counted_for_its_new_one(
+    cli, cluster, gate, tmp_path, changed
+):
+    def move(entry):
+        if changed == "host":
+            return entry.replace("127.0.0.1", "127.0.0.2")
+        return re.sub(r"port = \d+", f"port = {local.take_base_ports(1)[0]}", entry)
+
     gate.touch()
     cli.run("a")
-    [port] = local.take_base_ports(1)
+    eventually(lambda: is_clear(cli))  # So the leader is at work.
     file = cli.home.description_file
-    edited = file.read_text().replace(
-        f"port = {cluster.description.node('store-0').port}\n", f"port = {port}\n"
-    )
+    entries = file.read_text().split("[[nodes]]")
+    edited = "[[nodes]]".join(move(entry) if '"store-0"' in entry else entry for entry in entries)
+    assert edited != file.read_text()
     shutil.copytree(cli.home.path, tmp_path / "moved", ignore=shutil.ignore_patterns("nodes", "locks"))
     (tmp_path / "moved" / file.name).write_text(edited)
     (tmp_path / "edited").write_text(edited)
@@ -214,8 +223,9 @@ def test_the_copies_on_a_stores_old_machine_are_not_counted_for_its_new_one(cli,
     try:
         operator = Mock(home=Home(cli.home.location))
         eventually(lambda: all(node.ready for node in cluster_status(operator.home).nodes))
-        time.sleep(4 * chores.REPAIR_SECONDS)
-        assert doubts_copies(operator.home) or is_sound(operator)
+        for _ in range(8):
+            time.sleep(chores.REPAIR_SECONDS)
+            assert doubts_copies(operator.home) or is_sound(operator)
         cluster.restart(*cluster.names("coordinator"))
         eventually(lambda: is_clear(operator))
         assert is_sound(operator)
