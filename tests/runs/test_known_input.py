@@ -835,3 +835,19 @@ def test_a_backfill_is_held_though_its_stray_dates_reach_last_night(
         censuses.append(orders_and_sellers(tmp_path, (ends, seconds), log(range(100 * day - 50, 100 * day))))
     assert censuses[-1].stray_times == 30
     assert states_of(nights, censuses) == ["published", state]
+
+
+@pytest.mark.parametrize("window", [30, 1000])
+@pytest.mark.parametrize(("last", "state"), [(37, "held"), (63, "published")], ids=["backfill", "next"])
+def test_strays_that_begin_at_once_hide_no_backfill_of_edges_that_recur(
+    nights, tmp_path, last, state, window
+):
+    censuses = []
+    for day in (62, last):
+        rows = np.append(
+            np.arange(100 * max(day - window, 0), 100 * day), 100 * np.arange(day, day + 30) + 50
+        )
+        table = log(rows, pairs=1000)
+        censuses.append(orders_and_sellers(tmp_path, table, table))
+    assert censuses[-1].lenient_end
+    assert states_of(nights, censuses) == ["published", state]

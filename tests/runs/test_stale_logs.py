@@ -344,3 +344,7 @@ def test_an_outdated_table_is_held(scene):
 @pytest.mark.parametrize("scene", SOUND)
 def test_a_sound_night_is_not_held(scene):
     assert [seed for seed in range(VARIATIONS) if scene(Shop(seed))] == []
+
+
+def test_a_row_that_two_tables_share_by_chance_makes_neither_an_old_copy():
+    assert not the_live_table_takes_rows_from_the_archive(Shop(177))

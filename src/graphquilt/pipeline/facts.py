@@ -235,9 +235,10 @@ class Census(Facts):
         silent = range(self.end // _DAY + 1, self.first_stray // _DAY)
         return all(
             (self.logs[name].has_newest_of(log) or not log.newest_bins)
+            and (log.start, log.rows) <= (self.logs[name].start, self.logs[name].rows)
             and not any(day in silent for day in log.days)
             for name, log in other.logs.items()
-            if name in self.logs and log.end > self.end
+            if name in self.logs and log.lenient_end > self.end
         )
 
     def slides_from(self, before: "Census | None") -> list[str]:

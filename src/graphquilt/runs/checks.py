@@ -642,7 +642,8 @@ def _lacks_rows(table: Log, former: Log, log: Log, before: Log) -> bool:
     lost = set(takewhile(lambda row: row not in kept, reversed(former.sample)))
     elsewhere = {row for other in log.tables if other is not table for row in other.sample}
     # Rows that have come back from another table, and are still in it, are those of an old copy.
-    has_moved = 2 * len(lost & elsewhere) > len(lost) and not (kept & elsewhere).difference(former.sample)
+    is_copy = 2 * len((kept & elsewhere).difference(former.sample)) > len(kept)
+    has_moved = 2 * len(lost & elsewhere) > len(lost) and not is_copy
     if not lost or kept.isdisjoint(former.sample):  # They are too few to show, or it may be a new table.
         return not has_moved and _has_an_earlier_end(log, before)
     return not has_moved
