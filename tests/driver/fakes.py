@@ -17,6 +17,7 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.runs.records import Cost, RunRecord
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.disk import Copies
 
 COST = Cost(started=1, seconds=1, cpu_seconds=1)
 
@@ -52,6 +53,9 @@ class MemoryBlobs(Blobs):
     def audit(self, refs, *, deep, quick=False):
         lost = self.lost(refs)
         return [0 if ref in lost else self.copies_found for ref in refs]
+
+    def examine(self, refs, *, deep=True, quick=False, without=()):
+        return [Copies(sound, corrupt=0) for sound in self.audit(refs, deep=deep, quick=quick)]
 
     def repair(self, refs, *, deep):
         if deep:
