@@ -72,6 +72,18 @@ Now they go back with the quiet nodes four hops away. Nearer ones will not do, s
 Seed 0 gives .098 too, and gave .088. So the takeover's score is back at the .47 of 3bd8dba, and the new items are still about .003 short of theirs. Online Retail's whole recall is .117 with both seeds, where it was .116 and .117, and Beauty's is still .141.
 Fresh runs are not affected. Steadying takes eight passes over a partition's arcs, and took four. The tests are in `tests/method/test_steadying.py`. The tables of 20 nights above were not measured again.
 
+A tester of that change, 80bc068, measured more. On planted communities, the takeover's score is lower than before it, but above that of 0.3.0:
+
+| `takeover.py`, the next night | 0.3.0 | de5b858, before it | 930dc39, after it |
+|---|---|---|---|
+| 6,000 shoppers | .130 | .239 | .165 |
+| 30,000 shoppers | .346 | .432 | .376 |
+
+| At 930dc39, after 20 nights of which every fourth is incremental | The cosine with night 0 | After the best rotation |
+|---|---|---|
+| Gowalla, unchanged | .9633 | .9636 |
+| A drifting market of 150,000 edges | .7889 | .7913 |
+
 **Open.** Vectors still wander slowly, and `test_rings_do_not_wander_while_the_input_stays_the_same` is expected to fail: after a week a ring member's cosine is .985.
 We tried more weight on a quiet node's old vector, in a market of 400,000 edges over 14 nights:
 
