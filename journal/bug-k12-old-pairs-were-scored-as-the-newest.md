@@ -11,10 +11,13 @@
 and counts as a known target. In a large graph the record is of a fixed sample of the nodes, and the night's draw is made among those.
 Last night's checksums would have needed no record, but cannot tell a row that moved from one that expired, and so would have left a dense window unscored.
 
-**The tests.** `test_a_pair_that_any_night_had_is_not_among_the_newest_though_its_older_row_is_gone` and the four after it, in `tests/pipeline/test_time.py`.
+**The tests.** `test_a_pair_is_not_among_the_newest_though_its_table_keeps_only_its_last_event` and those after it, in `tests/pipeline/test_time.py`.
 
 **The cost.** A run with times keeps 8 bytes an edge more, or 16 between nodes of one type, and at most 64 MiB. It writes 8 bytes more of scratch for each key of a split.
 Beyond 4 million rows, the same sample of the nodes takes turns to go without its newest edges, and there are fewer test edges than before if a night adds under 0.2% of the rows.
 Sources with 65,536 edges are not tested.
 
-After a night of 0.3, or if the record is lost, one night has no second score. The record then begins anew, and does not know a pair that had left the input by then.
+After a night of 0.3, or if the record is lost, one night has no second score.
+
+**Open.** The first fix kept the pairs of every night since the last fresh run, and so [kept erased ones](bug-k15-erased-pairs-stayed-in-the-record.md). The record is now of one night.
+A pair that leaves the input and returns is scored again: `test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest` is expected to fail.

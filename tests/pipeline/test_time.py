@@ -1,5 +1,6 @@
 """With a `time` column, the bias follows recent sales, and a query follows its source's latest edges."""
 
+import tracemalloc
 from itertools import pairwise
 
 import numpy as np
@@ -210,35 +211,92 @@ def pairs_in(events):
     return set(zip(*events[:2].tolist(), strict=True))
 
 
-@pytest.mark.parametrize(
-    ("rows", "window", "watched_rows"),
-    [(last_rows, 99, None), (np.copy, 6, None), (last_rows, 6, None), (last_rows, 6, 6000)],
-    ids=["last events", "a window", "both", "both in a large graph"],
-)
-def test_a_pair_that_any_night_had_is_not_among_the_newest_though_its_older_row_is_gone(
-    tmp_path, monkeypatch, rows, window, watched_rows
-):
-    if watched_rows:
-        monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", watched_rows)
-    nights, events, had = Nights(tmp_path), log(days=10, size=20_000), set()
+def repeats_among_the_newest(folder, rows, window):
+    """How many of the pairs that score four nights were in the night before, and how many in any earlier."""
+    nights, events = Nights(folder), log(days=10, size=20_000)
+    last, had, of_the_last, of_any = set(), set(), 0, 0
     for day in (6, 7, 8, 9):
         known = rows(events[:, (events[2] <= day) & (events[2] > day - window)])
         tested = newest_pairs(nights.next(dated(known), holdout_share=0.01, shards=1 + day % 2))
         assert len(tested) > 100
-        assert not tested & had
-        had |= pairs_in(known)
+        of_the_last += len(tested & last)
+        of_any += len(tested & had)
+        last = pairs_in(known)
+        had |= last
+    return of_the_last, of_any
 
 
-def test_the_record_of_pairs_stays_small_however_many_have_gone(tmp_path, monkeypatch):
+def test_a_pair_is_not_among_the_newest_though_its_table_keeps_only_its_last_event(tmp_path):
+    assert repeats_among_the_newest(tmp_path, last_rows, window=99) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("rows", "watched_rows"),
+    [(np.copy, None), (last_rows, None), (last_rows, 6000)],
+    ids=["every event", "last events", "in a large graph"],
+)
+def test_a_pair_that_last_night_had_is_not_among_the_newest_though_a_window_has_dropped_its_row(
+    tmp_path, monkeypatch, rows, watched_rows
+):
+    if watched_rows:
+        monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", watched_rows)
+    of_the_last, _ = repeats_among_the_newest(tmp_path, rows, window=6)
+    assert not of_the_last
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pair that left may have been erased")
+def test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest(tmp_path):
+    _, of_any = repeats_among_the_newest(tmp_path, np.copy, window=6)
+    assert not of_any
+
+
+@pytest.mark.parametrize("end", [0, 1], ids=["sources", "targets"])
+@pytest.mark.parametrize("last_erased_day", [9, 5], ids=["all their edges", "their older edges"])
+def test_erased_pairs_leave_the_record_of_pairs(tmp_path, end, last_erased_day):
+    events = log(days=10, size=5000)
+    kept = dated(events[:, (events[end] % 3 > 0) | (events[2] > last_erased_day)])
+    nights = Nights(tmp_path / "erased")
+    nights.next(dated(events))
+    erased, never_had = (
+        Unseen.read(done.blobs, done.published().manifest.unseen)
+        for done in (nights.next(kept), Nights(tmp_path / "never had").next(kept))
+    )
+    assert np.array_equal(erased.seen.entries, never_had.seen.entries)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would be scored if it returned")
+def test_an_erased_pair_that_was_sampled_and_had_to_be_trained_on_leaves_no_ticket(tmp_path):
+    nights, edges, loners = Nights(tmp_path), table(log(size=5000)[:2]), np.arange(10_000, 10_300)
+    nights.next(edges, table([loners, loners]))
+    erased, never_had = (
+        Unseen.read(done.blobs, done.published().manifest.unseen)
+        for done in (nights.next(edges), Nights(tmp_path / "never had").next(edges))
+    )
+    assert np.array_equal(erased.exceptions, never_had.exceptions)
+
+
+def test_the_record_of_pairs_stays_small_if_the_watched_nodes_have_many(tmp_path, monkeypatch):
     monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", 1000)
     spec = prepare(write_graph(tmp_path / "graph", dated(log(size=1000))), tmp_path / "blobs")[0]
-    rng, record, had = np.random.default_rng(0), seen.Seen.nothing(), []
-    for _ in range(30):
-        had.append(seen.entries(*rng.integers(0, 2**62, (3, 1000))))
-        record = record.after_tonight(spec, seen.Entries(had[-1]), record.watched_tonight(spec))
+    rng = np.random.default_rng(0)
+    had = seen.entries(*rng.integers(0, 2**62, (3, 30_000)))
+    record = seen.Seen.nothing().after_tonight(spec, seen.Entries(had), seen.LOTS)
     assert len(record.entries) <= 2000
-    assert record.may_include(np.concatenate(had)).all()
+    assert record.may_include(had).all()
     assert not record.may_include(seen.entries(*rng.integers(0, 2**62, (3, 1000)))).all()
+
+
+def test_making_the_record_of_pairs_takes_little_more_than_twice_its_size(tmp_path):
+    spec = prepare(write_graph(tmp_path / "graph", dated(log(size=1000))), tmp_path / "blobs")[0]
+    entries = np.random.default_rng(0).integers(0, 2**63, 200_000)
+    before = seen.Seen(seen.LOTS, np.sort(entries))
+    tracemalloc.start()
+    try:
+        before.after_tonight(spec, seen.Entries(entries), seen.LOTS)
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak < 2.5 * entries.nbytes
 
 
 def test_a_friendship_that_is_renewed_from_its_other_end_is_not_among_the_newest(tmp_path):

@@ -1,9 +1,12 @@
-"""Remembering the pairs that earlier nights had, so that none is taken for one of tonight's newest edges.
+"""Remembering the pairs that last night had, so that none is taken for one of tonight's newest edges.
 
 A row's time does not show that. A table may have one row for each pair, with the time of its last event, and
 a sliding window may have dropped a pair's older row. So each run with times hands the next a hash of every
-edge that a *watched* node has had since the last fresh run. A small graph has all its nodes watched. In a
-large one, a hash of the key chooses as many as keep the record small.
+edge that a *watched* node has in its input. A small graph has all its nodes watched. In a large one, a hash
+of the key chooses as many as keep the record small.
+
+Nothing of an earlier record is handed on. Anyone can test a guess against these hashes, and a pair that has
+left the input may have been erased.
 """
 
 import math
@@ -19,7 +22,7 @@ _BITS_OF_THE_PAIR = 39
 LOTS = 1 << 63 - _BITS_OF_THE_PAIR
 _WATCHED_ROWS = 1 << 22
 _WATCHED_ROWS_PER_GIB = 1 << 21
-"""One task merges the record, and takes up to 100 bytes for each."""
+"""One task sorts the record, beside last night's."""
 _HUB = 1 << 16
 """A node with so many edges has one entry that stands for every pair, and so is never tested."""
 
@@ -43,12 +46,20 @@ def _for_every_pair(entries: I64) -> I64:
     return entries >> _BITS_OF_THE_PAIR << _BITS_OF_THE_PAIR
 
 
+def _distinct(entries: I64) -> I64:
+    """In ascending order. The hash table of `np.unique` would take several times the memory."""
+    entries = np.sort(entries)
+    is_first = np.ones(len(entries), np.bool_)
+    is_first[1:] = entries[1:] != entries[:-1]
+    return entries[is_first]
+
+
 class Entries(Columns):
     entries: I64
 
     @classmethod
     def of(cls, entries: I64, degrees_of_sources: F32) -> Self:
-        return cls(np.unique(np.where(degrees_of_sources < _HUB, entries, _for_every_pair(entries))))
+        return cls(_distinct(np.where(degrees_of_sources < _HUB, entries, _for_every_pair(entries))))
 
 
 class Seen(NamedTuple):
@@ -66,12 +77,13 @@ class Seen(NamedTuple):
         return min(affordable, self.watched or LOTS)
 
     def after_tonight(self, spec: RunSpec, tonight: Entries, watched: int) -> Self:
-        """If the edges that have gone make the record too long, fewer nodes are watched from now on."""
-        entries = np.union1d(self.entries, tonight.entries)
+        """If the watched nodes have too many edges, fewer are watched from now on."""
+        entries = _distinct(tonight.entries)
         most = 2 * _watched_rows(spec)  # An edge between two nodes of one type has two entries.
         if len(entries) > most:
             watched = min(watched, int(entries[most]) >> _BITS_OF_THE_PAIR)
-        return type(self)(watched, entries[entries >> _BITS_OF_THE_PAIR < watched])
+            entries = entries[: np.searchsorted(entries, watched << _BITS_OF_THE_PAIR)]
+        return type(self)(watched, entries)
 
     def may_include(self, entries: I64) -> Mask:
         is_unwatched = entries >> _BITS_OF_THE_PAIR >= self.watched
