@@ -14,3 +14,5 @@
 
 **Found later,** by a tester who tried to break the fix. A header that both renamed and reordered its columns passed, since only one column was searched. All are now: `test_a_second_header_may_both_reorder_and_rename`.
 That in turn refused sound rows which had the names only in columns that are not read. One must now be in a column that is: `test_columns_that_are_not_read_may_hold_the_names_of_those_that_are`.
+That missed a header whose read columns had all moved, and searched a wide table once for each column. Now any of the header's names in a column that is read makes a row suspect, and the search ends when none is left:
+`test_a_second_header_may_move_every_column_that_is_read`, `test_a_wide_table_is_not_searched_for_a_header_once_for_each_column`.

@@ -11,3 +11,5 @@
 **The test.** `test_a_stream_keeps_its_rows_when_the_snapshot_is_taken_again`.
 
 **The cost.** Those rows stay in memory until `embed` returns, as a table's do.
+
+**Found later,** by a tester who tried to break the fix. In Python 3.11 all streams shared the lock of one `cached_property`, so a slow one held up other threads: `test_a_slow_stream_holds_up_no_other_threads`.

@@ -27,3 +27,13 @@ An export that has not begun still gets its place, even if a later run wants tha
 **The test.** `test_no_leader_claims_again_a_place_that_was_emptied_after_its_client_began`.
 
 **The cost.** One more field and one more commit. A writer that is killed between its claim and that commit counts as not begun.
+
+## A leader that waited with the claim in hand
+
+**Who found it.** Another tester of the fixes.
+
+**How it showed.** With the only worker down, `promote` wrote the export alone, and the place was emptied. The worker came back, and the old run was written there again.
+
+**The cause.** The leader had decided to claim the place before the client did, and had waited for a worker ever since.
+
+**The fix.** While it waits, it looks twice a second whether the export is still open and unclaimed. The test is `test_a_leader_that_waits_for_a_worker_drops_its_claim_once_the_client_has_written`.

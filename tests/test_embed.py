@@ -5,6 +5,7 @@ import os
 import pty
 import subprocess
 import sys
+import threading
 from contextlib import suppress
 
 import nbclient
@@ -15,6 +16,7 @@ import pytest
 
 import graphquilt
 from graphquilt.errors import UnavailableError
+from graphquilt.inputs.table_formats import rereadable
 from graphquilt.runs import submission
 from graphquilt.runs.pipeline_loader import load_pipeline
 
@@ -127,3 +129,16 @@ def test_a_stream_keeps_its_rows_when_the_snapshot_is_taken_again(monkeypatch, d
     stream = pa.table(ORDERS[:120]).to_reader()
     with graphquilt.embed([described(stream), ORDERS[120:]], progress=False) as run:
         assert run.types["shopper"].nodes == 60
+
+
+def test_a_slow_stream_holds_up_no_other_threads():
+    def batches():
+        other = threading.Thread(target=pa.table, args=[rereadable(table.to_reader())])
+        other.start()
+        other.join(20)
+        finished.append(not other.is_alive())
+        yield from table.to_batches()
+
+    table, finished = pa.table({"src": [1], "dst": [2]}), []
+    assert pa.table(rereadable(pa.RecordBatchReader.from_batches(table.schema, batches()))) == table
+    assert finished == [True]

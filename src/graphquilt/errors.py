@@ -47,7 +47,8 @@ def describe(error: BaseException) -> str:
 
 def is_the_machines(error: Exception) -> bool:
     """Whether a disk has failed, say. Libraries that are written in Rust give the number only in words."""
-    in_words = re.search(r"\(os error (\d{1,3})\)", str(error))
+    quotes_data = isinstance(error, ValueError)
+    in_words = None if quotes_data else re.search(r"\(os error (\d{1,3})\)", str(error))
     return (int(in_words[1]) if in_words else getattr(error, "errno", None)) in _MACHINE_ERRORS
 
 

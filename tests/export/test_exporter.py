@@ -21,7 +21,7 @@ from graphquilt.runs import retention
 from graphquilt.runs.exporting import client
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.exporter import end_due, in_this_process
-from graphquilt.runs.exporting.records import Exports
+from graphquilt.runs.exporting.records import Exports, NotDueError
 from graphquilt.runs.ledger import LEADER, Ledger
 from tests.driver.test_chores import Workers
 from tests.export.looking import contents, exported_run
@@ -455,6 +455,24 @@ def test_a_manifest_that_cannot_be_read_keeps_no_later_export_from_being_written
     fleet.request("new", tmp_path / "place")
     fleet.end_due()
     assert (fleet.exports.latest(old).state, exported_run(tmp_path / "place")) == ("failed", "new")
+
+
+def test_a_leader_that_waits_for_a_worker_drops_its_claim_once_the_client_has_written(
+    fleet, tmp_path, monkeypatch
+):
+    def with_no_worker(waiting):
+        ExportClient(fleet.ledger, fleet.blobs, print, has_fleet=False).wait(export)
+        with pytest.raises(NotDueError) as dropped:
+            chores.export_while_due(workers, waiting)
+        raise dropped.value
+
+    export = fleet.request("mon", tmp_path / "place")
+    monkeypatch.setattr(chores, "PATIENCE_SECONDS", 20)
+    workers = Mock(
+        engine=Workers(tmp_path), ledger=fleet.ledger, code_version="toy", catalog="", directions=""
+    )
+    end_due(fleet.ledger, fleet.blobs, with_no_worker, fleet.elect())
+    assert fleet.exports.latest(export).state == "complete"
 
 
 def test_no_leader_claims_again_a_place_that_was_emptied_after_its_client_began(fleet, tmp_path, monkeypatch):

@@ -3,10 +3,12 @@
 import json
 import os
 from datetime import UTC, date, datetime
+from unittest import mock
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 from deltalake import write_deltalake
 from pyiceberg.catalog import load_catalog
@@ -196,6 +198,25 @@ def test_a_second_header_is_known_by_the_columns_that_are_read(graph, pairs_of, 
 def test_a_second_header_may_both_reorder_and_rename(graph, pairs_of):
     with pytest.raises(BadInputError, match="header appears again"):
         pairs_of(write(graph / "a.csv", "qty,src,dst\n1,2,3\nsrc,dst,quantity\n3,4,5\n"))
+
+
+def test_a_second_header_may_move_every_column_that_is_read(graph, pairs_of):
+    with pytest.raises(BadInputError, match="header appears again"):
+        pairs_of(write(graph / "a.csv", "src,dst,land,device\n1,2,DE,ios\nland,device,src,dst\nFR,web,3,4\n"))
+
+
+def test_a_wide_table_is_not_searched_for_a_header_once_for_each_column(graph, blobs, monkeypatch):
+    monkeypatch.setattr(pc, "is_in", searches := mock.Mock(wraps=pc.is_in))
+    lines = ["id", *(f"feature{number}" for number in range(100))], ["7"] * 101
+    write(graph / "nodes/a.csv", "\n".join(map(",".join, lines)))
+    write(graph / "edges/a.csv", "src,dst\n7,8\n")
+    take_snapshot(str(graph), blobs, "run", InputSettings())
+    assert searches.call_count < 100
+
+
+def test_a_bad_row_that_tells_of_a_failure_is_still_bad_input(graph, pairs_of):
+    with pytest.raises(BadInputError):
+        pairs_of(write(graph / "a.csv", "src,dst\n1,2\n3,4,timed out (os error 110)\n"))
 
 
 def test_columns_that_are_not_read_may_hold_the_names_of_those_that_are(graph, pairs_of):

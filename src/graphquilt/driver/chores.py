@@ -45,6 +45,8 @@ def export_while_due(fleet: Fleet, tasks: "Sequence[ExportTask]") -> "list[Writt
     def watch() -> None:
         for task in tasks[:1]:
             exports.require_due_at(task.place, task.claim.run_id)
+            if task.action == "claim":
+                exports.require_unclaimed_at(task.place, task.claim.run_id)
 
     return export(fleet, tasks, watch)
 

@@ -11,7 +11,6 @@ from collections.abc import Iterable, Iterator, Mapping, Sized
 from contextlib import contextmanager
 from dataclasses import replace
 from datetime import datetime
-from functools import cached_property
 from pathlib import Path, PurePosixPath
 from typing import Any, get_args
 from urllib.parse import unquote
@@ -170,14 +169,11 @@ class _KeptStream:
     """A stream gives its rows only once, and a snapshot may have to be taken again."""
 
     def __init__(self, stream: InMemory) -> None:
-        self._stream = stream
-
-    @cached_property
-    def _table(self) -> pa.Table:
-        return pa.table(self._stream)
+        self._rows = stream
 
     def __arrow_c_stream__(self, requested_schema: Any = None) -> object:
-        return self._table.__arrow_c_stream__(requested_schema)
+        self._rows = pa.table(self._rows)
+        return self._rows.__arrow_c_stream__(requested_schema)
 
 
 def rereadable(given: Any) -> Any:

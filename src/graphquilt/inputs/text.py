@@ -318,8 +318,10 @@ def _refuse_second_header(name: str, table: pa.Table, unread: set[str]) -> None:
     telling = read if len(read) > 1 else named  # One name alone may well be an id.
     if not telling:
         return
-    suspects = _rows_with(table, telling, among=read or named)
+    suspects = _rows_with(table, named, among=read or named)
     for column in telling:
+        if not len(suspects):
+            return
         suspects = _rows_with(suspects, [column], among=table.column_names)
     for row in suspects.to_pylist():
         fields = {(field or b"").decode(errors="replace") for field in row.values()}

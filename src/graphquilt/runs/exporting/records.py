@@ -133,6 +133,12 @@ class Exports:
         if run.rolled_back and not any(export.is_due(run) for export in there):
             raise NotDueError(f"run {run.id} was rolled back")
 
+    def require_unclaimed_at(self, place: str, run_id: str) -> None:
+        """A client may have written there meanwhile, and the place may have been emptied since."""
+        there = (export for export in self.all(self._ledger.run(run_id)) if export.options.place == place)
+        if not any(export.state in OPEN and not export.client_has_claimed for export in there):
+            raise NotDueError(f"{place} needs no claim of the leader's any more")
+
     def due(self) -> list[tuple[ExportRecord, RunRecord]]:
         """The open exports that can be written now, each with its run."""
         found = []
