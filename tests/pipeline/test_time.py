@@ -279,11 +279,11 @@ def test_the_record_of_pairs_stays_small_if_the_watched_nodes_have_many(tmp_path
     monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", 1000)
     spec = prepare(write_graph(tmp_path / "graph", dated(log(size=1000))), tmp_path / "blobs")[0]
     rng = np.random.default_rng(0)
-    had = seen.entries(*rng.integers(0, 2**62, (3, 30_000)))
+    had = seen.entries(*rng.integers(0, 2**62, (2, 30_000)))
     record = seen.Seen.nothing().after_tonight(spec, seen.Entries(had), seen.LOTS)
     assert len(record.entries) <= 2000
     assert record.may_include(had).all()
-    assert not record.may_include(seen.entries(*rng.integers(0, 2**62, (3, 1000)))).all()
+    assert not record.may_include(seen.entries(*rng.integers(0, 2**62, (2, 1000)))).all()
 
 
 def test_making_the_record_of_pairs_takes_little_more_than_twice_its_size(tmp_path):
@@ -306,12 +306,23 @@ def test_a_friendship_that_is_renewed_from_its_other_end_is_not_among_the_newest
     assert holdout(nights.next(dated(events, "knows", "shopper", "shopper"))).newest.edges == 0
 
 
+@pytest.mark.parametrize("reverse", [False, True], ids=["the same way", "the other way"])
+def test_a_pair_that_is_renewed_in_another_relation_is_not_among_the_newest(tmp_path, reverse):
+    nights, events = Nights(tmp_path), last_rows(log(days=10, size=10_000))
+    nights.next(dated(events, "viewed"))
+    is_renewed = np.arange(events.shape[1]) % 5 == 0
+    events[2, is_renewed] = 10
+    renewed = events[:, is_renewed]
+    new = dated(renewed[[1, 0, 2]], "sold_to", "product", "shopper") if reverse else dated(renewed, "bought")
+    assert holdout(nights.next(dated(events[:, ~is_renewed], "viewed"), new)).newest.edges == 0
+
+
 def test_a_hubs_pairs_are_not_remembered_and_it_is_not_tested(tmp_path, monkeypatch):
     monkeypatch.setattr("graphquilt.pipeline.index.seen._HUB", 1)
     nights, events = Nights(tmp_path), log(days=10, size=20_000)
     before = events[:, events[2] < 9]
     done = nights.next(dated(before))
-    assert len(Unseen.read(done.blobs, done.published().manifest.unseen).seen.entries) <= SHOPPERS
+    assert len(Unseen.read(done.blobs, done.published().manifest.unseen).seen.entries) <= SHOPPERS + PRODUCTS
     assert not newest_pairs(nights.next(dated(last_rows(events))))
 
 

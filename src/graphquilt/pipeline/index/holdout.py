@@ -129,15 +129,13 @@ class SplitGraph(NamedTuple):
     targets: I32
     keys: I64
     """A hash of each node's key. This is empty if the graph has no times."""
-    names: I64
-    """A hash of each relation's name."""
 
     def test_edges(self, rows: I32 | I64, tickets: I64, held_out: Mask) -> TestEdges:
         """There is a ticket for each of the rows, and `held_out` is of all the edges."""
         return self._test_edges(rows, tickets, held_out).merged()
 
     def newest_edges(self, rows: I64, tickets: I64, held_out: Mask) -> NewestEdges:
-        entries = self._entries(self.sources[rows], self.relations[rows], self.targets[rows])
+        entries = seen.entries(self.keys[self.sources[rows]], self.keys[self.targets[rows]])
         return NewestEdges(**vars(self._test_edges(rows, tickets, held_out)), entries=entries).merged()
 
     def _test_edges(self, rows: I32 | I64, tickets: I64, held_out: Mask) -> TestEdges:
@@ -150,13 +148,13 @@ class SplitGraph(NamedTuple):
             repeats=np.ones(len(rows), np.int64),
         )
 
-    def _entries(self, sources: I32, relations: I32, targets: I32) -> I64:
-        return seen.entries(self.keys[sources], self.names[relations], self.keys[targets])
-
     def entries(self, watched: Mask) -> Entries:
-        """Those of all the edges of the `watched` nodes."""
-        sources, relations, targets = self._edges_of(watched, np.ones(len(self.sources), np.bool_))
-        return Entries.of(self._entries(sources, relations, targets), handles.degrees(self.nodes)[sources])
+        """Those of all the pairs of the `watched` nodes, from whichever end."""
+        forward, backward = take(watched, self.sources), take(watched, self.targets)
+        nodes = np.append(self.sources[forward], self.targets[backward])
+        others = np.append(self.targets[forward], self.sources[backward])
+        entries = seen.entries(self.keys[nodes], self.keys[others])
+        return Entries.of(entries, handles.degrees(self.nodes)[nodes])
 
     def _edges_of(self, nodes: Mask, among: Mask) -> tuple[I32, I32, I32]:
         """Sources, relations and targets. Between two nodes of one type, an edge counts from either end."""

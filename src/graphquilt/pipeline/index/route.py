@@ -95,7 +95,6 @@ def split_graph(edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, 
         relations=take(codes, edges.relations),
         targets=edges.targets,
         keys=edges.keys,
-        names=np.array([derive(name) for name in labels.relations_with_edges], np.int64),
     )
 
 

@@ -2,7 +2,7 @@
 
 A row's time does not show that. A table may have one row for each pair, with the time of its last event, and
 a sliding window may have dropped a pair's older row. So each run with times hands the next a hash of every
-edge that a *watched* node has in its input. A small graph has all its nodes watched. In a large one, a hash
+pair that a *watched* node has in its input. A small graph has all its nodes watched. In a large one, a hash
 of the key chooses as many as keep the record small.
 
 Nothing of an earlier record is handed on. Anyone can test a guess against these hashes, and a pair that has
@@ -32,9 +32,9 @@ def lots(keys: I64) -> I64:
     return hashes(derive("watched"), keys) >> _BITS_OF_THE_PAIR
 
 
-def entries(sources: I64, relations: I64, targets: I64) -> I64:
-    """From the hashes of the ends' keys and of the relations' names. They sort by their sources' lots."""
-    pairs = hashes(0, hashes(0, sources ^ relations) ^ targets)
+def entries(sources: I64, targets: I64) -> I64:
+    """From the hashes of the ends' keys, whatever relation joins them. They sort by their sources' lots."""
+    pairs = hashes(0, hashes(0, sources) ^ targets)
     return lots(sources) << _BITS_OF_THE_PAIR | pairs % (1 << _BITS_OF_THE_PAIR)
 
 
@@ -79,7 +79,7 @@ class Seen(NamedTuple):
     def after_tonight(self, spec: RunSpec, tonight: Entries, watched: int) -> Self:
         """If the watched nodes have too many edges, fewer are watched from now on."""
         entries = _distinct(tonight.entries)
-        most = 2 * _watched_rows(spec)  # An edge between two nodes of one type has two entries.
+        most = 2 * _watched_rows(spec)  # An edge has an entry for each end.
         if len(entries) > most:
             watched = min(watched, int(entries[most]) >> _BITS_OF_THE_PAIR)
             entries = entries[: np.searchsorted(entries, watched << _BITS_OF_THE_PAIR)]
