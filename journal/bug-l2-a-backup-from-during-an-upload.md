@@ -28,3 +28,6 @@ A run's snapshot from such a moment is still freed. Repeating the command takes 
 
 **The cost.** A killed upload's blobs stay while any store is away. Each listing for repair asks the stores once more.
 A part of 0.3 has no such blob, so one that is not found is not missed. That includes one whose holders have both stopped being likely, because many stores were added at once. A repeated upload writes it again.
+
+**Found later,** by another such tester. One paused store held up `upload` and `graphs --remove` for 95 s, only to keep the space. The stores are now pinged first: `test_a_paused_store_is_not_waited_for_only_to_keep_a_space`.
+A leader of 0.3 does not repair this blob. So if a store is replaced under one, `verify` fails for it until the leader is upgraded, or the upload is repeated.

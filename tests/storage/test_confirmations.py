@@ -1,5 +1,6 @@
 """The small blob which shows a restored catalog that an upload was finished after its backup."""
 
+import time
 from contextlib import closing
 
 import pytest
@@ -37,6 +38,14 @@ def test_a_graph_is_spared_while_the_stores_that_may_confirm_it_are_away(stores,
     for node in away:
         node.restart()
     eventually(lambda: graphs.confirmed_later(set(notes), notes) == {confirmation.space})
+
+
+def test_a_paused_store_is_not_waited_for_only_to_keep_a_space(stores, catalog):
+    notes = {"graph-6-killed-0-0": BEGUN}
+    stores.nodes[0].pause()
+    began = time.monotonic()
+    assert StoredGraphs(catalog, stores.client()).confirmed_later(set(notes), notes) == set(notes)
+    assert time.monotonic() - began < 45
 
 
 def test_a_confirmation_is_repaired_and_one_that_never_was_is_not_missed(stores, catalog, confirmation):

@@ -38,6 +38,7 @@ LAST_USE = "graph-used"
 """The commit that queues a run of a stored graph writes this key, and a removal expects it unchanged."""
 _KEYS = "graphs/"
 _WRITE_TRIES = 3
+_PING_SECONDS = 5
 _PARTS_DELETED_AT_ONCE = 99
 
 
@@ -203,6 +204,8 @@ class StoredGraphs:
         A store that does not answer may have the proof of that.
         """
         begun = [space for space in spaces if space.startswith(SPACE_PREFIX) and notes.get(space) == BEGUN]
+        if not begun or self._blobs.unreachable(_PING_SECONDS):
+            return set(begun)
         refs = [_confirmation(space).ref for space in begun]
         found = self._blobs.examine(refs, deep=False)
         unfound = [ref for ref, copies in zip(refs, found, strict=True) if not any(copies)]
