@@ -17,3 +17,4 @@ and `test_disks_are_compared_at_the_last_revision_that_both_have`.
 
 **The cost.** Two files, and up to 30 kB in a report and in a read every five seconds. 0.3 ignores them.
 A member that was passed over can no longer make a quorum with just one restored member, until it has joined the catalog once.
+[f16](bug-f16-a-disk-that-only-lagged-was-kept-out.md) and [f17](bug-f17-only-the-restored-disk-knew.md) have changed both who notes it, and that cost.

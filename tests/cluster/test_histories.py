@@ -76,6 +76,41 @@ def test_a_disk_that_was_passed_over_gives_way_though_it_seems_only_to_lag(membe
     assert_that_it_gives_way(members)
 
 
+def restore_one_and_cut_the_power(cluster: LocalCluster) -> None:
+    cluster.kill(C)
+    write(cluster, "while it was away", through=A)
+    cluster.back_up(A)
+    cluster.kill(A)
+    cluster.restore(A)
+    cluster.start(A)
+    await_reason(cluster, A, "cluster resume")
+    starting.resume(cluster.home)
+    commit(cluster, "after the restore", times=1, noted_by=(A, B))
+    disks = [disk_of(cluster, name) for name in (A, B)]
+    eventually(lambda: all(disk.passed_over(disk.slot()) == [C] for disk in disks))
+    cluster.kill(A, B)
+
+
+def test_a_disk_that_was_passed_over_gives_way_to_the_sound_one_beside_a_restored_one(
+    members: LocalCluster,
+) -> None:
+    restore_one_and_cut_the_power(members)
+    members.start(B, C)
+    await_reason(members, C, "a restore has parted")
+    members.start(A)
+    assert_whole(members, {"while it was away", "after the restore"})
+
+
+def test_an_operator_may_let_a_disk_that_was_passed_over_make_a_quorum(members: LocalCluster) -> None:
+    restore_one_and_cut_the_power(members)
+    members.start(A, C)
+    for name in (A, C):
+        await_reason(members, name, "a restore has parted")
+    starting.resume(members.home)
+    members.start(B)
+    assert_whole(members, {"while it was away", "after the restore"})
+
+
 @pytest.mark.parametrize(
     ("earlier", "expected"),
     [

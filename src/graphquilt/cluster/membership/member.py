@@ -40,6 +40,8 @@ _COMPARISONS = 3
 _TAKE_BACK_SECONDS = 60
 _ERA_KEY = "era"
 """It changes whenever the catalog goes on in doubt. A disk of another era may have what was lost then."""
+_BY_A_COPY = "restored"
+"""Every member keeps out one that was passed over in this way. After a mere doubt, its vote is worth more."""
 
 _CATCHING_UP = "its copy to catch up"
 _WITNESSES = "its witnesses to hear of its new copy"
@@ -360,11 +362,10 @@ class Member:
 
     def _note_position(self, slot: str) -> None:
         position = restarts.position(self._me)
-        if self.disk.has_mark(slot, "restored"):  # After a mere doubt, their votes are worth more.
-            away = self._me.unreachable_peers()
-            self.disk.record_passed_over(
-                slot, [name for name in away if self._me.has(_passed_over_key(name))]
-            )
+        away = self._me.unreachable_peers()
+        self.disk.record_passed_over(
+            slot, [name for name in away if self._me.get(_passed_over_key(name)) == _BY_A_COPY]
+        )
         self.disk.record_position(slot, position)
         for other in SLOTS.keys() - {slot}:
             if self.disk.has_mark(other, "later"):
@@ -374,8 +375,9 @@ class Member:
         """A member that the catalog went on without, though in doubt, never deletes the disk that it had."""
         if (passed_over := self.disk.doubt()) is not None:
             self._me.put(_ERA_KEY, secrets.token_hex(8))
+            how = _BY_A_COPY if self.disk.has_mark(slot, "restored") else ""
             for name in passed_over:
-                self._me.put(_passed_over_key(name))
+                self._me.put(_passed_over_key(name), how or self._me.get(_passed_over_key(name)))
             self.disk.forget_doubt()
         self.disk.record_era(slot, self._me.get(_ERA_KEY))
         if self._me.has(key := _passed_over_key(self._node.name)):

@@ -11,6 +11,7 @@ import threading
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from ipaddress import IPv6Address
 from typing import Final
 
 import httpx
@@ -135,7 +136,8 @@ class Moves:
 
 
 def _nowhere(identity: Identity) -> str:
-    return f"https://{identity.id}.invalid:1"
+    """An address whose packets are discarded (RFC 6666). A joining etcd would wait for a name to resolve."""
+    return f"https://[{IPv6Address('100::') + int(identity.id)}]:1"
 
 
 def _messages(chunks: Iterable[bytes]) -> Iterator[bytes]:

@@ -30,8 +30,8 @@ ITS_OWN_CATALOG: Final = (
     "put back the other members' folders too, or move this one's `catalog` folder aside"
 )
 _ITS_OWN_HISTORY: Final = (
-    "most members to go on without it, since a restore has parted its disk's history from another's: "
-    "start them, or put back their folders too"
+    "most members to go on without it, since a restore has parted its disk's history from another's, "
+    "or may have: start them, or put back their folders too. If they are lost, see the runbook"
 )
 PERMIT_PATH: Final = "/permit"
 _PERMISSION_SECONDS: Final = 10.0
@@ -193,17 +193,23 @@ class Starter:
             return []
         own, catalog = self._disk.position(slot), self._disk.catalog(slot)
         passed_over = self._disk.passed_over(slot)
+        same = [each for each in answers.values() if each.catalog_id == catalog]
+        suspected = {*passed_over, *(name for each in same for name in each.catalog_passed_over)}
+        trusted = {self._name, *(each.name for each in same if each.catalog_disk != "empty")} - suspected
+        is_last_resort = self.permission == "resume" and len(trusted) < majority_of(len(self._members))
 
         def has_parted(other: NodeReport) -> bool:
             """One that was passed over may seem only to lag, and yet have a log that Raft would prefer."""
             its = other.catalog_position
+            if is_last_resort:
+                return own.contradicts(its)
             return (
                 own.contradicts(its)
                 or (other.name in passed_over and its.lacks_restart_of(own))
                 or (self._name in other.catalog_passed_over and own.lacks_restart_of(its))
             )
 
-        return [each.name for each in answers.values() if each.catalog_id == catalog and has_parted(each)]
+        return [each.name for each in same if has_parted(each)]
 
     def _objection_to_rivals(self, answers: Mapping[str, NodeReport]) -> str | None:
         """Raft would mix two histories. So only that of most disks runs, once the other has stopped."""
