@@ -8,6 +8,7 @@
 
 **Fix.** Each user has a lock that nobody else can open. After three minutes a process compiles without it, since the holder may be paused.
 
-**Test.** `test_nobody_else_can_take_the_lock_for_compiling_and_a_paused_holder_is_passed`.
+**Test.** `test_nobody_else_can_take_the_lock_for_compiling_and_a_paused_holder_is_passed`, `test_kernels_are_loaded_although_a_paused_process_has_the_lock`.
 
 **Cost.** Where compiling takes over three minutes, processes repeat each other's work.
+A run's deadline does not cut this wait, or the compiling, short: beside a paused holder, on a busy machine, one of 30 s was published after 414.

@@ -138,6 +138,30 @@ None was rerun. Each had six cores, and no other check was put on them. *Load* i
 
 No history here met `kill_all` or `kill_all_but_one_returns`, so the known issue of (6) and (8) was not tried again. Ray, `--harsh`, `--old`, `nights.py` and the scenes were not repeated.
 
+## At de5b858
+
+A new tester recorded these, and none was rerun. Those with * shared their cores, at a load of 60 to 150.
+
+| History | Faults | Runs | What broke |
+|---|---|---|---|
+| Plain, seeds 0 to 5 | 151 | 414 | Nothing |
+| `blackhole:etcd_leader` three times, seed 812 | 3 | 11 | Nothing |
+| Plain, seeds 814 and 815, of only 5 and 4 minutes | 13 | 40 | Nothing |
+| `--harsh`, seed 811 | 9 | 40 | Nothing |
+| `--old` from 0.3.0, seed 813 | 8 | 20 | Nothing |
+| tests/faults: Dask, and Ray, seed 1 | 32 | 20 | Nothing |
+| tests/faults with `--mishaps`: a folder, seed 2 * | 20 | 27 | Nothing |
+| tests/faults with `--nightly`: a bucket, seed 3 * | 7 | 5 | **Four rules** (10) |
+| tests/faults with `--nightly`: a cluster, seed 4, with a power cut * | 13 | 10 | Nothing |
+| `nights.py`, seed 1 * | | 46 | Nothing |
+| Two scenes of the tester's own * | 46 | 82 | Four checks of P90 in the first, by a mistake in the scene |
+
+10. `runs_finish_unaided` broke on [h4](bug-h4-corrupt-scratch-again-and-again.md), and the recorder killed that night. The later nights then continued an earlier run than the checker assumed, which broke three rules of bits.
+    A calm chain without that night gives the digests that were seen.
+
+The known issues were shown again too. No rule checked P13, P15, P33, P41, P44, P64, P76, P85, P88, P92 or P93.
+At 68f28c2, 160 of the review's 163 scripts held, and g7, r19 and x7 could not set their scenes.
+
 ## What changed in the checkers
 
 - **One rule follows a change of the interface.** A `run` may exit with 3 and leave no export if it says that its run was rolled back, and a rollback to an earlier run can have left it.

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -125,6 +126,29 @@ def test_nobody_else_can_take_the_lock_for_compiling_and_a_paused_holder_is_pass
         compiling._turn_to_compile(str(tmp_path)) as second,
     ):
         assert (first, second) == (True, False)
+    assert [file.stat().st_mode & 0o077 for file in tmp_path.iterdir()] == [0]
+
+
+def test_kernels_are_loaded_although_a_paused_process_has_the_lock(tmp_path, monkeypatch):
+    assert compiling._LOCK_SECONDS <= 180
+    monkeypatch.setattr(compiling, "_LOCK_SECONDS", 0.2)
+    monkeypatch.setattr(compiling, "_compile_in_helpers", helpers := Mock())
+    loaded = []
+
+    class Missing:
+        @property
+        def compiled(self):
+            loaded.append(self)
+            return Mock(stats=Mock(cache_misses=1, cache_path=str(tmp_path)))
+
+    monkeypatch.setattr(compiling, "_kernels", [Missing(), Missing(), Missing()])
+    umask = os.umask(0)
+    try:
+        with compiling._turn_to_compile(str(tmp_path)):
+            compiling.load_kernels()
+    finally:
+        os.umask(umask)
+    assert (len(loaded), helpers.called) == (3, False)
     assert [file.stat().st_mode & 0o077 for file in tmp_path.iterdir()] == [0]
 
 
