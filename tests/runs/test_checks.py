@@ -4,7 +4,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from graphquilt.pipeline.facts import Census, DistinctEdges, Recall, Renamed, Survivors
+from graphquilt.pipeline.facts import Census, DistinctEdges, Log, Recall, Renamed, Survivors
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings
 
@@ -236,6 +236,16 @@ def test_refreshes_have_the_same_turn_only_if_they_are_a_day_apart(hours, is_hel
         for at, share in enumerate([1, 1, 0.3, 1, 0.3, 1, 0.3])
     )
     assert bool(concerns(tonight, last_night, CheckSettings(), earlier)) == is_held
+
+
+def test_in_a_window_that_every_run_moves_one_wrecked_refresh_does_not_excuse_the_next():
+    def run(at, share):
+        log = Log(rows=900, start=at, end=100 + at, lenient_end=100 + at, sketch="")
+        census = surviving(share).census.model_copy(update={"logs": {"bought": log}})
+        return Figures(1000, census, is_refresh=share < 1, slid=["bought"], taken=3 * 3600 * at)
+
+    *earlier, last_night, tonight = map(run, range(7), [1, 1, 1, 0.33, 1, 1, 0.33])
+    assert concerns(tonight, last_night, CheckSettings(), earlier)
 
 
 def renaming(passed, shared=0):

@@ -78,7 +78,7 @@ class Shop:
         """What a table has that is loaded once a day."""
         return log.between(int(day) - self.window, int(day))
 
-    def figures(self, now, tables, *, is_refresh):
+    def figures(self, now, tables, *, is_refresh, believed=YEAR_2099):
         undated = Feed(np.arange(self.placeholders) % 100, np.full(self.placeholders, self.placeholder))
         named = [("clicked", self.clicks.between(0, now)), ("bought", tables[0] + undated)]
         named += [("bought", table) for table in tables[1:]]
@@ -90,7 +90,7 @@ class Shop:
                 ends = np.tile(hashes(0, table.edges[split :: self.splits].copy()), (2, 1))
                 codes = np.zeros(len(times), np.int32)
                 logs += split_logs(spec, ends, codes, [relation], times, [(str(number), len(times))])
-        end = max(int(table.times[table.times < YEAR_2099].max()) for _, table in named)
+        end = max(int(table.times[table.times < believed].max()) for _, table in named)
         census = Census(nodes={}, edges={}, end=end, lenient_end=end, logs=merge_logs(logs, end))
         return Figures(0, census, is_refresh=is_refresh)
 
@@ -217,6 +217,56 @@ def the_day_after_a_holiday_is_missing(shop):
     return shop.holds(lambda now: [log.between(0, now)], [log.between(0, TODAY - 7)])
 
 
+def a_feed_with_a_table_for_each_day_is_backfilled(shop):
+    shop.runs, shop.runs_a_day = shop.pick(4, 5), 1
+    web, app = shop.log(), shop.log()
+
+    def tables(today, until):
+        return [shop.until(app, today), *(web.between(day, day + 1) for day in range(until - 5, until))]
+
+    return shop.holds(lambda now: tables(int(now), int(now)), tables(TODAY + 1, TODAY - shop.pick(2, 9)))
+
+
+def the_live_table_is_older_than_its_archive(shop):
+    shop.runs, shop.runs_a_day = shop.pick(3, 5), 1
+    web, app = shop.log(), shop.log()
+
+    def tables(today, live):
+        return [shop.until(app, today), web.between(today - 14, today - 1), web.between(live - 1, live)]
+
+    return shop.holds(lambda now: tables(int(now), int(now)), tables(TODAY + 1, TODAY - 20))
+
+
+def the_only_table_is_backfilled_while_another_is_added(shop, recurring=0):
+    shop.recurring = recurring
+    web, till = shop.log(), shop.log()
+    tonight = [shop.until(web, TODAY - 6), shop.until(till, TODAY + 1)]
+    return shop.holds(lambda now: [shop.until(web, now)], tonight)
+
+
+def the_only_table_is_split(shop):
+    log = shop.log()
+    day = TODAY - shop.pick(0, 1, 7)
+    tonight = [shop.until(log, TODAY + 1).between(0, day), log.between(day, TODAY + 1)]
+    return shop.holds(lambda now: [shop.until(log, now)], tonight)
+
+
+def another_is_added_to_the_only_table(shop):
+    web, till = shop.log(), shop.log()
+    window = shop.pick(1, 3, 30)
+    tonight = [web.between(TODAY + 1 - window, TODAY + 1), shop.until(till, TODAY + shop.pick(1, -20))]
+    return shop.holds(lambda now: [web.between(now - window, now)], tonight)
+
+
+def a_feed_with_a_table_for_each_day_goes_on(shop):
+    web, app = shop.log(), shop.log()
+
+    def tables(today):
+        return [shop.until(app, today), *(web.between(day, day + 1) for day in range(today - 5, today))]
+
+    return shop.holds(lambda now: tables(int(now)), tables(TODAY + shop.pick(0, 1, 3)))
+
+
 def the_logs_go_on(shop):
     web, till = shop.log(), shop.log()
     tonight = [shop.until(web, TODAY + shop.pick(0, 1)), shop.until(till, TODAY + shop.pick(-4, 1))]
@@ -320,8 +370,14 @@ OUTDATED = [
     the_live_table_is_older_than_its_window,
     a_short_window_whose_edges_recur_is_backfilled,
     the_day_after_a_holiday_is_missing,
+    a_feed_with_a_table_for_each_day_is_backfilled,
+    the_live_table_is_older_than_its_archive,
+    the_only_table_is_backfilled_while_another_is_added,
 ]
 SOUND = [
+    the_only_table_is_split,
+    another_is_added_to_the_only_table,
+    a_feed_with_a_table_for_each_day_goes_on,
     the_logs_go_on,
     a_sale_ends,
     a_sale_ends_in_a_table_that_gains_a_row_now_and_then,
@@ -348,3 +404,26 @@ def test_a_sound_night_is_not_held(scene):
 
 def test_a_row_that_two_tables_share_by_chance_makes_neither_an_old_copy():
     assert not the_live_table_takes_rows_from_the_archive(Shop(177))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_a_second_table_does_not_excuse_a_backfill_of_the_first_whose_edges_recur():
+    assert the_only_table_is_backfilled_while_another_is_added(Shop(0), recurring=1)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_night_may_believe_fewer_of_a_live_tables_orders_that_are_dated_ahead(seed):
+    shop = Shop(seed)
+    shop.placeholders = 0
+    log, ahead = shop.rows(30_000, 0, 100), shop.rows(60, TODAY, TODAY + 20)
+    log.edges %= 2000
+    ahead.edges %= 2000
+
+    def figures(today, believed):
+        tables = [log.between(today - 30, today - 3), log.between(today - 3, today) + ahead]
+        return shop.figures(today, tables, is_refresh=False, believed=DAY_0 + believed * DAY)
+
+    last_night, tonight = figures(TODAY, TODAY + 15), figures(TODAY + 1, TODAY + 10)
+    strays = {"first_stray": tonight.census.end + 1, "lenient_end": int(ahead.times.max())}
+    tonight = Figures(0, tonight.census.model_copy(update=strays))
+    assert [*stale_logs(tonight, [last_night]), *stale_tables(tonight, [last_night])] == []

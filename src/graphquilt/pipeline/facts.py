@@ -127,6 +127,12 @@ class Log(Frozen):
         """Whether it has most of the other's newest edges, whatever their dates."""
         return 2 * self._newest_of(other) > len(other.newest_bins)
 
+    def has_most_of(self, other: "Log") -> bool:
+        """Whether they share most of their edges, whatever their dates."""
+        pairs = zip(bytes.fromhex(self.sketch), bytes.fromhex(other.sketch), strict=True)
+        same = [ours == theirs for ours, theirs in pairs if theirs]
+        return 2 * sum(same) > len(same)
+
     def goes_on_from(self, other: "Log") -> bool:
         """Whether it has those and most of the rest, and its own newest edges are not the other's.
 

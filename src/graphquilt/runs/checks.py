@@ -447,9 +447,8 @@ def _peers(tonight: Figures, nights: Sequence[Figures], relation: str) -> list[l
     has_slid = relation in tonight.slid
     alike = [night for night in nights if (relation in night.slid) == has_slid]
     same_sort = [night for night in alike if night.is_refresh == tonight.is_refresh]
-    if has_slid:
-        return [alike, same_sort]
-    return [same_sort] if len(same_sort) > 1 or not tonight.is_refresh else []  # One may have been a wreck.
+    groups = [same_sort] if len(same_sort) > 1 or not tonight.is_refresh else []  # One may have been a wreck.
+    return [alike, *groups] if has_slid else groups
 
 
 def _same_turns(tonight: Figures, runs: Sequence[Figures]) -> list[list[Figures]]:
@@ -596,15 +595,36 @@ def stale_logs(tonight: Figures, nights: Sequence[Figures]) -> Iterator[tuple[st
 def stale_tables(tonight: Figures, nights: Sequence[Figures]) -> Iterator[tuple[str, timedelta]]:
     """The same, where only one of a relation's tables does. A table is known by the rows that it has."""
     for relation, log in tonight.logs.items():
-        before = nights[-1].logs.get(relation)
-        if not (before and before.tables):
-            continue
-        for table, former in _pairs(log, before):
-            if not _lacks_rows(table, former, log, before):
-                continue
-            if behind := _staleness(tonight, nights, relation, _lineage(table, former, nights, relation)):
+        for line in _suspects(log, nights, relation):
+            if behind := _staleness(tonight, nights, relation, line):
                 yield relation, behind
                 break
+
+
+def _suspects(log: Log, nights: Sequence[Figures], relation: str) -> Iterator[list[Log | None]]:
+    """For each table that lacks its newest rows, what it may have been on each of the nights."""
+    before = nights[-1].logs.get(relation)
+    if not before:
+        return
+    if not before.tables and not any(each.has_newest_of(before) for each in (log, *log.tables)):
+        # A relation's only table has no sample, so it is known by its edges.
+        yield from ([*[None] * len(nights), table] for table in log.tables if table.has_most_of(before))
+    for table, former in _pairs(log, before):
+        if _lacks_rows(table, former, log, before):
+            yield _lineage(table, former, nights, relation)
+            if _has_an_earlier_end(log, before):
+                yield [*_in_the_place_of(former, nights, relation), table]
+
+
+def _in_the_place_of(former: Log, nights: Sequence[Figures], relation: str) -> list[Log | None]:
+    """Each night's table with as many that end later. A table for each day never goes on, but they all do."""
+    place = sum(table.end > former.end for table in nights[-1].logs[relation].tables)
+    line: list[Log | None] = []
+    for night in nights[:-1]:
+        tables = night.logs[relation].tables if relation in night.logs else []
+        newest_first = sorted(tables, key=lambda table: -table.end)
+        line.append(newest_first[place] if place < len(tables) else None)
+    return [*line, former]
 
 
 def _pairs(log: Log, before: Log) -> list[tuple[Log, Log]]:
@@ -643,7 +663,9 @@ def _lacks_rows(table: Log, former: Log, log: Log, before: Log) -> bool:
     elsewhere = {row for other in log.tables if other is not table for row in other.sample}
     # Rows that have come back from another table, and are still in it, are those of an old copy.
     is_copy = 2 * len((kept & elsewhere).difference(former.sample)) > len(kept)
-    has_moved = 2 * len(lost & elsewhere) > len(lost) and not is_copy
+    is_unknown = bool(kept) and all(kept.isdisjoint(other.sample) for other in before.tables)
+    is_older = is_unknown and table.lenient_end < former.start  # Its rows have left the archive too.
+    has_moved = 2 * len(lost & elsewhere) > len(lost) and not (is_copy or is_older)
     if not lost or kept.isdisjoint(former.sample):  # They are too few to show, or it may be a new table.
         return not has_moved and _has_an_earlier_end(log, before)
     return not has_moved
@@ -664,7 +686,9 @@ def _staleness(
     """A table that seldom gains a row may also lose its newest ones, as when an offer ends."""
     *theirs, ours = (night.only(relation, table) for night, table in zip_longest([*nights, tonight], line))
     behind = lag(ours, theirs[-1])
-    if not behind or ends_wrong_dates(ours, theirs) or _may_doubt_the_end(tonight, theirs[-1]):
+    if not behind or ends_wrong_dates(ours, theirs):
+        return None
+    if _may_doubt_the_end(tonight, theirs[-1], nights[-1].only(relation)):
         return None
     log = ours.logs[relation]
     before = theirs[-1].logs[relation]
@@ -684,12 +708,16 @@ def _staleness(
     return behind if _lacks_a_stretch(log, before, behind) else None
 
 
-def _may_doubt_the_end(tonight: Figures, before: Figures) -> bool:
-    """Whether the other's newest rows may still be there, but are among tonight's strays."""
+def _may_doubt_the_end(tonight: Figures, before: Figures, whole: Figures) -> bool:
+    """Whether the other's newest rows may still be there, but are among tonight's strays.
+
+    If it is one table, only the `whole` of its relation can be compared with tonight's.
+    """
     ours, theirs = tonight.census, before.census
-    if not (ours and ours.end and theirs and theirs.end):
+    if not (ours and ours.end and theirs and theirs.end) or ours.end >= theirs.end:
         return False
-    return ours.end < theirs.end and ours.may_reach(theirs) and not lag(tonight, before)
+    theirs = theirs.model_copy(update={"logs": whole.logs})
+    return ours.may_reach(theirs) and not lag(tonight, replace(before, census=theirs))
 
 
 def _keeps_its_pace(log: Log, today: int) -> bool:
