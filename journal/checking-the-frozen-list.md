@@ -162,6 +162,8 @@ A new tester recorded these, and none was rerun. Those with * shared their cores
 The known issues were shown again too. No rule checked P13, P15, P33, P41, P44, P64, P76, P85, P88, P92 or P93.
 At 68f28c2, 160 of the review's 163 scripts held, and g7, r19 and x7 could not set their scenes.
 
+Another tester repeated two of them at b4e3512. Plain seed 3 held through 22 faults and 59 runs. The bucket's seed 3 held through 17 faults and 9 runs, though its rot met another run than before.
+
 ## What changed in the checkers
 
 - **One rule follows a change of the interface.** A `run` may exit with 3 and leave no export if it says that its run was rolled back, and a rollback to an earlier run can have left it.
