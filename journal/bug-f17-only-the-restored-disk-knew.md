@@ -15,3 +15,6 @@
 **Still open.** The sound member notes it up to five seconds after the restored one. And with [f16](bug-f16-a-disk-that-only-lagged-was-kept-out.md) an operator may let in a disk whose log has gone on.
 To tell that from one that lags, members would have to compare their logs' last entries. That was not tried.
 `test_a_disk_that_was_passed_over_never_votes_unless_its_log_is_known_to_fit` is expected to fail.
+
+**Found later,** by a tester who tried to break the fix. A member that began to rejoin emptied the value of its own key. If it was then killed, nobody kept its old disk out, and the catalog stalled after a power cut.
+It now keeps the value: `test_a_member_that_begins_to_join_leaves_the_reason_why_it_was_passed_over`.

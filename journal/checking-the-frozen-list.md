@@ -163,6 +163,7 @@ The known issues were shown again too. No rule checked P13, P15, P33, P41, P44, 
 At 68f28c2, 160 of the review's 163 scripts held, and g7, r19 and x7 could not set their scenes.
 
 Another tester repeated two of them at b4e3512. Plain seed 3 held through 22 faults and 59 runs. The bucket's seed 3 held through 17 faults and 9 runs, though its rot met another run than before.
+Four more held: `--harsh` with seed 922 (0ef5583; 9 faults, 41 runs), plain seeds 921 (8dcb762; 21, 61) and 924 (08e6f08; 5, 16), and `--old` with seed 923 (6c6180e; 4, 10). Together they met only part of the faults.
 
 ## What changed in the checkers
 

@@ -5,6 +5,7 @@ from unittest.mock import MagicMock
 import pytest
 
 from graphquilt.cluster.membership import moves
+from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.starting import Starter
 from graphquilt.cluster.reports import NodeReport, Position
@@ -68,3 +69,16 @@ def test_a_copy_that_has_its_own_address_listed_still_drops_that_of_an_original(
 
 def test_a_member_that_was_left_behind_is_listed_at_no_name_to_resolve() -> None:
     assert moves._nowhere(MagicMock(id=str(2**64 - 1))) == "https://[100::ffff:ffff:ffff:ffff]:1"
+
+
+def test_a_member_that_begins_to_join_leaves_the_reason_why_it_was_passed_over() -> None:
+    keys = {f"passed-over/{C}": "restored"}
+    leader = MagicMock(get=lambda key: keys.get(key, ""), has=keys.__contains__)
+    leader.put = lambda key, value="": keys.update({key: value})
+    leader.add_learner.side_effect = InterruptedError
+    member = MagicMock()
+    member._node.name = C
+    member.disk.has_followed.return_value = False
+    with pytest.raises(InterruptedError):
+        Member._rejoin(member, leader)
+    assert keys == {f"passed-over/{C}": "restored"}

@@ -206,7 +206,8 @@ class Member:
         slot = min(free, key=lambda slot: slot == self.disk.slot())
         era = leader.get(_ERA_KEY)
         if (sealed := self.disk.slot()) and not self.disk.has_followed(sealed, era):
-            leader.put(_passed_over_key(self._node.name))
+            key = _passed_over_key(self._node.name)
+            leader.put(key, leader.get(key))  # Its value keeps our old disk out if we stop halfway.
         if sealed == slot:
             restarts.judge(self.disk, slot, leader)
         if leader.has(_passed_over_key(self._node.name)) or self._is_foreign(slot, leader):
