@@ -245,8 +245,13 @@ def test_a_pair_that_last_night_had_is_not_among_the_newest_though_a_window_has_
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pair that left may have been erased")
-def test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest(tmp_path):
-    _, of_any = repeats_among_the_newest(tmp_path, np.copy, window=6)
+@pytest.mark.parametrize(("rows", "watched_rows"), [(np.copy, None), (last_rows, None), (last_rows, 6000)])
+def test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest(
+    tmp_path, monkeypatch, rows, watched_rows
+):
+    if watched_rows:
+        monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", watched_rows)
+    _, of_any = repeats_among_the_newest(tmp_path, rows, window=6)
     assert not of_any
 
 
