@@ -13,3 +13,5 @@
 **The cost.** Those rows stay in memory until `embed` returns, as a table's do.
 
 **Found later,** by a tester who tried to break the fix. In Python 3.11 all streams shared the lock of one `cached_property`, so a slow one held up other threads: `test_a_slow_stream_holds_up_no_other_threads`.
+
+**A stream behind a DuckDB relation** has a length, so it is not kept. DuckDB itself refuses a second scan, and says that the stream was consumed, so no rows are missed. Such a relation is no documented input.

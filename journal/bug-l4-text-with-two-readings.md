@@ -28,4 +28,4 @@
 
 **The test.** `test_a_marked_line_that_has_one_reading_is_read_so`.
 
-**The cost.** In such a file a row that was commented out is read, as in 0.3, if its first column is no id. `#N/A` among numbers still needs quotes if the ids are strings.
+**The cost.** In such a file a row that was commented out is read, as in 0.3, if its first column is no id. `#N/A` among numbers still needs quotes if the ids are strings: such a line could as well be a comment, and P70 promises to refuse what may be misread.

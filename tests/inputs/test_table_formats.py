@@ -1,5 +1,6 @@
 """Delta and Iceberg tables give the rows of one version, or are refused."""
 
+import gzip
 import json
 import os
 import struct
@@ -208,14 +209,17 @@ def test_iceberg_delete_files_are_refused(iceberg, rows_of, monkeypatch):
         rows_of(iceberg.metadata_location)
 
 
-def test_an_iceberg_table_is_read_past_a_version_hint_that_lags(iceberg, rows_of):
-    """A writer updates the hint after its commit, and only if it can."""
+@pytest.mark.parametrize("hint", [b"1", b"2"])
+@pytest.mark.parametrize("second", ["v2.metadata.json", "v2.gz.metadata.json"])
+def test_an_iceberg_table_is_read_past_a_version_hint_that_lags(iceberg, rows_of, second, hint):
+    """A writer updates the hint after its commit, and only if it can. It may begin to compress."""
     store, key = locate(iceberg.metadata_location.removeprefix("file://").rpartition("/")[0])
-    for version in (1, 2):
+    for version, name in enumerate(["v1.metadata.json", second], start=1):
         latest = f"{key}/{iceberg.metadata_location.rpartition('/')[2]}".lstrip("/")
-        store.put(f"{key}/v{version}.metadata.json".lstrip("/"), bytes(store.get(latest).bytes()))
+        metadata = bytes(store.get(latest).bytes())
+        store.put(f"{key}/{name}".lstrip("/"), gzip.compress(metadata) if ".gz" in name else metadata)
         iceberg.delete(f"src = {version}")
-    store.put(f"{key}/version-hint.text".lstrip("/"), b"1")
+    store.put(f"{key}/version-hint.text".lstrip("/"), hint)
     assert rows_of(iceberg.location()) == [ROWS[0], ROWS[2]]
 
 

@@ -69,11 +69,18 @@ def _hinted(folder: str, io: FileIO) -> str:
         hint = file.read().decode().strip()
     if "/" in hint:
         raise ValueError("its version hint names a file in another folder")
+    if not hint.isdigit():
+        return f"{folder}/metadata/{hint.removesuffix(_METADATA_SUFFIX)}{_METADATA_SUFFIX}"
     # The hint is written after the commit, if at all, so later versions may lie beside it.
-    while hint.isdigit() and io.new_input(f"{folder}/metadata/v{int(hint) + 1}{_METADATA_SUFFIX}").exists():
-        hint = str(int(hint) + 1)
-    name = f"v{hint}" if hint.isdigit() else hint.removesuffix(_METADATA_SUFFIX)
-    return f"{folder}/metadata/{name}{_METADATA_SUFFIX}"
+    version = int(hint)
+    while _file_of_version(folder, version + 1, io):
+        version += 1
+    return _file_of_version(folder, version, io) or f"{folder}/metadata/v{version}{_METADATA_SUFFIX}"
+
+
+def _file_of_version(folder: str, version: int, io: FileIO) -> str | None:
+    names = (f"{folder}/metadata/v{version}{codec}{_METADATA_SUFFIX}" for codec in ("", ".gz"))
+    return next((name for name in names if io.new_input(name).exists()), None)
 
 
 def _from_catalog(catalog_name: str, name: str) -> Table:
