@@ -114,3 +114,17 @@ def test_the_96_bit_times_of_spark_and_hive_do_not_wrap_around(graph, read, year
     path = write(graph / "a.parquet", edges(2, time=[MIDNIGHT, odd]), use_deprecated_int96_timestamps=True)
     assert [row[-1] for row in read(path)] == [SECONDS, odd.timestamp()]
     assert len(read(path, since="2027-01-01")) == 1 + (odd > MIDNIGHT)
+
+
+@pytest.mark.parametrize(
+    ("kind", "odd"),
+    [(pa.timestamp("us"), 2**63 - 1), (pa.timestamp("ms", "UTC"), -(10**15)), (pa.date32(), 2**31 - 1)],
+)
+def test_a_time_beyond_the_calendar_is_a_bad_row(graph, blobs, read, kind, odd):
+    path = write(graph / "a.parquet", edges(time=pa.array([1, odd, 2], kind)))
+    with pytest.raises(
+        BadInputError, match=r"a\.parquet: column 'time': found a time outside the years 1 to 9999"
+    ):
+        read(path)
+    snapshot = take_snapshot(str(path), blobs, "run", InputSettings(max_bad_rows=1))
+    assert len(all_rows(blobs, snapshot)) == 2

@@ -62,7 +62,10 @@ def outside_window(seconds: pa.ChunkedArray, settings: InputSettings) -> NDArray
 
 def complaint(column: InputColumn, given: pa.ChunkedArray, bad_rows: NDArray[np.intp], rows: int) -> str:
     """Say what is wrong with the values at these positions, of which there is at least one."""
-    found = given[bad_rows[0]].as_py()
+    try:
+        found = given[bad_rows[0]].as_py()
+    except (OverflowError, ValueError):  # Python has no such date.
+        return "found a time outside the years 1 to 9999"
     if found is None:
         return f"{min(given.null_count, len(bad_rows))} of {rows} values are null"
     shown = repr(found.decode(errors="replace") if isinstance(found, bytes) else found)
