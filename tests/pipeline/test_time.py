@@ -280,6 +280,24 @@ def test_an_erased_pair_that_was_sampled_and_had_to_be_trained_on_leaves_no_tick
     assert np.array_equal(erased.exceptions, never_had.exceptions)
 
 
+@pytest.mark.parametrize("gone", [0, 900], ids=["a growing log", "a window"])
+def test_the_record_of_pairs_stays_small_from_night_to_night(tmp_path, monkeypatch, gone):
+    """Each night adds 1,000 entries. As in a run, it records only those of the nodes that it watches."""
+    monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", 1000)
+    spec = prepare(write_graph(tmp_path / "graph", dated(log(size=1000))), tmp_path / "blobs")[0]
+    rng, record = np.random.default_rng(0), seen.Seen.nothing()
+    sources, targets = rng.integers(0, 2**62, (2, 30_000))
+    entries, lots = seen.entries(sources, targets), seen.lots(sources)
+    for night in range(30):
+        tonight = slice(gone * night, 1000 * (night + 1))
+        watched = record.watched_tonight(spec)
+        record = record.after_tonight(spec, seen.Entries(entries[tonight][lots[tonight] < watched]), watched)
+        assert len(record.entries) <= 2000
+        assert record.may_include(entries[tonight]).all()
+        assert not record.may_include(seen.entries(*rng.integers(0, 2**62, (2, 1000)))).all()
+    assert record.watched < seen.LOTS
+
+
 def test_the_record_of_pairs_stays_small_if_the_watched_nodes_have_many(tmp_path, monkeypatch):
     monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", 1000)
     spec = prepare(write_graph(tmp_path / "graph", dated(log(size=1000))), tmp_path / "blobs")[0]
@@ -320,6 +338,23 @@ def test_a_pair_that_is_renewed_in_another_relation_is_not_among_the_newest(tmp_
     renewed = events[:, is_renewed]
     new = dated(renewed[[1, 0, 2]], "sold_to", "product", "shopper") if reverse else dated(renewed, "bought")
     assert holdout(nights.next(dated(events[:, ~is_renewed], "viewed"), new)).newest.edges == 0
+
+
+@pytest.mark.parametrize("continued", [False, True], ids=["fresh", "continued"])
+@pytest.mark.parametrize("twin", ["an older view", "an undated reverse"])
+def test_a_pair_that_tonight_trains_on_in_another_relation_is_not_among_the_newest(tmp_path, twin, continued):
+    nights, events = Nights(tmp_path), last_rows(log(days=10, size=20_000))
+    if continued:
+        nights.next(dated(events[:, events[2] < 9]), holdout_share=0.01)
+    twins = events[:, (events[2] == 9) & (events[1] % 2 == 0)] - np.array([[0], [0], [5]])
+    if twin == "an older view":
+        other = dated(twins, "viewed")
+    else:
+        other = table(twins[[1, 0]], "sold_to", "product", "shopper")
+    done = nights.next(dated(events), other, holdout_share=0.01)
+    tested = named(done, done.output("set_newest_exam", 0, "edges"))
+    assert len(tested) > 100
+    assert not pairs_of(tested) & trained_pairs(done)
 
 
 def test_a_hubs_pairs_are_not_remembered_and_it_is_not_tested(tmp_path, monkeypatch):

@@ -148,9 +148,10 @@ class SplitGraph(NamedTuple):
             repeats=np.ones(len(rows), np.int64),
         )
 
-    def entries(self, watched: Mask) -> Entries:
-        """Those of all the pairs of the `watched` nodes, from whichever end."""
-        forward, backward = take(watched, self.sources), take(watched, self.targets)
+    def entries(self, watched: Mask, among: Mask) -> Entries:
+        """Those of the pairs of the `watched` nodes, from whichever end, `among` some of the edges."""
+        forward = take(watched, self.sources) & among
+        backward = take(watched, self.targets) & among
         nodes = np.append(self.sources[forward], self.targets[backward])
         others = np.append(self.targets[forward], self.sources[backward])
         entries = seen.entries(self.keys[nodes], self.keys[others])

@@ -64,7 +64,7 @@ def route(
     known = graph.known(tested=replies.rows.can_spare, seen=trained, shards=shards)
     entries = Entries(np.empty(0, np.int64))
     if task.spec.snapshot.has_times:
-        entries = graph.entries(labels.period.watches(graph))
+        entries = graph.entries(labels.period.watches(graph), among=np.ones_like(trained))
         ages = ages_of(labels.period.believed(edges.times), labels.period.now)
         trained &= ~labels.period.holds_out(graph, ages, replies.rows.established)
 

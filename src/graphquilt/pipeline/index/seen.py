@@ -72,6 +72,10 @@ class Seen(NamedTuple):
     def nothing(cls) -> Self:
         return cls(watched=LOTS)
 
+    @classmethod
+    def only(cls, some: Entries) -> Self:
+        return cls(LOTS, _distinct(some.entries))
+
     def watched_tonight(self, spec: RunSpec) -> int:
         affordable = -(-LOTS * _watched_rows(spec) // max(spec.snapshot.edge_rows, 1))
         return min(affordable, self.watched or LOTS)

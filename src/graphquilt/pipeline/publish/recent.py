@@ -18,6 +18,7 @@ from graphquilt.pipeline.common import CoarseVectors, locate
 from graphquilt.pipeline.index.holdout import Edges, NewestEdges
 from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, with_relation
 from graphquilt.pipeline.index.route import Replies, split_graph
+from graphquilt.pipeline.index.seen import Entries
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.shards import Listing
 from graphquilt.published.format import published_rows, published_vectors, write_degrees
@@ -49,6 +50,8 @@ class Dated(Outputs):
     latest: Shuffle[LatestEdges]
     newest: NewestEdges
     """The drawn sources' edges that are held out."""
+    older: Entries
+    """The drawn nodes' pairs that have any other edge, which training may see."""
     known: Shuffle[Edges]
 
 
@@ -90,6 +93,7 @@ def date_edges(
         counts=Shuffle.by(counts, shard_of[ends[firsts]], shards),
         latest=Shuffle.by(latest, shard_of[sources], shards),
         newest=graph.newest_edges(newest, period.tickets(numbers[graph.sources[newest]]), held_out),
+        older=graph.entries(drawn, among=~held_out),
         known=graph.known(tested=drawn, seen=~held_out, shards=shards),
     )
 

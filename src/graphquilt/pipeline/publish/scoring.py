@@ -31,7 +31,7 @@ from graphquilt.pipeline.facts import Forecast, Holdout, Recall, largest_that_fi
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.holdout import Edges, NewestEdges, TestEdges, Unseen, fits
 from graphquilt.pipeline.index.parse import Labels
-from graphquilt.pipeline.index.seen import Entries
+from graphquilt.pipeline.index.seen import Entries, Seen
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.recent import EdgeCounts, LatestEdges, make_queries
 from graphquilt.pipeline.publish.shards import Listing
@@ -114,16 +114,17 @@ class NewestExam(Outputs):
     exam: Exam
     edges: TestEdges
     repeated: Edges
-    """Those that an earlier night may have had. Their targets are known, though no older row may say so."""
+    """Those whose pair may have been trained on, last night or tonight. Their targets are known."""
 
 
 @step("publish", per="run")
 def set_newest_exam(
-    task: Task, newest: NewestEdges, ranking: Ranking, labels: Labels, unseen_before: BlobRef
+    task: Task, newest: NewestEdges, older: Entries, ranking: Ranking, labels: Labels, unseen_before: BlobRef
 ) -> NewestExam:
     """Choose some distinct edges of each drawn source, and try each half-life at the fitted temperatures."""
     newest = newest.where(_is_tested(newest, labels)).merged()
     is_repeated = Unseen.read(task.blobs, unseen_before).seen.may_include(newest.entries)
+    is_repeated |= Seen.only(older).may_include(newest.entries)
     repeated = newest.where(is_repeated)
     newest = newest.where(~is_repeated)
     _, rows, sizes = np.unique(newest.sources, return_inverse=True, return_counts=True)
