@@ -21,3 +21,12 @@ After a night of 0.3, or if the record is lost, one night has no second score.
 
 **Open.** The first fix kept the pairs of every night since the last fresh run, and so [kept erased ones](bug-k15-erased-pairs-stayed-in-the-record.md). The record is now of one night.
 A pair that leaves the input and returns is scored again: `test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest` is expected to fail.
+
+**Why no fix is left.** Take two homes that differ only in one pair, which one of them had and then lost. If erasing works, their records are the same, so both must score that pair when it comes, or neither.
+So a record that keeps no trace may allow only pairs that no night would have trained on. Those are the random sample, which has about 60 of the newest edges before any node is drawn. Dates do not help: the row that returns is truly later than last night's.
+
+**A second attempt** kept a coarser trace: a node that had lost any pair was never tested again, like a hub. No returning pair was scored. But in a window of six days the scored edges fell from 170 to 81, 41, 16, 10, 7 and 1 on successive nights,
+where they stay between 150 and 180. That ends the second score and the fit of the half-life for every sliding window, and the record would still name an erased person. It was dropped.
+
+**How much it matters.** In that window up to a fifth of the test edges had returned. In a window of pure noise in which all of them had, after one night's absence, three seeds scored .012, .016 and .010.
+With new pairs they scored .010, .012 and .019, and the standard errors were .004 to .008.

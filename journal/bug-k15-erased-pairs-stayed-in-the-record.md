@@ -17,3 +17,6 @@ and the rest of it is an expected failure.
 **Open.** `Unseen.exceptions`, as in 0.3, keeps the ticket of a sampled pair that had to be trained on, until a fresh run. The manifest repeats up to 1,000 of them. A ticket too is a hash of the pair.
 We tried to drop those whose pair has left the input. A pair that returned was then scored, and `test_no_night_is_asked_about_a_pair_that_an_earlier_night_trained_on` failed, which holds a promise.
 Whatever recognises a returning pair also answers a guess. `test_an_erased_pair_that_was_sampled_and_had_to_be_trained_on_leaves_no_ticket` is expected to fail, and the steps for erasing a person say what stays.
+
+The argument in [k12](bug-k12-old-pairs-were-scored-as-the-newest.md) holds here too: without a trace, no sampled pair can be scored unless none is ever trained on. A node whose only edge is sampled would then get a random vector, which is worse.
+Lowering the threshold to a ticket that leaves would keep that ticket, and soon leave no sample.

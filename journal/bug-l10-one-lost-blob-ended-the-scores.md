@@ -12,3 +12,7 @@ If the manifest is lost too, the night is fresh anyway.
 **The test.** `test_scores_go_on_and_leak_nothing_when_the_record_of_unseen_pairs_is_lost`.
 
 **The cost.** Up to 20 kB more in a manifest, and in its outline. After such a loss the sample may stay smaller, and with too few edges the check is still off. A run of 0.3 has no spare.
+
+**Open.** If the run that loses its record was made by 0.3, the scores still end until a fresh run, as `holdout.note` says. The exceptions may come from any night since the last fresh one, and are kept nowhere else.
+Assuming that there are none would score pairs that were trained on, and a fresh run that nobody asked for would leave the old space. So no fix is possible.
+`test_scores_go_on_when_a_run_of_0_3_loses_its_record_of_unseen_pairs` is expected to fail.

@@ -301,6 +301,19 @@ def test_scores_go_on_and_leak_nothing_when_the_record_of_unseen_pairs_is_lost(
         assert not pairs_of(scored_edges(done)) & trained_pairs(first)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing else says what it trained on")
+def test_scores_go_on_when_a_run_of_0_3_loses_its_record_of_unseen_pairs(nights, monkeypatch):
+    edges = table(noise(edges=6000))
+    with monkeypatch.context() as old:
+        old.setattr(Unseen, "spare_of", lambda *_: Manifest.model_fields["spare_unseen"].default)
+        first = nights.next(edges)
+    graph = write_graph(nights.folder / "again", edges)
+    spec, blobs = prepare(graph, nights.folder / "blobs", first.manifest, partitions=2, holdout_share=0.1)
+    lost = Manifest.read(blobs, first.manifest).unseen
+    blobs.delete([lost])
+    assert holdout(run(spec.model_copy(update={"lost": (lost.digest,)}), blobs)).edges > 0
+
+
 def test_after_a_night_that_held_nothing_out_there_is_no_score_until_a_fresh_run(nights):
     edges = table(noise(edges=3000))
     off = nights.next(edges, holdout_share=0)
