@@ -9,6 +9,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 from pyiceberg.catalog import load_catalog
@@ -386,3 +387,36 @@ def test_an_index_with_an_empty_name_is_not_taken_for_a_column_that_is_ignored(r
     assert rows_of(Table(frame.rename_axis(""), relation="bought")) == rows_of(
         Table(frame, relation="bought")
     )
+
+
+@pytest.mark.parametrize("dst", [LARGE, 2**63 - 1, -(2**63), str(2**63), "spare.part"])
+def test_an_id_in_a_folders_name_is_an_integer_if_it_fits_64_bits(graph, pairs_of, dst):
+    write(graph / f"dst={dst}/a.parquet".replace(".part/", "%2Epart/"), pa.table({"src": [1]}))
+    assert pairs_of(graph) == [(1, dst)]
+
+
+def test_strings_of_another_type_leave_the_ids_of_a_csv_with_a_column_of_types_alone(graph, pairs_of):
+    events = write(graph / "events.csv", "src_type,src,relation,dst_type,dst\nshopper,1,bought,item,2\n")
+    aisles = write(graph / "aisles.csv", "src,dst\n2,dairy\n")
+    tables = [events, Table(aisles, src_type="item", relation="in", dst_type="aisle")]
+    assert pairs_of(tables) == [(1, 2), (2, "dairy")]
+
+
+def test_strings_of_a_type_in_such_a_column_reach_every_type_that_shares_a_column_with_it(graph, pairs_of):
+    rows = "shopper,1,saw,item,2\nshopper,1,saw,aisle,3\nshop,4,sold,item,2\n"
+    events = write(graph / "events.csv", "src_type,src,relation,dst_type,dst\n" + rows)
+    aisles = write(graph / "aisles.csv", "src,dst\n2,dairy\n")
+    tables = [events, Table(aisles, src_type="item", relation="in", dst_type="aisle")]
+    assert pairs_of(tables) == [(1, "2"), (1, "3"), (4, "2"), ("2", "dairy")]
+
+
+@pytest.mark.parametrize("in_memory", [False, True])
+def test_chunks_of_categories_may_together_have_more_ids_than_their_codes_hold(graph, pairs_of, in_memory):
+    pairs = [(f"a{number}", "b") for number in range(300)]
+    frames = [pd.DataFrame(pairs[at : at + 100], columns=["src", "dst"]) for at in (0, 100, 200)]
+    chunks = [pa.Table.from_pandas(frame.astype("category")) for frame in frames]
+    graph.mkdir()
+    with pq.ParquetWriter(graph / "a.parquet", chunks[0].schema) as writer:
+        for chunk in chunks:
+            writer.write_table(chunk)
+    assert pairs_of(pa.concat_tables(chunks) if in_memory else graph) == pairs

@@ -56,6 +56,8 @@ def read_graph(request, graph, blobs, read, tmp_path):
         ("edges/b.parquet._COPYING_", "has not finished"),
         ("edges/_day=2/b.parquet", "looks like data"),
         ("edges/a.parquet.bak", "backup"),
+        ("edges/day=2.tmp/b.parquet", "has not finished"),
+        ("edges/day=2.bak/b.parquet", "backup"),
         ("edges/a.csv", "two formats"),
         ("nodes.parquet", "nodes.parquet would not be read"),
         ("Nodes/a.parquet", "Nodes/ would not be read"),

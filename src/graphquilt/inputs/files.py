@@ -114,6 +114,8 @@ class Metadata(Frozen):
     """The character between the fields of a text file. It is None for Parquet."""
     positional: bool = False
     """Whether this is text with no header, in which case the columns are named "1", "2" and so on."""
+    types: dict[str, frozenset[str]] = Field(default_factory=dict, exclude=True)
+    """The names in each column of types of a text file. Those with too many for a graph are missing."""
 
     @property
     def rows(self) -> int:

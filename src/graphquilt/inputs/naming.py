@@ -29,8 +29,8 @@ _ADVICE: Final = {
     "an Iceberg table": "Give its current .metadata.json file, or iceberg://CATALOG/NAME, as a source",
 }
 
-_UNFINISHED: Final = re.compile(r"(^|/)_temporary/|\.(_COPYING_|inprogress|partial|part|tmp)$")
-_BACKUP: Final = re.compile(r"(\.(bak|old|orig)|~)$")
+_UNFINISHED: Final = re.compile(r"(^|/)_temporary/|\.(_COPYING_|inprogress|partial|part|tmp)(/|$)")
+_BACKUP: Final = re.compile(r"(\.(bak|old|orig)|~)(/|$)")
 
 
 def refuse_table_formats(source: str, names: Iterable[str]) -> None:

@@ -31,7 +31,7 @@ UNTYPED: Final[dict[Label, str]] = {
     "dst_type": "node",
     "type": "node",
 }
-_CANONICAL_INTEGER: Final = re.compile(r"0|-?[1-9][0-9]{0,17}")
+_CANONICAL_INTEGER: Final = re.compile(r"0|-?[1-9][0-9]{0,18}")
 
 
 class Field(NamedTuple):
@@ -45,6 +45,8 @@ class Field(NamedTuple):
     stored_as: str | None = None
     """The file's name for the column. If the file does not have it, every row has the value `constant`."""
     constant: str | None = None
+    types: frozenset[str] | None = None
+    """As in `Metadata.types`."""
 
 
 Binding: TypeAlias = dict[InputColumn, Field]
@@ -58,19 +60,27 @@ def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
         text = None if value is None else str(value)
         # A log knows whether "12" is a string. A folder's name does not, and is read like a field of CSV.
         is_typed = bool(file.constants) and isinstance(value, str | int)
-        is_string = isinstance(value, str) and (is_typed or not _CANONICAL_INTEGER.fullmatch(value))
+        is_string = isinstance(value, str) and (is_typed or not _is_integer(value))
         fields[name] = Field(name, "string" if is_string else "integer", is_text=not is_typed, constant=text)
     names = file.names.of(metadata) if file.names else {}
     for stored_as, kind in metadata.columns.items():
         if present := names.get(stored_as, stored_as):
             fields[present] = Field(
-                present, kind, is_text=metadata.delimiter is not None, stored_as=stored_as
+                present,
+                kind,
+                is_text=metadata.delimiter is not None,
+                stored_as=stored_as,
+                types=metadata.types.get(stored_as),
             )
     if metadata.positional and len(metadata.columns) == len(ENDS[file.holds]):
         fields |= {
             ids: fields[position] for ids, position in zip(ENDS[file.holds], metadata.columns, strict=True)
         }
     return fields
+
+
+def _is_integer(text: str) -> bool:
+    return bool(_CANONICAL_INTEGER.fullmatch(text)) and -(2**63) <= int(text) < 2**63
 
 
 def partition_keys(name: str) -> dict[str, str | None]:
@@ -97,6 +107,11 @@ def bind(shapes: Sequence[Shape]) -> list[Binding]:
     """Decide which field supplies each value of each shape, and which ids in text are integers."""
     implied = _implied_labels(shapes)
     bindings = [_bind(shape, implied) for shape in shapes]
+    ends = [
+        (binding, ids, _types_in(binding[label]), shape.settings.csv_ids)
+        for shape, binding in zip(shapes, bindings, strict=True)
+        for ids, label in ENDS[shape.holds].items()
+    ]
     # The ids of one type must be all integers or all strings. None stands for types that vary by row.
     textual_types = {
         binding[label].constant
@@ -104,16 +119,30 @@ def bind(shapes: Sequence[Shape]) -> list[Binding]:
         for ids, label in ENDS[shape.holds].items()
         if binding[ids].kind != "integer"
     }
-    for shape, binding in zip(shapes, bindings, strict=True):
-        for ids, label in ENDS[shape.holds].items():
-            if not binding[ids].is_text:
-                continue
-            own_type = binding[label].constant
-            meets_strings = textual_types & {own_type, None} if own_type else textual_types
-            choice = shape.settings.csv_ids
+    _spread(
+        textual_types,
+        [
+            types
+            for binding, ids, types, choice in ends
+            if types and binding[ids].is_text and choice == "auto"
+        ],
+    )
+    for binding, ids, types, choice in ends:
+        if binding[ids].is_text:
+            meets_strings = textual_types & {*types, None} if types else textual_types
             is_integer = not meets_strings if choice == "auto" else choice == "int"
             binding[ids] = binding[ids]._replace(kind="integer" if is_integer else "string")
     return bindings
+
+
+def _types_in(label: Field) -> frozenset[str] | None:
+    return frozenset([label.constant]) if label.constant else label.types
+
+
+def _spread(textual_types: set[str | None], columns: Sequence[frozenset[str]]) -> None:
+    """A column of text has one kind of id, for all the types that share it."""
+    while more := {each for types in columns if types & textual_types for each in types} - textual_types:
+        textual_types |= more
 
 
 def _implied_labels(shapes: Sequence[Shape]) -> dict[Label, str]:

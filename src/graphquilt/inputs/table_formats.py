@@ -23,6 +23,7 @@ from graphquilt.errors import BadInputError, UnavailableError, UsageError
 from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, failure_to_read, open_file
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
 from graphquilt.inputs.tables import InMemory, Table
+from graphquilt.inputs.values import single_chunk
 from graphquilt.paths import refuse_secrets
 from graphquilt.settings import InputColumn, InputSettings
 from graphquilt.storage.bucket import in_parallel
@@ -239,8 +240,8 @@ def _from_pandas(series: Any) -> pa.Array:
     return values
 
 
-def _plain(values: pa.ChunkedArray) -> pa.ChunkedArray:
+def _plain(values: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
     """Arrow cannot write the categories of Polars, which are a dictionary of string views."""
     if pa.types.is_dictionary(values.type) and pa.types.is_string_view(values.type.value_type):
         return values.cast(pa.dictionary(pa.int32(), pa.string()))
-    return values
+    return single_chunk(values) if pa.types.is_dictionary(values.type) else values

@@ -34,6 +34,7 @@ from graphquilt.settings import IGNORED, InputColumn, InputSettings
 
 BLOCK_BYTES = 1 << 21
 LONGEST_LINE = 1 << 20
+_MOST_TYPES_NOTED = 1024
 _PREAMBLE = re.compile(rb"(?:\xef\xbb\xbf)?(?:[#%][^\n]*\n|\r?\n)*")
 """This matches a byte order mark, and the comments with which many published edge lists begin."""
 _HASHTAG = re.compile(rb"^[#%][^\s#%]", re.MULTILINE)
@@ -105,6 +106,8 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     integers = set(columns)
     ids = {settings.columns.get(column, column) for column in ENDS[file.holds]} & integers or set(columns[:2])
     unread = _unread(file, columns, settings) if header or len(columns) > len(ENDS[file.holds]) else set()
+    labels = {settings.columns.get(label, label) for label in ENDS[file.holds].values()} & integers
+    types = dict.fromkeys(labels, frozenset[str]())
     while start < file.size:
         lines = bytes(file.read(start, min(start + BLOCK_BYTES, file.size)))
         if start + len(lines) < file.size:
@@ -124,6 +127,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
             table_used = _rows_that_are_used(file, table, ids, settings)
             doubtful = {column for column in doubtful if not _are_canonical_integers(table_used[column])}
         integers -= doubtful
+        types = _with_types_in(table, types)
         blocks.append(Block(rows=len(table), start=start, stop=start + len(lines)))
         start += len(lines)
     return Metadata(
@@ -131,7 +135,16 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         blocks=tuple(blocks),
         delimiter=delimiter,
         positional=not header,
+        types=types,
     )
+
+
+def _with_types_in(table: pa.Table, types: dict[str, frozenset[str]]) -> dict[str, frozenset[str]]:
+    found = {
+        column: names | {name.decode(errors="replace") for name in table[column].unique().to_pylist() if name}
+        for column, names in types.items()
+    }
+    return {column: names for column, names in found.items() if len(names) <= _MOST_TYPES_NOTED}
 
 
 def _delimiter(name: str, first_line: str) -> str:

@@ -36,7 +36,7 @@ def usable(
     if column in get_args(Label):
         return given if is_encoded else pc.dictionary_encode(given.cast(pa.string()))
     if is_encoded:
-        encoded = _single_chunk(given)
+        encoded = single_chunk(given)
         return usable(column, pa.chunked_array([encoded.dictionary]), integer_ids, unit).take(encoded.indices)
     if pa.types.is_large_binary(given.type) and column in ("weight", "time"):
         given = _cast_or_null(given, pa.large_string())  # A field of text that is not UTF-8 is no number.
@@ -135,13 +135,21 @@ def _iso_times(text: pa.ChunkedArray) -> pa.ChunkedArray:
     return pc.coalesce(plain, zoned.cast(plain.type))
 
 
-def _single_chunk(values: pa.ChunkedArray) -> pa.Array:
-    return values.chunk(0) if values.num_chunks == 1 else values.combine_chunks()
+def single_chunk(values: pa.ChunkedArray) -> pa.Array:
+    if values.num_chunks == 1:
+        return values.chunk(0)
+    try:
+        return values.combine_chunks()
+    except pa.ArrowInvalid:
+        if not pa.types.is_dictionary(values.type):
+            raise
+        # Each chunk has a dictionary of its own, and pandas gives it the narrowest indices that will do.
+        return values.cast(pa.dictionary(pa.int32(), values.type.value_type)).combine_chunks()
 
 
 def finished(values: pa.ChunkedArray) -> pa.Array:
     """Join the chunks of usable values. Labels get int32 indices into only the names that occur."""
-    array = _single_chunk(values)
+    array = single_chunk(values)
     if not pa.types.is_dictionary(array.type):
         return array
     names = array.dictionary.cast(pa.string())

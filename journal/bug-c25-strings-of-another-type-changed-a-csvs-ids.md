@@ -1,0 +1,13 @@
+# c25: strings of another type changed the ids of a CSV
+
+**Found by** a tester of the clients and connectors.
+
+**How it showed.** A CSV had its types in columns, and only integer ids. Beside a table with string ids of some other type, all its ids came back as strings. If that table shared a type with it, the graph was refused.
+
+**Cause.** The types in a column were not known, so any type with strings was taken to be among them.
+
+**Fix.** The scan of a text file notes the names in its columns of types. Such a column's ids become strings only if one of its own types has strings, and that reaches the other text of its types. Strings in a table whose own types are in a column still count for every type.
+
+**Test.** `test_strings_of_another_type_leave_the_ids_of_a_csv_with_a_column_of_types_alone`, and the test after it.
+
+**Cost.** The scan looks at two more columns. A home that has such ids as strings now gets integers, which are other nodes. `csv_ids = "string"` keeps the strings.
