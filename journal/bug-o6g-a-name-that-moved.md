@@ -13,4 +13,4 @@
 **Cost.** The leader shakes hands with every store again after any of them has started.
 
 **Found later,** by another such tester. Workers kept their connections to the old machines, so the next night waited for a blob that only the new ones had.
-A client now gives up its connections when a read fails, and uses none for more than five minutes. That costs a handshake with each store so often. The test is `test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up`.
+A client now gives up its connections when a read fails, and uses none for more than five minutes, unless [DNS is down](bug-o6h-an-outage-of-dns-cut-open-connections.md). That costs a handshake with each store so often. The test is `test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up`.

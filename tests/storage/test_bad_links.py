@@ -227,7 +227,8 @@ def test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up(
         }
 
     if reason == "it is old":
-        monkeypatch.setattr(links, "_LIFETIME_SECONDS", 1, raising=False)
+        monkeypatch.setattr(connections, "_LIFETIME_SECONDS", 1)
+    monkeypatch.setattr(connections, "_LOOKUP_SECONDS", FOREVER)
     blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
     before = connections_after_a_ping()
     if reason == "it is old":
@@ -236,3 +237,41 @@ def test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up(
         with pytest.raises(BlobLostError):
             blobs.read_sections([(seal_sections("run", [b"never written"]).ref, 0)])
     assert connections_after_a_ping() - before
+
+
+@pytest.mark.parametrize("reason", ["a blob is missing", "it is old"])
+@pytest.mark.parametrize(
+    "dns", ["refuses", "is silent", "lacks one name", "lacks one, and others have moved"]
+)
+def test_connections_are_kept_while_no_new_ones_could_be_made(
+    stores: Stores, monkeypatch: pytest.MonkeyPatch, reason: str, dns: str
+) -> None:
+    outage_ends = threading.Event()
+    lookups = itertools.count()
+
+    def look_up(*_: object) -> list[tuple[tuple[str, int]]]:
+        if dns == "is silent":
+            outage_ends.wait()
+        if dns in ("refuses", "is silent") or next(lookups) == 0:
+            raise socket.gaierror
+        return [(("127.0.0.1" if dns == "lacks one name" else "127.0.0.2", 0),)]
+
+    def connections_after_a_ping() -> set[int]:
+        assert not blobs.unreachable(60)
+        ports = {node.port for node in stores.nodes}
+        found = psutil.Process().net_connections()
+        return {one.laddr.port for one in found if one.raddr and one.raddr.port in ports}
+
+    blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
+    before = connections_after_a_ping()
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    monkeypatch.setattr(connections, "_LOOKUP_SECONDS", 0 if dns == "is silent" else FOREVER, raising=False)
+    try:
+        if reason == "it is old":
+            monkeypatch.setattr(connections, "_LIFETIME_SECONDS", -1)
+        else:
+            with pytest.raises(BlobLostError):
+                blobs.read_sections([(seal_sections("run", [b"never written"]).ref, 0)])
+        assert (connections_after_a_ping() != before) == ("moved" in dns)
+    finally:
+        outage_ends.set()

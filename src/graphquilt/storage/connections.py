@@ -13,6 +13,7 @@ through a relay, which is another node, and keeps that route until the node answ
 
 import logging
 import random
+import socket
 import threading
 import time
 from collections import deque
@@ -20,6 +21,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import NamedTuple, Self
+from urllib.parse import urlsplit
 
 from graphquilt.errors import UsageError
 from graphquilt.storage import wire
@@ -40,6 +42,9 @@ _PROBE_SECONDS = 0.5
 _UNUSED_SECONDS = 30.0
 """Probing rests once nobody has asked for its findings for this long. Or a hung task would look busy."""
 _PENALTY_SECONDS = 15.0
+_LIFETIME_SECONDS = 300
+"""Or a busy connection would go on for good to a machine whose name has been given to another."""
+_LOOKUP_SECONDS = 1.0
 _RELAYS_TRIED = 2
 _PING = HttpRequest("POST", "/audit", wire.request_body([]))
 _FULL_PING = _PING._replace(body=wire.request_body([], tail=bytes(2000)))
@@ -54,6 +59,14 @@ class Timing(NamedTuple):
     """How long a node may be completely silent before a read fails."""
     disk_patience: float = 60.0
     """The same, for requests in which the node must first sync or hash a whole blob."""
+
+
+def _look_up(url: str) -> set[object]:
+    """The IP addresses of its host, or none if DNS does not give them."""
+    try:
+        return {address[0] for *_, address in socket.getaddrinfo(urlsplit(url).hostname, None)}
+    except (OSError, UnicodeError):
+        return set()
 
 
 class StoreConnections:
@@ -74,6 +87,10 @@ class StoreConnections:
         self._idle: list[Links] = []
         self._to_keep: set[Links] = set()
         """Those in use that were borrowed since the last `reconnect`."""
+        self.peers: set[tuple[str, str]] = set()
+        """The URLs that have answered since then, each with the IP address that it led to."""
+        self._renewed_at = time.monotonic()
+        self._renewal = threading.Thread()
         self._silent: set[str] = set()
         self._penalised_until: dict[str, float] = {}
         self._lock = threading.Lock()
@@ -146,6 +163,8 @@ class StoreConnections:
         return [call.node for call in calls if not call.succeeded]
 
     def borrow(self) -> Links:
+        if time.monotonic() - self._renewed_at > _LIFETIME_SECONDS:
+            self.renew()
         with self._lock:
             links = self._idle.pop() if self._idle else Links(self.keys)
             self._to_keep.add(links)
@@ -163,8 +182,26 @@ class StoreConnections:
         """Later requests look up the hosts' names afresh, and make new connections."""
         with self._lock:
             self._to_keep.clear()
+            self.peers.clear()
             while self._idle:
                 self._idle.pop().close()
+
+    def renew(self) -> None:
+        """Reconnect, unless DNS is down. If that is slow to find out, it goes on in the background."""
+        with self._lock:
+            self._renewed_at = time.monotonic()
+            if not self._renewal.is_alive():
+                self._renewal = threading.Thread(target=self._renew, name="look-up-stores", daemon=True)
+                self._renewal.start()
+            renewal = self._renewal
+        renewal.join(_LOOKUP_SECONDS)
+
+    def _renew(self) -> None:
+        """A name that has been deleted for good must not keep us from following another that has moved."""
+        found = [(peer, _look_up(url)) for url, peer in self.peers.copy()]
+        has_moved = any(addresses and peer not in addresses for peer, addresses in found)
+        if has_moved or all(addresses for _, addresses in found):
+            self.reconnect()
 
     def close(self) -> None:
         self._closed.set()
@@ -323,7 +360,10 @@ class RequestGroup:
             self._begin(call)
 
     def _finish(self, call: StoreCall, error: OSError | None) -> None:
-        self._links.drop(self._active.pop(call))
+        transfer = self._active.pop(call)
+        if not (error or self._is_probe):
+            self._stores.peers.add((self._stores.urls[call.relay or call.node], transfer.peer))
+        self._links.drop(transfer)
         call.error = error
         call.succeeded = error is None
         if error:

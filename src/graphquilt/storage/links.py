@@ -13,8 +13,6 @@ from graphquilt.storage.wire import Keys
 
 _BUFFER_BYTES = 512 << 10
 _MOST_CONNECTIONS = 1 << 16
-_LIFETIME_SECONDS = 300
-"""Or a busy connection would go on for good to a machine whose name has been given to another."""
 _EVENTS = {
     pycurl.POLL_IN: selectors.EVENT_READ,
     pycurl.POLL_OUT: selectors.EVENT_WRITE,
@@ -65,6 +63,11 @@ class Transfer:
     def status(self) -> int:
         """This is 0 until the reply begins."""
         return int(self.curl.getinfo(pycurl.RESPONSE_CODE))
+
+    @property
+    def peer(self) -> str:
+        """The IP address of the node, or of its relay."""
+        return str(self.curl.getinfo(pycurl.PRIMARY_IP))
 
     def read_body(self, size: int) -> memoryview:
         piece = self._request.body[self._sent : self._sent + size]
@@ -174,7 +177,6 @@ class Links:
             pycurl.UPLOAD: True,
             pycurl.NOSIGNAL: True,
             pycurl.MAXAGE_CONN: wire.IDLE_SECONDS,
-            pycurl.MAXLIFETIME_CONN: _LIFETIME_SECONDS,
             pycurl.NOPROXY: "",
             pycurl.BUFFERSIZE: _BUFFER_BYTES,
             pycurl.UPLOAD_BUFFERSIZE: _BUFFER_BYTES,

@@ -119,7 +119,7 @@ class ReplicatedBlobs(Blobs):
         try:
             fetch(reading, self._stores, ring, on_bad_part)
         except (BlobLostError, UnavailableError):
-            self.reconnect()
+            self._stores.renew()
             self._include_latest()
             if self._ring is ring:
                 raise
