@@ -8,6 +8,6 @@
 
 **Fix.** A run that is among those which readers were given is cleared when its command is repeated. A cluster's leader also clears the current run, with each clean-up.
 
-**Test.** `test_a_run_that_an_earlier_version_returned_to_is_usable_again`.
+**Test.** `test_a_run_that_an_earlier_version_returned_to_is_usable_again`, `test_a_leader_clears_the_current_run_if_an_earlier_version_returned_to_it`.
 
 **Cost.** A few more reads of the catalog in each clean-up. Until then `status` still calls the run rolled back.

@@ -10,7 +10,8 @@ from graphquilt.inputs.stored import StoredGraphs, _confirmation
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.holds import BEGUN
-from support.services import eventually
+from support.services import Stores, eventually
+from tests.storage.test_failing_disks import PATIENT
 
 
 @pytest.fixture
@@ -56,3 +57,23 @@ def test_a_confirmation_is_repaired_and_one_that_never_was_is_not_missed(stores,
     assert len(stores.holders(confirmation)) == 2
     blobs.delete([confirmation])
     assert confirmation not in inventory.refs()
+
+
+def test_a_confirmation_outlasts_its_old_stores_after_many_were_added(tmp_path, authority, catalog):
+    (edges := tmp_path / "edges.csv").write_text("src,dst\n1,2\n")
+    with closing(Stores(tmp_path, authority, 6, cores=1)) as stores:
+        blobs = stores.client(timing=PATIENT)
+        graphs = StoredGraphs(catalog, blobs)
+        graphs.upload(str(edges), "store://g")
+        [ref] = graphs.confirmations()
+        content = stores.holders(ref)[0].file(ref).read_bytes()
+        blobs.delete([ref])
+        old = [node for node in stores.nodes if node.folder.name not in blobs._ring.likely_holders(ref)]
+        for node in old:
+            node.file(ref).parent.mkdir(exist_ok=True)
+            node.file(ref).write_bytes(content)
+        for node in old:
+            graphs.confirm()
+            blobs.repair(Inventory(Ledger(catalog), blobs).refs(), deep=False)
+            node.file(ref).unlink()
+        assert graphs.confirmed_later({ref.space}, {ref.space: BEGUN}) == {ref.space}

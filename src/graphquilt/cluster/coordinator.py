@@ -30,6 +30,7 @@ from graphquilt.engines import count_reached, has_reached_any
 from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
+from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs import retention
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.exporting.exporter import end_due
@@ -292,6 +293,7 @@ class Leader:
             jobs.repeat(self._note_store_starts, REPAIR_SECONDS, share=0.1)
             jobs.repeat(self._replace_stores_taken_out, REPAIR_SECONDS, share=0.2)
             jobs.repeat(self._scrub, SCRUB_SECONDS)
+            jobs.repeat(self._confirm_graphs, SCRUB_SECONDS, share=0.02)
             jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)
             jobs.repeat(self._follow_the_workers, VERSION_SECONDS)
             jobs.repeat(self._ledger.tidy_queue, VERSION_SECONDS)
@@ -359,6 +361,9 @@ class Leader:
             precious = [ref for ref in self._repairer.wanted() if not is_scratch(ref.space)]
             with closing(Home(self._home.location).blobs()) as blobs:
                 blobs.repair(precious, deep=False)
+
+    def _confirm_graphs(self) -> None:
+        StoredGraphs(self._ledger.catalog, self._fleet.blobs).confirm()
 
     def _follow_the_workers(self) -> None:
         """While machines are upgraded in turn, step down for a standby that has the version that is needed.

@@ -213,9 +213,18 @@ class StoredGraphs:
 
     def confirmations(self) -> list[BlobRef]:
         """Those that are there to be repaired. A part has none if 0.3 stored it, or its upload was killed."""
-        refs = [_confirmation(space).ref for space in sorted(self.spaces())]
-        found = self._blobs.examine(refs, deep=False, quick=True)
-        return [ref for ref, copies in zip(refs, found, strict=True) if copies.sound]
+        return [blob.ref for blob, is_found in self._look_for_confirmations() if is_found]
+
+    def confirm(self) -> None:
+        """Write the others. Once many stores have been added, theirs may lie where no repair looks."""
+        for blob, is_found in self._look_for_confirmations():
+            if not is_found:
+                self._blobs.put(blob)
+
+    def _look_for_confirmations(self) -> list[tuple[Sealed, bool]]:
+        blobs = [_confirmation(space) for space in sorted(self.spaces())]
+        found = self._blobs.examine([blob.ref for blob in blobs], deep=False, quick=True)
+        return [(blob, copies.sound > 0) for blob, copies in zip(blobs, found, strict=True)]
 
     def files(self, url: str) -> list[StoredFile]:
         """List the graph's files in the same order as a folder's. An incomplete graph is refused."""
