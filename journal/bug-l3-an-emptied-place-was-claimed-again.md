@@ -27,6 +27,8 @@ An export that has not begun still gets its place, even if a later run wants tha
 **The test.** `test_no_leader_claims_again_a_place_that_was_emptied_after_its_client_began`.
 
 **The cost.** One more field and one more commit. A writer that is killed between its claim and that commit counts as not begun.
+That breaks no promise. If the place is then emptied, it and the catalog are just as if the writer had been killed before its claim, and such an export must be finished.
+It replaces nothing, `_EXPORT` names its run, and a later run that wants the place is refused: `test_an_export_whose_claim_was_never_recorded_is_finished_and_mixes_with_no_other`.
 
 ## A leader that waited with the claim in hand
 

@@ -13,6 +13,8 @@ Copying takes time, so `cluster status` warns until the coordinators are restart
 
 **Cost.** The leader reads the file once more every 3 s. From the edit until its restart it audits all precious blobs for up to a fifth of its time, and the copies pass through it.
 A reader whose file is edited before those copies are made has only one of some blobs meanwhile.
+That breaks no promise, and loses nothing. To that reader the store is the one machine that may be lost, and it is served. It is turned away only if a second store goes down before the copies are made, as after any loss.
+Nor could it do better, since its file no longer has the address.
 
 **Found later,** by a tester who tried to break the fix. The warning went when a standby took over that had not been restarted either, since it was inferred from the number of stores that had been counted.
 The leader now says so itself: `test_a_standby_that_takes_over_says_that_it_too_counts_a_store_that_was_taken_out`.

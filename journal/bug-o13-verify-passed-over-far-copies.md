@@ -7,6 +7,7 @@
 **Cause.** Once the four likely holders had two sound copies, no other store was asked.
 
 **Fix.** A thorough survey also asks every other store which precious blobs it has, and reads those. So `verify` reports such a copy, and the scrub mends it. It is still not trimmed, and goes with its run.
+That breaks no promise: none limits a blob to two copies, and a sweep goes to every store, so retention and erasure take this one too. It costs at most the room that the old stores already used.
 
 **Test.** `test_a_copy_beyond_the_likely_holders_is_read_and_mended`.
 

@@ -7,11 +7,12 @@ import pytest
 from graphquilt.cluster.membership import moves
 from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.member_disk import MemberDisk
-from graphquilt.cluster.membership.starting import Starter
+from graphquilt.cluster.membership.starting import _ITS_OWN_HISTORY, Starter
 from graphquilt.cluster.reports import NodeReport, Position
 from tests.cluster.test_membership import MEMBERS, A, B, C, KnownIssueError
 
 BEFORE = Position(10, 0, "")
+LATER = Position(15, 0, "")
 AFTER = Position(20, 11, "the restore", ((0, ""),))
 known_issue = pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
 
@@ -22,13 +23,13 @@ def report(name: str, position: Position) -> NodeReport:
     )
 
 
-def objects(passed_over: list[str], *others: NodeReport, is_permitted: bool) -> bool:
-    """Whether B, which has followed a restore, refuses to start beside the others."""
+def objects(passed_over: list[str], *others: NodeReport, is_permitted: bool, own: Position = AFTER) -> bool:
+    """Whether B, which by default has followed a restore, refuses to start beside the others."""
     home, node, disk = MagicMock(), MagicMock(), MagicMock(spec=MemberDisk)
     home.require_cluster().having.side_effect = lambda role: [MagicMock() for _ in MEMBERS]
     node.name = B
     disk.catalog.return_value = 1
-    disk.position.return_value = AFTER
+    disk.position.return_value = own
     disk.passed_over.return_value = passed_over
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("graphquilt.cluster.membership.starting.Panel", MagicMock())
@@ -43,6 +44,16 @@ def test_an_operator_overrules_only_a_suspicion_and_only_for_want_of_a_quorum() 
     assert not objects([C], report(C, BEFORE), is_permitted=True)
     assert objects([C], report(C, BEFORE), report(A, AFTER), is_permitted=True)
     assert objects([C], report(C, Position(15, 0, "")), is_permitted=True)
+
+
+@pytest.mark.parametrize(("third", "gives_way"), [(BEFORE, True), (LATER, False)])
+def test_a_disk_that_fits_both_histories_counts_for_the_restored_one(
+    third: Position, gives_way: bool
+) -> None:
+    """B was passed over. A has given way already, so B would start if it took C for its ally."""
+    update = {"catalog_passed_over": [B], "waiting": {"catalog": _ITS_OWN_HISTORY}}
+    restored = report(A, AFTER).model_copy(update=update)
+    assert objects([], restored, report(C, third), is_permitted=False, own=LATER) == gives_way
 
 
 @known_issue

@@ -161,6 +161,25 @@ def test_the_next_leader_does_not_claim_again_a_place_that_has_been_emptied(flee
     assert exported_run(place) == "tue"
 
 
+def test_an_export_whose_claim_was_never_recorded_is_finished_and_mixes_with_no_other(fleet, tmp_path):
+    def claim_and_die(task):
+        tasks.perform(fleet.blobs, task)
+        raise LeaderDied
+
+    place = tmp_path / "place"
+    export = fleet.request("mon", place)
+    fleet.before = claim_and_die
+    with pytest.raises(LeaderDied):
+        fleet.end_due()
+    (place / places.CLAIM).unlink()
+    assert fleet.exports.latest(export) == export, "nothing tells it from one that has not begun"
+    later = fleet.request("tue", place)
+    fleet.before = lambda task: task
+    fleet.end_due()
+    assert exported_run(place) == "mon"
+    assert fleet.exports.latest(later).state == "refused"
+
+
 def test_a_deposed_leader_cannot_end_an_export(fleet, place):
     export = fleet.request("run", place)
     deposed = fleet.elect()

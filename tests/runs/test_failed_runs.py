@@ -1,6 +1,7 @@
 """What a failed run keeps, and what it gives up so that the nights after it have room."""
 
 import shutil
+from contextlib import closing
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -15,6 +16,7 @@ from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.runs.copies import Inventory, verify
+from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Cost, Receipt, TaskId
 from graphquilt.runs.retention import make_room
 from graphquilt.storage.blobs import SCRATCH
@@ -60,6 +62,41 @@ def test_verify_of_a_failed_run_covers_its_snapshot(nights, failed, place):
     verified = nights.command("verify", "--run", "big")
     assert verified.exit_code == 1
     assert lost.digest in verified.stdout
+
+
+def write_shard(nights, run):
+    shard = nights.blobs.put_sections(run.space_of("publish"), [b"shard"])
+    cost = Cost(started=1, seconds=1, cpu_seconds=1)
+    result = Result(blobs={"vectors": shard})
+    receipt = Receipt(task=TaskId("publish", 0), result=result, worker="w", cost=cost, keeps=("vectors",))
+    nights.writer(run).write([receipt], [], None)
+    return shard
+
+
+def test_a_late_sweep_takes_no_shard_from_a_failed_run_that_has_since_been_published(
+    nights, failed, monkeypatch
+):
+    write_shard(nights, failed.run)
+    delayed = []
+    with monkeypatch.context() as patch:
+        patch.setattr(nights.blobs, "sweep", lambda space, *_, **__: delayed.append(space))
+        make_room(nights.ledger, nights.blobs)
+    run = nights.submit("big")
+    shard = write_shard(nights, run)
+    assert nights.complete(run) == "published"
+    for space in delayed:
+        nights.blobs.sweep(space)
+    assert all(nights.blobs.audit([shard], deep=True))
+
+
+def test_a_backup_in_which_a_run_has_failed_takes_no_shard_that_was_published_later(nights, failed, tmp_path):
+    shard = write_shard(nights, failed.run)
+    shutil.copytree(tmp_path / "home" / "catalog", tmp_path / "backup" / "catalog")
+    assert nights.complete(nights.submit("big")) == "published"
+    with closing(Home(tmp_path / "backup").catalog()) as restored:
+        make_room(Ledger(restored), nights.blobs)
+        assert Ledger(restored).run("big").made_room
+    assert all(nights.blobs.audit([shard], deep=True))
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")

@@ -404,6 +404,16 @@ def test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline(cli, s3
     assert threads.count(threading.current_thread()) * seconds_a_request <= 60
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_the_time_that_it_takes_to_compile_counts_towards_the_deadline(cli, ledger, toy, monkeypatch):
+    monkeypatch.setattr("graphquilt.embedding.load_pipeline", lambda: time.sleep(2))
+    monkeypatch.setattr(caller.Caller, "carry_out", lambda *_: sys.exit())
+    with pytest.raises(SystemExit):
+        embed(cli.graph, cli.home.path, run_id="a", deadline="1h", progress=False)
+    run = ledger.run("a")
+    assert ledger.seconds_used(run) >= run.snapshot_cost.seconds + 2
+
+
 def test_a_deadline_passes_while_the_command_is_busy_with_something_slow(cli, ledger, toy, monkeypatch):
     def slowly(*_):
         eventually(lambda: ledger.run("a").state == "failed")
