@@ -14,7 +14,7 @@ The lookups have a thread of their own, for which a request waits a second at mo
 **Cost.** One more lookup for each store, every five minutes and after each failed read. As in 0.3, a connection that breaks in an outage cannot be made again.
 So if the catalog's members are listed by name too, runs wait for DNS in both versions.
 
-## The catalog stops too (open)
+## The catalog stopped too
 
 **Found by** the second developer, in that experiment.
 
@@ -22,6 +22,8 @@ So if the catalog's members are listed by name too, runs wait for DNS in both ve
 
 **Cause.** Since [p3](bug-p3-a-leader-that-loses-large-packets.md), a leader stands down if it can pass no probe through another member. A name that does not resolve counts as that.
 
-**Why it is open.** It was found last, and no fix was tried. Runs wait in such an outage anyway, and an open reader went on.
+**Fix.** A probe that was never sent, because the name did not resolve, says nothing of the leader.
 
-**Test.** `test_a_leader_does_not_stand_down_because_no_name_resolves`, which is expected to fail.
+**Test.** `test_a_leader_does_not_stand_down_because_no_name_resolves`.
+
+**Cost.** A leader that loses large packets stays while it can resolve no other member's name.

@@ -10,7 +10,6 @@ from graphquilt.cluster.membership.checkup import Checkup
 from graphquilt.home import Node
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 def test_a_leader_does_not_stand_down_because_no_name_resolves(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(socket, "getaddrinfo", Mock(side_effect=socket.gaierror(socket.EAI_AGAIN, "no DNS")))
     members = [Node(name=name, host=name, roles=("catalog",)) for name in "abc"]

@@ -213,7 +213,7 @@ def test_no_connection_outlasts_reconnecting_even_if_it_was_in_use(stores: Store
         assert pool.borrow() is fresh
 
 
-@pytest.mark.parametrize("reason", ["a blob is missing", "it is old"])
+@pytest.mark.parametrize("reason", ["a blob is missing", "it is old", "copies are counted"])
 def test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up(
     stores: Stores, monkeypatch: pytest.MonkeyPatch, reason: str
 ) -> None:
@@ -233,6 +233,8 @@ def test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up(
     before = connections_after_a_ping()
     if reason == "it is old":
         time.sleep(2.1)
+    elif reason == "copies are counted":
+        blobs.secure([])
     else:
         with pytest.raises(BlobLostError):
             blobs.read_sections([(seal_sections("run", [b"never written"]).ref, 0)])

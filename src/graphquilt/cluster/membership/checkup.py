@@ -1,6 +1,7 @@
 """What a member that votes keeps checking: that commits pass, and that its copy is like the others'."""
 
 import logging
+import socket
 import time
 from contextlib import suppress
 from typing import Final
@@ -83,12 +84,16 @@ class Checkup:
                 return False
         except UnavailableError:
             return False
+        was_any_sent = False
         for other in self._others:
-            with suppress(UnavailableError):
+            try:
                 other.probe()
+            except UnavailableError as error:
+                was_any_sent |= not _is_from_dns(error)
+            else:
                 return False
             self._others = [*self._others[1:], other]
-        return True
+        return was_any_sent
 
     def _is_the_odd_one(self) -> bool:
         with suppress(UnavailableError):
@@ -98,3 +103,8 @@ class Checkup:
                 )
                 return found.has_a_majority(len(self._names))
         return False
+
+
+def _is_from_dns(error: BaseException) -> bool:
+    cause = error.__cause__ or error.__context__
+    return isinstance(error, socket.gaierror) or (cause is not None and _is_from_dns(cause))

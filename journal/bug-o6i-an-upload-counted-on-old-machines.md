@@ -1,0 +1,13 @@
+# o6i: an upload counted its copies on stores' old machines
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** During an upload, two stores' names were pointed in turn at new machines, and the old ones were left on. The upload exited 0, and 8 of its 21 blobs then had no copy.
+
+**Cause.** The count at its end used the open connections, which still led to the old machines. [o6g](bug-o6g-a-name-that-moved.md) had mended only the leader's count.
+
+**Fix.** An upload or a snapshot renews its connections before it counts, unless DNS is down.
+
+**Test.** `test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up`.
+
+**Cost.** A handshake with each store for each count, and up to 15 s if DNS is silent.
