@@ -137,6 +137,20 @@ def test_a_driver_takes_back_its_workers_if_a_deposed_one_was_late_with_its_plug
     assert new.answer() == "new"
 
 
+def test_a_worker_that_is_paused_as_the_engine_closes_removes_its_scratch_when_it_wakes(
+    dask, elect, monkeypatch
+):
+    driver = elect()
+    driver.sees("a")
+    dask.signal("a", signal.SIGSTOP)
+    eventually(lambda: not driver.engine.machines())
+    monkeypatch.setattr(adapter, "CLOSE_SECONDS", 2)
+    driver.engine.close()
+    dask.signal("a", signal.SIGCONT)
+    eventually(lambda: diary(dask)[-1] != "started")
+    assert "removed" in diary(dask)
+
+
 def test_what_a_killed_driver_left_is_cleared_up_in_time_unless_another_has_taken_over(
     dask, elect, monkeypatch
 ):

@@ -484,9 +484,9 @@ class DaskEngine:
                 self.cancel(call)
 
     def _leave(self, client: distributed.Client) -> None:
+        """If a paused worker keeps us from getting to the end of this, the janitor stays."""
         name = self._plugin.name
-        addresses = [machine.address for machine in self._machines.values() if machine.slots]
-        client.run(_sweeper(name, self._plugin.token), workers=addresses, on_error="ignore")
+        client.run(_sweeper(name, self._plugin.token), on_error="ignore")
         if self._term.alive:
             client.unregister_scheduler_plugin(name)
             client.unregister_worker_plugin(name)
