@@ -13,6 +13,9 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 from pyiceberg.catalog import load_catalog
+from pyiceberg.expressions.literals import literal
+from pyiceberg.manifest import DataFile
+from pyiceberg.typedef import Record
 
 from graphquilt import Table
 from graphquilt.errors import BadInputError, UsageError
@@ -420,3 +423,33 @@ def test_chunks_of_categories_may_together_have_more_ids_than_their_codes_hold(g
         for chunk in chunks:
             writer.write_table(chunk)
     assert pairs_of(pa.concat_tables(chunks) if in_memory else graph) == pairs
+
+
+@pytest.mark.parametrize("column", ["dst", "relation", "weight", "time"])
+def test_a_file_whose_column_has_only_nulls_has_bad_rows(graph, pairs_of, column):
+    row = {"src_type": "a", "src": 1, "relation": "r", "dst_type": "b", "dst": 2, "weight": 1.0}
+    row["time"] = date(2026, 10, 2)
+    write(graph / "a.parquet", pa.Table.from_pylist([row]))
+    write(graph / "b.parquet", pa.Table.from_pylist([row | {column: None}]))
+    assert pairs_of(graph, max_bad_rows=1) == [(1, 2)]
+    with pytest.raises(BadInputError, match=f"column '{column}'.*null"):
+        pairs_of(graph)
+
+
+@pytest.mark.parametrize("column", ["dst", "relation", "weight", "time"])
+@pytest.mark.parametrize("time", [date(2026, 10, 2), datetime(2026, 10, 2, tzinfo=UTC)])
+def test_an_imported_iceberg_file_gets_the_value_of_its_partition(tmp_path, rows_of, column, time):
+    row = {"src_type": "a", "src": 1, "relation": "r", "dst_type": "b", "dst": 2, "weight": 0.5, "time": time}
+    rows = pa.Table.from_pylist([row])
+    with load_catalog("shop", uri=f"sqlite:///{tmp_path}/iceberg.db", warehouse=str(tmp_path)) as catalog:
+        catalog.create_namespace("sales")
+        table = catalog.create_table("sales.orders", rows.schema)
+        table.update_spec().add_identity(column).commit()
+        path = write(tmp_path / "sales/orders/data/a.parquet", rows.drop_columns(column))
+        value = literal(row[column]).value
+        file = {"file_path": str(path), "record_count": 1, "file_size_in_bytes": path.stat().st_size}
+        with table.transaction() as change, change.update_snapshot().fast_append() as append:
+            append.append_data_file(
+                DataFile.from_args(content=0, file_format="PARQUET", partition=Record(value), **file)
+            )
+    assert rows_of(table.metadata_location) == rows_of(rows)

@@ -14,9 +14,13 @@ from pathlib import Path
 import pyiceberg.catalog
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.io import FileIO, load_file_io
+from pyiceberg.manifest import DataFile
+from pyiceberg.schema import Schema
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
+from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import EMPTY_DICT, Properties
+from pyiceberg.types import IntegerType, LongType
 
 _CATALOG_SCHEME = "iceberg://"
 _METADATA_SUFFIX = ".metadata.json"
@@ -62,6 +66,20 @@ def ids_by_stored_name(table: Table) -> dict[str, int]:
     }
     counts = Counter(name for name, _ in meanings)
     return {name: field_id for name, field_id in meanings if counts[name] == 1}
+
+
+def partition_values(table: Table, file: DataFile, schema: Schema) -> dict[str, object]:
+    """By column. A file that was imported from Hive has them only in its manifest."""
+    columns = {column.field_id: column for column in schema.fields}
+    values: dict[str, object] = {}
+    for position, field in enumerate(table.specs()[file.spec_id].fields):
+        column, value = columns.get(field.source_id), file.partition[position]
+        if column and value is not None and isinstance(field.transform, IdentityTransform):
+            is_integer = isinstance(column.field_type, IntegerType | LongType)
+            values[column.name] = (
+                value if is_integer else field.transform.to_human_string(column.field_type, value)
+            )
+    return values
 
 
 def _hinted(folder: str, io: FileIO) -> str:

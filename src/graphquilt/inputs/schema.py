@@ -193,6 +193,8 @@ def _find(shape: Shape, column: InputColumn, kinds: Sequence[str]) -> Field:
             f"{shape.file}: column '{name}' is missing; it has {', '.join(shape.fields)}. "
             f"If it goes by another name, say {renaming}"
         )
+    if field.kind == "null":  # Arrow gives a column that type if it has no value.
+        return Field(name, "integer", is_text=True)
     if field.is_text or field.stored_as is None or field.kind in kinds:
         return field
     message = f"{shape.file}: column '{name}' holds {field.kind}; expected {' or '.join(kinds)}"

@@ -119,9 +119,13 @@ def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list
                 f"snapshot {snapshot.snapshot_id} marks rows as deleted with delete files. "
                 "Rewrite their data files first, with rewrite_data_files"
             )
-        by_id = {field.field_id: field.name for field in scan.projection().fields}
+        schema = scan.projection()
+        by_id = {field.field_id: field.name for field in schema.fields}
         stored = {name: by_id[id_] for name, id_ in iceberg.ids_by_stored_name(table).items() if id_ in by_id}
-    constants = {task.file.file_path: dict.fromkeys(by_id.values()) for task in tasks}
+        nulls = dict.fromkeys(by_id.values())
+        constants = {
+            task.file.file_path: nulls | iceberg.partition_values(table, task.file, schema) for task in tasks
+        }
     _refuse_files_outside(folder, constants)
     return _open_logged(table.location(), holds, snapshot.snapshot_id, ColumnNames(by_id, stored), constants)
 
