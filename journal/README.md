@@ -130,7 +130,7 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 
 | Area | Bugs |
 |---|---|
-| The method | [m1](bug-m1-the-space-turned.md), [m2](bug-m2-a-wrong-date.md), [m2b](bug-m2b-many-dates-in-the-future.md), [m3](bug-m3-a-new-market-was-refused.md), [m4](bug-m4-a-hub-fled-its-visitors.md), [m5](bug-m5-new-nodes-adrift.md), [m6](bug-m6-incremental-missed-changes.md), [m7](bug-m7-published-untested.md), [m8](bug-m8-no-retry-after-the-stitch.md), [m9](bug-m9-few-anchors.md), [m9b](bug-m9b-few-landmarks-refused-sound-nights.md), [m10](bug-m10-sound-graphs-refused.md), [m10b](bug-m10b-a-crowd-was-refused.md), [m11](bug-m11-long-names.md), [m12](bug-m12-very-small-weights.md) |
+| The method | [m1](bug-m1-the-space-turned.md), [m2](bug-m2-a-wrong-date.md), [m2b](bug-m2b-many-dates-in-the-future.md), [m3](bug-m3-a-new-market-was-refused.md), [m4](bug-m4-a-hub-fled-its-visitors.md), [m5](bug-m5-new-nodes-adrift.md), [m6](bug-m6-incremental-missed-changes.md), [m7](bug-m7-published-untested.md), [m8](bug-m8-no-retry-after-the-stitch.md), [m9](bug-m9-few-anchors.md), [m9b](bug-m9b-few-landmarks-refused-sound-nights.md), [m10](bug-m10-sound-graphs-refused.md), [m10b](bug-m10b-a-crowd-was-refused.md), [m11](bug-m11-long-names.md), [m12](bug-m12-very-small-weights.md), [m13](bug-m13-leaves-that-form-communities.md) |
 | The estimate | [e1](bug-e1-plan-on-one-machine.md) |
 | The driver | [d1](bug-d1-cut-off-leader-retrained.md), [d1b](bug-d1b-cut-off-leader-remakes-scratch.md), [d2](bug-d2-a-disputed-result.md), [d3](bug-d3-one-worker-refused-the-night.md), [d4](bug-d4-thread-dies-unnoticed.md), [d5](bug-d5-retries-stay-on-one-worker.md), [d6](bug-d6-straggler-never-raced-again.md), [d7](bug-d7-blocked-leader.md), [d8](bug-d8-spinning-scheduler.md), [d9](bug-d9-leader-without-stores.md), [d10](bug-d10-leader-short-of-memory.md), [d11](bug-d11-new-version-discards-saved-partitions.md), [d11b](bug-d11b-old-leader-restarts-a-newer-run.md), [d12](bug-d12-a-late-loss-of-last-night.md), [d13](bug-d13-late-commit.md), [d14](bug-d14-looping-task.md), [d15](bug-d15-remake-was-not-called-off.md), [d16](bug-d16-long-remake-gives-up.md), [d17](bug-d17-zombies.md), [d18](bug-d18-silent-stores-blame-workers.md) |
 | Found in recorded histories | [p1](bug-p1-leader-without-workers.md), [p1b](bug-p1b-leader-with-few-workers.md), [p1c](bug-p1c-slow-job-relieves-a-sound-leader.md), [p1d](bug-p1d-waits-in-series.md), [p1e](bug-p1e-lossy-machine.md), [p2](bug-p2-a-rollback-across-a-cut-link.md), [p3](bug-p3-a-leader-that-loses-large-packets.md), [p4](bug-p4-a-pause-put-off-the-scrub.md) |

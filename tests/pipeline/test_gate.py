@@ -296,6 +296,19 @@ def test_a_crowd_is_published_though_few_of_its_held_out_anchors_have_arcs_to_ot
         previous = done.manifest
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the frame keeps them in a clump at each hub")
+def test_a_night_is_published_though_many_leaves_of_a_few_hubs_form_communities(tmp_path):
+    leaves = np.arange(6000, 10_000)
+    before = edge_table(*communities(6000, degree=20)), edge_table(leaves, leaves % 3 * 100)
+    last = run(*prepare(write_graph(tmp_path / "before", *before), tmp_path / "blobs"))
+    members = leaves.repeat(16)
+    fellows = members // 100 * 100 + np.random.default_rng(0).integers(100, size=len(members))
+    graph = write_graph(tmp_path / "tonight", *before, edge_table(members, fellows))
+    if last.refusal or run(*prepare(graph, tmp_path / "blobs")).refusal:
+        pytest.fail("a fresh night was refused")
+    assert run(*prepare(graph, tmp_path / "blobs", last.manifest)).refusal is None
+
+
 def test_a_frame_of_one_or_two_directions_fails_no_sound_partition_and_still_shows_a_turned_one(tmp_path):
     edges = edge_table(*SHAPES["noise"](1000))
     done = embed(tmp_path, edges, partitions=1, nodes_per_landmark=200, seed=7, until="train")
