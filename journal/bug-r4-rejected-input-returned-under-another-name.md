@@ -18,7 +18,7 @@ name. Files that are written again with other bytes, or copied to where they get
 old](bug-r24-a-backfill-became-current.md).
 
 **Found later.** A rollback rejected only the inputs of runs that were still kept. If a reader or `keep_hours` had kept its target and not a night in between, that night's input could
-become current again. It now also rejects the last eight of those, from `past/` (`test_a_rollback_rejects_the_input_of_a_run_that_retention_has_removed`).
+become current again. It now also rejects [all of those](bug-k18-a-long-rollback.md), from `past/` (`test_a_rollback_rejects_the_input_of_a_run_that_retention_has_removed`).
 
 **Mended later.** The sum of the rows is back, as `Census.checksum`. It is known only when a run ends, so it is a third mark beside the other two, and needs no key of its own.
 [The outside recorder](../tests/outside/README.md) rolls a night back, sends its rows again, and expects them to become current. Its files differ from the rejected ones in just one thing: a key of its own in the

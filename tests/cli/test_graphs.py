@@ -1,4 +1,5 @@
 import json
+import shutil
 import subprocess
 import sys
 
@@ -47,3 +48,13 @@ def test_a_folder_s3_and_storage_give_the_same_vectors(tmp_path, s3_url):
         assert result.returncode == 0, result.stderr
         digests.add(json.loads(graphquilt("status", "--json", "--home=h", cwd=tmp_path).stdout)["digest"])
     assert len(digests) == 1
+
+
+def test_a_graph_that_is_lost_is_named_among_the_others(tmp_path):
+    (tmp_path / "edges.csv").write_text("src,dst\n1,2\n")
+    graphquilt("upload", "edges.csv", "store://a", "--home=h", cwd=tmp_path)
+    for space in tmp_path.glob("h/blobs/*/"):
+        shutil.rmtree(space)
+    graphquilt("upload", "edges.csv", "store://z", "--home=h", cwd=tmp_path)
+    lost, sound = graphquilt("graphs", "--home=h", cwd=tmp_path).stdout.splitlines()
+    assert lost.startswith("store://a is lost") and sound.startswith("store://z: 1 files")

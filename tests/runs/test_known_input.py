@@ -433,6 +433,20 @@ def test_a_rollback_rejects_the_input_of_a_run_that_retention_has_removed(nights
     assert nights.complete(nights.submit("again", data="tue")) == "held"
 
 
+@pytest.mark.parametrize("listed", [100, 3])
+def test_a_rollback_rejects_the_input_of_any_number_of_removed_runs(nights, monkeypatch, listed):
+    monkeypatch.setattr("graphquilt.runs.ledger.SUCCESSION_LENGTH", listed)
+    nights.publish("good")
+    reader = nights.ledger.hold("good")
+    nights.publish(*(f"bad-{number}" for number in range(12)))
+    assert nights.clean_up(keep=1) == ["good", "bad-11"]
+    nights.command("rollback", "good")
+    assert nights.ledger.current().id == "good"
+    reader.release()
+    assert nights.complete(nights.submit("again", data="bad-0")) == "held"
+    assert nights.complete(nights.submit("next")) == "published"
+
+
 def rewritten(edges, folder, how):
     folder.mkdir()
     if how == "as text":

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 from typer import Argument, Option, echo
 
 from graphquilt.cli.options import HomeOption, OptionalHome, open_ledger
-from graphquilt.errors import BadInputError, UsageError
+from graphquilt.errors import BadInputError, BlobLostError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs.patience import until_answered
 from graphquilt.settings import validated
@@ -109,6 +109,8 @@ def _describe(stored: "StoredGraphs", url: str) -> str:
         files = stored.files(url)
     except BadInputError as incomplete:
         return str(incomplete)
+    except BlobLostError:
+        return f"{url} is lost: store it again, or remove it"
     return f"{url}: {len(files):,} files, {sum(file.size for file, _ in files) / 1e6:,.1f} MB"
 
 

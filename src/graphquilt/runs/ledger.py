@@ -88,6 +88,7 @@ COUNTED: Final = "counted"
 SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
 """The current run and a week before it, however many refreshes came between the full nights."""
+_KEYS_PER_COMMIT: Final = 500
 _SLIDES_REMEMBERED: Final = 3
 """Runs that moved a window. They may be refreshes."""
 FORGOTTEN: Final = "~"
@@ -674,8 +675,12 @@ class Ledger:
         expect = {ORDER: revision, CURRENT: current}
         runs = {stored.record.id: stored for stored in self.all_stored()}
         succession = self.succession()
-        erased = {each: past for each, past in self.past().items() if each in succession and each not in runs}
+        removed = {each: past for each, past in self.past().items() if each not in runs}
+        erased = {each: past for each, past in removed.items() if each in succession}
         run = target.record
+        unlisted = [past for each, past in removed.items() if each not in succession]
+        if not self._reject_those_after(run, unlisted, expect):
+            return False
         if run.id in succession:
             kept = succession[: succession.index(run.id)]
         else:
@@ -686,8 +691,7 @@ class Ledger:
         put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept).encode()}
         put[_rollback_key(current)] = token
         left = [each for each in succession if each not in kept]
-        # One commit has room for only so many keys.
-        inputs = [erased[each].marks() for each in left if each in erased][-NIGHTS_REMEMBERED:]
+        inputs = [erased[each].marks() for each in left if each in erased]
         for record, revision in (runs[each] for each in left if each in runs):
             rejected = record.changed(rolled_back=True, exit_code=RefusedError.exit_code)
             expect[run_key(record.id)] = revision
@@ -697,6 +701,18 @@ class Ledger:
             put |= dict.fromkeys(_rejected_keys(marks), b"1")
         return self.change(
             target, expect=expect, make_current=True, also_put=put, rolled_back=False, exit_code=0
+        )
+
+    def _reject_those_after(self, run: RunRecord, runs: list[PastRun], expect: Mapping[str, int]) -> bool:
+        """These were current too long ago for the succession, and may be too many for one commit."""
+        later = [
+            each for each in runs if each.published and (each.data_order or each.input_order) > run.order
+        ]
+        keys = _rejected_keys(set().union(*filter(run.marks().isdisjoint, map(PastRun.marks, later))))
+        batches = (keys[at : at + _KEYS_PER_COMMIT] for at in range(0, len(keys), _KEYS_PER_COMMIT))
+        return all(
+            self.catalog.commit(expect=expect, put=dict.fromkeys(batch, b"1")) is not None
+            for batch in batches
         )
 
     def hold(self, run_id: str) -> Lease:
