@@ -11,3 +11,5 @@
 **Test.** `test_strings_of_another_type_leave_the_ids_of_a_csv_with_a_column_of_types_alone`, and the test after it.
 
 **Cost.** The scan looks at two more columns. A home that has such ids as strings now gets integers, which are other nodes. `csv_ids = "string"` keeps the strings.
+
+**Found later,** by a tester who tried to break the fix. The names went into the snapshot's listing, which workers of 0.3 then could not read. They now stay in the client: `test_a_listing_has_only_the_fields_that_workers_of_0_3_can_read`.

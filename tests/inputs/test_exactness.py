@@ -453,3 +453,11 @@ def test_an_imported_iceberg_file_gets_the_value_of_its_partition(tmp_path, rows
                 DataFile.from_args(content=0, file_format="PARQUET", partition=Record(value), **file)
             )
     assert rows_of(table.metadata_location) == rows_of(rows)
+
+
+def test_a_listing_has_only_the_fields_that_workers_of_0_3_can_read(graph, blobs):
+    events = write(graph / "events.csv", "src_type,src,relation,dst_type,dst\nshopper,1,bought,item,2\n")
+    snapshot = take_snapshot(events, blobs, "run", InputSettings())
+    [section] = blobs.read_sections([(snapshot.listing, 0)])
+    [excerpt] = json.loads(bytes(section))["excerpts"]
+    assert {len(field) for field in excerpt["binding"].values()} == {5}

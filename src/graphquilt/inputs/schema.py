@@ -35,7 +35,7 @@ _CANONICAL_INTEGER: Final = re.compile(r"0|-?[1-9][0-9]{0,18}")
 
 
 class Field(NamedTuple):
-    """One column of a table, and where one of the table's files keeps it."""
+    """One column of a table, and where one of the table's files keeps it. Older workers read these too."""
 
     name: str
     kind: str
@@ -45,8 +45,6 @@ class Field(NamedTuple):
     stored_as: str | None = None
     """The file's name for the column. If the file does not have it, every row has the value `constant`."""
     constant: str | None = None
-    types: frozenset[str] | None = None
-    """As in `Metadata.types`."""
 
 
 Binding: TypeAlias = dict[InputColumn, Field]
@@ -66,11 +64,7 @@ def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
     for stored_as, kind in metadata.columns.items():
         if present := names.get(stored_as, stored_as):
             fields[present] = Field(
-                present,
-                kind,
-                is_text=metadata.delimiter is not None,
-                stored_as=stored_as,
-                types=metadata.types.get(stored_as),
+                present, kind, is_text=metadata.delimiter is not None, stored_as=stored_as
             )
     if metadata.positional and len(metadata.columns) == len(ENDS[file.holds]):
         fields |= {
@@ -101,6 +95,8 @@ class Shape(NamedTuple):
     holds: FileKind
     fields: Mapping[str, Field]
     settings: InputSettings
+    types: Mapping[str, frozenset[str]]
+    """As in `Metadata.types`."""
 
 
 def bind(shapes: Sequence[Shape]) -> list[Binding]:
@@ -108,7 +104,7 @@ def bind(shapes: Sequence[Shape]) -> list[Binding]:
     implied = _implied_labels(shapes)
     bindings = [_bind(shape, implied) for shape in shapes]
     ends = [
-        (binding, ids, _types_in(binding[label]), shape.settings.csv_ids)
+        (binding, ids, _types_in(shape, binding[label]), shape.settings.csv_ids)
         for shape, binding in zip(shapes, bindings, strict=True)
         for ids, label in ENDS[shape.holds].items()
     ]
@@ -135,8 +131,8 @@ def bind(shapes: Sequence[Shape]) -> list[Binding]:
     return bindings
 
 
-def _types_in(label: Field) -> frozenset[str] | None:
-    return frozenset([label.constant]) if label.constant else label.types
+def _types_in(shape: Shape, label: Field) -> frozenset[str] | None:
+    return frozenset([label.constant]) if label.constant else shape.types.get(label.stored_as or "")
 
 
 def _spread(textual_types: set[str | None], columns: Sequence[frozenset[str]]) -> None:

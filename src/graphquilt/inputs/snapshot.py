@@ -207,8 +207,8 @@ def _bind(tables: Sequence[_FoundTable]) -> list[_BoundFile]:
         for file, metadata in zip(table.files, all_metadata, strict=True):
             if metadata.rows:
                 fields = schema.fields_of(file, metadata)
-                shape = schema.Shape(file.name, file.holds, fields, table.settings)
-                likeness = (table, file.holds, tuple(fields.items()))
+                shape = schema.Shape(file.name, file.holds, fields, table.settings, metadata.types)
+                likeness = (table, file.holds, tuple(fields.items()), frozenset(metadata.types.items()))
                 shapes.setdefault(likeness, shape)
                 filled.append((table, file, metadata, likeness))
     bindings = dict(zip(shapes, schema.bind(list(shapes.values())), strict=True))
