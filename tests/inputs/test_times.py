@@ -128,3 +128,19 @@ def test_a_time_beyond_the_calendar_is_a_bad_row(graph, blobs, read, kind, odd):
         read(path)
     snapshot = take_snapshot(str(path), blobs, "run", InputSettings(max_bad_rows=1))
     assert len(all_rows(blobs, snapshot)) == 2
+
+
+@pytest.mark.parametrize("bound", [MIDNIGHT, datetime(1970, 1, 1, tzinfo=UTC)])
+@pytest.mark.parametrize("kind", ["text", "integers", "timestamps"])
+def test_the_last_nanosecond_before_a_bound_is_before_it(graph, blobs, bound, kind):
+    times = [int(bound.timestamp()) * 10**9 + offset for offset in (-1, 0)]
+    if kind == "text":
+        path = write(graph / "a.csv", f"src,dst,time\n0,7,{times[0]}\n1,7,{times[1]}\n2,7,\n")
+    else:
+        column = pa.array([*times, None], pa.int64() if kind == "integers" else pa.timestamp("ns"))
+        path = write(graph / "a.parquet", edges(time=column))
+    for window, src in ({"until": bound}, 0), ({"since": bound}, 1):
+        snapshot = take_snapshot(
+            str(path), blobs, "run", InputSettings(time_unit="ns", max_bad_rows=1, **window)
+        )
+        assert [row[1] for row in all_rows(blobs, snapshot)] == [src]

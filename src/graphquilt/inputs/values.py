@@ -112,11 +112,16 @@ def _seconds(given: pa.ChunkedArray, unit: TimeUnit | None) -> pa.ChunkedArray:
     A time with no zone is taken to be in UTC.
     """
     if pa.types.is_timestamp(given.type):
-        times = given.cast(pa.timestamp("us"), safe=False) if given.type.unit == "ns" else given
+        times = given
     elif pa.types.is_temporal(given.type):
         times = given.cast(pa.timestamp("s"), safe=False)
     elif unit == "ns" and pa.types.is_integer(given.type):  # A float would round them.
-        return _seconds(pc.divide(given, 1000), "us")
+        micros = pc.divide(given, 1000)
+        was_rounded_up = pc.greater(pc.multiply(micros, 1000), given)
+        return _seconds(pc.subtract(micros, was_rounded_up.cast(pa.int64())), "us")
+    elif unit == "ns" and pa.types.is_large_string(given.type):
+        exact = _seconds(_cast_or_null(_matching(given, _INTEGER), pa.int64()), unit)
+        return pc.coalesce(exact, _seconds(_numbers(given), unit))
     elif unit:
         return pc.divide(_numbers(given), float(_TICKS_PER_SECOND[unit]))
     else:
