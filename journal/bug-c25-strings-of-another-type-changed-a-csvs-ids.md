@@ -13,3 +13,10 @@
 **Cost.** The scan looks at two more columns. A home that has such ids as strings now gets integers, which are other nodes. `csv_ids = "string"` keeps the strings.
 
 **Found later,** by a tester who tried to break the fix. The names went into the snapshot's listing, which workers of 0.3 then could not read. They now stay in the client: `test_a_listing_has_only_the_fields_that_workers_of_0_3_can_read`.
+
+## What is still open
+
+That tester also showed two cases that the fix leaves. Strings in any table whose types are in a column make all ids in text strings. And so do any strings, for ids in the folders' names of a Parquet table whose types are in a column.
+
+The names in a Parquet column are known only by reading all of it, which the client of a large graph cannot do. For CSV they are known, but using them would change the ids of every home whose one file has types in a column and some strings, as the docs describe it.
+`csv_ids = "int"` on the table gives integers. The test is `test_strings_among_types_in_a_column_leave_the_text_ids_of_other_types_alone`, which is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** The count at its end used the open connections, which still led to the old machines. [o6g](bug-o6g-a-name-that-moved.md) had mended only the leader's count.
 
-**Fix.** An upload or a snapshot renews its connections before it counts, unless DNS is down.
+**Fix.** An upload or a snapshot gives up its connections before it counts. A first fix kept them unless lookups that took at most 15 s showed DNS to work, and a tester of that fix lost the same blobs with a slow name server.
 
 **Test.** `test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up`.
 
-**Cost.** A handshake with each store for each count, and up to 15 s if DNS is silent.
+**Cost.** A handshake with each store for each count. An upload cannot be confirmed while the stores' names do not resolve.

@@ -461,3 +461,12 @@ def test_a_listing_has_only_the_fields_that_workers_of_0_3_can_read(graph, blobs
     [section] = blobs.read_sections([(snapshot.listing, 0)])
     [excerpt] = json.loads(bytes(section))["excerpts"]
     assert {len(field) for field in excerpt["binding"].values()} == {5}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+def test_strings_among_types_in_a_column_leave_the_text_ids_of_other_types_alone(graph, pairs_of):
+    events = write(graph / "events.csv", "src_type,src,relation,dst_type,dst\nshopper,1,bought,item,2\n")
+    terms = pa.Table.from_pylist(
+        [{"src_type": "term", "src": "a", "relation": "on", "dst_type": "page", "dst": "b"}]
+    )
+    assert pairs_of([events, terms]) == [(1, 2), ("a", "b")]

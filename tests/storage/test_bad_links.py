@@ -234,6 +234,7 @@ def test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up(
     if reason == "it is old":
         time.sleep(2.1)
     elif reason == "copies are counted":
+        monkeypatch.setattr(connections, "_look_up", lambda _: set())  # Nothing shows that one has moved.
         blobs.secure([])
     else:
         with pytest.raises(BlobLostError):

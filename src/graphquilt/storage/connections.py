@@ -186,7 +186,7 @@ class StoreConnections:
             while self._idle:
                 self._idle.pop().close()
 
-    def renew(self, *, patient: bool = False) -> None:
+    def renew(self) -> None:
         """Reconnect, unless DNS is down. If that is slow to find out, it goes on in the background."""
         with self._lock:
             self._renewed_at = time.monotonic()
@@ -194,7 +194,7 @@ class StoreConnections:
                 self._renewal = threading.Thread(target=self._renew, name="look-up-stores", daemon=True)
                 self._renewal.start()
             renewal = self._renewal
-        renewal.join(self.timing.patience if patient else _LOOKUP_SECONDS)
+        renewal.join(_LOOKUP_SECONDS)
 
     def _renew(self) -> None:
         """A name that has been deleted for good must not keep us from following another that has moved."""

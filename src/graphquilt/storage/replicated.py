@@ -215,7 +215,7 @@ class ReplicatedBlobs(Blobs):
         if self._latest:
             stores, workers = self._latest()
             self.use({**workers, **stores}, Ring(stores, workers))
-        self._stores.renew(patient=True)
+        self.reconnect()
         return super().secure(refs, deep=deep)
 
     def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
