@@ -10,4 +10,4 @@
 
 **The tests.** `test_an_operator_may_let_a_disk_that_was_passed_over_make_a_quorum` and `test_an_operator_overrules_only_a_suspicion_and_only_for_want_of_a_quorum`.
 
-**The cost.** If that disk's log has really gone on, Raft may prefer it, as before f13. See what is open of [f17](bug-f17-only-the-restored-disk-knew.md).
+**The cost.** If that disk's log had really gone on, Raft could prefer it, as before f13. Since the second fix of [f17](bug-f17-only-the-restored-disk-knew.md), such a disk stays out.

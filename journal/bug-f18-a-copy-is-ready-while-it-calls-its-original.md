@@ -1,4 +1,4 @@
-# f18: a copy is `ready` while it still calls its original (open)
+# f18: a copy is `ready` while it still calls its original
 
 **Who found it.** A tester who tried to break the fixes of f9 and f13.
 
@@ -6,6 +6,10 @@
 
 **The cause.** A member is `ready` before `Moves` has corrected etcd's list. And it drops the addresses of absent members only once, when it corrects its own.
 
-**No fix was tried.** Readiness would have to wait for the list, and the dropping be repeated. The README's advice now says to wait for a minute.
+**The fix.** A member that has resumed is not `ready` until etcd's list has its own address, and none that was left behind, and it drops those until then.
+Calls that etcd had begun to a suspended original were still open for ten seconds after that, so it waits for twelve more. It votes and serves meanwhile.
+It drops no address once it is ready. That might be of a member that has moved under a later `cluster.toml`, and is only slow to answer.
 
-**The test.** `test_a_copy_that_has_its_own_address_listed_still_drops_that_of_an_original` shows the second cause, and is expected to fail.
+**The tests.** `test_a_copy_is_ready_only_once_it_has_stopped_calling_an_original_that_is_suspended` and `test_a_copy_that_has_its_own_address_listed_still_drops_that_of_an_original`.
+
+**The cost.** Members that move together are `ready` about 15 s later. An original that answers before the copy is `ready` looks like a member that is yet to move: see [f9](bug-f9-a-copy-joined-the-live-catalog.md).

@@ -20,4 +20,6 @@ It joins them afterwards, and its disk is set aside with a warning.
 
 **Still open.** A disk of 0.3 has no note, and any other's is up to five seconds old. A later disk whose note does not reach the restore looks like an older backup, and behaves as before.
 Since [f13](bug-f13-a-member-that-was-passed-over-led-again.md) a disk notes its list of restarts, so later restarts of either catalog hide nothing.
-`test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_one`, whose disks are one commit later, is expected to fail.
+Since [f17](bug-f17-only-the-restored-disk-knew.md) the logs are compared too, and `test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_one`, whose disks are one commit later, passes.
+That leaves a disk of 0.3 whose log begins after the restored one's ends, and a disk whose only later commit had not reached its database, which takes a tenth of a second.
+`test_a_disk_is_known_to_be_later_by_a_commit_that_only_its_log_has_yet` is expected to fail.

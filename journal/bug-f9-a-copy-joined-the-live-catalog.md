@@ -14,6 +14,8 @@ But a copy needs most members to resume and the original needs most to run, so o
 
 **The tests.** `test_a_copy_of_the_catalogs_disks_at_other_addresses_leaves_the_live_one_alone`, which no longer depends on a race: the copy may run no etcd at all.
 `test_a_member_that_is_yet_to_move_is_not_taken_for_a_double` guards the other side.
+A second reader found the replacements not quite as strict as the first tests, which watched the original for a fixed time. So those are back, as plain tests:
+`test_a_live_catalog_keeps_its_members_for_a_minute_beside_a_copy_of_its_disks` and `test_a_copy_of_two_disks_that_went_on_while_the_original_was_down_leaves_it_alone`.
 
 **The cost.** A member that resumes reads its log once more, up to 320 MB. While that names an address that is gone, it waits up to 1.5 s longer.
 An old machine that is left running after a move keeps the moved members from resuming, until it is stopped. We rely on how etcd writes a member's address; if that changes, the test fails.
@@ -23,10 +25,10 @@ Now a member that corrects its own address first takes away that of any other wh
 In a real move the absent member joins as a new one, or calls the others and corrects its own address. It costs each moving member up to 3.5 s for each absent one.
 The tests are `test_a_copy_of_two_disks_stops_calling_the_third_member_of_an_original_that_is_down` and `test_a_member_that_was_left_behind_makes_a_quorum_with_one_that_moved`.
 
-**Still open.** That does not help if the copy's `cluster.toml` leaves the third member where it was, or if the original returns before the copy has had a quorum for a few seconds.
+**Still open.** That does not help if the copy's `cluster.toml` leaves the third member where it was, or if the original returns before the copy is [ready](bug-f18-a-copy-is-ready-while-it-calls-its-original.md).
 In the first case the third member also witnesses the copy's heartbeats, so the other originals then take their disks for old ones, and wait.
 The copy cannot mend that case. Its disks, its file and every answer that it gets are those of two members that really moved while the third was down, and those must call the third.
 Nor can the third refuse it: the copy has the certificates, the catalog's ID and the Raft identities of the originals, and behind NAT the caller's address says nothing.
 What is left is for the copy to stop when its originals answer again, which comes too late whenever it reaches the third first, or a new ID for the catalog at each move, which etcd gives only by restoring one member's snapshot.
 That would lose a last commit that only another member has, in every real move. Neither was built.
-`test_a_copy_of_two_disks_that_names_the_originals_third_member_leaves_it_alone` is expected to fail. The bug is a race, so a pass does not fail CI.
+`test_a_copy_of_two_disks_that_names_the_originals_third_member_leaves_it_alone` is expected to fail. It lets the third member witness the copy before another original starts, so it is no race.

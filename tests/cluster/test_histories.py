@@ -111,6 +111,68 @@ def test_an_operator_may_let_a_disk_that_was_passed_over_make_a_quorum(members: 
     assert_whole(members, {"while it was away", "after the restore"})
 
 
+def restore_one_though_another_went_on(cluster: LocalCluster) -> None:
+    """C's last commit is in its database, but it is too late to be in C's note."""
+    write(cluster, "early", through=B)
+    cluster.back_up(A)
+    cluster.kill(B)
+    write(cluster, "given up", through=C)
+    disk = disk_of(cluster, C)
+    slot = disk.folder / disk.slot()
+    eventually(lambda: b"given up" in (slot / "member/snap/db").read_bytes())
+    cluster.kill(A, C)
+    (slot / "position").unlink(missing_ok=True)
+    cluster.restore(A)
+    cluster.start(A, B)
+    eventually(lambda: cluster.report(A) and cluster.report(B))
+    starting.resume(cluster.home)
+    commit(cluster, "after the restore", times=1, noted_by=(A, B))
+    cluster.kill(A, B)
+
+
+def test_a_disk_whose_log_went_on_gives_way_before_it_is_noted_as_passed_over(members: LocalCluster) -> None:
+    restore_one_though_another_went_on(members)
+    disk = disk_of(members, B)
+    for note in ("passed-over", "position", "restarts"):
+        (disk.folder / disk.slot() / note).unlink(missing_ok=True)
+    members.start(B, C)
+    await_reason(members, C, "a restore has parted")
+    members.start(A)
+    assert_whole(members, {"early", "after the restore"})
+
+
+def test_an_operator_cannot_let_a_disk_whose_log_went_on_make_a_quorum(
+    members: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    restore_one_though_another_went_on(members)
+    members.start(A, C)
+    for name in (A, C):
+        await_reason(members, name, "a restore has parted")
+    monkeypatch.setattr(starting, "_PATIENCE_SECONDS", 10)
+    with pytest.raises(UnavailableError, match="still has no quorum"):
+        starting.resume(members.home)
+    for name in (A, C):
+        assert "a restore has parted" in members.report(name).waiting["catalog"]
+    members.start(B)
+    assert_whole(members, {"early", "after the restore"})
+
+
+def test_the_logs_of_one_history_are_read_as_etcd_has_them(members: LocalCluster) -> None:
+    members.restart(A)
+    with reports.client(members.home, 60) as http:
+        write(members, "early", through=C)
+        before = Admin(http, members.description.node(C)).status().applied
+    write(members, "noted", through=C)
+    members.kill(C)
+    write(members, "last", through=A)
+    disk = disk_of(members, A)
+    eventually(lambda: b"test/last" in (disk.folder / disk.slot() / "member/snap/db").read_bytes())
+    members.kill(A, B)
+    ahead, behind = (disk.log(disk.slot()) for disk in (disk, disk_of(members, C)))
+    assert before <= behind.committed < ahead.committed <= ahead.last
+    assert not ahead.contradicts(behind)
+
+
 @pytest.mark.parametrize(
     ("earlier", "expected"),
     [

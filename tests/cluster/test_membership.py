@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -505,14 +506,15 @@ def test_a_disk_that_only_lags_contradicts_no_other(one: tuple, other: tuple, ex
     assert first.contradicts(second) == second.contradicts(first) == expected
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
 def test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_one(
-    members: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    members: LocalCluster, tmp_path: Path
 ) -> None:
     for name in (A, B):
         members.back_up(name)
     write(members, "precious", through=A)
     assert_whole(members, {"precious"})
+    databases = [(disk := disk_of(members, name)).folder / disk.slot() / "member/snap/db" for name in (A, B)]
+    eventually(lambda: all(b"precious" in database.read_bytes() for database in databases))
     members.kill(*MEMBERS)
     for name in (A, B):
         shutil.copytree(disk_of(members, name).folder, tmp_path / name)
@@ -529,12 +531,8 @@ def test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_
         (tmp_path / name).rename(folder)
     members.start(*MEMBERS)
     eventually(lambda: all(map(members.report, MEMBERS)))
-    monkeypatch.setattr(starting, "_PATIENCE_SECONDS", 15)
-    with suppress(UnavailableError):
-        starting.resume(members.home)
-        if keys(members, A, patience=5) == keys(members, B, patience=5) == {"precious"}:
-            return
-    raise KnownIssueError("the later catalog is not back")
+    starting.resume(members.home)
+    assert_whole(members, {"precious"})
 
 
 def test_a_copy_of_the_catalogs_disks_at_other_addresses_leaves_the_live_one_alone(
@@ -576,6 +574,38 @@ def test_a_copy_of_the_catalogs_disks_at_other_addresses_leaves_the_live_one_alo
             keys(copy, A, patience=6)
         starting.resume(copy.home)
         assert_whole(copy, set())
+    finally:
+        copy.down()
+
+
+def test_a_live_catalog_keeps_its_members_for_a_minute_beside_a_copy_of_its_disks(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    def voters() -> set[tuple[str, str]]:
+        return {(each.id, each.peer_url) for each in identities(members, B)}
+
+    def etcds() -> list[psutil.Process]:
+        nodes = (psutil.Process(members.pgid(name)) for name in (B, C))
+        return [child for node in nodes for child in node.children()]
+
+    copy = LocalCluster(tmp_path / "copy")
+    shutil.copytree(members.home.credentials.folder, copy.home.credentials.folder, dirs_exist_ok=True)
+    before = voters(), etcds()
+    for name in MEMBERS:
+        members.pause(name)
+    for name in MEMBERS:
+        shutil.copytree(members.home.data_dir(name), copy.home.data_dir(name))
+    for name in MEMBERS:
+        members.resume(name)
+    members.kill(A)
+    try:
+        copy.start(*MEMBERS)
+        give_up = time.monotonic() + 60
+        while time.monotonic() < give_up:
+            time.sleep(0.5)
+            with suppress(UnavailableError):
+                assert etcds() == before[1]
+                assert voters() == before[0]
     finally:
         copy.down()
 
@@ -668,6 +698,24 @@ def test_losing_another_disk_during_a_rejoin_falls_back_on_the_old_identity(
     members.wipe(B)
     members.start(B, C)
     assert_whole(members, {"kept"})
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
+def test_a_power_cut_during_a_rejoin_needs_no_operator_though_another_member_does_not_survive_it(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    write(members, "kept", through=A)
+    members.kill(C)
+    crash_during_rejoin(members, C, "member-sealed", tmp_path)
+    members.kill(A, B)
+    members.start(A, C)
+    try:
+        assert keys(members, A, patience=20) == {"kept"}
+    except UnavailableError as error:
+        members.wipe(B)
+        members.start(B)
+        assert_whole(members, {"kept"})
+        raise KnownIssueError("it took an empty machine in the lost one's place") from error
 
 
 def test_a_disk_wiped_under_a_running_member_is_noticed(members: LocalCluster) -> None:

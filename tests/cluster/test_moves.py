@@ -67,6 +67,10 @@ def answers(etcd: Peer) -> bool:
     return False
 
 
+def has_followed_the_copy(cluster: LocalCluster) -> bool:
+    return any(b"the copy's own" in log.read_bytes() for log in disk_of(cluster, C).folder.rglob("*.wal"))
+
+
 def test_two_members_go_on_at_new_hosts_with_a_commit_that_only_one_of_them_has(
     catalog: LocalCluster,
 ) -> None:
@@ -150,6 +154,54 @@ def test_a_copy_of_two_disks_stops_calling_the_third_member_of_an_original_that_
         copy.down()
 
 
+def test_a_copy_of_two_disks_that_went_on_while_the_original_was_down_leaves_it_alone(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    copy = LocalCluster(tmp_path / "copy")
+    shutil.copytree(members.home.credentials.folder, copy.home.credentials.folder, dirs_exist_ok=True)
+    members.kill(*MEMBERS)
+    for name in (A, B):
+        shutil.copytree(members.home.data_dir(name), copy.home.data_dir(name))
+    try:
+        copy.start(A, B)
+        eventually(lambda: copy.report(A) and copy.report(B))
+        starting.resume(copy.home)
+        write(copy, "the copy's own", through=A)
+        members.start(B, C)
+        eventually(lambda: members.report(B) and members.report(C))
+        for _ in range(40):
+            time.sleep(0.5)
+            assert not has_followed_the_copy(members)
+    finally:
+        copy.down()
+
+
+def test_a_copy_is_ready_only_once_it_has_stopped_calling_an_original_that_is_suspended(
+    catalog: LocalCluster, tmp_path: Path
+) -> None:
+    copy = LocalCluster(tmp_path / "copy")
+    shutil.copytree(catalog.home.credentials.folder, copy.home.credentials.folder, dirs_exist_ok=True)
+    originals = {each.peer_url for each in identities(catalog, A)}
+    for name in MEMBERS:
+        catalog.pause(name)
+    for name in (A, B):
+        shutil.copytree(catalog.home.data_dir(name), copy.home.data_dir(name))
+    try:
+        copy.start(A, B)
+        eventually(lambda: copy.report(A) and copy.report(B))
+        starting.resume(copy.home)
+        listed = {each.peer_url for each in identities(copy, A)}
+        for name in MEMBERS:
+            catalog.resume(name)
+        assert originals.isdisjoint(listed)
+        write(copy, "the copy's own", through=A)
+        write(catalog, "late", through=C)
+        assert_whole(catalog, {"early", "late"})
+        assert not has_followed_the_copy(catalog)
+    finally:
+        copy.down()
+
+
 def test_a_member_that_was_left_behind_makes_a_quorum_with_one_that_moved(catalog: LocalCluster) -> None:
     catalog.kill(*MEMBERS)
     describe(catalog, {name: ("127.0.4.1", catalog.description.node(name).port) for name in MEMBERS})
@@ -162,7 +214,7 @@ def test_a_member_that_was_left_behind_makes_a_quorum_with_one_that_moved(catalo
     assert keys(catalog, C) == {"early", "late"}
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=False, reason="a known issue in README.md, and a race")
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
 def test_a_copy_of_two_disks_that_names_the_originals_third_member_leaves_it_alone(
     members: LocalCluster, tmp_path: Path
 ) -> None:
@@ -179,13 +231,15 @@ def test_a_copy_of_two_disks_that_names_the_originals_third_member_leaves_it_alo
         starting.resume(copy.home)
         await_listed(copy, A, B)
         write(copy, "the copy's own", through=A)
-        members.start(B, C)
-        eventually(lambda: members.report(B) and members.report(C))
+        disk = disk_of(members, B)
+        count = disk.count(disk.slot()).heartbeats
+        members.start(C)
+        eventually(lambda: (report := members.report(C)) and report.heartbeats.get(B, 0) > count)
+        members.start(B)
+        eventually(lambda: members.report(B))
         for _ in range(40):
             time.sleep(0.5)
-            if any(
-                b"the copy's own" in log.read_bytes() for log in disk_of(members, C).folder.rglob("*.wal")
-            ):
+            if has_followed_the_copy(members):
                 raise KnownIssueError("the original's third member has followed the copy")
         try:
             keys(members, C, patience=10)

@@ -8,7 +8,7 @@ from graphquilt.cluster.membership import moves
 from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.starting import _ITS_OWN_HISTORY, Starter
-from graphquilt.cluster.reports import NodeReport, Position
+from graphquilt.cluster.reports import Entry, Log, NodeReport, Position
 from tests.cluster.test_membership import MEMBERS, A, B, C, KnownIssueError
 
 BEFORE = Position(10, 0, "")
@@ -17,13 +17,36 @@ AFTER = Position(20, 11, "the restore", ((0, ""),))
 known_issue = pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
 
 
-def report(name: str, position: Position) -> NodeReport:
+def log(*terms: tuple[int, int, int], committed: int, last: int) -> Log:
+    """Each term has the place of its first entry, its number, and the checksum of its first request."""
+    pairs = ((Entry(place, term, 0), Entry(place + 1, term, request)) for place, term, request in terms)
+    return Log(tuple(entry for pair in pairs for entry in pair if entry.place <= last), committed, last)
+
+
+FIRST = (1, 1, 111)
+RESTORED = log(FIRST, (10, 2, 222), committed=20, last=20)
+LAGGING = log(FIRST, committed=7, last=8)
+
+
+def report(name: str, position: Position, its_log: Log = LAGGING) -> NodeReport:
     return NodeReport(
-        name=name, pgid=1, data_dir="", catalog_disk="sound", catalog_id=1, catalog_position=position
+        name=name,
+        pgid=1,
+        data_dir="",
+        catalog_disk="sound",
+        catalog_id=1,
+        catalog_position=position,
+        catalog_log=its_log,
     )
 
 
-def objects(passed_over: list[str], *others: NodeReport, is_permitted: bool, own: Position = AFTER) -> bool:
+def objects(
+    passed_over: list[str],
+    *others: NodeReport,
+    is_permitted: bool,
+    own: Position = AFTER,
+    own_log: Log = RESTORED,
+) -> bool:
     """Whether B, which by default has followed a restore, refuses to start beside the others."""
     home, node, disk = MagicMock(), MagicMock(), MagicMock(spec=MemberDisk)
     home.require_cluster().having.side_effect = lambda role: [MagicMock() for _ in MEMBERS]
@@ -34,6 +57,7 @@ def objects(passed_over: list[str], *others: NodeReport, is_permitted: bool, own
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("graphquilt.cluster.membership.starting.Panel", MagicMock())
         starter = Starter(home, node, disk)
+    starter.log = own_log
     if is_permitted:
         starter.permit("resume")
     return starter._objection_to_rivals({each.name: each for each in others}) is not None
@@ -56,15 +80,66 @@ def test_a_disk_that_fits_both_histories_counts_for_the_restored_one(
     assert objects([], restored, report(C, third), is_permitted=False, own=LATER) == gives_way
 
 
-@known_issue
 @pytest.mark.parametrize("is_noted", [False, True], ids=["before it is noted", "with an operator"])
-def test_a_disk_that_was_passed_over_never_votes_unless_its_log_is_known_to_fit(is_noted: bool) -> None:
-    """C's report says nothing of its log, which may have gone on."""
-    if not objects([C] if is_noted else [], report(C, BEFORE), is_permitted=is_noted):
+@pytest.mark.parametrize(
+    "its_log",
+    [
+        log(FIRST, committed=10, last=10),
+        log(FIRST, (10, 2, 333), committed=11, last=11),
+        log(FIRST, (9, 2, 333), committed=30, last=30),
+        log(FIRST, (10, 3, 333), committed=10, last=10),
+        log(FIRST, (10, 3, 333), committed=9, last=10),
+    ],
+    ids=[
+        "in its term",
+        "in the same term",
+        "in the same term from earlier on",
+        "in a later term",
+        "just elected",
+    ],
+)
+def test_a_disk_whose_log_went_on_never_votes(its_log: Log, is_noted: bool) -> None:
+    assert objects([C] if is_noted else [], report(C, BEFORE, its_log), is_permitted=is_noted)
+
+
+def test_an_operator_lets_a_disk_vote_only_once_its_log_is_known_to_fit() -> None:
+    assert objects([C], report(C, BEFORE, Log()), is_permitted=True)
+    assert objects([C], report(C, BEFORE), is_permitted=True, own_log=Log())
+
+
+def test_a_leader_that_was_cut_off_only_lags() -> None:
+    """Raft replaces the end of its log, which was never committed."""
+    its_log = log(FIRST, committed=9, last=30)
+    assert not objects([], report(C, BEFORE, its_log), is_permitted=False)
+    assert not objects([C], report(C, BEFORE, its_log), is_permitted=True)
+
+
+def test_a_log_does_not_only_lag_if_raft_would_take_its_end_for_the_others() -> None:
+    other = log(FIRST, (10, 2, 222), (15, 3, 444), committed=20, last=20)
+    assert not log(FIRST, (12, 2, 333), committed=9, last=12).only_lags(other)
+
+
+def test_a_log_that_ends_before_another_begins_only_lags_unless_it_would_lead() -> None:
+    later = log((500, 2, 222), committed=600, last=600)
+    assert LAGGING.only_lags(later)
+    assert not log(FIRST, (10, 3, 333), committed=20, last=20).only_lags(later)
+    assert objects([C], report(C, BEFORE, later), is_permitted=True)
+
+
+@known_issue
+def test_a_disk_that_was_passed_over_gives_way_to_one_that_still_runs_and_has_yet_to_note_it() -> None:
+    """A member does not read its log for the first seconds after it has lost its quorum."""
+    its_log = log(FIRST, committed=10, last=10)
+    if not objects([], report(C, BEFORE, its_log), is_permitted=False, own_log=Log()):
         raise KnownIssueError
 
 
 @known_issue
+def test_a_disk_is_known_to_be_later_by_a_commit_that_only_its_log_has_yet() -> None:
+    if not objects([], report(C, BEFORE, log(FIRST, committed=9, last=10)), is_permitted=False):
+        raise KnownIssueError
+
+
 def test_a_copy_that_has_its_own_address_listed_still_drops_that_of_an_original() -> None:
     node, disk, admin = MagicMock(), MagicMock(), MagicMock()
     disk.identity.return_value = 1
@@ -74,8 +149,7 @@ def test_a_copy_that_has_its_own_address_listed_still_drops_that_of_an_original(
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(mover, "_is_left_behind", lambda identity: True)
         mover._correct(admin)
-    if not admin.move.called:
-        raise KnownIssueError
+    assert admin.move.called
 
 
 def test_a_member_that_was_left_behind_is_listed_at_no_name_to_resolve() -> None:

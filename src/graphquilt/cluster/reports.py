@@ -53,6 +53,59 @@ class Position(NamedTuple):
         return next((name for made_at, name in self.restarts if made_at <= revision), None)
 
 
+class Entry(NamedTuple):
+    place: int
+    """Its index in the log."""
+    term: int
+    checksum: int | None
+
+
+class Log(NamedTuple):
+    """The first two entries of each term in a Raft log, and how far that is committed, and goes."""
+
+    entries: tuple[Entry, ...] = ()
+    committed: int = 0
+    last: int = 0
+
+    @property
+    def term(self) -> int:
+        return self.entries[-1].term if self.entries else 0
+
+    def contradicts(self, other: "Log") -> bool:
+        """Whether they cannot be of one history. There, Raft replaces only what is not committed."""
+        return self._would_lose_to(other) or other._would_lose_to(self)
+
+    def only_lags(self, other: "Log") -> bool:
+        """Whether Raft would safely make it like the other. If they do not overlap, it gets a whole copy."""
+        if (
+            not self.entries
+            or (self.term, self.last) > (other.term, other.last)
+            or self.committed > other.last
+        ):
+            return False
+        places = (entry.place for entry in self.entries + other.entries if entry.place <= self.last)
+        taken_for_equal = [place for place in places if self.term_at(place) == other.term_at(place)]
+        return not self._differs(other, max([self.committed, *taken_for_equal]))
+
+    def term_at(self, place: int) -> int | None:
+        return next((entry.term for entry in reversed(self.entries) if entry.place <= place), None)
+
+    def _would_lose_to(self, other: "Log") -> bool:
+        """Raft takes the uncommitted end of the other log too, unless that is of an earlier term."""
+        kept = other.last if other.term >= self.term else other.committed
+        return self._differs(other, min(self.committed, kept))
+
+    def _differs(self, other: "Log", up_to: int) -> bool:
+        own = {entry.place: entry.checksum for entry in self.entries}
+        its = {entry.place: entry.checksum for entry in other.entries}
+        return any(
+            len({self.term_at(place), other.term_at(place)} - {None}) > 1
+            or len({own.get(place), its.get(place)} - {None}) > 1
+            for place in {*own, *its}
+            if place <= up_to
+        )
+
+
 class RoleState:
     """What one role says about itself. Threads may share it."""
 
@@ -94,6 +147,8 @@ class NodeReport(Frozen):
     """etcd's ID for the catalog on its disk."""
     catalog_position: Position = Position()
     """How far its disk is known to have followed that catalog."""
+    catalog_log: Log = Log()
+    """That on its disk, if it has looked for want of a quorum."""
     catalog_passed_over: list[str] = Field(default_factory=list)
     """The members that its catalog went on without, from an old copy, and that were not back by then."""
     catalog_peer_url: str | None = None

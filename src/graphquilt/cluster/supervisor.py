@@ -29,7 +29,7 @@ from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.cluster.membership.starting import PERMIT_PATH
 from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Witness
-from graphquilt.cluster.reports import REPORT_PATH, NodeReport, Position
+from graphquilt.cluster.reports import REPORT_PATH, Log, NodeReport, Position
 from graphquilt.cluster.role_process import RoleProcess
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Node, Port, Role
@@ -145,6 +145,7 @@ class Supervisor:
             catalog_count=count,
             catalog_id=catalog_id,
             catalog_position=position,
+            catalog_log=member.starter.log if member else Log(),
             catalog_passed_over=passed_over,
             catalog_peer_url=self._node.url(SLOTS[slot]) if member and (slot := member.disk.slot()) else None,
             catalog_voters=member.voters if member else [],

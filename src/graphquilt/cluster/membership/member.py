@@ -19,7 +19,7 @@ from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.moves import Moves
 from graphquilt.cluster.membership.starting import ITS_OWN_CATALOG, OTHERS, Start, Starter
 from graphquilt.cluster.membership.witnesses import Heartbeats
-from graphquilt.cluster.reports import RoleState
+from graphquilt.cluster.reports import Log, RoleState
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
@@ -45,6 +45,7 @@ _BY_A_COPY = "restored"
 
 _CATCHING_UP = "its copy to catch up"
 _WITNESSES = "its witnesses to hear of its new copy"
+_ADDRESSES = "the catalog to stop calling its members' former addresses"
 _AGREEMENT = (
     "the other members to agree, since one of their copies is damaged; "
     "`graphquilt cluster resume` takes the leader's"
@@ -150,7 +151,7 @@ class Member:
         log.info("resuming the catalog member from its disk, since the others have no quorum")
         moves = Moves(self._home, self._node, self.disk, slot, self._http)
         with moves.followed(), self._etcd(slot, {}) as etcd:
-            self._watch(etcd, slot)
+            self._watch(etcd, slot, moves)
 
     def _has_doubles(self) -> bool:
         """Once they were seen we look again only on request, or a short outage of theirs would let us in."""
@@ -196,6 +197,7 @@ class Member:
         log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
         self.state.waiting_for = _CATCHING_UP
         self._doubles = []
+        self.starter.log = Log()
         self._forget_needless_doubt()
         heartbeats = self.starter.highest_count()
         old = [identity for identity in leader.identities() if self._is_mine(identity)]
@@ -291,7 +293,7 @@ class Member:
         self.disk.record(slot, Count(heartbeats))
         self.disk.seal(slot)
 
-    def _watch(self, etcd: Process, slot: str) -> None:
+    def _watch(self, etcd: Process, slot: str, moves: Moves | None = None) -> None:
         with suppress(OSError):  # In a read-only home the token stays, but the witnesses stop its use.
             self._home.founding_token.unlink()
             sync_folder(self._home.path)
@@ -312,7 +314,7 @@ class Member:
         )
         with heartbeats.beating(self._me):
             self._await_quorum(etcd)
-            self._serve(etcd, slot, heartbeats)
+            self._serve(etcd, slot, heartbeats, moves)
 
     def _await_quorum(self, etcd: Process) -> None:
         self.state.waiting_for = QUORUM
@@ -335,7 +337,7 @@ class Member:
         if not has_leader and self.starter.is_alone():
             raise UnavailableError("too few members are there for a quorum")
 
-    def _serve(self, etcd: Process, slot: str, heartbeats: Heartbeats) -> None:
+    def _serve(self, etcd: Process, slot: str, heartbeats: Heartbeats, moves: Moves | None) -> None:
         log.info("the catalog member has a quorum")
         quota = self._home.config.catalog_quota_mib << 20
         checkup = Checkup(self._home, self._node, self.disk, self._http)
@@ -349,8 +351,12 @@ class Member:
                 trouble = checkup.look() or _for_listeners(heartbeats.awaited)
                 if second < _LISTENING_SECONDS and not heartbeats.has_listeners:
                     trouble = trouble or _WITNESSES
+                if moves and not trouble and not moves.are_over():
+                    trouble = _ADDRESSES
                 if trouble == QUORUM:
                     self._stop_if_alone()
+                else:
+                    self.starter.log = Log()
                 self.voters = checkup.voters
                 with suppress(UnavailableError):
                     has_room = self._me.make_room(quota)

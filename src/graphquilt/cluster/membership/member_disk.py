@@ -15,7 +15,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final, Literal, NamedTuple
 
-from graphquilt.cluster.reports import DiskState, Position
+from graphquilt.cluster.membership import logs
+from graphquilt.cluster.reports import DiskState, Log, Position
 from graphquilt.home import Port
 from graphquilt.storage.durable import (
     overwrite_checked,
@@ -29,8 +30,7 @@ SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
 _SET_ASIDE: Final = "set-aside-"
 _SPARE: Final = "spare"
 _SHORTAGES: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
-_NUMBER: Final = rb"[\x80-\xff]*[\x00-\x7f]"
-_LOG_HEADING: Final = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % ((_NUMBER,) * 3), re.DOTALL)
+_LOG_HEADING: Final = re.compile(rb"\x08\x01\x10%b\x1a.\x08(%b)\x10(%b)" % ((logs.NUMBER,) * 3), re.DOTALL)
 """The Protobuf record near the start of each file of etcd's log: a checksum, the member and its cluster."""
 _ADDRESS: Final = re.compile(rb'clientURLs\\?":\[\\?"https://([\w.-]+):(\d{1,5})\\?"')
 """Each member announces it at each start. In a snapshot the quotes are escaped."""
@@ -40,11 +40,9 @@ _ANNOUNCEMENT: Final = re.compile(
         rb"\x08\x00\x10%b\x18%b\x22%b"  # An ordinary entry: its term, its index and its size.
         rb"\x08%b\x12\x03PUT\x1a./0/members/\w+/attributes"  # A request that no client can make.
     )
-    % ((_NUMBER,) * 6),
+    % ((logs.NUMBER,) * 6),
     re.DOTALL,
 )
-_FRAME_BYTES: Final = 8
-"""Each record of the log is padded to a multiple of this. So is its size, of seven bytes, before it."""
 
 
 class Count(NamedTuple):
@@ -72,6 +70,7 @@ class MemberDisk:
         self._old = folder / "old"
         self._doubt = folder / "doubt"
         self._last_written: tuple[str, int] | None = None
+        self._last_read: tuple[object, Log] = (None, Log())
 
     def slot(self) -> str | None:
         """The sealed slot, if it has a log. Without a log, etcd would start empty under the old identity."""
@@ -216,7 +215,7 @@ class MemberDisk:
         for path in (self.folder / slot).glob("member/wal/*.wal"):
             with suppress(OSError), path.open("rb") as file:
                 if heading := _LOG_HEADING.search(file.read(128)):
-                    return sum((byte & 0x7F) << 7 * place for place, byte in enumerate(heading[field]))
+                    return logs.number(heading[field])
         return None
 
     def addresses(self, slot: str) -> set[tuple[str, int]]:
@@ -230,6 +229,15 @@ class MemberDisk:
             with suppress(OSError):
                 found.update(_ADDRESS.findall(path.read_bytes()))
         return {(host.decode(), int(port)) for host, port in found}
+
+    def log(self, slot: str) -> Log:
+        """It is empty if it cannot be read."""
+        with suppress(OSError):
+            files = {path: path.stat().st_ctime_ns for path in (self.folder / slot).glob("member/wal/*.wal")}
+            if files != self._last_read[0]:
+                self._last_read = (files, logs.outline(self.folder / slot))
+            return self._last_read[1]
+        return Log()
 
     def came_as_a_whole(self, slot: str) -> bool:
         """Whether etcd may have copied the leader's database, and not built its own from the log."""
@@ -273,9 +281,4 @@ class MemberDisk:
 
 
 def _announcements(log: bytes) -> Iterator[bytes]:
-    """A client's request may contain what looks like a record, so we go from each true one to the next."""
-    start = _FRAME_BYTES
-    while size := int.from_bytes(log[start - _FRAME_BYTES : start - 1], "little"):
-        if _ANNOUNCEMENT.match(log, start):
-            yield log[start : start + size]
-        start += size + -size % _FRAME_BYTES + _FRAME_BYTES
+    return (log[start:end] for start, end in logs.records(log) if _ANNOUNCEMENT.match(log, start))

@@ -6,8 +6,10 @@ that is just another network: no disk is edited and no vote is overruled, so no 
 """
 
 import logging
+import math
 import re
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -27,6 +29,8 @@ log = logging.getLogger(__name__)
 _LOOK_SECONDS: Final = 1.0
 _SILENCE_SECONDS: Final = 5.0
 """etcd sends something on a stream three times as often, if only to show that the link is alive."""
+_CALL_SECONDS: Final = 12.0
+"""A call that etcd has begun may still be answered for this long, though the list has changed."""
 _LENGTH_BYTES: Final = 8
 _ADDRESSED: Final = re.compile(rb"\x08.\x10[^\x00]", re.DOTALL)
 """A message begins with its type and its addressee. One that only shows the link to be alive has none."""
@@ -41,6 +45,8 @@ class Moves:
         self._id = disk.identity(slot)
         self._catalog = disk.catalog(slot)
         self._stop = threading.Event()
+        self._are_over = False
+        self._calls_end_at = 0.0
 
     @contextmanager
     def followed(self) -> Iterator[None]:
@@ -56,11 +62,27 @@ class Moves:
                 for job in jobs:
                     job.result()
 
+    def are_over(self) -> bool:
+        """Whether, with a quorum, the list has been found right. Until then a copy calls its original."""
+        if not self._are_over:
+            with suppress(UnavailableError):
+                self._are_over = not self._is_list_wrong() and time.monotonic() > self._calls_end_at
+        return self._are_over
+
+    def _is_list_wrong(self) -> bool:
+        """An address that appears after the moves are over may be from a later cluster.toml than ours."""
+        identities = Peer(self._http, self._url).identities()
+        if self._misplaced(identities) or (not self._are_over and any(map(self._is_left_behind, identities))):
+            self._calls_end_at = math.inf
+            return True
+        self._calls_end_at = min(self._calls_end_at, time.monotonic() + _CALL_SECONDS)
+        return False
+
     def _keep_listed(self, others: list[Node]) -> None:
         """Each member gives only its own new address, since the others may have another cluster.toml."""
         while not self._stop.wait(_LOOK_SECONDS):
             with suppress(UnavailableError):
-                if self._misplaced(Peer(self._http, self._url).identities()):
+                if self._is_list_wrong():
                     self._correct(self._up_to_date([self._node, *others]))
 
     def _up_to_date(self, members: Iterable[Node]) -> Admin:
@@ -78,17 +100,17 @@ class Moves:
 
     def _correct(self, admin: Admin) -> None:
         identities = admin.identities()
-        if not (mine := self._misplaced(identities)):
-            return
-        for former in identities:
+        mine = self._misplaced(identities)
+        for former in (each for each in identities if int(each.id) != self._id):
             # etcd lists an address only once, and two members may have exchanged theirs.
-            if former.peer_url == self._url or (former != mine and self._is_left_behind(former)):
+            if (mine and former.peer_url == self._url) or self._is_left_behind(former):
                 if former.is_learner:
                     admin.remove(former)
                 else:
                     admin.move(former, _nowhere(former))
-        admin.move(mine, self._url)
-        log.info("the catalog member has moved from %s to %s", mine.peer_url, self._url)
+        if mine:
+            admin.move(mine, self._url)
+            log.info("the catalog member has moved from %s to %s", mine.peer_url, self._url)
 
     def _is_left_behind(self, identity: Identity) -> bool:
         """Whether it is to move too, and is at neither address. If we are a copy, its original may return.

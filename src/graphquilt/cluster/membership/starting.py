@@ -18,7 +18,7 @@ from graphquilt.cluster import reports
 from graphquilt.cluster.membership.checkup import QUORUM
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.witnesses import Panel, majority_of
-from graphquilt.cluster.reports import DiskState, NodeReport
+from graphquilt.cluster.reports import DiskState, Log, NodeReport
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
 
@@ -109,6 +109,8 @@ class Starter:
         """The members whose disks may have what is lost if this one starts as was last decided."""
         self.is_in_doubt = False
         """Whether that start may be from an old copy."""
+        self.log = Log()
+        """That on the disk, for the others to see, until it goes on."""
         self._permission = ""
         self._permitted_until = 0.0
 
@@ -123,6 +125,7 @@ class Starter:
 
     def decide(self) -> tuple[Start, str]:
         """How to start now, and what the member waits for meanwhile."""
+        self._read_log()
         permission = self.permission
         answers = reports.ask(self._home, self._witnesses)
         age = self._check_age(answers)
@@ -167,6 +170,7 @@ class Starter:
         return start, f"{silent}, since its own disk {doubt}; {_ADVICE} without {silent}"
 
     def is_alone(self) -> bool:
+        self._read_log()
         answers = reports.ask(self._home, self._witnesses)
         is_unwanted = self._is_outnumbered(answers) or self._objection_to_rivals(answers) == _ITS_OWN_HISTORY
         return self._lacks_company(answers) or is_unwanted
@@ -176,6 +180,10 @@ class Starter:
         slot = self._disk.slot()
         own = self._disk.count(slot).heartbeats if slot else 0
         return max([own, *self._remembered(reports.ask(self._home, self._witnesses)).values()])
+
+    def _read_log(self) -> None:
+        """Before we ask for the others', so that of any two members at least one compares them."""
+        self.log = self._disk.log(slot) if (slot := self._disk.slot()) else Log()
 
     def _other_catalogs(self, answers: Mapping[str, NodeReport]) -> dict[str, int]:
         """The members whose disks hold another catalog than ours does, and which."""
@@ -201,13 +209,13 @@ class Starter:
         def has_parted(other: NodeReport) -> bool:
             """One that was passed over may seem only to lag, and yet have a log that Raft would prefer."""
             its = other.catalog_position
-            if is_last_resort:
-                return own.contradicts(its)
-            return (
-                own.contradicts(its)
-                or (other.name in passed_over and its.lacks_restart_of(own))
-                or (self._name in other.catalog_passed_over and own.lacks_restart_of(its))
-            )
+            if own.contradicts(its) or self.log.contradicts(other.catalog_log):
+                return True
+            if other.name in passed_over and its.lacks_restart_of(own):
+                return not (is_last_resort and other.catalog_log.only_lags(self.log))
+            if self._name in other.catalog_passed_over and own.lacks_restart_of(its):
+                return not (is_last_resort and self.log.only_lags(other.catalog_log))
+            return False
 
         return [each.name for each in same if has_parted(each)]
 
