@@ -11,3 +11,5 @@
 **Test.** `test_an_imported_iceberg_file_gets_the_value_of_its_partition`.
 
 **Cost.** None.
+
+**Found later,** by a tester who tried to break the fix. One partition with a date beyond the year 9999 made the table unreadable. Such a value now counts as null: `test_an_iceberg_partition_beyond_the_calendar_has_no_value`.

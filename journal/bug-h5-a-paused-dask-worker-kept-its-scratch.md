@@ -6,8 +6,14 @@
 
 **Cause.** Only the workers that took calls were told to remove their scratch.
 
-**Fix.** All are told. The plugins are taken off only once all have answered or failed, and otherwise after an hour, as when a driver is killed.
+**Fix.** If there are others, the driver leaves the rest to its plugin on the scheduler. That tells every worker, and then takes the plugins off.
+A first fix had the driver wait for them all. A tester found that the plugins then stayed for an hour, and started our processes on each worker that joined.
 
 **Test.** `test_a_worker_that_is_paused_as_the_engine_closes_removes_its_scratch_when_it_wakes`.
 
-**Cost.** The plugins may stay for an hour after a run that ended beside a silent worker.
+**Cost.** The plugins stay until the silent worker answers, or the scheduler gives it up.
+
+## On Ray (open)
+
+That tester showed the same on Ray. Our actors end with their driver, and Ray has nothing like a plugin that could wait for the node. No fix was built.
+A later run of the same home on that node clears the files. `test_a_node_that_is_paused_as_a_run_ends_keeps_no_scratch` is expected to fail, and runs only where Ray is installed.

@@ -11,3 +11,5 @@
 **Test.** `test_a_graph_that_is_lost_is_named_among_the_others`.
 
 **Cost.** None.
+
+**Found later,** by a tester who tried to break the fix. A graph whose stores were only down was called lost too. Its line now says that they did not answer: `test_a_graph_whose_stores_are_down_is_not_called_lost`.

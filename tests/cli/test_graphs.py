@@ -2,9 +2,12 @@ import json
 import shutil
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
+from graphquilt.cli.graphs import _describe
+from graphquilt.errors import BlobLostError
 from graphquilt.storage.object_stores import locate
 
 
@@ -58,3 +61,8 @@ def test_a_graph_that_is_lost_is_named_among_the_others(tmp_path):
     graphquilt("upload", "edges.csv", "store://z", "--home=h", cwd=tmp_path)
     lost, sound = graphquilt("graphs", "--home=h", cwd=tmp_path).stdout.splitlines()
     assert lost.startswith("store://a is lost") and sound.startswith("store://z: 1 files")
+
+
+def test_a_graph_whose_stores_are_down_is_not_called_lost():
+    stored = Mock(**{"files.side_effect": BlobLostError(["digest"], unreached=["store-1"])})
+    assert "no answer came" in (line := _describe(stored, "store://a")) and "lost" not in line

@@ -140,6 +140,9 @@ def test_a_driver_takes_back_its_workers_if_a_deposed_one_was_late_with_its_plug
 def test_a_worker_that_is_paused_as_the_engine_closes_removes_its_scratch_when_it_wakes(
     dask, elect, monkeypatch
 ):
+    def plugins(dask_scheduler):
+        return [*dask_scheduler.plugins, *dask_scheduler.worker_plugins]
+
     driver = elect()
     driver.sees("a")
     dask.signal("a", signal.SIGSTOP)
@@ -149,6 +152,8 @@ def test_a_worker_that_is_paused_as_the_engine_closes_removes_its_scratch_when_i
     dask.signal("a", signal.SIGCONT)
     eventually(lambda: diary(dask)[-1] != "started")
     assert "removed" in diary(dask)
+    with dask.client() as client:
+        eventually(lambda: "ours" not in client.run_on_scheduler(plugins))
 
 
 def test_what_a_killed_driver_left_is_cleared_up_in_time_unless_another_has_taken_over(

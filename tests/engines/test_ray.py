@@ -8,6 +8,7 @@ import subprocess
 import sys
 import sysconfig
 import tempfile
+import time
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -37,7 +38,7 @@ def cli(tmp_path, s3_url):
 class StockRay:
     def __init__(self, folder, environment):
         self.nodes = []
-        self._folder = folder
+        self.folder = folder
         self._environment = os.environ | environment | {"RAY_USAGE_STATS_ENABLED": "0"}
         with socket.create_server((HOST, 0)) as probe:
             self.head = f"{HOST}:{probe.getsockname()[1]}"
@@ -45,8 +46,8 @@ class StockRay:
     def start(self, *options, **variables):
         common = [f"--node-ip-address={HOST}", "--num-cpus=2", "--object-store-memory=100000000", "--block"]
         command = [Path(sysconfig.get_path("scripts"), "ray"), "start", *common, *options]
-        environment = self._environment | {"TMPDIR": str(self._folder), "PYTHONUNBUFFERED": "1"} | variables
-        log = self._folder / f"log-{len(self.nodes)}"
+        environment = self._environment | {"TMPDIR": str(self.folder), "PYTHONUNBUFFERED": "1"} | variables
+        log = self.folder / f"log-{len(self.nodes)}"
         with log.open("w") as file:
             node = subprocess.Popen(
                 command, env=environment, stdout=file, stderr=file, start_new_session=True
@@ -105,6 +106,23 @@ def test_a_lost_node_and_a_killed_driver_cost_only_time(cli, ray, tmp_path, faul
     cli.finish(driver)
     assert cli.status()["digest"] == DIGEST
     assert train_starts(cli) == starts
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue in README.md")
+def test_a_node_that_is_paused_as_a_run_ends_keeps_no_scratch(cli, ray, tmp_path):
+    def scratch():
+        return [file for file in ray.folder.glob("graphquilt-*/**/*") if file.is_file()]
+
+    driver = cli.start_run("a", "--scheduler", f"ray://{ray.head}")
+    eventually(lambda: len(cli.receipted("a", "train")) == PARTITIONS)
+    assert scratch()
+    ray.signal(ray.nodes[1], signal.SIGSTOP)
+    (tmp_path / "go").touch()
+    cli.finish(driver)
+    ray.signal(ray.nodes[1], signal.SIGCONT)
+    time.sleep(10)
+    if scratch():
+        pytest.fail("the node has kept its scratch")
 
 
 def test_a_paused_driver_keeps_no_cpu_from_a_second(cli, ray, tmp_path):

@@ -15,10 +15,15 @@ from deltalake import write_deltalake
 from pyiceberg.catalog import load_catalog
 from pyiceberg.expressions.literals import literal
 from pyiceberg.manifest import DataFile
+from pyiceberg.partitioning import PartitionField, PartitionSpec
+from pyiceberg.schema import Schema
+from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import Record
+from pyiceberg.types import DateType, NestedField
 
 from graphquilt import Table
 from graphquilt.errors import BadInputError, UsageError
+from graphquilt.inputs.iceberg import partition_values
 from graphquilt.inputs.rows import by_table, check_tallies, read_split
 from graphquilt.inputs.snapshot import fingerprint, take_snapshot
 from graphquilt.inputs.sources import find_files
@@ -470,3 +475,10 @@ def test_strings_among_types_in_a_column_leave_the_text_ids_of_other_types_alone
         [{"src_type": "term", "src": "a", "relation": "on", "dst_type": "page", "dst": "b"}]
     )
     assert pairs_of([events, terms]) == [(1, 2), ("a", "b")]
+
+
+def test_an_iceberg_partition_beyond_the_calendar_has_no_value():
+    schema = Schema(NestedField(1, "day", DateType()))
+    table = mock.Mock(specs=lambda: {0: PartitionSpec(PartitionField(1, 1000, IdentityTransform(), "day"))})
+    for day, values in (1, {"day": "1970-01-02"}), (2**31 - 1, {}), (-800_000, {}):
+        assert partition_values(table, mock.Mock(spec_id=0, partition=Record(day)), schema) == values

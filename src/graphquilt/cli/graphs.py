@@ -109,8 +109,8 @@ def _describe(stored: "StoredGraphs", url: str) -> str:
         files = stored.files(url)
     except BadInputError as incomplete:
         return str(incomplete)
-    except BlobLostError:
-        return f"{url} is lost: store it again, or remove it"
+    except BlobLostError as error:
+        return f"{url}: {error}" if error.unreached else f"{url} is lost: store it again, or remove it"
     return f"{url}: {len(files):,} files, {sum(file.size for file, _ in files) / 1e6:,.1f} MB"
 
 

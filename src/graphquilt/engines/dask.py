@@ -217,7 +217,7 @@ def _reminder(plugin: Plugin) -> Callable[[Any], Awaitable[None]]:
 
 
 def _janitor(name: str, token: str, driver: str) -> distributed.SchedulerPlugin:
-    """It clears the workers if the client `driver` has long gone, and no other has replaced the plugins."""
+    """It clears the workers if the client `driver` asks or has long gone, unless another has taken over."""
     remove_scratch = _sweeper(name, token)
 
     class Janitor(distributed.SchedulerPlugin):
@@ -225,8 +225,15 @@ def _janitor(name: str, token: str, driver: str) -> distributed.SchedulerPlugin:
             if client == driver:
                 scheduler.loop.call_later(ABANDONED_SECONDS, self.clear_up, scheduler)
 
-        async def clear_up(self, scheduler: distributed.Scheduler) -> None:
-            if scheduler.plugins.get(name) is not self or driver in scheduler.clients:
+        async def start(self, scheduler: distributed.Scheduler) -> None:
+            self.scheduler = scheduler
+
+        def log_event(self, topic: str, msg: Any) -> None:
+            if topic == name and msg == {"token": token, "leaves": True}:
+                self.scheduler.loop.add_callback(self.clear_up, self.scheduler, is_asked=True)
+
+        async def clear_up(self, scheduler: distributed.Scheduler, *, is_asked: bool = False) -> None:
+            if scheduler.plugins.get(name) is not self or (driver in scheduler.clients and not is_asked):
                 return
             async with distributed.Client(
                 scheduler.address, security=scheduler.security, asynchronous=True, set_as_default=False
@@ -484,10 +491,14 @@ class DaskEngine:
                 self.cancel(call)
 
     def _leave(self, client: distributed.Client) -> None:
-        """If a paused worker keeps us from getting to the end of this, the janitor stays."""
         name = self._plugin.name
-        client.run(_sweeper(name, self._plugin.token), on_error="ignore")
-        if self._term.alive:
+        addresses = [machine.address for machine in self._machines.values() if machine.slots]
+        client.run(_sweeper(name, self._plugin.token), workers=addresses, on_error="ignore")
+        if not self._term.alive:
+            return
+        if self._heartbeats.keys() - set(addresses):  # The janitor can wait for a worker that is paused.
+            client.log_event(name, {"token": self._plugin.token, "leaves": True})
+        else:
             client.unregister_scheduler_plugin(name)
             client.unregister_worker_plugin(name)
 

@@ -76,9 +76,9 @@ def partition_values(table: Table, file: DataFile, schema: Schema) -> dict[str, 
         column, value = columns.get(field.source_id), file.partition[position]
         if column and value is not None and isinstance(field.transform, IdentityTransform):
             is_integer = isinstance(column.field_type, IntegerType | LongType)
-            values[column.name] = (
-                value if is_integer else field.transform.to_human_string(column.field_type, value)
-            )
+            with suppress(OverflowError):  # A date beyond the calendar is as bad as a null.
+                text = field.transform.to_human_string(column.field_type, value)
+                values[column.name] = value if is_integer else text
     return values
 
 
