@@ -14,3 +14,6 @@ The ends decide only where the sample shows nothing. We first tried the sketches
 **The cost.** One more hash of each dated row, and 8 kB in the census for each relation that has several tables, of which there are at most four.
 
 **Still open.** It is missed as before if the table has lost too few rows to be sampled, or shares none with last night's.
+Such a night has the samples and the ends of a sound one, on which a few rows are split off, or an old table is added.
+We tried judging those tables whatever the other ends are. That held 23 of 40 nights that split a day off a small table, and 28 of 40 that joined two tables and added others.
+`test_a_backfill_that_the_sample_does_not_show_is_held_while_a_table_is_added` is expected to fail.

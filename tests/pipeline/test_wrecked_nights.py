@@ -180,6 +180,49 @@ def test_wrong_ids_that_belong_to_other_nodes_are_held(tmp_path, wreck):
     assert judge(night(wreck(bought), monday), monday)
 
 
+KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
+
+
+@pytest.mark.parametrize("searches", [600, pytest.param(36, marks=KNOWN_ISSUE)])
+def test_a_small_relations_wreck_holds_no_sound_night_and_excuses_no_other(tmp_path, searches):
+    random = np.random.default_rng(0)
+    buyers, searchers = np.arange(30_000) // 30, 5000 + np.arange(searches) // (1 + searches // 200)
+    items, terms = buyers % 10 * 40 + random.integers(0, 40, 30_000), random.integers(0, 30, searches)
+    nights = []
+
+    def night(*, is_wrecked):
+        wrong = 5000 * is_wrecked * (searchers % 9 < 4)
+        edges = [
+            edge_table(buyers, items, src_type="shopper", relation="bought", dst_type="item")[len(nights) :],
+            edge_table(searchers + wrong, terms, src_type="shopper", relation="searched", dst_type="term"),
+        ]
+        pq.write_table(pa.concat_tables(edges), tmp_path / "edges.parquet")
+        last = nights[-1].manifest if nights else None
+        nights.append(run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last)))
+        return len(nights) > 1 and bool(judge(nights[-1], nights[-2], *nights[:-2]))
+
+    wrecks = [False, False, True, False, True]
+    assert [night(is_wrecked=each) for each in wrecks] == wrecks
+
+
+@KNOWN_ISSUE
+def test_the_permuted_ids_of_a_type_with_few_of_the_edges_hold_no_sound_night(tmp_path):
+    buyers, sold = np.arange(30_000) // 30, np.arange(400)
+    items = buyers % 10 * 40 + np.random.default_rng(0).integers(0, 40, 30_000)
+
+    def night(shift, last=None):
+        edges = [
+            edge_table(buyers, items, src_type="shopper", relation="bought", dst_type="item"),
+            edge_table((sold // 8 + shift) % 50, sold, src_type="seller", relation="sells", dst_type="item"),
+        ]
+        pq.write_table(pa.concat_tables(edges), tmp_path / "edges.parquet")
+        return run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last and last.manifest))
+
+    monday = night(0)
+    tuesday = night(25, monday)
+    assert not judge(night(0, tuesday), tuesday, monday)
+
+
 def test_searches_that_are_given_to_other_known_shoppers_are_held(tmp_path):
     terms = np.random.default_rng(0).integers(0, 100, 400)
 

@@ -238,6 +238,36 @@ def test_refreshes_have_the_same_turn_only_if_they_are_a_day_apart(hours, is_hel
     assert bool(concerns(tonight, last_night, CheckSettings(), earlier)) == is_held
 
 
+@pytest.mark.parametrize("days", [(1, 2, 5), (1, 4, 5)], ids=["Monday", "Tuesday"])
+def test_refreshes_keep_their_turn_over_a_weekend(days):
+    hours = [0, 12, *(24 * day + hour for day in days for hour in (0, 12))]
+    *earlier, last_night, tonight = (
+        replace(surviving(share), is_refresh=hour > 0, taken=3600 * hour)
+        for hour, share in zip(hours, [1, 1, 0.3, 1, 0.3, 1, 0.3], strict=False)
+    )
+    assert not concerns(tonight, last_night, CheckSettings(), earlier)
+
+
+@pytest.mark.parametrize(("refreshed", "is_held"), [("0101", True), ("0202", False)], ids=["undone", "kept"])
+def test_a_full_night_shows_what_the_next_may_lose_unless_its_refreshes_undo_it(refreshed, is_held):
+    first = Figures(1000, having("0a0101", 1).census.model_copy(update={"survivors": {}}))
+    runs = [("0b0101", 1), ("0c0101", 1), ("0c0202", 0.3), *((f"{at}{refreshed}", 1) for at in (11, 12, 13))]
+    *earlier, last_night = (replace(having(*run), is_refresh=run[1] == 1) for run in runs)
+    assert bool(concerns(having("130303", 0.3), last_night, CheckSettings(), [first, *earlier])) == is_held
+
+
+def test_an_old_copy_of_a_small_relations_window_is_not_the_end_of_a_wreck():
+    def window(day, share):
+        sketch = bytes(day - (day - place) % 3 for place in range(3)).hex()
+        census = having(f"{day:02}" + "00" * 99, share).census
+        distinct = census.distinct.model_copy(update={"relation_sketches": {"bought": sketch}})
+        return Figures(1000, census.model_copy(update={"distinct": distinct}))
+
+    *earlier, last_night = (window(day, 0.66) for day in range(10, 18))
+    assert not concerns(window(18, 0.66), last_night, CheckSettings(), earlier)
+    assert concerns(window(14, 0), last_night, CheckSettings(), earlier)
+
+
 def test_in_a_window_that_every_run_moves_one_wrecked_refresh_does_not_excuse_the_next():
     def run(at, share):
         log = Log(rows=900, start=at, end=100 + at, lenient_end=100 + at, sketch="")

@@ -4,6 +4,7 @@ They skip the files and the catalog, which `test_known_input.py` has, so that hu
 """
 
 from dataclasses import dataclass
+from itertools import pairwise
 from types import SimpleNamespace
 
 import numpy as np
@@ -227,14 +228,29 @@ def a_feed_with_a_table_for_each_day_is_backfilled(shop):
     return shop.holds(lambda now: tables(int(now), int(now)), tables(TODAY + 1, TODAY - shop.pick(2, 9)))
 
 
-def the_live_table_is_older_than_its_archive(shop):
+def the_live_table_is_older_than_its_archive(shop, age=20):
     shop.runs, shop.runs_a_day = shop.pick(3, 5), 1
     web, app = shop.log(), shop.log()
 
     def tables(today, live):
         return [shop.until(app, today), web.between(today - 14, today - 1), web.between(live - 1, live)]
 
-    return shop.holds(lambda now: tables(int(now), int(now)), tables(TODAY + 1, TODAY - 20))
+    return shop.holds(lambda now: tables(int(now), int(now)), tables(TODAY + 1, TODAY - age))
+
+
+def a_feed_with_a_table_for_each_day_is_backfilled_and_has_one_fewer(shop):
+    shop.runs, shop.runs_a_day = shop.pick(4, 5), 1
+    web, app = shop.log(), shop.log()
+
+    def tables(today, days):
+        return [shop.until(app, today), *(web.between(day, day + 1) for day in days)]
+
+    tonight = tables(TODAY + 1, shop.random.choice(range(TODAY - 14, TODAY - 9), 4, replace=False))
+    return shop.holds(lambda now: tables(int(now), range(int(now) - 5, int(now))), tonight)
+
+
+def the_live_table_is_of_the_day_that_has_just_left_its_archive(shop):
+    return the_live_table_is_older_than_its_archive(shop, age=13)
 
 
 def the_only_table_is_backfilled_while_another_is_added(shop, recurring=0):
@@ -242,6 +258,31 @@ def the_only_table_is_backfilled_while_another_is_added(shop, recurring=0):
     web, till = shop.log(), shop.log()
     tonight = [shop.until(web, TODAY - 6), shop.until(till, TODAY + 1)]
     return shop.holds(lambda now: [shop.until(web, now)], tonight)
+
+
+def the_only_table_whose_edges_recur_is_backfilled_while_another_is_added(shop):
+    return the_only_table_is_backfilled_while_another_is_added(shop, recurring=shop.pick(0.98, 1))
+
+
+def the_only_table_is_old_by_most_of_its_window_while_another_is_added(shop):
+    shop.window = 30
+    web, till = shop.log(), shop.log()
+    tonight = [shop.until(web, TODAY - shop.pick(12, 25)), till.between(shop.pick(0, TODAY - 3), TODAY + 1)]
+    return shop.holds(lambda now: [shop.until(web, now)], tonight)
+
+
+def the_only_table_is_split_while_a_larger_one_is_added(shop):
+    log = shop.log()
+    day = TODAY - shop.pick(1, 3, 7)
+    archive = shop.until(log, TODAY + 1).between(0, day)
+    tonight = [archive, log.between(day, TODAY + 1), shop.rows(shop.pick(8000, 40_000), 0, TODAY + 1)]
+    return shop.holds(lambda now: [shop.until(log, now)], tonight)
+
+
+def the_only_table_is_split_by_feed_and_one_has_ended(shop):
+    web, till = shop.log(), shop.log().between(0, TODAY - shop.pick(3, 20))
+    tonight = [shop.until(web, TODAY + 1), shop.until(till, TODAY + 1)]
+    return shop.holds(lambda now: [shop.until(web + till, now)], tonight)
 
 
 def the_only_table_is_split(shop):
@@ -286,6 +327,40 @@ def a_sale_ends_in_a_table_that_gains_a_row_now_and_then(shop):
     standing = sum((shop.rows(shop.pick(1, 50), day, day + 1) for day in days), shop.rows(500, 0, 1))
     sale = shop.rows(15, TODAY - 0.5, TODAY)
     return shop.holds(lambda now: [(standing + sale).between(0, int(now))], [standing])
+
+
+def a_sale_ends_beside_a_feed_that_comes_late(shop):
+    shop.runs, shop.runs_a_day, shop.refreshes = shop.pick(5, 12), 1, False
+    web, partner = shop.log(), shop.log()
+    standing, sale = shop.rows(shop.pick(20, 900), 0, 20), shop.rows(60, TODAY - 1, TODAY - 0.5)
+
+    def tables(today, offers):
+        return [shop.until(web, today), shop.until(partner, today - 3), offers.between(0, today)]
+
+    return shop.holds(lambda now: tables(int(now), standing + sale), tables(TODAY + 1, standing))
+
+
+def the_tables_of_some_days_are_joined_or_dropped(shop):
+    web, app = shop.log(), shop.log()
+    others = shop.pick([], [shop.rows(300, 0, 10)])
+
+    def tables(today, bounds):
+        days = [web.between(today - since, today - until) for since, until in pairwise(bounds)]
+        return [shop.until(app, today), *days, *others]
+
+    tonight = tables(
+        TODAY + shop.pick(0, 1, 3), shop.pick([5, 1, 0], [5, 4, 0], [5, 0], [2, 1, 0], [30, 5, 0])
+    )
+    return shop.holds(lambda now: tables(int(now), [5, 4, 3, 2, 1, 0]), tonight)
+
+
+def the_live_table_takes_most_of_a_short_archive(shop):
+    log = shop.log()
+
+    def tables(today, live):
+        return [log.between(today - 14, today - live), log.between(today - live, today)]
+
+    return shop.holds(lambda now: tables(int(now), 3), tables(TODAY + 1, shop.pick(7, 12)))
 
 
 def the_live_table_takes_rows_from_the_archive(shop):
@@ -373,8 +448,17 @@ OUTDATED = [
     a_feed_with_a_table_for_each_day_is_backfilled,
     the_live_table_is_older_than_its_archive,
     the_only_table_is_backfilled_while_another_is_added,
+    the_only_table_whose_edges_recur_is_backfilled_while_another_is_added,
+    the_only_table_is_old_by_most_of_its_window_while_another_is_added,
+    a_feed_with_a_table_for_each_day_is_backfilled_and_has_one_fewer,
+    the_live_table_is_of_the_day_that_has_just_left_its_archive,
 ]
 SOUND = [
+    a_sale_ends_beside_a_feed_that_comes_late,
+    the_tables_of_some_days_are_joined_or_dropped,
+    the_live_table_takes_most_of_a_short_archive,
+    the_only_table_is_split_while_a_larger_one_is_added,
+    the_only_table_is_split_by_feed_and_one_has_ended,
     the_only_table_is_split,
     another_is_added_to_the_only_table,
     a_feed_with_a_table_for_each_day_goes_on,
@@ -406,9 +490,37 @@ def test_a_row_that_two_tables_share_by_chance_makes_neither_an_old_copy():
     assert not the_live_table_takes_rows_from_the_archive(Shop(177))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_tables_may_be_joined_while_an_older_one_is_added():
+    assert not the_tables_of_some_days_are_joined_or_dropped(Shop(36))
+
+
 def test_a_second_table_does_not_excuse_a_backfill_of_the_first_whose_edges_recur():
     assert the_only_table_is_backfilled_while_another_is_added(Shop(0), recurring=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+@pytest.mark.parametrize("had_another", [False, True])
+@pytest.mark.parametrize(("window", "age"), [(3, 10), (1000, 0.1)], ids=["no row in common", "few rows lost"])
+def test_a_backfill_that_the_sample_does_not_show_is_held_while_a_table_is_added(window, age, had_another):
+    shop = Shop(0)
+    shop.placeholders = 0
+    web, till = shop.rows(8000, 0, TODAY), shop.rows(100_000, 0, 100)
+    web.edges %= 300
+    others = [shop.rows(100_000, 0, 10)] * had_another
+    tonight = [web.between(TODAY - age - window, TODAY - age), till.between(0, TODAY + 1), *others]
+    assert shop.holds(lambda now: [web.between(int(now) - window, int(now)), *others], tonight)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_a_live_table_that_has_just_left_its_archive_is_held_after_a_missed_night():
+    shop = Shop(0)
+    shop.runs, shop.runs_a_day = 5, 1
+    web = shop.rows(8000, 0, 100)
+
+    def tables(today, live):
+        return [web.between(today - 14, today - 1), web.between(live - 1, live)]
+
+    assert shop.holds(lambda now: tables(int(now), int(now)), tables(TODAY + 2, TODAY - 12))
 
 
 @pytest.mark.parametrize("seed", [1, 2])

@@ -91,6 +91,8 @@ class DistinctEdges(Frozen):
     """Another, which shows smaller changes. Version 0.3 had only the first."""
     dated_sketch: str = ""
     """One as long, of only the edges that have times. It is empty if all of them do, or none."""
+    relation_sketches: dict[str, str] = Field(default_factory=dict)
+    """A short one for each of the largest relations, by its `short_name`, if there are several."""
 
     def error(self, relation: str) -> float:
         """The standard error of a relation's count. An empty sample is no surer than a sample of one."""
@@ -116,7 +118,7 @@ class Log(Frozen):
     tables: "list[Log]" = Field(default_factory=list)
     """The same for each of the relation's tables, if it has a few. They have no names, since paths change."""
     sample: list[int] = Field(default_factory=list)
-    """Only a table has it: hashes of the edges and times of some rows, the oldest first."""
+    """Hashes of the edges and times of some rows, the oldest first. It is empty unless this is one table."""
 
     @property
     def gaps(self) -> list[int]:

@@ -6,7 +6,7 @@ over figures that are not known yet, so the same checks serve while a run is und
 
 import math
 import operator
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from itertools import pairwise, product, takewhile, zip_longest
@@ -33,6 +33,8 @@ _FEWEST_SCORED_EDGES: Final = 100
 """With fewer, the standard error is itself too uncertain to go by."""
 _CLEARLY_MORE_SHARED: Final = 0.05
 """Sound nights share more edges with last night than with any other, so only noise could cross this."""
+_FAR_MORE_SHARED: Final = 0.2
+"""The same for one relation. A small one may change far more from night to night than its graph does."""
 _UNLIKE_FOR_EACH_CHANCE: Final = 16
 """The bytes of unrelated sketches agree once in 256 times. This leaves room for bad luck."""
 _SAME_END_SECONDS: Final = 3600
@@ -54,6 +56,10 @@ _RECENT_DAYS: Final = 16
 """A log has rows on most of so many, even after a long weekend, or if it is loaded once a week."""
 _FEWEST_NIGHTS: Final = 3
 """It takes so many to show whether a log usually goes on."""
+_CHANCE_ROWS: Final = 2
+"""The samples of unrelated tables may have so many hashes in common."""
+_FEWEST_ROWS: Final = 10
+"""So many sampled rows are neither there nor missing by chance."""
 _DAY: Final = 86_400
 _LONGEST_NIGHT: Final = 1.5 * _DAY
 _SHORTEST_NIGHT: Final = 0.9 * _DAY
@@ -137,27 +143,31 @@ def concerns(
     """
     *earlier_nights, last_night, tonight = _with_the_same_names([*earlier_nights, last_night, tonight])
     changes = _changes(tonight, last_night, limits)
-    strangeness = [
-        *_drift(tonight, limits),
-        *_lost_nodes(tonight, [*earlier_nights, last_night], limits),
-        *_renamed_nodes(tonight, [*earlier_nights, last_night], limits),
-    ]
     alike = [_are_alike(tonight, earlier, limits) for earlier in earlier_nights]
     like_last = [_are_alike(last_night, earlier, limits) for earlier in earlier_nights]
     within = _within_a_night([*earlier_nights, last_night], tonight)
     by_counts = _Spell.of(alike, like_last, within)
     if by_counts.ends(longest=_longest_spell(tonight, last_night, limits, sum(by_counts.alike))):
         changes = []
-    # Permuted ids change no count, so only the edges themselves can tell which night is the odd one.
-    closer = [
-        is_alike and _returns_to(earlier, tonight, last_night)
-        for is_alike, earlier in zip(alike, earlier_nights, strict=True)
+
+    def returns(relation: str | None = None) -> bool:
+        """Permuted ids change no count, so only the edges themselves can tell which night is the odd one."""
+        closer = [
+            is_alike and _returns_to(earlier, tonight, last_night, relation)
+            for is_alike, earlier in zip(alike, earlier_nights, strict=True)
+        ]
+        closer_to_last = [_returns_to(earlier, last_night, tonight, relation) for earlier in earlier_nights]
+        by_edges = _Spell.of(closer, closer_to_last, within)
+        return by_edges.ends(longest=sum(by_edges.alike))
+
+    if returns():
+        return changes
+    return [
+        *changes,
+        *_drift(tonight, limits),
+        *_lost_nodes(tonight, [*earlier_nights, last_night], limits, returns),
+        *_renamed_nodes(tonight, [*earlier_nights, last_night], limits),
     ]
-    closer_to_last = [_returns_to(earlier, last_night, tonight) for earlier in earlier_nights]
-    by_edges = _Spell.of(closer, closer_to_last, within)
-    if by_edges.ends(longest=sum(by_edges.alike)):
-        strangeness = []
-    return changes + strangeness
 
 
 def _with_the_same_names(nights: list[Figures]) -> list[Figures]:
@@ -170,9 +180,18 @@ def _are_alike(one: Figures, other: Figures, limits: CheckSettings) -> bool:
     return not _changes(one, other, limits) and not _changes(other, one, limits)
 
 
-def _returns_to(earlier: Figures, night: Figures, other: Figures) -> bool:
-    """Whether the night shares clearly more edges with the earlier one than with the other."""
-    return _shared_edges(night, earlier) > _shared_edges(night, other) + _CLEARLY_MORE_SHARED
+def _returns_to(earlier: Figures, night: Figures, other: Figures, relation: str | None = None) -> bool:
+    """Whether the night shares clearly more edges with the earlier one than with the other.
+
+    If a relation is given, only its edges count.
+    """
+    if relation is None:
+        return _shared_edges(night, earlier) > _shared_edges(night, other) + _CLEARLY_MORE_SHARED
+    then, ours, theirs = (_relation_sketch(each, relation) for each in (earlier, night, other))
+    if not (then and ours and theirs):
+        return False
+    more = sum(map(operator.eq, ours, then)) - sum(map(operator.eq, ours, theirs))
+    return bool(more > _FAR_MORE_SHARED * len(ours))
 
 
 def _within_a_night(runs: Sequence[Figures], tonight: Figures) -> list[bool]:
@@ -347,19 +366,22 @@ def _moved_far(kind: str, moved: Moved, limits: CheckSettings) -> Iterator[str]:
         )
 
 
-def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettings) -> Iterator[str]:
+def _lost_nodes(
+    tonight: Figures, nights: Sequence[Figures], limits: CheckSettings, returns: Callable[[str], bool]
+) -> Iterator[str]:
     """Ids from the wrong column change no count, and leave no node that could drift."""
     if tonight.census is None:
         return
     for kind in tonight.census.other_kind_of_id if limits.max_drift < 1 else ():
         yield f"the ids of type {_quoted(kind)} have changed between integers and strings"
-    telling = _telling(nights)
     slid = tonight.census.slides_from(nights[-1].census)
     for relation, by_type in tonight.census.survivors.items():
+        telling = _telling(nights, relation)
         groups = [telling]
         if len({(night.is_refresh, short_name(relation) in night.slid) for night in nights}) > 1:
             # Of a day's several runs, one may lose all the nodes that go on that day.
-            groups += _peers(replace(tonight, slid=slid), telling, short_name(relation))
+            lasting = [night for night in telling if not _is_undone(night, nights, relation)]
+            groups += _peers(replace(tonight, slid=slid), lasting, short_name(relation))
         if tonight.is_refresh and not any(short_name(relation) in night.slid for night in nights):
             groups += _same_turns(tonight, telling)
         for kind, survivors in by_type.items():
@@ -373,6 +395,10 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
             if not usually_stay and _is_another_audience(survivors, connected, kind, usual, limits):
                 continue
             least = _least_survival(survivors, usual, limits)
+            # An old copy of a window returns too, but no night before it has lost so many.
+            shares = (share for night in nights for share in _recent_survival(relation, kind, [night]))
+            if any(share < least for share in shares) and returns(relation):
+                continue
             if survivors.share < least and kind not in tonight.census.other_kind_of_id:
                 yield (
                     f"of the nodes of type {_quoted(kind)} that had edges of relation {_quoted(relation)}, "
@@ -388,8 +414,10 @@ def _renamed_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSet
     for relation, by_type in tonight.census.renamed.items():
         if tonight.census.edges.get(relation, 0) < _LEAST_COMPARABLE * before.get(relation, 0):
             continue
+        telling = _telling(nights, relation)
         for kind, renamed in by_type.items():
-            allowed = _RENAMED_PER_DRIFT * limits.max_drift + 2 * _usual_renaming(relation, kind, nights)
+            usual = _usual_renaming(relation, kind, telling, nights[-1])
+            allowed = _RENAMED_PER_DRIFT * limits.max_drift + 2 * usual
             if _is_beyond_chance(renamed, limits) and renamed.share > allowed:
                 yield (
                     f"about {renamed.share:.0%} of the nodes of type {_quoted(kind)} have the very edges of "
@@ -407,16 +435,15 @@ def _is_beyond_chance(renamed: Renamed, limits: CheckSettings) -> bool:
     return renamed.passed > by_chance + max(_STANDARD_ERRORS * noise, limits.ignored_loss)
 
 
-def _usual_renaming(relation: str, kind: str, nights: Sequence[Figures]) -> float:
+def _usual_renaming(relation: str, kind: str, telling: Sequence[Figures], last_night: Figures) -> float:
     """The most that two nights have shown, or what last night did, since tonight may undo that."""
 
     def share(night: Figures) -> float:
         renamed = night.census.renamed.get(relation, {}).get(kind) if night.census else None
         return renamed.share if renamed else 0
 
-    telling = _telling(nights)
     twice = sorted([0, *map(share, telling)])[-2]
-    return max(twice, share(nights[-1])) if telling[-1] is nights[-1] else twice
+    return max(twice, share(last_night)) if telling[-1] is last_night else twice
 
 
 def _is_another_audience(
@@ -466,8 +493,12 @@ def _same_turns(tonight: Figures, runs: Sequence[Figures]) -> list[list[Figures]
 
 
 def _is_a_day(runs: Sequence[Figures]) -> bool:
+    """One pause of over a night, such as a weekend, does not make it longer."""
     has_one_full_night = sum(not run.is_refresh for run in runs) == 1
-    return has_one_full_night or _SHORTEST_NIGHT <= _seconds_between(runs[0], runs[-1]) <= _LONGEST_NIGHT
+    seconds = _seconds_between(runs[0], runs[-1])
+    pause = max(_seconds_between(*step) for step in pairwise(runs))
+    longest = _LONGEST_NIGHT + (pause if pause > _LONGEST_NIGHT else 0)
+    return has_one_full_night or _SHORTEST_NIGHT <= seconds <= longest
 
 
 def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> list[float]:
@@ -479,13 +510,24 @@ def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> lis
     return [survivors.share for survivors in known if survivors][-2:]
 
 
-def _telling(nights: Sequence[Figures]) -> list[Figures]:
+def _telling(nights: Sequence[Figures], relation: str) -> list[Figures]:
     """A night that only repeats the last, or goes back to an earlier one, does not show what is usual."""
     changed = [nights[0]]
     for at, (last, night) in enumerate(pairwise(nights)):
-        if not (_has_same_edges(last, night) or any(_returns_to(each, night, last) for each in nights[:at])):
+        returns = (_returns_to(each, night, last, part) for each in nights[:at] for part in (None, relation))
+        if not (_has_same_edges(last, night) or any(returns)):
             changed.append(night)
     return changed
+
+
+def _is_undone(night: Figures, nights: Sequence[Figures], relation: str) -> bool:
+    """Whether the last of the nights has gone back to how things were before that one, as after a wreck."""
+    return any(
+        _returns_to(before, nights[-1], night, part)
+        for before, each in pairwise(nights)
+        if each is night
+        for part in (None, relation)
+    )
 
 
 def moves_on(tonight: Figures, last_night: Figures, night_before: Figures) -> bool:
@@ -607,13 +649,30 @@ def _suspects(log: Log, nights: Sequence[Figures], relation: str) -> Iterator[li
     if not before:
         return
     if not before.tables and not any(each.has_newest_of(before) for each in (log, *log.tables)):
-        # A relation's only table has no sample, so it is known by its edges.
+        # A relation's only table is known by its edges too, since they can show a smaller loss than its rows.
         yield from ([*[None] * len(nights), table] for table in log.tables if table.has_most_of(before))
+    yield from ([*[None] * len(nights), table] for table in _old_copies(log, before))
     for table, former in _pairs(log, before):
         if _lacks_rows(table, former, log, before):
             yield _lineage(table, former, nights, relation)
-            if _has_an_earlier_end(log, before):
-                yield [*_in_the_place_of(former, nights, relation), table]
+            line = _in_the_place_of(former, nights, relation)
+            if _has_an_earlier_end(log, before) and _take_turns(table, former, line):
+                yield [*line, table]
+
+
+def _old_copies(log: Log, before: Log) -> list[Log]:
+    """The tables in which the rows of a relation's only table stop, if its later ones are in none.
+
+    New tables crowd some of its rows out of the sample. The rest show how many later ones to expect.
+    """
+    rows = {row for table in log.tables for row in table.sample}
+    found = [at for at, row in enumerate(before.sample) if row in rows][:-_CHANCE_ROWS]
+    if len(found) < _FEWEST_ROWS:
+        return []
+    expected = len(before.sample[found[-1] + 1 :]) * len(found) / (found[-1] - found[0] + 1)
+    if expected < _CHANCE_ROWS + _FEWEST_ROWS:
+        return []
+    return [table for table in log.tables if before.sample[found[-1]] in table.sample]
 
 
 def _in_the_place_of(former: Log, nights: Sequence[Figures], relation: str) -> list[Log | None]:
@@ -625,6 +684,12 @@ def _in_the_place_of(former: Log, nights: Sequence[Figures], relation: str) -> l
         newest_first = sorted(tables, key=lambda table: -table.end)
         line.append(newest_first[place] if place < len(tables) else None)
     return [*line, former]
+
+
+def _take_turns(table: Log, former: Log, line: Sequence[Log | None]) -> bool:
+    """Whether tables follow each other in that place. One that a sale has lifted into it was there before."""
+    is_another = bool(table.sample) and set(table.sample).isdisjoint(former.sample)
+    return is_another or any(earlier.end < former.start for earlier in line if earlier)
 
 
 def _pairs(log: Log, before: Log) -> list[tuple[Log, Log]]:
@@ -664,20 +729,24 @@ def _lacks_rows(table: Log, former: Log, log: Log, before: Log) -> bool:
     # Rows that have come back from another table, and are still in it, are those of an old copy.
     is_copy = 2 * len((kept & elsewhere).difference(former.sample)) > len(kept)
     is_unknown = bool(kept) and all(kept.isdisjoint(other.sample) for other in before.tables)
-    is_older = is_unknown and table.lenient_end < former.start  # Its rows have left the archive too.
+    # An archive that has given rows to a live table looks the same, but that table goes on.
+    goes_on = any(other.lenient_end > former.lenient_end for other in log.tables if lost & {*other.sample})
+    is_in_its_stead = table.rows < 2 * former.rows and not goes_on
+    has_left_the_archive = is_unknown or is_in_its_stead
+    is_older = has_left_the_archive and table.lenient_end < former.start
     has_moved = 2 * len(lost & elsewhere) > len(lost) and not (is_copy or is_older)
     if not lost or kept.isdisjoint(former.sample):  # They are too few to show, or it may be a new table.
-        return not has_moved and _has_an_earlier_end(log, before)
+        may_be_joined = len(log.tables) < len(before.tables) and (not lost or bool(lost & elsewhere))
+        return not (has_moved or may_be_joined) and _has_an_earlier_end(log, before)
     return not has_moved
 
 
 def _has_an_earlier_end(log: Log, before: Log) -> bool:
-    """Whether some table must have gone back, however they are matched. None need if one was split off."""
+    """Whether some table must have gone back, however they are matched. None need if one came or went."""
     theirs = sorted((table.end for table in before.tables), reverse=True)
     ours = sorted((table.lenient_end for table in log.tables), reverse=True)
-    return len(ours) >= len(theirs) and any(
-        then - now > _SAME_END_SECONDS for then, now in zip(theirs, ours, strict=False)
-    )
+    kept = theirs[max(len(theirs) - len(ours), 0) :]
+    return any(then - now > _SAME_END_SECONDS for then, now in zip(kept, ours, strict=False))
 
 
 def _staleness(
@@ -765,6 +834,11 @@ def lag(night: Figures, other: Figures) -> timedelta | None:
 
 def _sketch(night: Figures) -> bytes:
     return bytes.fromhex(night.census.distinct.sketch) if night.census and night.census.distinct else b""
+
+
+def _relation_sketch(night: Figures, relation: str) -> bytes:
+    distinct = night.census and night.census.distinct
+    return bytes.fromhex(distinct.relation_sketches.get(short_name(relation), "")) if distinct else b""
 
 
 def _long_sketch(night: Figures) -> bytes:

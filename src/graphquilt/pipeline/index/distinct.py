@@ -15,7 +15,7 @@ import numpy as np
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import F64, I32, I64
 from graphquilt.kernels.randomness import derive, hashes
-from graphquilt.pipeline.facts import DistinctEdges
+from graphquilt.pipeline.facts import DistinctEdges, short_name
 
 Fingerprints: TypeAlias = dict[str, list[int]]
 """Of the sampled edges, by relation."""
@@ -24,6 +24,7 @@ _SAMPLED_ROWS = 50_000
 """A relation with a fiftieth of the rows is then counted to within 3%."""
 _SKETCH_LENGTH = 256
 _LONG_SKETCH_LENGTH = 2048
+_SKETCHED_RELATIONS = 32
 _BITS_BEYOND_FLOAT32 = 29
 """A weight that is written again as text, or as another type, may differ in these."""
 
@@ -88,12 +89,17 @@ def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints], dated: list[in
             by_relation[name].update(fingerprints)
     descending = sorted(chain.from_iterable(by_relation.values()), reverse=True)
     share = _sampled_share(spec)
+    largest = sorted(by_relation, key=lambda name: (-len(by_relation[name]), name))[:_SKETCHED_RELATIONS]
     return DistinctEdges(
         by_relation={name: round(len(sample) / share) for name, sample in sorted(by_relation.items())},
         sampled_share=share,
         sketch=_sketch(descending, _SKETCH_LENGTH),
         long_sketch=_sketch(descending, _LONG_SKETCH_LENGTH),
         dated_sketch=long_sketch(dated) if dated else "",
+        relation_sketches={
+            short_name(name): _sketch(sorted(by_relation[name], reverse=True), _SKETCH_LENGTH)
+            for name in (largest if len(largest) > 1 else ())
+        },
     )
 
 

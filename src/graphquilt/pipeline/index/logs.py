@@ -126,8 +126,11 @@ def merge_logs(logs: Iterable[SplitLog], believed_until: int) -> dict[str, Log]:
         by_table = defaultdict[str, list[SplitLog]](list)
         for part in parts[name]:
             by_table[part.table].append(part)
+        if len(by_table) == 1:
+            [merged[short_name(name)]] = _tables([parts[name]], believed_until)
+            continue
         tables = []
-        if 1 < len(by_table) <= room:
+        if len(by_table) <= room:
             room -= len(by_table)
             tables = _tables(list(by_table.values()), believed_until)
         merged[short_name(name)] = _merged(parts[name], believed_until).model_copy(update={"tables": tables})
