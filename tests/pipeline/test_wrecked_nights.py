@@ -207,20 +207,57 @@ def test_a_small_relations_wreck_holds_no_sound_night_and_excuses_no_other(tmp_p
 
 @KNOWN_ISSUE
 def test_the_permuted_ids_of_a_type_with_few_of_the_edges_hold_no_sound_night(tmp_path):
-    buyers, sold = np.arange(30_000) // 30, np.arange(400)
-    items = buyers % 10 * 40 + np.random.default_rng(0).integers(0, 40, 30_000)
+    monday = sales(tmp_path, purchases=30_000)
+    tuesday = sales(tmp_path, monday, purchases=30_000, sellers=50)
+    assert not judge(sales(tmp_path, tuesday, purchases=30_000), tuesday, monday)
 
-    def night(shift, last=None):
-        edges = [
-            edge_table(buyers, items, src_type="shopper", relation="bought", dst_type="item"),
-            edge_table((sold // 8 + shift) % 50, sold, src_type="seller", relation="sells", dst_type="item"),
-        ]
-        pq.write_table(pa.concat_tables(edges), tmp_path / "edges.parquet")
-        return run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last and last.manifest))
 
-    monday = night(0)
-    tuesday = night(25, monday)
-    assert not judge(night(0, tuesday), tuesday, monday)
+def sales(folder, last=None, *, purchases=12_000, lacks=False, sellers=0, items=0):
+    """The purchases may lack a sixth of their rows. So many sellers and items have another's id."""
+    buyers, sold = np.arange(purchases) // 30, np.arange(400)
+    bought = buyers % 10 * 40 + np.random.default_rng(0).integers(0, 40, purchases)
+    bought = np.where(bought % 10 < items / 40, (bought + 40) % 400, bought)
+    seller = np.where(sold // 8 < sellers, (sold // 8 + 25) % 50, sold // 8)
+    orders = edge_table(buyers, bought, src_type="shopper", relation="bought", dst_type="item")
+    edges = [
+        orders.filter(np.arange(purchases) % 6 >= lacks),
+        edge_table(seller, sold, src_type="seller", relation="sells", dst_type="item"),
+    ]
+    pq.write_table(pa.concat_tables(edges), folder / "edges.parquet")
+    return run(*prepare(folder / "edges.parquet", folder / "blobs", last and last.manifest))
+
+
+def test_the_return_of_one_relations_rows_excuses_no_wrong_ids_in_another(tmp_path):
+    monday = sales(tmp_path)
+    tuesday = sales(tmp_path, monday, lacks=True)
+    assert not judge(sales(tmp_path, tuesday), tuesday, monday)
+    assert "'seller' drifted" in judge(sales(tmp_path, tuesday, sellers=50), tuesday, monday)
+
+
+@KNOWN_ISSUE
+def test_the_return_of_a_relations_rows_excuses_no_wrong_ids_in_it(tmp_path):
+    monday = sales(tmp_path)
+    tuesday = sales(tmp_path, monday, lacks=True)
+    assert judge(sales(tmp_path, tuesday, items=40), tuesday, monday)
+
+
+@pytest.mark.parametrize(
+    ("is_dated", "lost"),
+    [(True, "any"), (True, "newest"), pytest.param(False, "any", marks=KNOWN_ISSUE)],
+)
+def test_a_log_that_grows_may_lose_many_rows_only_if_they_are_its_newest(tmp_path, is_dated, lost):
+    random = np.random.default_rng(0)
+    buyers, rows = random.integers(0, 300, 6000), np.arange(6000)
+    items = buyers % 10 * 40 + random.integers(0, 40, 6000)
+    times = {"time": pa.array(1_700_000_000 + 86_400 * rows // 250, pa.timestamp("s"))} if is_dated else {}
+    edges = edge_table(buyers, items, src_type="shopper", dst_type="item", **times)
+    tonight = random.random(6000) < 0.7 if lost == "any" else (rows < 4200) | (rows >= 5900)
+    nights = []
+    for kept in (rows < 4500, rows < 4750, rows < 5250, rows < 5750, tonight):
+        pq.write_table(edges.filter(kept), tmp_path / "edges.parquet")
+        last = nights[-1].manifest if nights else None
+        nights.append(run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last)))
+    assert bool(judge(nights[-1], nights[-2], *nights[:-2])) == (lost == "any")
 
 
 def test_searches_that_are_given_to_other_known_shoppers_are_held(tmp_path):

@@ -249,6 +249,23 @@ def a_feed_with_a_table_for_each_day_is_backfilled_and_has_one_fewer(shop):
     return shop.holds(lambda now: tables(int(now), range(int(now) - 5, int(now))), tonight)
 
 
+def a_feed_with_a_table_for_each_week_is_backfilled(shop, weeks=(-1, -3, -6)):
+    shop.runs, shop.runs_a_day = shop.pick(4, 5, 12), 1
+    web, app = shop.log(), shop.log()
+    weekday = shop.pick(*range(7))
+
+    def tables(today, until):
+        ends = [until - (until - weekday) % 7 - 7 * week for week in range(4)]
+        return [shop.until(app, today), *(web.between(end - 7, end) for end in ends)]
+
+    tonight = tables(TODAY + 1, TODAY + 7 * shop.pick(*weeks))
+    return shop.holds(lambda now: tables(int(now), int(now)), tonight)
+
+
+def a_feed_with_a_table_for_each_week_goes_on(shop):
+    return a_feed_with_a_table_for_each_week_is_backfilled(shop, weeks=(0, 1))
+
+
 def the_live_table_is_of_the_day_that_has_just_left_its_archive(shop):
     return the_live_table_is_older_than_its_archive(shop, age=13)
 
@@ -452,8 +469,10 @@ OUTDATED = [
     the_only_table_is_old_by_most_of_its_window_while_another_is_added,
     a_feed_with_a_table_for_each_day_is_backfilled_and_has_one_fewer,
     the_live_table_is_of_the_day_that_has_just_left_its_archive,
+    a_feed_with_a_table_for_each_week_is_backfilled,
 ]
 SOUND = [
+    a_feed_with_a_table_for_each_week_goes_on,
     a_sale_ends_beside_a_feed_that_comes_late,
     the_tables_of_some_days_are_joined_or_dropped,
     the_live_table_takes_most_of_a_short_archive,

@@ -148,7 +148,7 @@ def concerns(
     within = _within_a_night([*earlier_nights, last_night], tonight)
     by_counts = _Spell.of(alike, like_last, within)
     if by_counts.ends(longest=_longest_spell(tonight, last_night, limits, sum(by_counts.alike))):
-        changes = []
+        changes = list(_lost_growth(tonight, [*earlier_nights, last_night], limits))
 
     def returns(relation: str | None = None) -> bool:
         """Permuted ids change no count, so only the edges themselves can tell which night is the odd one."""
@@ -161,13 +161,53 @@ def concerns(
         return by_edges.ends(longest=sum(by_edges.alike))
 
     if returns():
-        return changes
+        like_tonight = [earlier for earlier in earlier_nights if _returns_to(earlier, tonight, last_night)]
+        departing = {
+            relation
+            for relation in (tonight.census.connected if tonight.census else ())
+            if _returns_to(like_tonight[-1], last_night, tonight, relation) and not returns(relation)
+        }
+        tonight = _only_in(departing, tonight)
     return [
         *changes,
         *_drift(tonight, limits),
         *_lost_nodes(tonight, [*earlier_nights, last_night], limits, returns),
         *_renamed_nodes(tonight, [*earlier_nights, last_night], limits),
     ]
+
+
+def _only_in(relations: set[str], tonight: Figures) -> Figures:
+    """What is strange in those relations, and in the types that have no others."""
+    if not (census := tonight.census):
+        return Figures(tonight.edge_rows)
+    ours = {kind for relation in relations for kind in census.connected[relation]}
+    others = {kind for relation in census.connected.keys() - relations for kind in census.connected[relation]}
+    update = {
+        "survivors": {name: each for name, each in census.survivors.items() if name in relations},
+        "renamed": {name: each for name, each in census.renamed.items() if name in relations},
+        "other_kind_of_id": [],
+    }
+    return replace(
+        tonight,
+        census=census.model_copy(update=update),
+        drift=None,
+        drift_by_type={kind: each for kind, each in tonight.drift_by_type.items() if kind in ours - others},
+        unrelated=None,
+    )
+
+
+def _lost_growth(tonight: Figures, nights: Sequence[Figures], limits: CheckSettings) -> Iterator[str]:
+    """A log that has grown steadily was once as small as tonight's, but then it had other edges."""
+    before = nights[-1].census
+    if not (tonight.census and before) or len({night.day for night in nights}) < _FEWEST_NIGHTS:
+        return
+    for earlier, later in pairwise(nights):
+        if later.slid or later.edge_rows < earlier.edge_rows or not _are_alike(earlier, later, limits):
+            return
+    if not any(
+        _returns_to(each, tonight, nights[-1], part) for each in nights for part in (None, *before.logs)
+    ):
+        yield from _fewer_edges(tonight.census, before, limits)
 
 
 def _with_the_same_names(nights: list[Figures]) -> list[Figures]:
@@ -683,7 +723,10 @@ def _in_the_place_of(former: Log, nights: Sequence[Figures], relation: str) -> l
         tables = night.logs[relation].tables if relation in night.logs else []
         newest_first = sorted(tables, key=lambda table: -table.end)
         line.append(newest_first[place] if place < len(tables) else None)
-    return [*line, former]
+    # A table for each week has too few days to show its feed's pace.
+    earlier = [table for table in nights[-1].logs[relation].tables if table.end < former.start]
+    days = sorted({day for table in (*earlier, former) for day in table.days})
+    return [*line, former.model_copy(update={"days": days})]
 
 
 def _take_turns(table: Log, former: Log, line: Sequence[Log | None]) -> bool:
