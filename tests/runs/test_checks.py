@@ -256,6 +256,17 @@ def test_a_full_night_shows_what_the_next_may_lose_unless_its_refreshes_undo_it(
     assert bool(concerns(having("130303", 0.3), last_night, CheckSettings(), [first, *earlier])) == is_held
 
 
+@pytest.mark.parametrize(
+    ("shares_lineage", "last_drift", "is_held"),
+    [(False, None, True), (True, 0.02, True), (True, 0.9, False), (True, None, False)],
+    ids=["beside a fresh run", "after a steady night", "after a wreck", "after one that started afresh"],
+)
+def test_edges_that_return_excuse_unrelated_vectors_only_after_a_leap(shares_lineage, last_drift, is_held):
+    tonight = replace(having("0101", 1), unrelated="its vectors are unrelated", shares_lineage=shares_lineage)
+    last_night = replace(having("0102", 1), drift=last_drift)
+    assert bool(concerns(tonight, last_night, CheckSettings(), [having("0101", 1)])) == is_held
+
+
 def test_an_old_copy_of_a_small_relations_window_is_not_the_end_of_a_wreck():
     def window(day, share):
         sketch = bytes(day - (day - place) % 3 for place in range(3)).hex()

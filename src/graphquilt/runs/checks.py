@@ -80,6 +80,8 @@ class Figures:
     moved: Mapping[str, Moved] = field(default_factory=dict)
     unrelated: str | None = None
     """Why its vectors have nothing to do with those that they would replace, whatever its drift."""
+    shares_lineage: bool = True
+    """Whether it set out from those vectors, or from comparable ones."""
     is_refresh: bool = False
     slid: Sequence[str] = ()
     taken: float = 0
@@ -167,7 +169,9 @@ def concerns(
             for relation in (tonight.census.connected if tonight.census else ())
             if _returns_to(like_tonight[-1], last_night, tonight, relation) and not returns(relation)
         }
-        tonight = _only_in(departing, tonight)
+        # No return makes two spaces comparable, so only last night's own leap excuses another.
+        ends_a_leap = tonight.shares_lineage and (last_night.drift is None or any(_drift(last_night, limits)))
+        tonight = replace(_only_in(departing, tonight), unrelated=None if ends_a_leap else tonight.unrelated)
     return [
         *changes,
         *_drift(tonight, limits),
@@ -192,7 +196,6 @@ def _only_in(relations: set[str], tonight: Figures) -> Figures:
         census=census.model_copy(update=update),
         drift=None,
         drift_by_type={kind: each for kind, each in tonight.drift_by_type.items() if kind in ours - others},
-        unrelated=None,
     )
 
 

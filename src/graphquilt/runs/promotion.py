@@ -48,7 +48,8 @@ def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks
     unrelated = _why_unrelated(run, other)
     if unrelated and run.state == "running" and not run.facts and is_to_continue(ledger, run, other):
         unrelated = None
-    return replace(_figures(ledger, run), unrelated=unrelated), _figures(ledger, other)
+    ours = replace(_figures(ledger, run), unrelated=unrelated, shares_lineage=run.shares_lineage_with(other))
+    return ours, _figures(ledger, other)
 
 
 def is_to_continue(ledger: Ledger, run: RunRecord, current: RunRecord) -> bool:
