@@ -11,3 +11,5 @@
 **Test.** `test_a_folder_that_is_not_the_sum_of_its_files_is_refused`.
 
 **Cost.** A sound partition such as `term=spare.part/` is refused too. Write its dot as `%2E`.
+
+**Found later,** by a tester who tried to break the fix. It also refused `_logs.tmp/`, which holds no data: `test_a_folder_of_markers_may_end_like_an_unfinished_one`.

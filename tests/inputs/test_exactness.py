@@ -482,3 +482,9 @@ def test_an_iceberg_partition_beyond_the_calendar_has_no_value():
     table = mock.Mock(specs=lambda: {0: PartitionSpec(PartitionField(1, 1000, IdentityTransform(), "day"))})
     for day, values in (1, {"day": "1970-01-02"}), (2**31 - 1, {}), (-800_000, {}):
         assert partition_values(table, mock.Mock(spec_id=0, partition=Record(day)), schema) == values
+
+
+def test_a_folder_of_markers_may_end_like_an_unfinished_one(graph, pairs_of):
+    write(graph / "a.csv", "src,dst\n1,2\n")
+    write(graph / "_logs.tmp/job.log", "done")
+    assert pairs_of(graph) == [(1, 2)]

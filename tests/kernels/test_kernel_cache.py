@@ -1,5 +1,6 @@
 """Compiled kernels are kept wherever that is safe, and are never used once their sources have changed."""
 
+import fcntl
 import os
 import shutil
 import subprocess
@@ -127,6 +128,14 @@ def test_nobody_else_can_take_the_lock_for_compiling_and_a_paused_holder_is_pass
     ):
         assert (first, second) == (True, False)
     assert [file.stat().st_mode & 0o077 for file in tmp_path.iterdir()] == [0]
+
+
+def test_whoever_holds_the_readable_lock_of_an_older_version_keeps_nobody_waiting(tmp_path, monkeypatch):
+    monkeypatch.setattr(compiling, "_LOCK_SECONDS", 0.2)
+    with (tmp_path / "compiling.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_SH)
+        with compiling._turn_to_compile(str(tmp_path)) as has_turn:
+            assert has_turn
 
 
 def test_kernels_are_loaded_although_a_paused_process_has_the_lock(tmp_path, monkeypatch):

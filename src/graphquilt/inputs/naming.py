@@ -29,7 +29,7 @@ _ADVICE: Final = {
     "an Iceberg table": "Give its current .metadata.json file, or iceberg://CATALOG/NAME, as a source",
 }
 
-_UNFINISHED: Final = re.compile(r"(^|/)_temporary/|\.(_COPYING_|inprogress|partial|part|tmp)(/|$)")
+_UNFINISHED: Final = re.compile(r"(^|/)_temporary/|\.(_COPYING_|inprogress|partial|part|tmp)$")
 _BACKUP: Final = re.compile(r"(\.(bak|old|orig)|~)(/|$)")
 
 
@@ -60,11 +60,12 @@ def _is_data(source: str, name: str) -> bool:
     path = PurePosixPath(name)
     if any(part.startswith(".") for part in path.parts):
         return False
-    if _UNFINISHED.search(name):
+    is_marker = any(part.startswith("_") for part in path.parts)
+    if _UNFINISHED.search(name) or (not is_marker and any(map(_UNFINISHED.search, path.parts))):
         raise BadInputError(
             f"{source}/{name}: its name shows that a writer has not finished. Wait, or remove what it left"
         )
-    if any(part.startswith("_") for part in path.parts):
+    if is_marker:
         if format_suffix(name) in DATA_SUFFIXES:
             raise BadInputError(
                 f"{source}/{name}: it looks like data, but a name that begins with '_' is a marker. Remove "

@@ -25,6 +25,10 @@ _RECORD: Final = re.compile(
 )
 _FRAME_BYTES: Final = 8
 """Each record of the log is padded to a multiple of this. So is its size, of seven bytes, before it."""
+_CHECKED: Final = re.compile(rb"\x08.\x10(%b)(?:\x1a%b)?" % (NUMBER, NUMBER), re.DOTALL)
+"""Each record begins with a checksum of its data, which goes on from that of the record before."""
+_SECTOR_BYTES: Final = 512
+_CASTAGNOLI: Final = 0x82F63B78
 _MOST_ENTRIES: Final = 2000
 _HEAD: Final = struct.Struct("=24xI4xQ24xQ")
 """Each of the database's first two pages has the size of a page, the root page, and its transaction."""
@@ -36,7 +40,7 @@ def outline(slot: Path) -> Log:
     last = committed = 0
     for path in sorted(slot.glob("member/wal/*.wal")):
         file = path.read_bytes()
-        for start, end in records(file):
+        for start, end in _before_any_tear(file):
             if not (record := _RECORD.match(file, start, end)):
                 continue
             if record[1]:
@@ -55,6 +59,29 @@ def outline(slot: Path) -> Log:
                     last = index
     committed = max(committed, _applied(slot / "member/snap/db"))
     return Log(tuple(entries[-_MOST_ENTRIES:]), min(committed, last), last)
+
+
+def _before_any_tear(file: bytes) -> Iterator[tuple[int, int]]:
+    """As for etcd, a record is torn if it fails its checksum and a sector of it is still blank."""
+    checksum = 0
+    for start, end in records(file):
+        if not (head := _CHECKED.match(file, start, end)):
+            return
+        earlier, checksum = checksum, number(head[1])
+        sectors = range(start + -start % _SECTOR_BYTES, end, _SECTOR_BYTES)
+        has_blank = any(not file[at : min(at + _SECTOR_BYTES, end)].strip(b"\0") for at in sectors)
+        if has_blank and _crc32c(file[head.end() : end], earlier) != checksum:
+            return
+        yield start, end
+
+
+def _crc32c(data: bytes, earlier: int) -> int:
+    crc = earlier ^ 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ _CASTAGNOLI * (crc & 1)
+    return crc ^ 0xFFFFFFFF
 
 
 def _applied(database: Path) -> int:
