@@ -11,3 +11,5 @@
 **Test.** `test_a_rollback_rejects_the_input_of_any_number_of_removed_runs`.
 
 **Cost.** If a rollback past more than a hundred runs is killed half way, some of their inputs are held if they come again, though it took no effect.
+
+**Found later,** by a tester who tried to break the fix. A run that had left the list but was still kept was not rejected. Each such run now is, in a commit of its own before the rollback's, so a rollback that is killed may leave some marked as rolled back. The test is `test_a_rollback_rejects_runs_that_are_kept_but_were_current_long_ago`.

@@ -447,6 +447,14 @@ def test_a_rollback_rejects_the_input_of_any_number_of_removed_runs(nights, monk
     assert nights.complete(nights.submit("next")) == "published"
 
 
+def test_a_rollback_rejects_runs_that_are_kept_but_were_current_long_ago(nights, monkeypatch):
+    monkeypatch.setattr("graphquilt.runs.ledger.SUCCESSION_LENGTH", 3)
+    nights.publish("early", "good", *(f"bad-{number}" for number in range(12)))
+    nights.ledger.roll_back("good")
+    assert [run.id for run in nights.ledger.runs() if not run.rolled_back] == ["early", "good"]
+    assert nights.complete(nights.submit("again", data="bad-0")) == "held"
+
+
 def rewritten(edges, folder, how):
     folder.mkdir()
     if how == "as text":

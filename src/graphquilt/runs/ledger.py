@@ -681,6 +681,10 @@ class Ledger:
         unlisted = [past for each, past in removed.items() if each not in succession]
         if not self._reject_those_after(run, unlisted, expect):
             return False
+        for each, stored in runs.items():
+            is_left = each not in succession and stored.record.is_accepted and stored.record.order > run.order
+            if is_left and not self._reject(stored, run, expect):
+                return False
         if run.id in succession:
             kept = succession[: succession.index(run.id)]
         else:
@@ -701,6 +705,13 @@ class Ledger:
             put |= dict.fromkeys(_rejected_keys(marks), b"1")
         return self.change(
             target, expect=expect, make_current=True, also_put=put, rolled_back=False, exit_code=0
+        )
+
+    def _reject(self, left: Stored, target: RunRecord, expect: Mapping[str, int]) -> bool:
+        marks = left.record.marks()
+        put = dict.fromkeys(_rejected_keys(marks) if marks.isdisjoint(target.marks()) else [], b"1")
+        return self.change(
+            left, expect=expect, also_put=put, rolled_back=True, exit_code=RefusedError.exit_code
         )
 
     def _reject_those_after(self, run: RunRecord, runs: list[PastRun], expect: Mapping[str, int]) -> bool:
