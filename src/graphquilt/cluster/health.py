@@ -89,6 +89,12 @@ def cluster_status(home: Home) -> ClusterStatus:
     gateways = [node for node in home.require_cluster().gateways if node.name in serving]
     known = _ask_catalog(home, gateways) if gateways else _CatalogView()
     warnings = list(concerns(home, heard, known.identity))
+    warnings += (
+        f"{name}'s catalog disk is from before its last restart, so it cannot vote beside the later disk of "
+        f"{_some(later)}: `graphquilt cluster resume` goes on from the latest. If not, see the runbook"
+        for name, later in reports.superseded(answers).items()
+        if not gateways
+    )
     if known.short_of_copies:
         warnings.append(
             f"{known.short_of_copies:,} blob(s) lack a copy that cannot be made: "

@@ -18,6 +18,7 @@ NO_CATALOG: Final = (
     "or start a new catalog with `graphquilt cluster found`"
 )
 """What a catalog member says that it waits for when only an operator can help."""
+CATCHING_UP: Final = "its copy to catch up"
 FORMER_STORES: Final = "former"
 """Stands among the starts that a leader has counted, if it uses stores that have been taken out."""
 NO_LEADER: Final = "a coordinator to join"
@@ -66,6 +67,10 @@ class Log(NamedTuple):
     entries: tuple[Entry, ...] = ()
     committed: int = 0
     last: int = 0
+    removed: frozenset[int] = frozenset()
+    """The identities that it knows to have been removed, as one is whenever its member rejoins."""
+    identity: int | None = None
+    """etcd's ID for the member whose log it is."""
 
     @property
     def term(self) -> int:
@@ -86,6 +91,10 @@ class Log(NamedTuple):
         places = (entry.place for entry in self.entries + other.entries if entry.place <= self.last)
         taken_for_equal = [place for place in places if self.term_at(place) == other.term_at(place)]
         return not self._differs(other, max([self.committed, *taken_for_equal]))
+
+    def is_superseded_by(self, other: "Log") -> bool:
+        """Whether the other has all that it has, and would tell its etcd to stop."""
+        return self.identity in other.removed and self.only_lags(other)
 
     def term_at(self, place: int) -> int | None:
         return next((entry.term for entry in reversed(self.entries) if entry.place <= place), None)
@@ -197,6 +206,19 @@ def ask_addresses(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:
     with ThreadPoolExecutor(max_workers=128) as pool:
         reports = pool.map(ask_one, nodes)
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}
+
+
+def superseded(answers: Mapping[str, NodeReport]) -> dict[str, list[str]]:
+    """The members whose disks cannot vote beside some later ones, and whose those are."""
+    later = {
+        name: [
+            other.name
+            for other in answers.values()
+            if other.catalog_id == each.catalog_id and each.catalog_log.is_superseded_by(other.catalog_log)
+        ]
+        for name, each in answers.items()
+    }
+    return {name: others for name, others in later.items() if others}
 
 
 def store_starts(answers: Mapping[str, NodeReport], stores: Iterable[Node]) -> dict[str, str]:

@@ -32,11 +32,21 @@ _CASTAGNOLI: Final = 0x82F63B78
 _MOST_ENTRIES: Final = 2000
 _HEAD: Final = struct.Struct("=24xI4xQ24xQ")
 """Each of the database's first two pages has the size of a page, the root page, and its transaction."""
+_REMOVAL: Final = re.compile(
+    (
+        rb"\x08\x02\x10%b\x1a%b\x08\x01\x10%b\x18%b"  # An entry that changes the members,
+        rb"\x22.\x08%b\x10\x01\x18(%b)"  # by removing the one with this ID.
+    )
+    % ((NUMBER,) * 6),
+    re.DOTALL,
+)
+_REMOVED: Final = re.compile(rb"/0/removed_members/([0-9a-f]+)")
 _APPLIED: Final = re.compile(rb"consistent_index(.{8})", re.DOTALL)
 
 
 def outline(slot: Path) -> Log:
     entries: list[Entry] = []
+    removals: list[tuple[int, int]] = []
     last = committed = 0
     for path in sorted(slot.glob("member/wal/*.wal")):
         file = path.read_bytes()
@@ -49,6 +59,10 @@ def outline(slot: Path) -> Log:
                     entries.pop()
                 if len(entries) < 2 or entries[-2].term != term:  # A term begins with an empty entry.
                     entries.append(Entry(index, term, zlib.crc32(file[record.end() : end])))
+                while removals and removals[-1][0] >= index:
+                    removals.pop()
+                if removal := _REMOVAL.match(file, start, end):
+                    removals.append((index, number(removal[1])))
                 last = index
             elif record[3]:
                 committed = number(record[3])
@@ -58,7 +72,14 @@ def outline(slot: Path) -> Log:
                     entries = [Entry(index, term, None)]
                     last = index
     committed = max(committed, _applied(slot / "member/snap/db"))
-    return Log(tuple(entries[-_MOST_ENTRIES:]), min(committed, last), last)
+    removed = _removed_by_snapshots(slot) | {member for index, member in removals if index <= committed}
+    return Log(tuple(entries[-_MOST_ENTRIES:]), min(committed, last), last, frozenset(removed))
+
+
+def _removed_by_snapshots(slot: Path) -> set[int]:
+    """A snapshot has the members, but no keys."""
+    files = (path.read_bytes() for path in slot.glob("member/snap/*.snap"))
+    return {int(member, 16) for file in files for member in _REMOVED.findall(file)}
 
 
 def _before_any_tear(file: bytes) -> Iterator[tuple[int, int]]:

@@ -235,7 +235,8 @@ class MemberDisk:
         with suppress(OSError):
             files = {path: path.stat().st_ctime_ns for path in (self.folder / slot).glob("member/wal/*.wal")}
             if files != self._last_read[0]:
-                self._last_read = (files, logs.outline(self.folder / slot))
+                log = logs.outline(self.folder / slot)
+                self._last_read = (files, log._replace(identity=self.identity(slot)))
             return self._last_read[1]
         return Log()
 
