@@ -13,3 +13,6 @@ It drops no address once it is ready. That might be of a member that has moved u
 **The tests.** `test_a_copy_is_ready_only_once_it_has_stopped_calling_an_original_that_is_suspended` and `test_a_copy_that_has_its_own_address_listed_still_drops_that_of_an_original`.
 
 **The cost.** Members that move together are `ready` about 15 s later. An original that answers before the copy is `ready` looks like a member that is yet to move: see [f9](bug-f9-a-copy-joined-the-live-catalog.md).
+
+**Found later,** by a tester who tried to break the fix. If the copy's third machine answered, but was empty and could not join, the original's address stayed in the list.
+An empty machine cannot be that member moving, so the address is now dropped: `test_a_copy_drops_the_old_address_of_a_member_whose_new_machine_is_empty`.

@@ -9,6 +9,7 @@ from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.starting import _ITS_OWN_HISTORY, Starter
 from graphquilt.cluster.reports import Entry, Log, NodeReport, Position
+from graphquilt.errors import UnavailableError
 from tests.cluster.test_membership import MEMBERS, A, B, C, KnownIssueError
 
 BEFORE = Position(10, 0, "")
@@ -150,6 +151,20 @@ def test_a_copy_that_has_its_own_address_listed_still_drops_that_of_an_original(
         patch.setattr(mover, "_is_left_behind", lambda identity: True)
         mover._correct(admin)
     assert admin.move.called
+
+
+@pytest.mark.parametrize(("its_disk", "is_dropped"), [("empty", True), ("sound", False), ("suspect", False)])
+def test_a_copy_drops_the_old_address_of_a_member_whose_new_machine_is_empty(
+    monkeypatch: pytest.MonkeyPatch, its_disk: str, is_dropped: bool
+) -> None:
+    home, member = MagicMock(), MagicMock()
+    member.name = C
+    home.require_cluster().having.return_value = [member]
+    monkeypatch.setattr(moves, "Peer", MagicMock(side_effect=UnavailableError("it is suspended")))
+    answer = report(C, BEFORE).model_copy(update={"catalog_disk": its_disk})
+    monkeypatch.setattr(moves.reports, "ask", lambda *_: {C: answer})
+    mover = moves.Moves(home, MagicMock(), MagicMock(), "a", MagicMock())
+    assert mover._is_left_behind(MagicMock(node=C, id="3", peer_url="https://original:1")) == is_dropped
 
 
 def test_a_member_that_was_left_behind_is_listed_at_no_name_to_resolve() -> None:

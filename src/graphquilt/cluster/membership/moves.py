@@ -124,7 +124,7 @@ class Moves:
         with suppress(UnavailableError):
             Peer(self._http, identity.peer_url).version()
             return False
-        return not reports.ask(self._home, [member])
+        return all(each.catalog_disk == "empty" for each in reports.ask(self._home, [member]).values())
 
     def _keep_fetching(self, member: Node) -> None:
         described = {member.url(port) for port in SLOTS.values()}
