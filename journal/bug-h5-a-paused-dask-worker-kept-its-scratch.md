@@ -8,6 +8,7 @@
 
 **Fix.** If there are others, the driver leaves the rest to its plugin on the scheduler. That tells every worker, and then takes the plugins off.
 A first fix had the driver wait for them all. A tester found that the plugins then stayed for an hour, and started our processes on each worker that joined.
+Another found that with TLS the plugin could not connect to its own scheduler as a client, nor could it after a driver was killed. It now uses the scheduler's connections. And the driver no longer waits to its end for a worker that was paused only just before.
 
 **Test.** `test_a_worker_that_is_paused_as_the_engine_closes_removes_its_scratch_when_it_wakes`.
 

@@ -137,17 +137,24 @@ def test_a_driver_takes_back_its_workers_if_a_deposed_one_was_late_with_its_plug
     assert new.answer() == "new"
 
 
+@pytest.mark.parametrize("is_missed", [True, False])
 def test_a_worker_that_is_paused_as_the_engine_closes_removes_its_scratch_when_it_wakes(
-    dask, elect, monkeypatch
+    dask, elect, monkeypatch, is_missed
 ):
     def plugins(dask_scheduler):
         return [*dask_scheduler.plugins, *dask_scheduler.worker_plugins]
 
+    def forbid_clients():
+        """With TLS, a scheduler has no certificate for a client of its own."""
+        distributed.Client = None
+
+    with dask.client() as client:
+        client.run_on_scheduler(forbid_clients)
     driver = elect()
     driver.sees("a")
     dask.signal("a", signal.SIGSTOP)
-    eventually(lambda: not driver.engine.machines())
-    monkeypatch.setattr(adapter, "CLOSE_SECONDS", 2)
+    eventually(lambda: not (is_missed and driver.engine.machines()))
+    monkeypatch.setattr(adapter, "CLOSE_SECONDS", 12)
     driver.engine.close()
     dask.signal("a", signal.SIGCONT)
     eventually(lambda: diary(dask)[-1] != "started")

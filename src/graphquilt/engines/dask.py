@@ -61,10 +61,19 @@ class Plugin(distributed.WorkerPlugin):
         self._is_torn_down = False
 
     def setup(self, worker: distributed.Worker) -> None:
+        worker.handlers[_sweep_request(self.token)] = self.sweep
         self._send(worker, starting=True)  # An earlier worker may have greeted from this address.
         threading.Thread(target=self._start, args=[worker], daemon=True).start()
 
     def teardown(self, worker: distributed.Worker) -> None:
+        worker.handlers.pop(_sweep_request(self.token), None)
+        self._stop()
+
+    def sweep(self) -> None:
+        self.removes_scratch = True
+        self._stop()
+
+    def _stop(self) -> None:
         self._is_torn_down = True
         if self.processes:
             self.processes.close(remove_scratch=self.removes_scratch)
@@ -94,7 +103,7 @@ class Plugin(distributed.WorkerPlugin):
         if self.processes is None:
             return
         if self._is_torn_down:
-            self.teardown(worker)
+            self._stop()
         self.processes.warm(partial(self._greet, worker, self.processes.name))
 
     def _greet(self, worker: distributed.Worker, name: str, machine: Machine) -> None:
@@ -150,14 +159,18 @@ def _perform(arguments: bytes) -> None:
         plugin.perform(worker, int(call), request)
 
 
+def _sweep_request(token: str) -> str:
+    """What the scheduler asks of a worker. With TLS it has no certificate for a client that could `run`."""
+    return f"graphquilt-sweep-{token}"
+
+
 def _sweeper(name: str, token: str) -> Callable[[Any], None]:
-    """A function for `Client.run`. It is local for the reason above, and a scheduler may send it too."""
+    """A function for `Client.run`. It is local for the reason above."""
 
     def remove_scratch(dask_worker: Any) -> None:
         plugin = dask_worker.plugins.get(name)
         if getattr(plugin, "token", None) == token:
-            plugin.removes_scratch = True
-            plugin.teardown(dask_worker)
+            plugin.sweep()
 
     return remove_scratch
 
@@ -218,7 +231,7 @@ def _reminder(plugin: Plugin) -> Callable[[Any], Awaitable[None]]:
 
 def _janitor(name: str, token: str, driver: str) -> distributed.SchedulerPlugin:
     """It clears the workers if the client `driver` asks or has long gone, unless another has taken over."""
-    remove_scratch = _sweeper(name, token)
+    request = _sweep_request(token)
 
     class Janitor(distributed.SchedulerPlugin):
         def remove_client(self, scheduler: distributed.Scheduler, client: str) -> None:
@@ -235,13 +248,11 @@ def _janitor(name: str, token: str, driver: str) -> distributed.SchedulerPlugin:
         async def clear_up(self, scheduler: distributed.Scheduler, *, is_asked: bool = False) -> None:
             if scheduler.plugins.get(name) is not self or (driver in scheduler.clients and not is_asked):
                 return
-            async with distributed.Client(
-                scheduler.address, security=scheduler.security, asynchronous=True, set_as_default=False
-            ) as client:
-                await client.run(remove_scratch, on_error="ignore")
-                if scheduler.plugins.get(name) is self:
-                    await client.unregister_worker_plugin(name)
-                    await client.unregister_scheduler_plugin(name)
+            await scheduler.broadcast(msg={"op": request}, on_error="ignore")
+            if scheduler.plugins.get(name) is self:
+                scheduler.remove_plugin(name)
+                with suppress(Exception):  # A worker may still be silent.
+                    await scheduler.unregister_worker_plugin(None, name)
 
     return Janitor()
 
@@ -493,10 +504,14 @@ class DaskEngine:
     def _leave(self, client: distributed.Client) -> None:
         name = self._plugin.name
         addresses = [machine.address for machine in self._machines.values() if machine.slots]
-        client.run(_sweeper(name, self._plugin.token), workers=addresses, on_error="ignore")
+        unswept = set(self._heartbeats)
+        with suppress(TimeoutError):
+            sweeper = _sweeper(name, self._plugin.token)
+            client.run(sweeper, workers=addresses, on_error="ignore", callback_timeout=CLOSE_SECONDS / 2)
+            unswept -= set(addresses)
         if not self._term.alive:
             return
-        if self._heartbeats.keys() - set(addresses):  # The janitor can wait for a worker that is paused.
+        if unswept:  # The janitor can wait for a worker that is paused.
             client.log_event(name, {"token": self._plugin.token, "leaves": True})
         else:
             client.unregister_scheduler_plugin(name)
