@@ -236,6 +236,7 @@ def test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up(
         time.sleep(2.1)
     elif reason == "copies are counted":
         monkeypatch.setattr(connections, "_look_up", lambda _: set())  # Nothing shows that one has moved.
+        monkeypatch.setattr(connections, "_DNS_PATIENCE_SECONDS", 0, raising=False)
         monkeypatch.setattr(Blobs, "secure", lambda *_, **__: connections_after_a_ping())
         assert blobs.secure([]) - before
     else:
@@ -280,3 +281,14 @@ def test_connections_are_kept_while_no_new_ones_could_be_made(
         assert (connections_after_a_ping() != before) == ("moved" in dns)
     finally:
         outage_ends.set()
+
+
+def test_copies_are_counted_only_after_a_short_outage_of_dns(
+    stores: Stores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
+    assert not blobs.unreachable(60)
+    answers = [{"127.0.0.1"}, *[set()] * 4]
+    monkeypatch.setattr(connections, "_look_up", lambda _: answers.pop())
+    monkeypatch.setattr(Blobs, "secure", lambda *_, **__: len(answers))
+    assert blobs.secure([]) == 0

@@ -45,6 +45,7 @@ _PENALTY_SECONDS = 15.0
 _LIFETIME_SECONDS = 300
 """Or a busy connection would go on for good to a machine whose name has been given to another."""
 _LOOKUP_SECONDS = 1.0
+_DNS_PATIENCE_SECONDS = 60.0
 _RELAYS_TRIED = 2
 _PING = HttpRequest("POST", "/audit", wire.request_body([]))
 _FULL_PING = _PING._replace(body=wire.request_body([], tail=bytes(2000)))
@@ -185,6 +186,13 @@ class StoreConnections:
             self.peers.clear()
             while self._idle:
                 self._idle.pop().close()
+
+    def await_dns(self) -> None:
+        """Wait for a while if none of a few nodes that have answered could be connected to again."""
+        urls = [url for url, _ in self.peers.copy()][:3]
+        give_up_at = time.monotonic() + _DNS_PATIENCE_SECONDS
+        while urls and not any(map(_look_up, urls)) and time.monotonic() < give_up_at:
+            time.sleep(1)
 
     def renew(self) -> None:
         """Reconnect, unless DNS is down. If that is slow to find out, it goes on in the background."""

@@ -215,6 +215,7 @@ class ReplicatedBlobs(Blobs):
         if self._latest:
             stores, workers = self._latest()
             self.use({**workers, **stores}, Ring(stores, workers))
+        self._stores.await_dns()
         self.reconnect()
         return super().secure(refs, deep=deep)
 
