@@ -13,3 +13,6 @@
 **Cost.** If a rollback past more than a hundred runs is killed half way, some of their inputs are held if they come again, though it took no effect.
 
 **Found later,** by a tester who tried to break the fix. A run that had left the list but was still kept was not rejected. Each such run now is, in a commit of its own before the rollback's, so a rollback that is killed may leave some marked as rolled back. The test is `test_a_rollback_rejects_runs_that_are_kept_but_were_current_long_ago`.
+
+A third tester found that a plain `rollback` then skipped such kept runs, and saw that a rollback to an old run which was promoted late would reject runs from before that.
+Both are mended: `test_a_plain_rollback_goes_to_a_kept_run_that_was_current_long_ago`, and the test after it.

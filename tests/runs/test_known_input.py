@@ -455,6 +455,25 @@ def test_a_rollback_rejects_runs_that_are_kept_but_were_current_long_ago(nights,
     assert nights.complete(nights.submit("again", data="bad-0")) == "held"
 
 
+def test_a_plain_rollback_goes_to_a_kept_run_that_was_current_long_ago(nights, monkeypatch):
+    monkeypatch.setattr("graphquilt.runs.ledger.SUCCESSION_LENGTH", 3)
+    nights.publish(*(f"n{number}" for number in range(14)))
+    nights.ledger.roll_back("n3")
+    assert [nights.roll_back(), nights.roll_back()] == ["n2", "n1"]
+
+
+def test_a_rollback_to_an_old_run_that_was_promoted_late_rejects_only_what_followed_that(nights, monkeypatch):
+    monkeypatch.setattr("graphquilt.runs.ledger.SUCCESSION_LENGTH", 3)
+    late = nights.submit("late")
+    nights.publish(*(f"n{number}" for number in range(14)))
+    assert nights.complete(late) == "held"
+    nights.command("promote", "late")
+    nights.publish("next")
+    assert nights.roll_back() == "late"
+    assert [run.id for run in nights.ledger.runs() if run.rolled_back] == ["next"]
+    assert nights.roll_back() == "n13"
+
+
 def rewritten(edges, folder, how):
     folder.mkdir()
     if how == "as text":

@@ -269,12 +269,21 @@ class Ledger:
         return _ending_with(recorded, current.id) if current else []
 
     def before_current(self) -> RunRecord:
-        for run_id in reversed(self.succession()[:-1]):
-            if (stored := self.stored(run_id)) and not stored.record.retired:
-                return stored.record
+        found = (self.stored(run_id) for run_id in reversed(self.succession()[:-1]))
+        listed = next((stored.record for stored in found if stored and not stored.record.retired), None)
+        if run := self._dropped_before_current() or listed:
+            return run
         raise UsageError(
             "no run that was current before this one is left; `graphquilt runs` lists the others"
         )
+
+    def _dropped_before_current(self) -> RunRecord | None:
+        """A run may still be kept though it was current too long ago for the succession."""
+        current, succession, runs = self.current(), self.succession(), self.runs()
+        after = max((run.order for run in runs if run.id in succession[:-1]), default=0)
+        last = min(current.order - 1 if current else 0, self._begun()[0] - SUCCESSION_LENGTH)
+        dropped = (run for run in reversed(runs) if after < run.order <= last)
+        return next((run for run in dropped if run.is_accepted and not self.is_rejected(run)), None)
 
     def nights(self) -> dict[str, RunFacts]:
         """The facts of the last few runs that were current, by ID. The current one comes last."""
@@ -678,20 +687,21 @@ class Ledger:
         removed = {each: past for each, past in self.past().items() if each not in runs}
         erased = {each: past for each, past in removed.items() if each in succession}
         run = target.record
-        unlisted = [past for each, past in removed.items() if each not in succession]
-        if not self._reject_those_after(run, unlisted, expect):
-            return False
-        for each, stored in runs.items():
-            is_left = each not in succession and stored.record.is_accepted and stored.record.order > run.order
-            if is_left and not self._reject(stored, run, expect):
-                return False
+        orders = {each: past.data_order or past.input_order for each, past in removed.items()}
+        orders |= {each: stored.record.order for each, stored in runs.items()}
         if run.id in succession:
             kept = succession[: succession.index(run.id)]
         else:
-            orders = {each: past.data_order or past.input_order for each, past in erased.items()}
-            orders |= {each: stored.record.order for each, stored in runs.items()}
             kept = [each for each in succession if orders.get(each, run.order) < run.order]
         kept.append(run.id)
+        # The succession has dropped the runs that were current long ago, and one commit may not hold them.
+        newest = max(orders.get(each, 0) for each in kept)
+        dropped = {each for each, order in orders.items() if order > newest and each not in succession}
+        if not self._reject_removed([removed[each] for each in dropped & removed.keys()], run, expect):
+            return False
+        for stored in (runs[each] for each in dropped & runs.keys()):
+            if stored.record.is_accepted and not self._reject(stored, run, expect):
+                return False
         put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept).encode()}
         put[_rollback_key(current)] = token
         left = [each for each in succession if each not in kept]
@@ -714,12 +724,9 @@ class Ledger:
             left, expect=expect, also_put=put, rolled_back=True, exit_code=RefusedError.exit_code
         )
 
-    def _reject_those_after(self, run: RunRecord, runs: list[PastRun], expect: Mapping[str, int]) -> bool:
-        """These were current too long ago for the succession, and may be too many for one commit."""
-        later = [
-            each for each in runs if each.published and (each.data_order or each.input_order) > run.order
-        ]
-        keys = _rejected_keys(set().union(*filter(run.marks().isdisjoint, map(PastRun.marks, later))))
+    def _reject_removed(self, left: list[PastRun], target: RunRecord, expect: Mapping[str, int]) -> bool:
+        inputs = (each.marks() for each in left if each.published)
+        keys = _rejected_keys(set().union(*filter(target.marks().isdisjoint, inputs)))
         batches = (keys[at : at + _KEYS_PER_COMMIT] for at in range(0, len(keys), _KEYS_PER_COMMIT))
         return all(
             self.catalog.commit(expect=expect, put=dict.fromkeys(batch, b"1")) is not None
