@@ -91,7 +91,7 @@ def cluster_status(home: Home) -> ClusterStatus:
     warnings = list(concerns(home, heard, known.identity))
     warnings += (
         f"{name}'s catalog disk is from before its last restart, so it cannot vote beside the later disk of "
-        f"{_some(later)}: `graphquilt cluster resume` goes on from the latest. If not, see the runbook"
+        f"{_some(later)}: `graphquilt cluster resume` goes on if most are later. If not, see the runbook"
         for name, later in reports.superseded(answers).items()
         if not gateways
     )

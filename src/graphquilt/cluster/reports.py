@@ -18,7 +18,6 @@ NO_CATALOG: Final = (
     "or start a new catalog with `graphquilt cluster found`"
 )
 """What a catalog member says that it waits for when only an operator can help."""
-CATCHING_UP: Final = "its copy to catch up"
 FORMER_STORES: Final = "former"
 """Stands among the starts that a leader has counted, if it uses stores that have been taken out."""
 NO_LEADER: Final = "a coordinator to join"

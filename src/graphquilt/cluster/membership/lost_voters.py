@@ -1,15 +1,12 @@
-"""The one case in which a member may vote with an empty disk unaided: exactly half of the voters are left.
+"""The one case in which a member may vote with an empty disk: exactly half of the voters are left.
 
 In a rejoin there is one voter less for a moment, and for longer if that member stops then. If another disk
 is lost meanwhile, those that are left can neither elect a leader nor admit a new member. But every commit
 took more than half of the voters, so one of those left has it. If just one lost voter takes its old identity
 back, a leader needs the votes of all that are left, and so lacks no commit.
-
-An operator may also give up on the members that do not answer. A member whose disk is from before its last
-rejoin then votes in the same way, since etcd has no other use for that disk.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 import httpx
@@ -41,29 +38,6 @@ def needing(me: Node, home: Home, http: httpx.Client) -> list[Identity]:
         if first_lost_voter(identities, lists, sound) in {me.url(port) for port in SLOTS.values()}:
             return identities
     return []
-
-
-def following(later: Collection[str], me: Node, home: Home, http: httpx.Client) -> list[Identity]:
-    """The identities that those `later` members agree on, if they alone run and this one has a vote."""
-    members = home.require_cluster().having("catalog")
-    answers = reports.ask(home, members)
-    running = [each for each in answers.values() if each.name in later and each.catalog_disk == "sound"]
-    urls = {each.catalog_peer_url for each in running if each.catalog_peer_url}
-    lists = {}
-    for url in (member.url(port) for member in members for port in SLOTS.values()):
-        with suppress(UnavailableError):
-            lists[url] = Peer(http, url).identities()
-    if len(urls) < len(later) or lists.keys() != urls:
-        return []
-    if any(each.waiting.get("catalog") == reports.CATCHING_UP for each in answers.values()):
-        return []
-    identities, *others = lists.values()
-    voters = _voters(identities)
-    is_settled = all(_voters(each) == voters for each in others) and not any(
-        int(voter) in each.catalog_log.removed for voter in voters.values() for each in running
-    )
-    mine = {me.url(port) for port in SLOTS.values()} & voters.keys()
-    return identities if is_settled and len(mine) == 1 and urls <= voters.keys() else []
 
 
 def first_lost_voter(

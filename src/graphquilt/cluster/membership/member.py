@@ -19,7 +19,7 @@ from graphquilt.cluster.membership.member_disk import SLOTS, Count, MemberDisk
 from graphquilt.cluster.membership.moves import Moves
 from graphquilt.cluster.membership.starting import ITS_OWN_CATALOG, OTHERS, Start, Starter
 from graphquilt.cluster.membership.witnesses import Heartbeats
-from graphquilt.cluster.reports import CATCHING_UP, Log, RoleState
+from graphquilt.cluster.reports import Log, RoleState
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
@@ -43,6 +43,7 @@ _ERA_KEY = "era"
 _BY_A_COPY = "restored"
 """Every member keeps out one that was passed over in this way. After a mere doubt, its vote is worth more."""
 
+_CATCHING_UP = "its copy to catch up"
 _WITNESSES = "its witnesses to hear of its new copy"
 _ADDRESSES = "the catalog to stop calling its members' former addresses"
 _AGREEMENT = (
@@ -119,8 +120,6 @@ class Member:
                         return self._resume()
                     if self.disk.state() != "sound" and (identities := self._stranded_voters()):
                         return self._take_back(identities)
-                    if identities := self._later_voters():
-                        return self._take_back(identities, is_in_doubt=True)
             time.sleep(2 * _POLL_SECONDS)
 
     def _found(self) -> None:
@@ -168,31 +167,13 @@ class Member:
                 return identities
         return []
 
-    def _later_voters(self) -> list[Identity]:
-        """We decide and look twice, since a member may only have been slow to answer."""
-
-        def look() -> list[Identity]:
-            later = self.starter.follows
-            return lost_voters.following(later, self._node, self._home, self._http) if later else []
-
-        if identities := look():
-            time.sleep(1)
-            self.starter.decide()
-            if identities == look():
-                return identities
-        return []
-
-    def _take_back(self, identities: list[Identity], *, is_in_doubt: bool = False) -> None:
+    def _take_back(self, identities: list[Identity]) -> None:
         """Start empty under our old identity. `lost_voters` says when that is safe."""
         log.warning("half of the catalog's voters are lost, so this one takes its old place with no data")
-        self.state.waiting_for = CATCHING_UP
+        self.state.waiting_for = _CATCHING_UP
         (mine,) = (each for each in identities if self._is_mine(each) and not each.is_learner)
         slot = next(slot for slot, port in SLOTS.items() if self._node.url(port) == mine.peer_url)
         heartbeats = self.starter.highest_count()
-        if is_in_doubt:
-            self._has_restarted = True
-            self.starter.log = Log()
-            self.disk.record_doubt(self.starter.passed_over)
         if slot == self.disk.slot():
             self.disk.set_aside(slot)
         self.disk.wipe(slot)
@@ -205,8 +186,6 @@ class Member:
                     self._me.confirm()
                     break
             self._judge_former_slot(self._me)
-            if is_in_doubt:
-                self.disk.mark(slot, "restored")
             self._seal(slot, heartbeats)
             self._watch(etcd, slot)
 
@@ -216,7 +195,7 @@ class Member:
         The old identity is removed last, so that until then it can complete a quorum if another member fails.
         """
         log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
-        self.state.waiting_for = CATCHING_UP
+        self.state.waiting_for = _CATCHING_UP
         self._doubles = []
         self.starter.log = Log()
         self._forget_needless_doubt()
@@ -453,7 +432,7 @@ class Member:
         for learner in (identity for identity in leader.identities() if identity.is_learner):
             owners = [node for node in self._others if learner.peer_url in _peer_urls(node)]
             answers = reports.ask(self._home, owners).values()
-            if any(report.waiting.get("catalog") == CATCHING_UP for report in answers):
+            if any(report.waiting.get("catalog") == _CATCHING_UP for report in answers):
                 return False
             # Its owner may have stopped catching up because it has just been promoted.
             if any(each.id == learner.id and each.is_learner for each in leader.identities()):

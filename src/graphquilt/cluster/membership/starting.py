@@ -112,8 +112,6 @@ class Starter:
         """Whether that start may be from an old copy."""
         self.log = Log()
         """That on the disk, for the others to see, until it goes on."""
-        self.follows: list[str] = []
-        """The members with later disks, if an operator has them go on and they lack just this one's vote."""
         self._permission = ""
         self._permitted_until = 0.0
 
@@ -129,7 +127,6 @@ class Starter:
     def decide(self) -> tuple[Start, str]:
         """How to start now, and what the member waits for meanwhile."""
         self._read_log()
-        self.follows = []
         permission = self.permission
         answers = reports.ask(self._home, self._witnesses)
         age = self._check_age(answers)
@@ -158,11 +155,8 @@ class Starter:
         self.is_in_doubt = is_in_doubt
         if is_permitted:
             disks = {name: state or "empty" for name, state in disks.items()}
-            superseded, later = self._superseded_and_later(answers)
+            superseded = self._superseded(answers)
             if self._name in superseded:
-                self.passed_over = [name for name in disks if name not in (self._name, *answers)]
-                if self._name == superseded[0] and len(later) < majority_of(len(disks)):
-                    self.follows = later
                 return Start.WAIT, _LATER_DISKS
             # One whose etcd still runs might be elected, and commit something, just before it is stopped.
             if own == "suspect" and any(
@@ -195,7 +189,7 @@ class Starter:
         """Whether an operator has the catalog go on from later disks, which ours cannot vote beside."""
         if self.permission != "resume":
             return False
-        return self._name in self._superseded_and_later(reports.ask(self._home, self._witnesses))[0]
+        return self._name in self._superseded(reports.ask(self._home, self._witnesses))
 
     def highest_count(self) -> int:
         """The highest count of heartbeats that this member's disk, or any witness that answers, has."""
@@ -207,16 +201,15 @@ class Starter:
         """Before we ask for the others', so that of any two members at least one compares them."""
         self.log = self._disk.log(slot) if (slot := self._disk.slot()) else Log()
 
-    def _superseded_and_later(self, answers: Mapping[str, NodeReport]) -> tuple[list[str], list[str]]:
-        """The disks that a later one would stop, and the rest. None, if the rest lack more than one vote."""
+    def _superseded(self, answers: Mapping[str, NodeReport]) -> list[str]:
+        """The disks that a later one would stop, provided that the rest are a quorum."""
         foreign = {*self._other_catalogs(answers), *self._rivals(answers)}
         ours = {name: each for name, each in answers.items() if name not in foreign}
         known = {name: each.catalog_log for name, each in ours.items() if each.catalog_disk != "empty"}
         known[self._name] = self.log
         logs = {member.name: known[member.name] for member in self._members if member.name in known}
         superseded = [name for name, log in logs.items() if any(map(log.is_superseded_by, logs.values()))]
-        later = [name for name in logs if name not in superseded]
-        return (superseded, later) if len(later) + 1 >= majority_of(len(self._members)) else ([], [])
+        return superseded if len(logs) - len(superseded) >= majority_of(len(self._members)) else []
 
     def _other_catalogs(self, answers: Mapping[str, NodeReport]) -> dict[str, int]:
         """The members whose disks hold another catalog than ours does, and which."""
