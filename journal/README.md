@@ -144,4 +144,4 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Found by testers of the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o6b](bug-o6b-a-swapped-disk-looked-whole.md), [o6c](bug-o6c-no-warning-of-copies-beside-0-3.md), [o6d](bug-o6d-a-new-store-was-never-counted.md), [o6e](bug-o6e-no-leader-no-warning.md), [o6f](bug-o6f-a-moved-store-looked-whole.md), [o6g](bug-o6g-a-name-that-moved.md), [o6h](bug-o6h-an-outage-of-dns-cut-open-connections.md), [o6i](bug-o6i-an-upload-counted-on-old-machines.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md), [o8](bug-o8-root-took-the-credentials.md), [o9](bug-o9-an-upload-beside-stores-that-were-taken-out.md), [o10](bug-o10-a-return-by-0-3.md), [o11](bug-o11-taking-a-store-out-turned-readers-away.md), [o12](bug-o12-workers-did-not-know-new-stores.md), [o13](bug-o13-verify-passed-over-far-copies.md), [o14](bug-o14-control-codes-in-metrics.md), [o16](bug-o16-folders-that-were-copied-in-turn.md) |
 | Found by testers of the promises | [h1](bug-h1-two-rollbacks-at-once.md), [h3](bug-h3-a-dead-link-to-the-catalogs-leader.md), [h4](bug-h4-corrupt-scratch-again-and-again.md) |
 | Followed up from leads | [l1](bug-l1-a-graph-was-removed-under-a-submission.md), [l2](bug-l2-a-backup-from-during-an-upload.md), [l3](bug-l3-an-emptied-place-was-claimed-again.md), [l4](bug-l4-text-with-two-readings.md), [l5](bug-l5-a-store-emptied-under-its-stamp.md), [l6](bug-l6-a-failed-run-keeps-more-than-its-partitions.md), [l7](bug-l7-the-wrong-kernel-was-loaded.md), [l8](bug-l8-a-lost-rollback-took-anothers-for-its-own.md), [l9](bug-l9-a-reader-was-told-of-a-loss.md), [l10](bug-l10-one-lost-blob-ended-the-scores.md), [l11](bug-l11-a-deadline-waited-for-an-export.md), [l12](bug-l12-a-stream-was-empty-the-second-time.md) |
-| Found by testers of the fixes | [f2](bug-f2-a-restored-catalog-took-the-later-disks.md), [f3](bug-f3-another-clusters-counts-condemned-disks.md), [f4](bug-f4-a-foreign-disk-counted-as-a-voter.md), [f5](bug-f5-a-hold-was-renewed-at-an-old-address.md), [f6](bug-f6-a-disk-of-0-3-was-set-aside.md), [f7](bug-f7-a-member-far-behind-could-not-move.md), [f8](bug-f8-later-disks-beside-a-restored-one.md), [f9](bug-f9-a-copy-joined-the-live-catalog.md), [f10](bug-f10-a-crash-forgot-the-doubt.md), [f11](bug-f11-a-reader-planted-an-address.md), [f12](bug-f12-a-hold-passed-for-an-era.md), [f13](bug-f13-a-member-that-was-passed-over-led-again.md), [f14](bug-f14-a-doubt-that-came-to-nothing.md), [f15](bug-f15-ready-before-its-witnesses-listened.md), [f16](bug-f16-a-disk-that-only-lagged-was-kept-out.md), [f17](bug-f17-only-the-restored-disk-knew.md), [f18](bug-f18-a-copy-is-ready-while-it-calls-its-original.md), [f19](bug-f19-a-join-waited-for-a-name.md), [n1](bug-n1-deleted-rows-excused-a-backfill.md), [n2](bug-n2-wrong-dates-in-a-table-that-never-changes.md), [n3](bug-n3-an-escaped-quote-closed-a-field.md), [n4](bug-n4-a-refresh-that-moved-the-window-was-held.md), [n5](bug-n5-a-dated-table-excused-a-backfill.md), [n6](bug-n6-a-loose-crowd-was-refused.md), [n7](bug-n7-expiring-rows-had-every-night-held.md), [n8](bug-n8-placeholders-hid-a-relations-end.md), [n9](bug-n9-the-end-of-a-sale-was-held.md), [n10](bug-n10-a-log-whose-edges-recur.md), [n11](bug-n11-a-table-that-loses-its-newest-rows.md), [n12](bug-n12-several-runs-a-day-hid-a-daily-table.md), [n13](bug-n13-another-table-hid-a-backfill.md), [n14](bug-n14-refreshes-counted-as-nights.md), [n15](bug-n15-a-live-table-older-than-its-window.md), [n16](bug-n16-hourly-runs-and-an-old-file.md), [n17](bug-n17-the-end-of-a-wreck-excused-the-next.md), [n18](bug-n18-a-weekend-made-nights-of-refreshes.md), [n19](bug-n19-a-backfills-strays-reached-last-night.md), [n20](bug-n20-a-table-for-each-day.md), [n21](bug-n21-one-wrecked-refresh-in-a-window.md), [n22](bug-n22-a-second-table-hid-a-backfill.md), [n23](bug-n23-a-live-table-older-than-its-archive.md), [n24](bug-n24-orders-dated-ahead-in-a-live-table.md), [n25](bug-n25-a-small-relations-wreck.md), [n26](bug-n26-a-weekend-put-refreshes-out-of-turn.md), [n27](bug-n27-a-sale-ended-beside-a-late-feed.md), [n28](bug-n28-one-wrecked-full-night-among-refreshes.md), [n29](bug-n29-a-backfill-with-one-table-fewer.md), [n30](bug-n30-a-live-table-that-just-left-its-archive.md), [n31](bug-n31-returning-rows-excused-wrong-ids.md), [n32](bug-n32-a-table-for-each-week.md), [n33](bug-n33-growth-passed-for-a-flood.md), [n34](bug-n34-returning-edges-excused-another-space.md) |
+| Found by testers of the fixes | [f2](bug-f2-a-restored-catalog-took-the-later-disks.md), [f3](bug-f3-another-clusters-counts-condemned-disks.md), [f4](bug-f4-a-foreign-disk-counted-as-a-voter.md), [f5](bug-f5-a-hold-was-renewed-at-an-old-address.md), [f6](bug-f6-a-disk-of-0-3-was-set-aside.md), [f7](bug-f7-a-member-far-behind-could-not-move.md), [f8](bug-f8-later-disks-beside-a-restored-one.md), [f9](bug-f9-a-copy-joined-the-live-catalog.md), [f10](bug-f10-a-crash-forgot-the-doubt.md), [f11](bug-f11-a-reader-planted-an-address.md), [f12](bug-f12-a-hold-passed-for-an-era.md), [f13](bug-f13-a-member-that-was-passed-over-led-again.md), [f14](bug-f14-a-doubt-that-came-to-nothing.md), [f15](bug-f15-ready-before-its-witnesses-listened.md), [f16](bug-f16-a-disk-that-only-lagged-was-kept-out.md), [f17](bug-f17-only-the-restored-disk-knew.md), [f18](bug-f18-a-copy-is-ready-while-it-calls-its-original.md), [f19](bug-f19-a-join-waited-for-a-name.md), [n1](bug-n1-deleted-rows-excused-a-backfill.md), [n2](bug-n2-wrong-dates-in-a-table-that-never-changes.md), [n3](bug-n3-an-escaped-quote-closed-a-field.md), [n4](bug-n4-a-refresh-that-moved-the-window-was-held.md), [n5](bug-n5-a-dated-table-excused-a-backfill.md), [n6](bug-n6-a-loose-crowd-was-refused.md), [n7](bug-n7-expiring-rows-had-every-night-held.md), [n8](bug-n8-placeholders-hid-a-relations-end.md), [n9](bug-n9-the-end-of-a-sale-was-held.md), [n10](bug-n10-a-log-whose-edges-recur.md), [n11](bug-n11-a-table-that-loses-its-newest-rows.md), [n12](bug-n12-several-runs-a-day-hid-a-daily-table.md), [n13](bug-n13-another-table-hid-a-backfill.md), [n14](bug-n14-refreshes-counted-as-nights.md), [n15](bug-n15-a-live-table-older-than-its-window.md), [n16](bug-n16-hourly-runs-and-an-old-file.md), [n17](bug-n17-the-end-of-a-wreck-excused-the-next.md), [n18](bug-n18-a-weekend-made-nights-of-refreshes.md), [n19](bug-n19-a-backfills-strays-reached-last-night.md), [n20](bug-n20-a-table-for-each-day.md), [n21](bug-n21-one-wrecked-refresh-in-a-window.md), [n22](bug-n22-a-second-table-hid-a-backfill.md), [n23](bug-n23-a-live-table-older-than-its-archive.md), [n24](bug-n24-orders-dated-ahead-in-a-live-table.md), [n25](bug-n25-a-small-relations-wreck.md), [n26](bug-n26-a-weekend-put-refreshes-out-of-turn.md), [n27](bug-n27-a-sale-ended-beside-a-late-feed.md), [n28](bug-n28-one-wrecked-full-night-among-refreshes.md), [n29](bug-n29-a-backfill-with-one-table-fewer.md), [n30](bug-n30-a-live-table-that-just-left-its-archive.md), [n31](bug-n31-returning-rows-excused-wrong-ids.md), [n32](bug-n32-a-table-for-each-week.md), [n33](bug-n33-growth-passed-for-a-flood.md), [n34](bug-n34-returning-edges-excused-another-space.md), [n35](bug-n35-a-refresh-went-back-to-yesterdays-window.md), [n36](bug-n36-a-weekend-gave-a-wreck-another-turn.md), [n37](bug-n37-growth-was-judged-for-the-whole-graph.md), [n38](bug-n38-a-wrecks-neighbours-drifted-back.md), [n39](bug-n39-refreshes-whose-rows-recur.md), [n40](bug-n40-a-refresh-that-starts-again.md) |

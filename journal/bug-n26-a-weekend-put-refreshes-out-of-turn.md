@@ -1,4 +1,4 @@
-# n26: a weekend put refreshes out of turn
+# n26: a weekend put refreshes out of turn (open)
 
 **Who found it.** It was suspected from the code, and a developer reproduced it.
 
@@ -6,8 +6,6 @@
 
 **The cause.** Since [n17](bug-n17-the-end-of-a-wreck-excused-the-next.md), refreshes have the same turn only if a day, or exactly one full night, lies between them.
 
-**The fix.** One pause of over a day and a half does not make a day too long.
+**What we tried.** One pause of over a day and a half did not make a day too long. That [published a wreck](bug-n36-a-weekend-gave-a-wreck-another-turn.md) after a missed run, so it is undone.
 
-**The test.** `test_refreshes_keep_their_turn_over_a_weekend`.
-
-**The cost.** Two promoted wrecks in the same turn excuse a third across a weekend, as they do within a week.
+**The test.** `test_refreshes_keep_their_turn_over_a_weekend` is expected to fail.

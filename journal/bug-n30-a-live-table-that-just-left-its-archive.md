@@ -14,3 +14,6 @@
 
 **Still open.** After a missed night the archive has newer rows. That is, row for row, a live table that has taken most of its archive and gone on.
 `test_a_live_table_that_has_just_left_its_archive_is_held_after_a_missed_night` is expected to fail.
+
+We tried to hold it although another table goes on. That test then passed, but 10 of the 20 sound nights of `the_live_table_takes_most_of_a_short_archive` were held.
+Both nights have one short table of the oldest days and one long one up to today. Only their names could tell them apart, and paths change from night to night.

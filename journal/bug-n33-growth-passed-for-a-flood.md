@@ -6,10 +6,12 @@
 
 **The cause.** Its counts were like those of the oldest nights that the home remembered, so it seemed to end a short spell.
 
-**The fix.** Lost edges are not excused if the log has only grown, by small steps and on at least three days, unless tonight's edges also return to an earlier night's.
+**The fix.** Lost edges are not excused if the log has only grown, by small steps and on at least three days, unless tonight's edges also return to an earlier night's. It has since been [narrowed to each relation](bug-n37-growth-was-judged-for-the-whole-graph.md).
 
 **The test.** `test_a_log_that_grows_may_lose_many_rows_only_if_they_are_its_newest`.
 
 **The cost.** A young home whose log has only grown may need a `promote` when its window first moves, if that takes over a fifth of its rows.
 
-**Still open.** Without times, nothing shows that no window has moved. The same rule would then hold the end of a busy weekend in a short window. That case of the test is expected to fail.
+**Still open.** A log without times is not held. That case of the test is expected to fail.
+We tried the same rule on the sketches of such a relation. It held that case, and changed no verdict in the other tests of the checks.
+But it held a young home's sound night on which a window of two weeks, trimmed once a week, lost its oldest 30%. Without times, the oldest rows are like any others, so no rule can tell the two apart.

@@ -238,6 +238,7 @@ def test_refreshes_have_the_same_turn_only_if_they_are_a_day_apart(hours, is_hel
     assert bool(concerns(tonight, last_night, CheckSettings(), earlier)) == is_held
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 @pytest.mark.parametrize("days", [(1, 2, 5), (1, 4, 5)], ids=["Monday", "Tuesday"])
 def test_refreshes_keep_their_turn_over_a_weekend(days):
     hours = [0, 12, *(24 * day + hour for day in days for hour in (0, 12))]
@@ -246,6 +247,16 @@ def test_refreshes_keep_their_turn_over_a_weekend(days):
         for hour, share in zip(hours, [1, 1, 0.3, 1, 0.3, 1, 0.3], strict=False)
     )
     assert not concerns(tonight, last_night, CheckSettings(), earlier)
+
+
+def test_a_run_that_is_missed_before_a_weekend_gives_no_wreck_the_turn_that_moves_a_window():
+    hours = [0, 13, 21, 29, 37, 45, 53, 61, 69, 133, 141]
+    *earlier, last_night, tonight = (
+        replace(surviving(0.5 if hour % 24 == 13 else 1), is_refresh=hour > 0, taken=3600 * hour)
+        for hour in hours
+    )
+    wreck = replace(tonight, census=surviving(0.25).census)
+    assert concerns(wreck, last_night, CheckSettings(), earlier)
 
 
 @pytest.mark.parametrize(("refreshed", "is_held"), [("0101", True), ("0202", False)], ids=["undone", "kept"])
@@ -277,6 +288,29 @@ def test_an_old_copy_of_a_small_relations_window_is_not_the_end_of_a_wreck():
     *earlier, last_night = (window(day, 0.66) for day in range(10, 18))
     assert not concerns(window(18, 0.66), last_night, CheckSettings(), earlier)
     assert concerns(window(14, 0), last_night, CheckSettings(), earlier)
+
+
+def test_a_refresh_may_not_go_back_to_yesterdays_copy_of_a_small_window():
+    def run(at, day, share):
+        census = having(f"{at:02}" + "00" * 99, share).census
+        distinct = census.distinct.model_copy(update={"relation_sketches": {"bought": f"{day:02}"}})
+        return Figures(1000, census.model_copy(update={"distinct": distinct}), is_refresh=at % 2 == 1)
+
+    *earlier, last_night = (run(at, 1 + at // 2, 1 if at % 2 else 0.5) for at in range(7))
+    assert not concerns(run(7, 4, 1), last_night, CheckSettings(), earlier)
+    assert concerns(run(7, 3, 0.5), last_night, CheckSettings(), earlier)
+
+
+def test_refreshes_whose_rows_recur_still_show_how_few_nodes_a_refresh_loses():
+    def run(at, share):
+        census = having(f"{at:02}" + "00" * 99, share).census
+        sketches = {"bought": "ff" if at % 2 else f"{at + 1:02}"}
+        distinct = census.distinct.model_copy(update={"relation_sketches": sketches})
+        return Figures(1000, census.model_copy(update={"distinct": distinct}), is_refresh=at % 2 == 1)
+
+    *earlier, last_night = (run(at, 1 if at % 2 else 0.5) for at in range(7))
+    assert not concerns(run(7, 1), last_night, CheckSettings(), earlier)
+    assert concerns(run(7, 0.25), last_night, CheckSettings(), earlier)
 
 
 def test_in_a_window_that_every_run_moves_one_wrecked_refresh_does_not_excuse_the_next():

@@ -704,6 +704,32 @@ def test_a_refresh_may_move_a_window_whose_start_does_not_show(nights, start, re
     assert night("wrecked-refresh", 0.7, incremental=True) == "held"
 
 
+@pytest.mark.parametrize(
+    "restarts",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md")
+        ),
+    ],
+)
+def test_a_refresh_may_not_lose_as_many_nodes_as_a_full_night_by_starting_again(nights, restarts):
+    def losing(share):
+        counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * (1 - share)))
+        return FULL.model_copy(update={"survivors": {"bought": {"shopper": counts}}})
+
+    for day in range(4):
+        if day:
+            nights.complete(nights.submit(f"refresh-{day}", incremental=True), losing(0))
+        if nights.complete(nights.submit(f"n{day}"), losing(0.5)) == "held":
+            nights.ledger.promote(f"n{day}")
+    wreck = nights.submit("wreck", incremental=True)
+    if restarts:
+        full = wreck.spec.model_copy(update={"continuation": "full"})
+        wreck = nights.writer(wreck).restart(full, wreck.code_version, "because many nodes are new")
+    assert nights.complete(wreck, losing(0.75)) == "held"
+
+
 def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):
     """The nights after it lie between the one before it and the burst, but each also has its own changes."""
     edges = np.random.default_rng(5).integers(0, 3000, (2, 30_000))

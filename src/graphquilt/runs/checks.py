@@ -6,7 +6,7 @@ over figures that are not known yet, so the same checks serve while a run is und
 
 import math
 import operator
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from itertools import pairwise, product, takewhile, zip_longest
@@ -60,6 +60,8 @@ _CHANCE_ROWS: Final = 2
 """The samples of unrelated tables may have so many hashes in common."""
 _FEWEST_ROWS: Final = 10
 """So many sampled rows are neither there nor missing by chance."""
+_FEW_ROWS_GONE: Final = 0.1
+"""A log that only grows may seem to lose this share in a week, through deletions and the noise of samples."""
 _DAY: Final = 86_400
 _LONGEST_NIGHT: Final = 1.5 * _DAY
 _SHORTEST_NIGHT: Final = 0.9 * _DAY
@@ -170,14 +172,31 @@ def concerns(
             if _returns_to(like_tonight[-1], last_night, tonight, relation) and not returns(relation)
         }
         # No return makes two spaces comparable, so only last night's own leap excuses another.
-        ends_a_leap = tonight.shares_lineage and (last_night.drift is None or any(_drift(last_night, limits)))
+        ends_a_leap = tonight.shares_lineage and _has_leapt(last_night, limits)
         tonight = replace(_only_in(departing, tonight), unrelated=None if ends_a_leap else tonight.unrelated)
+        spell = takewhile(lambda night: night is not like_tonight[-1], [last_night, *earlier_nights[::-1]])
+        tonight = replace(tonight, drift_by_type=_new_drift(tonight, list(spell), limits))
     return [
         *changes,
         *_drift(tonight, limits),
-        *_lost_nodes(tonight, [*earlier_nights, last_night], limits, returns),
+        *_lost_nodes(tonight, [*earlier_nights, last_night], limits),
         *_renamed_nodes(tonight, [*earlier_nights, last_night], limits),
     ]
+
+
+def _has_leapt(night: Figures, limits: CheckSettings) -> bool:
+    return night.drift is None or any(_drift(night, limits))
+
+
+def _new_drift(tonight: Figures, spell: Sequence[Figures], limits: CheckSettings) -> Mapping[str, float]:
+    """Nodes that leap take their neighbours along, and bring them back when the spell ends."""
+    if not any(_has_leapt(night, limits) for night in spell):
+        return tonight.drift_by_type
+    return {
+        kind: drift
+        for kind, drift in tonight.drift_by_type.items()
+        if drift > 2 * sum(night.drift_by_type.get(kind, 1) for night in spell)
+    }
 
 
 def _only_in(relations: set[str], tonight: Figures) -> Figures:
@@ -200,17 +219,33 @@ def _only_in(relations: set[str], tonight: Figures) -> Figures:
 
 
 def _lost_growth(tonight: Figures, nights: Sequence[Figures], limits: CheckSettings) -> Iterator[str]:
-    """A log that has grown steadily was once as small as tonight's, but then it had other edges."""
+    """A log that has grown steadily was once as small as tonight's, but had rows then that tonight lacks."""
     before = nights[-1].census
     if not (tonight.census and before) or len({night.day for night in nights}) < _FEWEST_NIGHTS:
         return
-    for earlier, later in pairwise(nights):
-        if later.slid or later.edge_rows < earlier.edge_rows or not _are_alike(earlier, later, limits):
-            return
-    if not any(
-        _returns_to(each, tonight, nights[-1], part) for each in nights for part in (None, *before.logs)
-    ):
-        yield from _fewer_edges(tonight.census, before, limits)
+    if not all(_are_alike(*step, limits) for step in pairwise(nights)):
+        return
+    for relation, count in before.edges.items():
+        name = short_name(relation)
+        first, last, ours = (night.logs.get(name) for night in (nights[0], nights[-1], tonight))
+        if not (first and last and ours) or any(name in night.slid for night in nights[1:]):
+            continue
+        if not _keeps_the_rows(last, first) or _keeps_the_rows(ours, first):
+            continue
+        if not any(_returns_to(each, tonight, nights[-1], part) for each in nights for part in (None, name)):
+            its = {"edges": {relation: count}, "connected": {relation: before.connected.get(relation, {})}}
+            yield from _fewer_edges(tonight.census, before.model_copy(update=its), limits)
+
+
+def _keeps_the_rows(log: Log, earlier: Log) -> bool:
+    """Whether their samples overlap as much as if rows had only been added. Without any, edges must do."""
+    ours, theirs = (
+        {row for table in (each, *each.tables) for row in table.sample}
+        or {256 * place + byte for place, byte in enumerate(bytes.fromhex(each.sketch)) if byte}
+        for each in (log, earlier)
+    )
+    least = min(earlier.rows / log.rows, 1) - _FEW_ROWS_GONE
+    return len(ours & theirs) >= least * max(len(ours), len(theirs))
 
 
 def _with_the_same_names(nights: list[Figures]) -> list[Figures]:
@@ -409,44 +444,48 @@ def _moved_far(kind: str, moved: Moved, limits: CheckSettings) -> Iterator[str]:
         )
 
 
-def _lost_nodes(
-    tonight: Figures, nights: Sequence[Figures], limits: CheckSettings, returns: Callable[[str], bool]
-) -> Iterator[str]:
+def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettings) -> Iterator[str]:
     """Ids from the wrong column change no count, and leave no node that could drift."""
     if tonight.census is None:
         return
     for kind in tonight.census.other_kind_of_id if limits.max_drift < 1 else ():
         yield f"the ids of type {_quoted(kind)} have changed between integers and strings"
-    slid = tonight.census.slides_from(nights[-1].census)
+    sliding = replace(tonight, slid=tonight.census.slides_from(nights[-1].census))
     for relation, by_type in tonight.census.survivors.items():
-        telling = _telling(nights, relation)
-        groups = [telling]
-        if len({(night.is_refresh, short_name(relation) in night.slid) for night in nights}) > 1:
-            # Of a day's several runs, one may lose all the nodes that go on that day.
-            lasting = [night for night in telling if not _is_undone(night, nights, relation)]
-            groups += _peers(replace(tonight, slid=slid), lasting, short_name(relation))
-        if tonight.is_refresh and not any(short_name(relation) in night.slid for night in nights):
-            groups += _same_turns(tonight, telling)
+        # A relation's rows may simply recur, so its own returns can only make us stricter.
+        views = [_comparable(sliding, nights, relation, part) for part in (None, relation)]
+        connected = tonight.census.connected.get(relation, {})
         for kind, survivors in by_type.items():
-            recent = min(
-                (_recent_survival(relation, kind, group) for group in groups),
-                key=lambda shares: max(shares, default=_USUAL_SURVIVAL),
-            )
-            usual = max(recent, default=_USUAL_SURVIVAL)
-            usually_stay = sum(share >= 1 - limits.max_shrink for share in recent) > 1
-            connected = tonight.census.connected.get(relation, {})
-            if not usually_stay and _is_another_audience(survivors, connected, kind, usual, limits):
-                continue
-            least = _least_survival(survivors, usual, limits)
-            # An old copy of a window returns too, but no night before it has lost so many.
-            shares = (share for night in nights for share in _recent_survival(relation, kind, [night]))
-            if any(share < least for share in shares) and returns(relation):
-                continue
+            least = 0.0
+            for groups in views:
+                recent = min(
+                    (_recent_survival(relation, kind, group) for group in groups),
+                    key=lambda shares: max(shares, default=_USUAL_SURVIVAL),
+                )
+                usual = max(recent, default=_USUAL_SURVIVAL)
+                usually_stay = sum(share >= 1 - limits.max_shrink for share in recent) > 1
+                if usually_stay or not _is_another_audience(survivors, connected, kind, usual, limits):
+                    least = max(least, _least_survival(survivors, usual, limits))
             if survivors.share < least and kind not in tonight.census.other_kind_of_id:
                 yield (
                     f"of the nodes of type {_quoted(kind)} that had edges of relation {_quoted(relation)}, "
                     f"only {survivors.share:.0%} still have any ({least:.0%} must): have their ids changed?"
                 )
+
+
+def _comparable(
+    tonight: Figures, nights: Sequence[Figures], relation: str, part: str | None
+) -> list[list[Figures]]:
+    """The groups of runs that may show what the relation usually loses. Returns in the `part` count too."""
+    telling = _telling(nights, part)
+    groups = [telling]
+    if len({(night.is_refresh, short_name(relation) in night.slid) for night in nights}) > 1:
+        # Of a day's several runs, one may lose all the nodes that go on that day.
+        lasting = [night for night in telling if not _is_undone(night, nights, part)]
+        groups += _peers(tonight, lasting, short_name(relation))
+    if tonight.is_refresh and not any(short_name(relation) in night.slid for night in nights):
+        groups += _same_turns(tonight, telling)
+    return groups
 
 
 def _renamed_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettings) -> Iterator[str]:
@@ -536,12 +575,8 @@ def _same_turns(tonight: Figures, runs: Sequence[Figures]) -> list[list[Figures]
 
 
 def _is_a_day(runs: Sequence[Figures]) -> bool:
-    """One pause of over a night, such as a weekend, does not make it longer."""
     has_one_full_night = sum(not run.is_refresh for run in runs) == 1
-    seconds = _seconds_between(runs[0], runs[-1])
-    pause = max(_seconds_between(*step) for step in pairwise(runs))
-    longest = _LONGEST_NIGHT + (pause if pause > _LONGEST_NIGHT else 0)
-    return has_one_full_night or _SHORTEST_NIGHT <= seconds <= longest
+    return has_one_full_night or _SHORTEST_NIGHT <= _seconds_between(runs[0], runs[-1]) <= _LONGEST_NIGHT
 
 
 def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> list[float]:
@@ -553,7 +588,7 @@ def _recent_survival(relation: str, kind: str, nights: Sequence[Figures]) -> lis
     return [survivors.share for survivors in known if survivors][-2:]
 
 
-def _telling(nights: Sequence[Figures], relation: str) -> list[Figures]:
+def _telling(nights: Sequence[Figures], relation: str | None) -> list[Figures]:
     """A night that only repeats the last, or goes back to an earlier one, does not show what is usual."""
     changed = [nights[0]]
     for at, (last, night) in enumerate(pairwise(nights)):
@@ -563,7 +598,7 @@ def _telling(nights: Sequence[Figures], relation: str) -> list[Figures]:
     return changed
 
 
-def _is_undone(night: Figures, nights: Sequence[Figures], relation: str) -> bool:
+def _is_undone(night: Figures, nights: Sequence[Figures], relation: str | None) -> bool:
     """Whether the last of the nights has gone back to how things were before that one, as after a wreck."""
     return any(
         _returns_to(before, nights[-1], night, part)
