@@ -77,6 +77,7 @@ def test_the_two_folders_that_know_each_other_are_chosen(members: LocalCluster, 
         first.record(first.slot(), Count(10**6))
         first.seal(first.slot())
     members.start(*MEMBERS)
+    eventually(lambda: all(map(members.report, MEMBERS)))  # `resume` gives up on one that has yet to start.
     await_warning(members, A)
     if runs_alone:
         await_reason(members, A, "a quorum")
