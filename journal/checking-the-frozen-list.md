@@ -165,6 +165,26 @@ At 68f28c2, 160 of the review's 163 scripts held, and g7, r19 and x7 could not s
 Another tester repeated two of them at b4e3512. Plain seed 3 held through 22 faults and 59 runs. The bucket's seed 3 held through 17 faults and 9 runs, though its rot met another run than before.
 Four more held: `--harsh` with seed 922 (0ef5583; 9 faults, 41 runs), plain seeds 921 (8dcb762; 21, 61) and 924 (08e6f08; 5, 16), and `--old` with seed 923 (6c6180e; 4, 10). Together they met only part of the faults.
 
+## At db55730
+
+Another new tester recorded these, and none was rerun. Together they met every fault of the recorder's menu. Those with * shared their cores, at a load of 30 to 225.
+
+| History | Faults | Runs | What broke |
+|---|---|---|---|
+| Plain, seeds 0 to 5 and 1027 | 177 | 483 | Nothing |
+| `blackhole:etcd_leader` three times, seed 1028 | 3 | 11 | **`enough_evidence`** (11) |
+| `--harsh`, seed 1029 | 9 | 42 | Nothing |
+| `--old` from 0.3.0, seed 1036 * | 10 | 26 | Nothing |
+| tests/faults: a bucket with `--nightly`, a folder with `--mishaps`, Dask and Ray; seeds 1031 to 1034 * | 48 | 52 | Nothing |
+| `nights.py`, seed 1035 * | | 47 | Nothing |
+| The tester's own scenes, for P13, P33, P41, P44, P64, P76, P85, P88, P92 and P93 * | 53 | 69 | **P85** ([h5](bug-h5-a-paused-dask-worker-kept-its-scratch.md)) and **P64** (the known issue of a pair that returns) |
+
+11. It lasted 207 s, and had 7 complete runs where 8 are needed. The other four were meant to be cancelled, refused or given bad input. The other 30 rules held.
+
+Two of those scenes were repeated after the tester had mended its own script: one had crashed, and the other's probe had itself sent a key, which broke P92's rule.
+The known issues still broke P8, P26, P48, P49, P51, P59 and P72. This time nothing checked P14, P15, P36, P40, P61, P63, P65, P68 to P71, P77, P83, P89 or P91, nor the Slurm example.
+At 6c85f7f, 161 of the review's 163 scripts held, and r19 and x7 could not set their scenes.
+
 ## What changed in the checkers
 
 - **One rule follows a change of the interface.** A `run` may exit with 3 and leave no export if it says that its run was rolled back, and a rollback to an earlier run can have left it.
