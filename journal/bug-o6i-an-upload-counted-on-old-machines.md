@@ -11,4 +11,4 @@
 **Test.** `test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up`.
 
 **Cost.** A handshake with each store for each count. An upload cannot be confirmed while the stores' names do not resolve. It waits a minute for them, and then exits 1.
-At first it did not wait, as another tester found: `test_copies_are_counted_only_after_a_short_outage_of_dns`.
+At first it did not wait, and then only if no name at all resolved, as two more testers found: `test_copies_are_counted_only_after_a_short_outage_of_dns`.

@@ -197,4 +197,4 @@ At 6c85f7f, 161 of the review's 163 scripts held, and r19 and x7 could not set t
 
 ## Not shown
 
-Lost unsynced writes, delayed packets, real buckets, your own etcd, five members, and any stall of over a few minutes. The histories of Dask and Ray are short.
+Lost unsynced writes, delayed packets, real buckets, five members, and any stall of over a few minutes. The histories of Dask and Ray are short.

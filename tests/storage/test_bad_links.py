@@ -288,7 +288,16 @@ def test_copies_are_counted_only_after_a_short_outage_of_dns(
 ) -> None:
     blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
     assert not blobs.unreachable(60)
-    answers = [{"127.0.0.1"}, *[set()] * 4]
-    monkeypatch.setattr(connections, "_look_up", lambda _: answers.pop())
-    monkeypatch.setattr(Blobs, "secure", lambda *_, **__: len(answers))
+    failures = 2
+
+    def look_up(url: str) -> set[str]:
+        """The other names are in /etc/hosts."""
+        nonlocal failures
+        if failures and url.endswith(f":{stores.nodes[0].port}"):
+            failures -= 1
+            return set()
+        return {"127.0.0.1"}
+
+    monkeypatch.setattr(connections, "_look_up", look_up)
+    monkeypatch.setattr(Blobs, "secure", lambda *_, **__: failures)
     assert blobs.secure([]) == 0

@@ -188,10 +188,10 @@ class StoreConnections:
                 self._idle.pop().close()
 
     def await_dns(self) -> None:
-        """Wait for a while if none of a few nodes that have answered could be connected to again."""
-        urls = [url for url, _ in self.peers.copy()][:3]
+        """Wait for a while if the name of a node that has answered does not resolve."""
+        urls = {url for url, _ in self.peers.copy()}
         give_up_at = time.monotonic() + _DNS_PATIENCE_SECONDS
-        while urls and not any(map(_look_up, urls)) and time.monotonic() < give_up_at:
+        while not all(map(_look_up, urls)) and time.monotonic() < give_up_at:
             time.sleep(1)
 
     def renew(self) -> None:
