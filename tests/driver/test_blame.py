@@ -90,6 +90,19 @@ def test_bad_input_is_blamed_once_other_machines_agree():
     assert not bench.health.strikes
 
 
+@pytest.mark.parametrize("kind", ["usage", "crash"])
+@pytest.mark.parametrize(("workers", "fails"), [("abc", True), ("ab", False), ("abcde", False)])
+def test_most_machines_may_blame_a_task_though_another_cannot_reach_storage(kind, workers, fails):
+    """The last two of them fail at the task, or the last one of two. The rest cannot read its input."""
+    bench = Bench(step("x", 1), workers=fleet(workers))
+    while not bench.end and bench.now < 2 * blame.SECOND_MACHINE_SECONDS:
+        for start in bench.running():
+            bench.fail(start, kind if start.worker in workers[1:][-2:] else "unavailable")
+        bench.wait(0.5)
+    assert has_failed(bench) == fails
+    assert bench.now >= blame.SECOND_MACHINE_SECONDS
+
+
 def test_bad_input_is_not_retried_where_there_is_one_machine():
     bench = play(Bench(step("x", 1), workers=fleet("a")), lambda start: True, "usage")
     assert (bench.end, workers_tried(bench)) == (End("failed", "oh dear", 2), ["a"])

@@ -18,7 +18,7 @@ import bisect
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Final, Literal, TypeAlias
@@ -369,13 +369,19 @@ class Dispatcher:
         self._health.strike(machine, task.step, reason, now)
         if attempt.assignment.state == "under way" or task in self._opinions:
             return  # Another attempt may yet succeed, or has.
-        if not self.machines.confirm(trouble.errors, now, since=trouble.since):
+        if not self.machines.confirm(self._heard(trouble, now), now, since=trouble.since):
             return
         if error := trouble.verdict(task, name_machines=self._health.machines > 1):
             # The task is at fault, so no machine should keep a strike for failing at this step.
             for other in list(self._health.strikes):
                 self._health.clear(other, task.step)
             raise error
+
+    def _heard(self, trouble: Trouble, now: float) -> Collection[str]:
+        """If most machines have failed at a task, one that cannot reach storage is not awaited for long."""
+        is_most = len(trouble.errors) >= 2 and 2 * len(trouble.errors) > len(self.machines.fit)
+        has_waited = now - trouble.since >= blame.SECOND_MACHINE_SECONDS
+        return trouble.machines if is_most and has_waited else trouble.errors
 
     def _note_trouble(self, task: TaskId, machine: str, now: float) -> Trouble:
         trouble = self._troubles.setdefault(task, Trouble(since=now))
@@ -428,7 +434,8 @@ class Dispatcher:
     def _place_retry(self, task: TaskId, now: float) -> str | None:
         """A faulty machine is always idle, so it is worth queueing behind a healthy one."""
         if trouble := self._troubles.get(task):
-            without_error = [name for name in self.machines.fit if name not in trouble.errors]
+            heard = self._heard(trouble, now)
+            without_error = [name for name in self.machines.fit if name not in heard]
             without_strikes = [name for name in without_error if name not in self._health.strikes]
             untried = [name for name in without_strikes if name not in trouble.machines]
             # After an outage it may have failed everywhere, and then each machine gets its turn again.
@@ -436,7 +443,7 @@ class Dispatcher:
                 if machine := self.machines.next_in_turn(candidates, trouble.machines):
                     return machine
             # The last try is kept until it can be decisive, which gives a second machine time to turn up.
-            if trouble.is_last_try and not self.machines.confirm(trouble.errors, now, since=trouble.since):
+            if trouble.is_last_try and not self.machines.confirm(heard, now, since=trouble.since):
                 return None
             return self.machines.next_in_turn(self.machines.usable, trouble.machines)
         return self.machines.least_busy(self.machines.usable)
