@@ -142,6 +142,6 @@ Each file says how a bug showed, what caused it, how it was fixed, which test sh
 | Found by testers of the core | [k1](bug-k1-a-cancelled-runs-permits.md), [k2](bug-k2-a-late-removal.md), [k3](bug-k3-a-torn-file-of-compiled-code.md), [k4](bug-k4-a-reader-kept-its-first-stores.md), [k5](bug-k5-a-catalog-stayed-full.md), [k6](bug-k6-a-late-receipt.md), [k7](bug-k7-cancelled-runs-pushed-out-saved-partitions.md), [k8](bug-k8-a-leader-did-not-know-new-stores.md), [k8b](bug-k8b-a-new-node-left-scratch-behind.md), [k9](bug-k9-refreshes-hid-a-backfill.md), [k10](bug-k10-a-retry-was-not-counted.md), [k11](bug-k11-a-reader-let-go-before-it-held-again.md), [k12](bug-k12-old-pairs-were-scored-as-the-newest.md), [k13](bug-k13-turned-back-onto-noise.md), [k14](bug-k14-nights-forgotten-behind-refreshes.md), [k15](bug-k15-erased-pairs-stayed-in-the-record.md), [k16](bug-k16-the-record-of-pairs-took-too-much-memory.md), [k17](bug-k17-an-old-pair-in-another-relation.md), [k17b](bug-k17b-a-pair-that-tonight-trains-on.md), [k18](bug-k18-a-long-rollback.md) |
 | Found by testers of the clients and connectors | [c1](bug-c1-an-undated-table-excused-a-backfill.md), [c2](bug-c2-equal-dates-turned-the-checks-off.md), [c3](bug-c3-a-killed-export-took-the-next-place.md), [c4](bug-c4-the-index-missed-scattered-answers.md), [c5](bug-c5-refreshes-had-sound-nights-held.md), [c6](bug-c6-a-paused-reader-lost-its-run.md), [c7](bug-c7-a-fresh-night-hid-a-backfill.md), [c8](bug-c8-a-corrected-delta-table-was-held.md), [c9](bug-c9-the-top-of-a-joined-file-became-a-row.md), [c10](bug-c10-exclude-edges-and-a-file-of-tables.md), [c11](bug-c11-an-empty-folder-on-each-worker.md), [c12](bug-c12-a-paused-verify-called-a-deleted-run-sound.md), [c13](bug-c13-ids-in-a-delta-partition.md), [c14](bug-c14-a-second-header.md), [c15](bug-c15-a-table-whose-bucket-is-away.md), [c16](bug-c16-tasks-left-on-a-users-client.md), [c17](bug-c17-very-small-weights.md), [c18](bug-c18-a-hint-that-lags.md), [c19](bug-c19-a-failing-disk-as-bad-input.md), [c20](bug-c20-two-spellings-of-a-table.md), [c21](bug-c21-a-compressed-iceberg-version-was-missed.md), [c22](bug-c22-a-time-beyond-the-calendar-failed-the-run.md), [c23](bug-c23-an-unfinished-folder-was-read.md), [c24](bug-c24-a-long-id-in-a-folders-name.md), [c25](bug-c25-strings-of-another-type-changed-a-csvs-ids.md), [c26](bug-c26-chunks-of-categories-were-refused.md), [c27](bug-c27-an-imported-iceberg-file-lost-its-partition.md), [c28](bug-c28-a-column-of-nulls-could-not-be-skipped.md), [c29](bug-c29-a-nanosecond-crossed-a-bound.md) |
 | Found by testers of the operator's tools | [o1](bug-o1-a-blank-catalog-took-the-right-disks.md), [o2](bug-o2-members-that-moved-together.md), [o3](bug-o3-a-restored-catalog-deleted-a-later-graph.md), [o4](bug-o4-a-readers-mark-was-lost.md), [o5](bug-o5-a-former-store-kept-removed-runs.md), [o6](bug-o6-a-replaced-store-looked-whole.md), [o6b](bug-o6b-a-swapped-disk-looked-whole.md), [o6c](bug-o6c-no-warning-of-copies-beside-0-3.md), [o6d](bug-o6d-a-new-store-was-never-counted.md), [o6e](bug-o6e-no-leader-no-warning.md), [o6f](bug-o6f-a-moved-store-looked-whole.md), [o6g](bug-o6g-a-name-that-moved.md), [o6h](bug-o6h-an-outage-of-dns-cut-open-connections.md), [o6i](bug-o6i-an-upload-counted-on-old-machines.md), [o7](bug-o7-verify-passed-over-a-runs-snapshot.md), [o8](bug-o8-root-took-the-credentials.md), [o9](bug-o9-an-upload-beside-stores-that-were-taken-out.md), [o10](bug-o10-a-return-by-0-3.md), [o11](bug-o11-taking-a-store-out-turned-readers-away.md), [o12](bug-o12-workers-did-not-know-new-stores.md), [o13](bug-o13-verify-passed-over-far-copies.md), [o14](bug-o14-control-codes-in-metrics.md), [o15](bug-o15-one-lost-graph-hid-the-others.md), [o16](bug-o16-folders-that-were-copied-in-turn.md) |
-| Found by testers of the promises | [h1](bug-h1-two-rollbacks-at-once.md), [h3](bug-h3-a-dead-link-to-the-catalogs-leader.md), [h4](bug-h4-corrupt-scratch-again-and-again.md), [h5](bug-h5-a-paused-dask-worker-kept-its-scratch.md) |
+| Found by testers of the promises | [h1](bug-h1-two-rollbacks-at-once.md), [h3](bug-h3-a-dead-link-to-the-catalogs-leader.md), [h4](bug-h4-corrupt-scratch-again-and-again.md), [h5](bug-h5-a-paused-dask-worker-kept-its-scratch.md), [h6](bug-h6-bad-input-waited-for-a-worker-that-was-cut-off.md) |
 | Followed up from leads | [l1](bug-l1-a-graph-was-removed-under-a-submission.md), [l2](bug-l2-a-backup-from-during-an-upload.md), [l3](bug-l3-an-emptied-place-was-claimed-again.md), [l4](bug-l4-text-with-two-readings.md), [l5](bug-l5-a-store-emptied-under-its-stamp.md), [l6](bug-l6-a-failed-run-keeps-more-than-its-partitions.md), [l7](bug-l7-the-wrong-kernel-was-loaded.md), [l8](bug-l8-a-lost-rollback-took-anothers-for-its-own.md), [l9](bug-l9-a-reader-was-told-of-a-loss.md), [l10](bug-l10-one-lost-blob-ended-the-scores.md), [l11](bug-l11-a-deadline-waited-for-an-export.md), [l12](bug-l12-a-stream-was-empty-the-second-time.md) |
-| Found by testers of the fixes | [f2](bug-f2-a-restored-catalog-took-the-later-disks.md), [f3](bug-f3-another-clusters-counts-condemned-disks.md), [f4](bug-f4-a-foreign-disk-counted-as-a-voter.md), [f5](bug-f5-a-hold-was-renewed-at-an-old-address.md), [f6](bug-f6-a-disk-of-0-3-was-set-aside.md), [f7](bug-f7-a-member-far-behind-could-not-move.md), [f8](bug-f8-later-disks-beside-a-restored-one.md), [f9](bug-f9-a-copy-joined-the-live-catalog.md), [f10](bug-f10-a-crash-forgot-the-doubt.md), [f11](bug-f11-a-reader-planted-an-address.md), [f12](bug-f12-a-hold-passed-for-an-era.md), [f13](bug-f13-a-member-that-was-passed-over-led-again.md), [f14](bug-f14-a-doubt-that-came-to-nothing.md), [f15](bug-f15-ready-before-its-witnesses-listened.md), [f16](bug-f16-a-disk-that-only-lagged-was-kept-out.md), [f17](bug-f17-only-the-restored-disk-knew.md), [f18](bug-f18-a-copy-is-ready-while-it-calls-its-original.md), [f19](bug-f19-a-join-waited-for-a-name.md), [f20](bug-f20-a-torn-record-was-taken-for-a-restore.md), [n1](bug-n1-deleted-rows-excused-a-backfill.md), [n2](bug-n2-wrong-dates-in-a-table-that-never-changes.md), [n3](bug-n3-an-escaped-quote-closed-a-field.md), [n4](bug-n4-a-refresh-that-moved-the-window-was-held.md), [n5](bug-n5-a-dated-table-excused-a-backfill.md), [n6](bug-n6-a-loose-crowd-was-refused.md), [n7](bug-n7-expiring-rows-had-every-night-held.md), [n8](bug-n8-placeholders-hid-a-relations-end.md), [n9](bug-n9-the-end-of-a-sale-was-held.md), [n10](bug-n10-a-log-whose-edges-recur.md), [n11](bug-n11-a-table-that-loses-its-newest-rows.md), [n12](bug-n12-several-runs-a-day-hid-a-daily-table.md), [n13](bug-n13-another-table-hid-a-backfill.md), [n14](bug-n14-refreshes-counted-as-nights.md), [n15](bug-n15-a-live-table-older-than-its-window.md), [n16](bug-n16-hourly-runs-and-an-old-file.md), [n17](bug-n17-the-end-of-a-wreck-excused-the-next.md), [n18](bug-n18-a-weekend-made-nights-of-refreshes.md), [n19](bug-n19-a-backfills-strays-reached-last-night.md), [n20](bug-n20-a-table-for-each-day.md), [n21](bug-n21-one-wrecked-refresh-in-a-window.md), [n22](bug-n22-a-second-table-hid-a-backfill.md), [n23](bug-n23-a-live-table-older-than-its-archive.md), [n24](bug-n24-orders-dated-ahead-in-a-live-table.md), [n25](bug-n25-a-small-relations-wreck.md), [n26](bug-n26-a-weekend-put-refreshes-out-of-turn.md), [n27](bug-n27-a-sale-ended-beside-a-late-feed.md), [n28](bug-n28-one-wrecked-full-night-among-refreshes.md), [n29](bug-n29-a-backfill-with-one-table-fewer.md), [n30](bug-n30-a-live-table-that-just-left-its-archive.md), [n31](bug-n31-returning-rows-excused-wrong-ids.md), [n32](bug-n32-a-table-for-each-week.md), [n33](bug-n33-growth-passed-for-a-flood.md), [n34](bug-n34-returning-edges-excused-another-space.md), [n35](bug-n35-a-refresh-went-back-to-yesterdays-window.md), [n36](bug-n36-a-weekend-gave-a-wreck-another-turn.md), [n37](bug-n37-growth-was-judged-for-the-whole-graph.md), [n38](bug-n38-a-wrecks-neighbours-drifted-back.md), [n39](bug-n39-refreshes-whose-rows-recur.md), [n40](bug-n40-a-refresh-that-starts-again.md) |
+| Found by testers of the fixes | [f2](bug-f2-a-restored-catalog-took-the-later-disks.md), [f3](bug-f3-another-clusters-counts-condemned-disks.md), [f4](bug-f4-a-foreign-disk-counted-as-a-voter.md), [f5](bug-f5-a-hold-was-renewed-at-an-old-address.md), [f6](bug-f6-a-disk-of-0-3-was-set-aside.md), [f7](bug-f7-a-member-far-behind-could-not-move.md), [f8](bug-f8-later-disks-beside-a-restored-one.md), [f9](bug-f9-a-copy-joined-the-live-catalog.md), [f10](bug-f10-a-crash-forgot-the-doubt.md), [f11](bug-f11-a-reader-planted-an-address.md), [f12](bug-f12-a-hold-passed-for-an-era.md), [f13](bug-f13-a-member-that-was-passed-over-led-again.md), [f14](bug-f14-a-doubt-that-came-to-nothing.md), [f15](bug-f15-ready-before-its-witnesses-listened.md), [f16](bug-f16-a-disk-that-only-lagged-was-kept-out.md), [f17](bug-f17-only-the-restored-disk-knew.md), [f18](bug-f18-a-copy-is-ready-while-it-calls-its-original.md), [f19](bug-f19-a-join-waited-for-a-name.md), [f20](bug-f20-a-torn-record-was-taken-for-a-restore.md), [n1](bug-n1-deleted-rows-excused-a-backfill.md), [n2](bug-n2-wrong-dates-in-a-table-that-never-changes.md), [n3](bug-n3-an-escaped-quote-closed-a-field.md), [n4](bug-n4-a-refresh-that-moved-the-window-was-held.md), [n5](bug-n5-a-dated-table-excused-a-backfill.md), [n6](bug-n6-a-loose-crowd-was-refused.md), [n7](bug-n7-expiring-rows-had-every-night-held.md), [n8](bug-n8-placeholders-hid-a-relations-end.md), [n9](bug-n9-the-end-of-a-sale-was-held.md), [n10](bug-n10-a-log-whose-edges-recur.md), [n11](bug-n11-a-table-that-loses-its-newest-rows.md), [n12](bug-n12-several-runs-a-day-hid-a-daily-table.md), [n13](bug-n13-another-table-hid-a-backfill.md), [n14](bug-n14-refreshes-counted-as-nights.md), [n15](bug-n15-a-live-table-older-than-its-window.md), [n16](bug-n16-hourly-runs-and-an-old-file.md), [n17](bug-n17-the-end-of-a-wreck-excused-the-next.md), [n18](bug-n18-a-weekend-made-nights-of-refreshes.md), [n19](bug-n19-a-backfills-strays-reached-last-night.md), [n20](bug-n20-a-table-for-each-day.md), [n21](bug-n21-one-wrecked-refresh-in-a-window.md), [n22](bug-n22-a-second-table-hid-a-backfill.md), [n23](bug-n23-a-live-table-older-than-its-archive.md), [n24](bug-n24-orders-dated-ahead-in-a-live-table.md), [n25](bug-n25-a-small-relations-wreck.md), [n26](bug-n26-a-weekend-put-refreshes-out-of-turn.md), [n27](bug-n27-a-sale-ended-beside-a-late-feed.md), [n28](bug-n28-one-wrecked-full-night-among-refreshes.md), [n29](bug-n29-a-backfill-with-one-table-fewer.md), [n30](bug-n30-a-live-table-that-just-left-its-archive.md), [n31](bug-n31-returning-rows-excused-wrong-ids.md), [n32](bug-n32-a-table-for-each-week.md), [n33](bug-n33-growth-passed-for-a-flood.md), [n34](bug-n34-returning-edges-excused-another-space.md), [n35](bug-n35-a-refresh-went-back-to-yesterdays-window.md), [n36](bug-n36-a-weekend-gave-a-wreck-another-turn.md), [n37](bug-n37-growth-was-judged-for-the-whole-graph.md), [n38](bug-n38-a-wrecks-neighbours-drifted-back.md), [n39](bug-n39-refreshes-whose-rows-recur.md), [n40](bug-n40-a-refresh-that-starts-again.md), [n41](bug-n41-an-alternating-relation-was-held-for-good.md), [n42](bug-n42-a-rare-trim-was-held.md) |

@@ -16,3 +16,7 @@ It drops no address once it is ready. That might be of a member that has moved u
 
 **Found later,** by a tester who tried to break the fix. If the copy's third machine answered, but was empty and could not join, the original's address stayed in the list.
 An empty machine cannot be that member moving, so the address is now dropped: `test_a_copy_drops_the_old_address_of_a_member_whose_new_machine_is_empty`.
+
+**Still open.** Another tester gave that machine a copied disk, and a taken port. The other two are then `ready` with the original's address in their list, and keep it when the third is stopped.
+Nothing tells that member from one that is slow to move, and two sound members must become `ready` without it. No further fix was tried.
+`test_a_copy_is_not_ready_while_it_lists_the_original_for_a_member_that_cannot_start` is expected to fail.

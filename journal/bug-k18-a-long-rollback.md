@@ -15,4 +15,7 @@
 **Found later,** by a tester who tried to break the fix. A run that had left the list but was still kept was not rejected. Each such run now is, in a commit of its own before the rollback's, so a rollback that is killed may leave some marked as rolled back. The test is `test_a_rollback_rejects_runs_that_are_kept_but_were_current_long_ago`.
 
 A third tester found that a plain `rollback` then skipped such kept runs, and saw that a rollback to an old run which was promoted late would reject runs from before that.
-Both are mended: `test_a_plain_rollback_goes_to_a_kept_run_that_was_current_long_ago`, and the test after it.
+The second is mended: `test_a_rollback_to_an_old_run_that_was_promoted_late_rejects_only_what_followed_that`.
+
+**Still open.** We let a plain `rollback` go to a kept run that the list lacks. A fourth tester showed that it then went to runs which 0.3 had rolled back, since 0.3 marks none.
+That is worse than to skip a good run, so it was undone (`test_a_plain_rollback_never_goes_to_a_run_that_0_3_left_unmarked`). `test_a_plain_rollback_goes_to_a_kept_run_that_was_current_long_ago` is expected to fail.

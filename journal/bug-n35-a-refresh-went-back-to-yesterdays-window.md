@@ -11,4 +11,4 @@
 **The test.** `test_a_refresh_may_not_go_back_to_yesterdays_copy_of_a_small_window`.
 
 **The cost.** The sound night after a small relation's promoted wreck is held again.
-If a small relation begins to alternate between two sets of nodes, its nights are held until the home has forgotten those before, since that looks like one wreck again and again.
+If a small relation begins to alternate between two sets of nodes, its first few nights are held, since that looks like one wreck again ([n41](bug-n41-an-alternating-relation-was-held-for-good.md)).

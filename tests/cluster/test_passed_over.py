@@ -167,6 +167,21 @@ def test_a_copy_drops_the_old_address_of_a_member_whose_new_machine_is_empty(
     assert mover._is_left_behind(MagicMock(node=C, id="3", peer_url="https://original:1")) == is_dropped
 
 
+@known_issue
+def test_a_copy_is_not_ready_while_it_lists_the_original_for_a_member_that_cannot_start(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    home, member, peer = MagicMock(), MagicMock(), MagicMock()
+    member.name = C
+    home.require_cluster().having.return_value = [member]
+    peer.identities.return_value = [MagicMock(node=C, id="3", peer_url="https://original:1")]
+    peer.version.side_effect = UnavailableError("it is suspended")
+    monkeypatch.setattr(moves, "Peer", lambda *_: peer)
+    monkeypatch.setattr(moves.reports, "ask", lambda *_: {C: report(C, BEFORE)})
+    if moves.Moves(home, MagicMock(), MagicMock(), "a", MagicMock()).are_over():
+        raise KnownIssueError
+
+
 def test_a_member_that_was_left_behind_is_listed_at_no_name_to_resolve() -> None:
     assert moves._nowhere(MagicMock(id=str(2**64 - 1))) == "https://[100::ffff:ffff:ffff:ffff]:1"
 

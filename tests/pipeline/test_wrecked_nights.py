@@ -317,6 +317,12 @@ def test_a_window_beside_a_log_that_grows_excuses_no_loss_in_that_log(tmp_path):
     assert "edges of relation 'bought' fell" in judge_the_last(tmp_path, nights)
 
 
+def test_a_log_that_has_grown_may_be_trimmed_though_it_keeps_a_very_old_row(tmp_path):
+    orders = shop_rows(9000, "bought")
+    windows = [*(orders[2500 : 250 * day] for day in range(30, 34)), orders[4250 : 250 * 34]]
+    assert not judge_the_last(tmp_path, ([pa.concat_tables([orders[:1], each])] for each in windows))
+
+
 def test_the_neighbours_of_a_wrecks_nodes_may_drift_back_though_their_window_has_moved_far(tmp_path):
     orders = shop_rows(30_000, "bought", a_day=430, nodes=1000)
     views = shop_rows(21_000, "viewed", "visitor", a_day=300)

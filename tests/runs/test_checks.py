@@ -313,6 +313,17 @@ def test_refreshes_whose_rows_recur_still_show_how_few_nodes_a_refresh_loses():
     assert concerns(run(7, 0.25), last_night, CheckSettings(), earlier)
 
 
+def test_a_small_relation_that_goes_on_alternating_is_not_judged_by_a_night_from_before():
+    def run(at, share):
+        census = having(f"{at:02}" + "00" * 99, share).census
+        sketches = {"bought": "ff" if at % 2 and share < 1 else "01"}
+        distinct = census.distinct.model_copy(update={"relation_sketches": sketches})
+        return Figures(1000, census.model_copy(update={"distinct": distinct}))
+
+    *earlier, last_night = (run(at, 0.5 if at else 1) for at in range(7))
+    assert not concerns(run(7, 0.5), last_night, CheckSettings(), earlier)
+
+
 def test_in_a_window_that_every_run_moves_one_wrecked_refresh_does_not_excuse_the_next():
     def run(at, share):
         log = Log(rows=900, start=at, end=100 + at, lenient_end=100 + at, sketch="")

@@ -14,6 +14,7 @@ import pytest
 from deltalake import write_deltalake
 
 from graphquilt import Table
+from graphquilt.errors import UsageError
 from graphquilt.home import Config
 from graphquilt.inputs.tables import canonical
 from graphquilt.pipeline.facts import Census, DistinctEdges, Log, Survivors
@@ -455,6 +456,7 @@ def test_a_rollback_rejects_runs_that_are_kept_but_were_current_long_ago(nights,
     assert nights.complete(nights.submit("again", data="bad-0")) == "held"
 
 
+@pytest.mark.xfail(strict=True, raises=UsageError, reason="a known issue in README.md")
 def test_a_plain_rollback_goes_to_a_kept_run_that_was_current_long_ago(nights, monkeypatch):
     monkeypatch.setattr("graphquilt.runs.ledger.SUCCESSION_LENGTH", 3)
     nights.publish(*(f"n{number}" for number in range(14)))
@@ -472,6 +474,15 @@ def test_a_rollback_to_an_old_run_that_was_promoted_late_rejects_only_what_follo
     assert nights.roll_back() == "late"
     assert [run.id for run in nights.ledger.runs() if run.rolled_back] == ["next"]
     assert nights.roll_back() == "n13"
+
+
+def test_a_plain_rollback_never_goes_to_a_run_that_0_3_left_unmarked(nights, monkeypatch):
+    monkeypatch.setattr("graphquilt.runs.ledger.SUCCESSION_LENGTH", 3)
+    nights.publish("good", "bad", "next")
+    nights.ledger.catalog.commit(expect={}, put={"succession": b"good next"})
+    for number in range(3):
+        nights.ledger.take_order(f"failed-{number}", "nowhere")
+    assert nights.roll_back() == "good"
 
 
 def rewritten(edges, folder, how):

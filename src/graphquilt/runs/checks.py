@@ -230,11 +230,18 @@ def _lost_growth(tonight: Figures, nights: Sequence[Figures], limits: CheckSetti
         first, last, ours = (night.logs.get(name) for night in (nights[0], nights[-1], tonight))
         if not (first and last and ours) or any(name in night.slid for night in nights[1:]):
             continue
-        if not _keeps_the_rows(last, first) or _keeps_the_rows(ours, first):
+        if not _keeps_the_rows(last, first) or _keeps_the_rows(ours, first) or _is_trimmed(ours, last):
             continue
         if not any(_returns_to(each, tonight, nights[-1], part) for each in nights for part in (None, name)):
             its = {"edges": {relation: count}, "connected": {relation: before.connected.get(relation, {})}}
             yield from _fewer_edges(tonight.census, before.model_copy(update=its), limits)
+
+
+def _is_trimmed(log: Log, earlier: Log) -> bool:
+    """Whether it still has the newer half of the earlier one's rows."""
+    ours = {row for table in (log, *log.tables) for row in table.sample}
+    newer = {row for table in (earlier, *earlier.tables) for row in table.sample[len(table.sample) // 2 :]}
+    return len(newer & ours) > (1 - _FEW_ROWS_GONE) * len(newer)
 
 
 def _keeps_the_rows(log: Log, earlier: Log) -> bool:
@@ -452,8 +459,10 @@ def _lost_nodes(tonight: Figures, nights: Sequence[Figures], limits: CheckSettin
         yield f"the ids of type {_quoted(kind)} have changed between integers and strings"
     sliding = replace(tonight, slid=tonight.census.slides_from(nights[-1].census))
     for relation, by_type in tonight.census.survivors.items():
-        # A relation's rows may simply recur, so its own returns can only make us stricter.
-        views = [_comparable(sliding, nights, relation, part) for part in (None, relation)]
+        # A relation's rows may simply recur, so its own return counts only once, and only against tonight.
+        recurs = len(_telling(nights, None)) - len(_telling(nights, relation)) > 1
+        parts = [None] if recurs else [None, relation]
+        views = [_comparable(sliding, nights, relation, part) for part in parts]
         connected = tonight.census.connected.get(relation, {})
         for kind, survivors in by_type.items():
             least = 0.0

@@ -269,21 +269,12 @@ class Ledger:
         return _ending_with(recorded, current.id) if current else []
 
     def before_current(self) -> RunRecord:
-        found = (self.stored(run_id) for run_id in reversed(self.succession()[:-1]))
-        listed = next((stored.record for stored in found if stored and not stored.record.retired), None)
-        if run := self._dropped_before_current() or listed:
-            return run
+        for run_id in reversed(self.succession()[:-1]):
+            if (stored := self.stored(run_id)) and not stored.record.retired:
+                return stored.record
         raise UsageError(
             "no run that was current before this one is left; `graphquilt runs` lists the others"
         )
-
-    def _dropped_before_current(self) -> RunRecord | None:
-        """A run may still be kept though it was current too long ago for the succession."""
-        current, succession, runs = self.current(), self.succession(), self.runs()
-        after = max((run.order for run in runs if run.id in succession[:-1]), default=0)
-        last = min(current.order - 1 if current else 0, self._begun()[0] - SUCCESSION_LENGTH)
-        dropped = (run for run in reversed(runs) if after < run.order <= last)
-        return next((run for run in dropped if run.is_accepted and not self.is_rejected(run)), None)
 
     def nights(self) -> dict[str, RunFacts]:
         """The facts of the last few runs that were current, by ID. The current one comes last."""
