@@ -317,6 +317,15 @@ def test_a_window_beside_a_log_that_grows_excuses_no_loss_in_that_log(tmp_path):
     assert "edges of relation 'bought' fell" in judge_the_last(tmp_path, nights)
 
 
+@pytest.mark.parametrize("tables", [1, pytest.param(10, marks=KNOWN_ISSUE)])
+def test_a_log_that_grows_may_not_lose_many_rows_though_its_edges_recur(tmp_path, tables):
+    orders = shop_rows(6000, "bought", nodes=20)
+    logs = [orders[: 250 * day] for day in range(20, 24)]
+    logs.append(orders.filter(np.random.default_rng(0).random(6000) < 0.7))
+    nights = ([log.take(np.arange(at, len(log), tables)) for at in range(tables)] for log in logs)
+    assert "edges of relation 'bought' fell" in judge_the_last(tmp_path, nights)
+
+
 def test_a_log_that_has_grown_may_be_trimmed_though_it_keeps_a_very_old_row(tmp_path):
     orders = shop_rows(9000, "bought")
     windows = [*(orders[2500 : 250 * day] for day in range(30, 34)), orders[4250 : 250 * 34]]

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from graphquilt.pipeline.facts import Census, DistinctEdges, Log, Recall, Renamed, Survivors
-from graphquilt.runs.checks import Figures, concerns
+from graphquilt.runs.checks import Figures, _keeps_the_rows, concerns
 from graphquilt.settings import CheckSettings
 
 NODES = {"shopper": 100, "store": 8}
@@ -322,6 +322,11 @@ def test_a_small_relation_that_goes_on_alternating_is_not_judged_by_a_night_from
 
     *earlier, last_night = (run(at, 0.5 if at else 1) for at in range(7))
     assert not concerns(run(7, 0.5), last_night, CheckSettings(), earlier)
+
+
+def test_a_log_without_a_sample_is_compared_by_its_edges_with_one_that_has_one():
+    unsampled = Log(rows=900, start=0, end=9, lenient_end=9, sketch="0102030405")
+    assert _keeps_the_rows(unsampled, unsampled.model_copy(update={"sample": [7001, 7002, 7003]}))
 
 
 def test_in_a_window_that_every_run_moves_one_wrecked_refresh_does_not_excuse_the_next():

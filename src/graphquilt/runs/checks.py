@@ -247,10 +247,13 @@ def _is_trimmed(log: Log, earlier: Log) -> bool:
 def _keeps_the_rows(log: Log, earlier: Log) -> bool:
     """Whether their samples overlap as much as if rows had only been added. Without any, edges must do."""
     ours, theirs = (
-        {row for table in (each, *each.tables) for row in table.sample}
-        or {256 * place + byte for place, byte in enumerate(bytes.fromhex(each.sketch)) if byte}
-        for each in (log, earlier)
+        {row for table in (each, *each.tables) for row in table.sample} for each in (log, earlier)
     )
+    if not (ours and theirs):
+        ours, theirs = (
+            {256 * place + byte for place, byte in enumerate(bytes.fromhex(each.sketch)) if byte}
+            for each in (log, earlier)
+        )
     least = min(earlier.rows / log.rows, 1) - _FEW_ROWS_GONE
     return len(ours & theirs) >= least * max(len(ours), len(theirs))
 
