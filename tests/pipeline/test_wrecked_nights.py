@@ -332,6 +332,18 @@ def test_a_log_that_has_grown_may_be_trimmed_though_it_keeps_a_very_old_row(tmp_
     assert not judge_the_last(tmp_path, ([pa.concat_tables([orders[:1], each])] for each in windows))
 
 
+@pytest.mark.parametrize("rows", [1750, 500], ids=["four tables", "twelve"])
+def test_so_may_one_that_has_a_table_for_each_period(tmp_path, rows):
+    orders = shop_rows(9000, "bought")
+
+    def tables(first, stop):
+        oldest, *others = (orders[at : min(at + rows, stop)] for at in range(first, stop, rows))
+        return [pa.concat_tables([orders[:1], oldest]), *others]
+
+    nights = [*(tables(2500, 250 * day) for day in range(30, 34)), tables(4250, 250 * 34)]
+    assert not judge_the_last(tmp_path, nights)
+
+
 def test_the_neighbours_of_a_wrecks_nodes_may_drift_back_though_their_window_has_moved_far(tmp_path):
     orders = shop_rows(30_000, "bought", a_day=430, nodes=1000)
     views = shop_rows(21_000, "viewed", "visitor", a_day=300)

@@ -9,7 +9,7 @@ import operator
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
-from itertools import pairwise, product, takewhile, zip_longest
+from itertools import dropwhile, pairwise, product, takewhile, zip_longest
 from statistics import median_low
 from typing import Final, Self
 
@@ -238,10 +238,12 @@ def _lost_growth(tonight: Figures, nights: Sequence[Figures], limits: CheckSetti
 
 
 def _is_trimmed(log: Log, earlier: Log) -> bool:
-    """Whether it still has the newer half of the earlier one's rows."""
+    """Whether it keeps the newer half of each table, but for the oldest tables, or no sample could tell."""
     ours = {row for table in (log, *log.tables) for row in table.sample}
-    newer = {row for table in (earlier, *earlier.tables) for row in table.sample[len(table.sample) // 2 :]}
-    return len(newer & ours) > (1 - _FEW_ROWS_GONE) * len(newer)
+    tables = sorted(earlier.tables or [earlier], key=lambda table: table.end)
+    *older, newest = (table.sample[len(table.sample) // 2 :] for table in tables)
+    newer = set(newest).union(*dropwhile(ours.isdisjoint, older))
+    return not ours or len(newer & ours) >= (1 - _FEW_ROWS_GONE) * len(newer)
 
 
 def _keeps_the_rows(log: Log, earlier: Log) -> bool:
