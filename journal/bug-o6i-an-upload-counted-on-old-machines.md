@@ -12,3 +12,6 @@
 
 **Cost.** A handshake with each store for each count. An upload cannot be confirmed while the stores' names do not resolve. It waits a minute for them, and then exits 1.
 At first it did not wait, and then only if no name at all resolved, as two more testers found: `test_copies_are_counted_only_after_a_short_outage_of_dns`.
+
+**Found later,** by yet another tester. That wait was also for the name of a store that had been taken out, and the count then went by the list from before the wait. So blobs were lost if two more were taken out meanwhile.
+It now waits only for the listed stores, and reads the list again afterwards: `test_copies_are_counted_on_the_stores_that_are_listed_after_the_wait_for_dns`.

@@ -301,3 +301,25 @@ def test_copies_are_counted_only_after_a_short_outage_of_dns(
     monkeypatch.setattr(connections, "_look_up", look_up)
     monkeypatch.setattr(Blobs, "secure", lambda *_, **__: failures)
     assert blobs.secure([]) == 0
+
+
+def test_copies_are_counted_on_the_stores_that_are_listed_after_the_wait_for_dns(
+    stores: Stores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The first has been taken out, so its name is not waited for. The second goes during the wait."""
+    blobs = stores.client(timing=Timing(FOREVER, FOREVER, FOREVER))
+    assert not blobs.unreachable(60)
+    listed = dict(blobs._stores.urls)
+    first, second, *others = listed
+    retired = listed.pop(first)
+
+    def look_up(url: str) -> set[str]:
+        assert url != retired
+        listed.pop(second, None)
+        return {"127.0.0.1"}
+
+    blobs._latest = lambda: (dict(listed), {})
+    ref = seal_sections("run", [b"any"]).ref
+    monkeypatch.setattr(connections, "_look_up", look_up)
+    monkeypatch.setattr(Blobs, "secure", lambda *_, **__: set(blobs._ring.order(ref)))
+    assert blobs.secure([]) == set(others)

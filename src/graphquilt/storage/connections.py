@@ -187,9 +187,9 @@ class StoreConnections:
             while self._idle:
                 self._idle.pop().close()
 
-    def await_dns(self) -> None:
-        """Wait for a while if the name of a node that has answered does not resolve."""
-        urls = {url for url, _ in self.peers.copy()}
+    def await_dns(self, wanted: Iterable[str]) -> None:
+        """Wait for a while if one of these URLs has answered, but its name no longer resolves."""
+        urls = {url for url, _ in self.peers.copy()}.intersection(wanted)
         give_up_at = time.monotonic() + _DNS_PATIENCE_SECONDS
         while not all(map(_look_up, urls)) and time.monotonic() < give_up_at:
             time.sleep(1)

@@ -212,10 +212,10 @@ class ReplicatedBlobs(Blobs):
 
     def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
         """A store that has moved or been taken out may still answer, but nobody else will look there."""
+        self._stores.await_dns((self._latest()[0] if self._latest else self._stores.urls).values())
         if self._latest:
             stores, workers = self._latest()
             self.use({**workers, **stores}, Ring(stores, workers))
-        self._stores.await_dns()
         self.reconnect()
         return super().secure(refs, deep=deep)
 
