@@ -139,3 +139,8 @@ def test_a_disk_is_not_superseded_by_one_that_lacks_its_commits() -> None:
     later = [Log(first.entries, 10, 10, frozenset({0}), identity) for identity in (1, 2)]
     assert superseded(first, *later) == ["0"]
     assert superseded(first._replace(committed=20, last=20), *later) == []
+
+
+def test_no_disk_is_left_out_unless_the_rest_are_a_quorum() -> None:
+    in_turn = (Log((Entry(1, 1, 0),), 9 + n, 9 + n, frozenset(range(n)), n) for n in range(3))
+    assert superseded(*in_turn) == []
