@@ -6,8 +6,9 @@
 
 **Cause.** With fewer than four witnesses, every machine must have failed at a task before it is blamed. One that cannot read the input never does.
 
-**Fix.** If most machines, and at least two, have failed at the task, one that cannot reach storage is awaited for a minute only.
+**Fix.** If most machines, and at least two, have found bad input, one that cannot reach storage is awaited for a minute only.
+At first any error counted. A tester then had two workers without the home's mount end a sound run while the third waited for a full disk.
 
-**Test.** `test_most_machines_may_blame_a_task_though_another_cannot_reach_storage`.
+**Test.** `test_most_machines_may_blame_the_input_though_another_cannot_reach_storage`.
 
-**Cost.** Two sick workers of three can fail a run if the third is cut off for a minute. Of only two workers, one that is cut off is still awaited, since the other may be the sick one.
+**Cost.** Two of three workers that both misread the input can fail a run if the third is cut off for a minute. After other errors the third is awaited as before. Of only two workers, one that is cut off is still awaited, since the other may be the sick one.

@@ -90,16 +90,16 @@ def test_bad_input_is_blamed_once_other_machines_agree():
     assert not bench.health.strikes
 
 
-@pytest.mark.parametrize("kind", ["usage", "crash"])
-@pytest.mark.parametrize(("workers", "fails"), [("abc", True), ("ab", False), ("abcde", False)])
-def test_most_machines_may_blame_a_task_though_another_cannot_reach_storage(kind, workers, fails):
+@pytest.mark.parametrize("kind", ["bad input", "usage", "crash"])
+@pytest.mark.parametrize("workers", ["abc", "ab", "abcde"])
+def test_most_machines_may_blame_the_input_though_another_cannot_reach_storage(kind, workers):
     """The last two of them fail at the task, or the last one of two. The rest cannot read its input."""
     bench = Bench(step("x", 1), workers=fleet(workers))
     while not bench.end and bench.now < 2 * blame.SECOND_MACHINE_SECONDS:
         for start in bench.running():
             bench.fail(start, kind if start.worker in workers[1:][-2:] else "unavailable")
         bench.wait(0.5)
-    assert has_failed(bench) == fails
+    assert has_failed(bench) == ((kind, workers) == ("bad input", "abc"))
     assert bench.now >= blame.SECOND_MACHINE_SECONDS
 
 

@@ -378,8 +378,9 @@ class Dispatcher:
             raise error
 
     def _heard(self, trouble: Trouble, now: float) -> Collection[str]:
-        """If most machines have failed at a task, one that cannot reach storage is not awaited for long."""
-        is_most = len(trouble.errors) >= 2 and 2 * len(trouble.errors) > len(self.machines.fit)
+        """If most machines have found bad input, one that cannot reach storage is not awaited for long."""
+        reports = sum(error.kind == "bad input" for error in trouble.errors.values())
+        is_most = reports >= 2 and 2 * reports > len(self.machines.fit)
         has_waited = now - trouble.since >= blame.SECOND_MACHINE_SECONDS
         return trouble.machines if is_most and has_waited else trouble.errors
 
