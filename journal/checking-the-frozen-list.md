@@ -185,6 +185,29 @@ Two of those scenes were repeated after the tester had mended its own script: on
 The known issues still broke P8, P26, P48, P49, P51, P59 and P72. This time nothing checked P14, P15, P36, P40, P61, P63, P65, P68 to P71, P77, P83, P89 or P91, nor the Slurm example.
 At 6c85f7f, 161 of the review's 163 scripts held, and r19 and x7 could not set their scenes.
 
+## After the last fixes
+
+A tester who wrote none of them recorded these, and none was rerun. The plain ones together met all four layouts and every fault of the menu. None lost data or gave a wrong answer.
+
+| Commit | History | Faults | Runs | What broke |
+|---|---|---|---|---|
+| 068a958 | Plain, seed 0 | 20 | 61 | Nothing |
+| 068a958 | Plain, seed 2 | 19 | 54 | **`runs_get_through_one_fault`** (12) |
+| a6eb8ad | Plain, seed 159 | 20 | 59 | **That rule, and `readers_are_served`** (13) |
+| 24ed266 | Plain, seed 81 | 25 | 75 | Nothing |
+| e47c713 | Seeds 1340 and 1342, of 8 minutes and chosen faults, with `blackhole:etcd_leader` | 23 | 66 | Nothing |
+| a044041 | `--old` from 0.3.0, seed 1336 | 10 | 25 | Nothing |
+| 935fc35 | `--harsh`, seed 1329 | 7 | 30 | Nothing |
+| 068a958, 935fc35 | tests/faults: a bucket with `--nightly`, seeds 1331 and 1337 | 18 | 18 | Nothing |
+| 068a958, a6eb8ad | tests/faults: Ray, a folder and Dask; seeds 1332 to 1334 | 64 | 33 | Nothing |
+| aaf25e6, fa565b3 | `nights.py`, seeds 1335 and 1338 | | 94 | Nothing |
+
+12. That was [h6](bug-h6-bad-input-waited-for-a-worker-that-was-cut-off.md), which 0.3.0 has too. After its fix a developer recorded seed 2 again, at 935fc35, and it held through 23 faults and 63 runs.
+    fa565b3 then narrowed that fix. The bug's own script held on it, but no history of a cluster was recorded.
+13. Three machines held every role, and one did not return from a power cut. That is a known issue: the other two waited until it was back.
+
+At 935fc35, 55 of the review's 56 scripts of the driver, the runs and the inputs held, and r19 could not set its scene.
+
 ## What changed in the checkers
 
 - **One rule follows a change of the interface.** A `run` may exit with 3 and leave no export if it says that its run was rolled back, and a rollback to an earlier run can have left it.
