@@ -1,0 +1,30 @@
+"""A mark says how far a catalog member has answered. Its own disk has it, and so have its witnesses'."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from graphquilt.settings import Frozen
+from graphquilt.storage.head import Head
+
+
+class Mark(Frozen):
+    member: str
+    epoch: str
+    head: Head = Head()
+    count: int = 0
+    """It grows with each mark of one disk, also if the head stays."""
+
+    def follows(self, earlier: "Mark") -> bool:
+        """Whether a member that has not gone back in time could have left this mark after that one."""
+        if self.head == earlier.head:
+            return self.count >= earlier.count
+        return self.head.includes(earlier.head)
+
+
+def highest_head(marks: Iterable[Mark]) -> Head:
+    """The head that includes whatever these marks of one epoch may have confirmed.
+
+    Of two heads with one number, only that which more members have marked can be confirmed.
+    """
+    members = Counter(head for _, head in {(mark.member, mark.head) for mark in marks})
+    return max(members, key=lambda head: (head.number, members[head]), default=Head())
