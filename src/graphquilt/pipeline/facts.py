@@ -4,7 +4,7 @@ import hashlib
 import math
 from collections.abc import Mapping
 from itertools import pairwise
-from typing import Self, TypeVar
+from typing import NamedTuple, Self, TypeVar
 
 from pydantic import Field
 from pydantic_core import to_json
@@ -309,6 +309,18 @@ class Forecast(Recall):
     by_relation: dict[str, Recall]
 
 
+class DayHits(NamedTuple):
+    """The scored edges of one relation whose first row has this day, or one before the next in their list."""
+
+    day: int | None
+    """Since the epoch. It is None for the edges that have no time."""
+    edges: int
+    hits: int
+    returning_edges: int
+    """Those between nodes that had edges in the run before. That is all of them if there was no such run."""
+    returning_hits: int
+
+
 class Holdout(Recall, Facts):
     """The facts of the step "score": how well the run recommends."""
 
@@ -327,6 +339,10 @@ class Holdout(Recall, Facts):
     by_target_degree: dict[str, Recall] = Field(default_factory=dict)
     by_seam: dict[str, Recall] = Field(default_factory=dict)
     """Edges "within" one partition, and "across" two."""
+    by_day: dict[str, list[DayHits]] = Field(default_factory=dict)
+    """By relation, for `runs.recall` to compare two runs by. Versions up to 0.4 did not count these."""
+    rows: int = 0
+    """Of the whole input, likewise."""
 
     @property
     def breakdowns(self) -> dict[str, dict[str, Recall]]:

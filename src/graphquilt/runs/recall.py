@@ -1,0 +1,88 @@
+"""Whether a run recommends worse than the one that it would replace, on the edges that both can be asked.
+
+A run's own recall is a mean over whatever its graph holds. So it also moves when a market or a relation
+joins, or when an unusual day enters or leaves a window, and none of those is a fault.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from graphquilt.pipeline.facts import DayHits, Holdout, Recall
+
+_FEWEST_EDGES = 100
+_STANDARD_ERRORS = 3
+
+
+class _Hits(NamedTuple):
+    edges: int
+    hits: int
+
+
+def lower_recall(tonight: Holdout, before: Holdout, max_loss: float) -> Iterator[str]:
+    """The fall must be both large enough to matter and too large to be sampling noise."""
+    ours, theirs = _like_with_like(tonight, before)
+    if min(ours.edges, theirs.edges) < _FEWEST_EDGES:
+        return
+    now = ours.recall or 0
+    then = theirs.recall or 0
+    noise = _STANDARD_ERRORS * math.hypot(ours.standard_error or 0, theirs.standard_error or 0)
+    tolerated = then * (1 - (1 - max_loss) * _share_left_by_expiry(tonight, before))
+    if then - now > (allowed := max(tolerated, noise)):
+        yield (
+            f"recall on held-out edges fell from {then:.3f} to {now:.3f} (a fall of {allowed:.3f} is allowed)"
+        )
+
+
+def _like_with_like(tonight: Holdout, before: Holdout) -> tuple[Recall, Recall]:
+    """Both recalls on the relations, the nodes and the days that both runs have."""
+    if not (tonight.by_day and before.by_day):
+        return tonight, before
+    ours = []
+    theirs = []
+    for relation in sorted(tonight.by_day.keys() & before.by_day.keys()):
+        now, then = _common_days(tonight.by_day[relation], before.by_day[relation])
+        ours.append(_Hits(sum(day.returning_edges for day in now), sum(day.returning_hits for day in now)))
+        theirs.append(_Hits(sum(day.edges for day in then), sum(day.hits for day in then)))
+    weights = [min(one.edges, other.edges) for one, other in zip(ours, theirs, strict=True)]
+    return _pooled(ours, weights), _pooled(theirs, weights)
+
+
+def _common_days(now: list[DayHits], then: list[DayHits]) -> tuple[list[DayHits], list[DayHits]]:
+    """If they have none, as when each night dates all its rows anew, then all the days are compared."""
+    if not (_days(now) and _days(then)):
+        return now, then
+    first = max(min(_days(now)), min(_days(then)))
+    last = min(max(_days(now)), max(_days(then)))
+    if first > last:
+        return now, then
+    return (
+        [each for each in now if each.day is None or first <= each.day <= last],
+        [each for each in then if each.day is None or first <= each.day <= last],
+    )
+
+
+def _days(counts: list[DayHits]) -> list[int]:
+    return [each.day for each in counts if each.day is not None]
+
+
+def _pooled(relations: Sequence[_Hits], weights: Sequence[int]) -> Recall:
+    """Each relation weighs the same on both nights, however much it has grown."""
+    recall = 0.0
+    variance = 0.0
+    for (edges, hits), weight in zip(relations, weights, strict=True):
+        if weight:
+            share = weight / sum(weights)
+            rate = hits / edges
+            recall += share * rate
+            variance += share * share * rate * (1 - rate) / edges
+    return Recall(edges=sum(weights), recall=recall, standard_error=math.sqrt(variance))
+
+
+def _share_left_by_expiry(tonight: Holdout, before: Holdout) -> float:
+    """A window that has lost a peak day has less to learn from, so its recall may fall as its rows did."""
+    has_moved = any(
+        min(_days(now), default=0) > min(_days(before.by_day.get(relation, [])), default=math.inf)
+        for relation, now in tonight.by_day.items()
+    )
+    return min(tonight.rows / before.rows, 1) if has_moved else 1
