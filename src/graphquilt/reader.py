@@ -261,7 +261,7 @@ class Run:
     def vectors(self, type: str, ids: Ids) -> F32:
         """The nodes' unit vectors, of shape (len(ids), 128). An unknown id raises `UnknownNodeError`.
 
-        They are float32, but were stored with 8 bits a number.
+        They are float32, but were stored with 8 bits a number. That of a node without edges is random.
 
         >>> run.vectors("product", [17, 42])
         """
@@ -297,7 +297,7 @@ class Run:
         located = lookup.find(self._lookup_blobs, self.manifest, Keys.of(types, asked.drop_null()), formula)
         there = located.rows >= 0
         known[np.flatnonzero(known)[~there]] = False
-        return known, lookup.Located._make(column[there] for column in located)
+        return known, located.where(there)
 
     def _locate_all(self, type: str, ids: Ids, formula: BiasFormula | None = None) -> lookup.Located:
         ids = listed(ids)
@@ -369,6 +369,7 @@ class Run:
 
         A target's score is the source's query (see `queries`) times its vector, plus its bias. A run does not
         keep the edges, so what a source has already bought is left out only if `exclude` lists it.
+        A node without edges is never offered. As a source it gets the targets with the highest bias.
 
         >>> run.recommend("shopper", [1, 2], among="product", exclude=[[17], []]).to_pandas()
 
@@ -399,10 +400,12 @@ class Run:
         """What `recommend` multiplies the targets' vectors by, for each of these sources.
 
         If edges have times, this is the source's vector turned towards its latest targets, in any relation.
-        Otherwise it is just the vector.
+        Otherwise it is just the vector. It is zero for a source without edges, whose vector means nothing.
         """
-        self._formula(relation)  # Every relation has the same queries, but an unknown one is a mistake.
-        return self._locate_all(type, ids).vectors(self._lookup_blobs, self.manifest.query_tables)
+        located = self._locate_all(type, ids, self._formula(relation))
+        queries = located.vectors(self._lookup_blobs, self.manifest.query_tables)
+        queries[~located.has_edges] = 0
+        return queries
 
     @overload
     def similar(
@@ -420,6 +423,7 @@ class Run:
         """The k other nodes that have the highest cosine with a node, by default among its own type.
 
         One id gives one list, and a list of ids gives a list for each. Popularity plays no part.
+        A node without edges is like no other, so it is in no list, and its own is empty.
 
         >>> run.similar("product", 17, among="term")
         >>> run.similar("product", [17, 42]).to_pandas()
@@ -427,11 +431,14 @@ class Run:
         if isinstance(ids, str) or not isinstance(ids, Iterable):
             return self.similar(type, [ids], among, k, exact=exact)[0]
         ids = listed(ids)
-        vectors = self.vectors(type, ids)
+        located = self._locate_all(type, ids, self._formula(None))
+        vectors = located.where(located.has_edges).vectors(self._lookup_blobs, self.manifest.vector_tables)
         sources = plain_ids(self.kind(type), ids)
         search = Search(type=among or type, k=k, exact=exact)
-        excluded = [{source} if search.type == type else set() for source in sources]
-        return Rankings(sources, self._search(search, vectors, excluded))
+        asked = compress(sources, located.has_edges)
+        excluded = [{source} if search.type == type else set() for source in asked]
+        found = iter(self._search(search, vectors, excluded))
+        return Rankings(sources, (next(found) if has_edges else [] for has_edges in located.has_edges))
 
     def nearest(
         self,
@@ -449,6 +456,7 @@ class Run:
         """For each of any vectors, the k nodes of the type `among` that have the highest cosine, best first.
 
         `with_bias` ranks as `recommend` does, by the cosine plus each node's bias. So does a `relation`.
+        Nodes without edges are left out.
         """
         given = np.array(vectors, np.float64, order="C", ndmin=2)
         if given.shape[1:] != (DIMENSION,) or not np.isfinite(given).all():
@@ -480,7 +488,7 @@ class Run:
             every_id = (batch["id"] for batch in self.scan(kind.name))
             return search.best(queries, excluded, (self._candidates(kind, ids, formula) for ids in every_id))
         cells = self._index(kind, search.relation)
-        if search.exact or kind.nodes <= index.SMALL_TYPE:
+        if search.exact or cells.is_small:
             return search.best(queries, excluded, cells.everything())
         rankings = {}
         for row, (query, left_out) in enumerate(zip(queries, excluded, strict=True)):
@@ -500,11 +508,13 @@ class Run:
         return found
 
     def _candidates(self, kind: NodeType, ids: Ids, formula: BiasFormula) -> Candidates:
-        """Those of these nodes that the run has."""
+        """Those of these nodes that the run has, with any edge."""
         distinct = list(dict.fromkeys(plain_ids(kind, ids)))
         known, located = self._locate(kind.name, distinct, formula)
+        kept = np.array(distinct, object)[known][located.has_edges]
+        located = located.where(located.has_edges)
         return Candidates(
-            ids=np.array(distinct, object)[known],
+            ids=kept,
             codes=located.codes(self.blobs, self.manifest.vector_tables),
             biases=located.biases,
             degrees=located.degrees,
@@ -513,7 +523,8 @@ class Run:
     def fold_in(self, edges: Iterable[tuple[str, Id] | tuple[str, Id, float]]) -> F32:
         """Make a vector for a node that is newer than the run, as the weighted mean of its neighbours'.
 
-        Each edge is a neighbour's type and id, and optionally a weight. Unknown neighbours are ignored.
+        Each edge is a neighbour's type and id, and optionally a weight. Neighbours that are unknown, or have
+        no edges in the run, are ignored.
 
         >>> run.fold_in([("product", 17), ("product", 42, 5.0), ("term", "boots")])
         """
@@ -526,11 +537,11 @@ class Run:
             if not (np.isfinite(weights) & (weights >= 0)).all():
                 raise UsageError(f"the weights of edges to {type} must be finite and not negative")
             found = self.find(type, [id for id, _ in pairs])
-            known_weights.append(weights[found.known])
-            vectors.append(found.vectors)
+            known_weights.append(weights[found.known][found.degrees > 0])
+            vectors.append(found.vectors[found.degrees > 0])
         total = _near_one(np.concatenate(known_weights)) @ np.concatenate(vectors)
         if not total.any():
-            raise UnknownNodeError(f"no edge with any weight leads to a node that run {self.id} has")
+            raise UnknownNodeError(f"no edge with any weight leads to a node that has edges in run {self.id}")
         return (total / np.linalg.norm(total)).astype(np.float32)
 
     def _formula(self, relation: str | None) -> BiasFormula:

@@ -23,6 +23,7 @@ def run(tmp_path):
 
 def by_brute_force(run, query, among, k):
     ids = NODES[among][0]
+    ids = np.array(ids, object)[run.degrees(among, ids) > 0].tolist()
     return [ids[at] for at in np.argsort(-(run.vectors(among, ids) @ query))[:k]]
 
 
@@ -47,7 +48,8 @@ def test_the_bias_acts_inside_the_search(run, monkeypatch, how):
     cosines = queries @ run.vectors("product", products).T
     for ranking in ({"relation": "bought"}, {}, {"with_bias": True}, {"relation": "viewed"}):
         relation = ranking.get("relation")
-        scores = cosines + bias_of(products, relation) if ranking else cosines
+        scores = cosines + bias_of(products, relation) if ranking else cosines.copy()
+        scores[:, degree_of(products) == 0] = -np.inf
         results = run.nearest(queries, "product", exact=how == "by a scan", **ranking)
         _, ids, *found = np.array(results, object).transpose(2, 0, 1)
         ids, rows = ids.astype(int), np.arange(len(queries))[:, None]

@@ -107,7 +107,11 @@ def similar(
 ) -> None:
     """List the nodes that are most like each node, however popular they are."""
     with graphquilt.open(home.location, run_id) as run:
-        rankings = run.similar(type, _parsed(run.kind(type), ids), among=among, k=k, exact=exact)
+        sources = _parsed(run.kind(type), ids)
+        rankings = run.similar(type, sources, among=among, k=k, exact=exact)
+        for source, degree in zip(sources, run.degrees(type, sources), strict=True):
+            if not degree:
+                echo(f"warning: {type} {source} has no edges, so no node is like it", err=True)
     _print(rankings, as_json=as_json)
 
 

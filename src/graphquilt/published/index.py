@@ -33,7 +33,10 @@ _CACHED_NODES: Final = 4_000_000
 
 
 class TypeIndex:
-    """The cells of one type, with the biases of one relation. Threads may share it."""
+    """The cells of one type, with the biases of one relation. Threads may share it.
+
+    It gives only the nodes that have edges. The cells of versions up to 0.4 hold the others too.
+    """
 
     def __init__(self, blobs: Blobs, manifest: Manifest, kind: NodeType, relation: str | None) -> None:
         assert manifest.directory
@@ -43,13 +46,18 @@ class TypeIndex:
         self._formula = BiasFormula.of(manifest, relation)
         sections = blobs.read_sections([(manifest.directory, manifest.types.index(kind))])
         self._directory = unpack_sections(Directory, sections).rows
+        self._size = int(self._directory.sizes.sum())
         self._cache: dict[int, Candidates] = {}
         self._cached_nodes = 0
         self._most_cached: float = _CACHED_NODES
 
+    @property
+    def is_small(self) -> bool:
+        return self._size <= SMALL_TYPE
+
     def everything(self) -> Iterable[Candidates]:
         """All the nodes, a block at a time. A small type is one block, which stays in memory."""
-        return self._in_memory if self._kind.nodes <= SMALL_TYPE else map(self._read, self._blocks())
+        return self._in_memory if self.is_small else self._read_blocks()
 
     def everything_cached(self) -> Iterator[Candidates]:
         """Like `everything`, for a search that may be one of many."""
@@ -69,7 +77,7 @@ class TypeIndex:
         enough = max(
             FEWEST_CANDIDATES,
             FEWEST_CELLS * sizes.mean(),
-            SMALLEST_SHARE * self._kind.nodes,
+            SMALLEST_SHARE * self._size,
             CANDIDATES_PER_RESULT * (k + excluded),
         )
         watched = max(_FEWEST_WATCHED, _WATCHED_PER_RESULT * k) + excluded
@@ -77,11 +85,11 @@ class TypeIndex:
         best: list[Candidates] = []
         scores = np.empty(0, np.float32)
         start, end = 0.0, enough / 2
-        while start <= max(enough / 2, _LARGEST_SHARE * self._kind.nodes):
+        while start <= max(enough / 2, _LARGEST_SHARE * self._size):
             bar = scores.min() if len(scores) == watched else -np.inf
             cells = np.sort(order[(start <= before) & (before < end)])
             # A round is empty if all has been read, or if one huge cell spans it, which shows nothing.
-            is_settled = start > before[-1] or (start > 0 and len(cells) > 0)
+            is_settled = start > before[-1] or (len(scores) == watched and len(cells) > 0)
             for block in self._in_blocks(cells):
                 nodes = Candidates.joined(self._cached(block))
                 [found] = dot_products(query[None], nodes.codes)
@@ -100,7 +108,7 @@ class TypeIndex:
 
     def preload(self) -> None:
         """Keep every cell in memory, however many there are."""
-        if self._kind.nodes <= SMALL_TYPE:
+        if self.is_small:
             self.everything()
         else:
             self._most_cached = np.inf
@@ -109,7 +117,10 @@ class TypeIndex:
 
     @cached_property
     def _in_memory(self) -> list[Candidates]:
-        return [self._read(block) for block in self._blocks()]
+        return list(self._read_blocks())
+
+    def _read_blocks(self) -> Iterator[Candidates]:
+        return (self._read(block)[0] for block in self._blocks())
 
     def _blocks(self) -> list[I64]:
         return self._in_blocks(np.arange(len(self._directory.sizes)))
@@ -125,19 +136,23 @@ class TypeIndex:
             self._cached_nodes = 0
         cache = self._cache  # Another thread may replace it meanwhile.
         if missing := [cell for cell in cells.tolist() if cell not in cache]:
-            nodes = self._read(np.array(missing))
-            bounds = bounds_of(self._directory.sizes[missing]).tolist()
+            nodes, bounds = self._read(np.array(missing))
             cache.update(zip(missing, map(nodes.slice, bounds, bounds[1:]), strict=True))
             self._cached_nodes += bounds[-1]
         return [cache[cell] for cell in cells.tolist()]
 
-    def _read(self, cells: I64) -> Candidates:
+    def _read(self, cells: I64) -> tuple[Candidates, list[int]]:
+        """Their nodes, and the bounds of each cell's."""
         parts = [self._parts[partition] for partition in self._directory.partitions[cells].tolist()]
         wanted = list(zip(parts, self._directory.sections[cells].tolist(), strict=True))
         nodes = unpack_sections(CellNodes, self.blobs.read_sections(wanted)).rows
-        return Candidates(
+        kept = np.flatnonzero(nodes.relation_counts)
+        if len(kept) < len(nodes.types):
+            nodes = nodes.take(kept)
+        candidates = Candidates(
             ids=nodes.keys.ids(textual=self._kind.textual).to_numpy(zero_copy_only=False),
             codes=nodes.codes,
             biases=nodes.biases(self._formula),
             degrees=nodes.degrees.of(self._formula.relation),
         )
+        return candidates, np.searchsorted(kept, bounds_of(self._directory.sizes[cells])).tolist()

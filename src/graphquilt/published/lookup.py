@@ -1,12 +1,12 @@
 """Reading a few nodes of a published run by key. `published.scan` reads whole shards."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
 from graphquilt.dataflow.transport import Lookup
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.grouping import distinct, paired
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.quantization import Codes8
@@ -29,8 +29,13 @@ class Located(NamedTuple):
     rows: I32
     partitions: I32
     biases: F32
-    """These and the degrees are zero unless `find` was given a formula."""
+    """These and the fields below are zero unless `find` was given a formula."""
     degrees: I64
+    has_edges: Mask
+    """In any relation. Otherwise nothing is known of the node, and its vector is random."""
+
+    def where(self, kept: Mask) -> Self:
+        return self._make(column[kept] for column in self)
 
     def vectors(self, blobs: Blobs, tables: Sequence[BlobRef]) -> F32:
         return published_vectors(self.codes(blobs, tables))
@@ -55,6 +60,7 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
         partitions=np.zeros(len(keys), np.int32),
         biases=np.zeros(len(keys), np.float32),
         degrees=np.zeros(len(keys), np.int64),
+        has_edges=np.zeros(len(keys), np.bool_),
     )
     for start in range(0, len(wanted), _BUCKETS_AT_ONCE):
         some = wanted[start : start + _BUCKETS_AT_ONCE]
@@ -66,7 +72,8 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
         located.rows[asked] = entries.rows[hits]
         located.partitions[asked] = entries.partitions[hits]
         if formula:
-            biases, degrees = formula.read(blobs, some)
+            biases, degrees = formula.read_by_relation(blobs, some)
             located.biases[asked] = biases[hits]
-            located.degrees[asked] = degrees[hits]
+            located.degrees[asked] = degrees.of(formula.relation)[hits]
+            located.has_edges[asked] = degrees.relation_counts[hits] > 0
     return located

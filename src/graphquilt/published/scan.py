@@ -9,6 +9,7 @@ import pyarrow as pa
 from graphquilt.errors import UsageError, brief
 from graphquilt.kernels.columns import F32, I64
 from graphquilt.method.bias import Ranking
+from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.published.format import (
     Manifest,
@@ -42,14 +43,19 @@ class BiasFormula(NamedTuple):
 
     def read(self, blobs: Blobs, buckets: Sequence[tuple[Shard, int]]) -> tuple[F32, I64]:
         """The bias and the degree of every node in these buckets."""
+        biases, by_relation = self.read_by_relation(blobs, buckets)
+        return biases, by_relation.of(self.relation)
+
+    def read_by_relation(self, blobs: Blobs, buckets: Sequence[tuple[Shard, int]]) -> tuple[F32, Degrees]:
+        """The same, with the degrees in every relation."""
         base_bias, by_relation = read_degrees(blobs, [(shard.degrees, bucket) for shard, bucket in buckets])
         degrees = by_relation.of(self.relation)
         popularity = POPULARITY_SCALE * degrees
         if recent := [(shard.popularity, bucket) for shard, bucket in buckets if shard.popularity]:
-            _, by_relation = read_degrees(blobs, recent)
-            popularity = by_relation.of(self.relation)
+            _, weighed = read_degrees(blobs, recent)
+            popularity = weighed.of(self.relation)
         biases = self.ranking.biases(self.name, popularity=popularity, degrees=degrees, base_bias=base_bias)
-        return biases, degrees
+        return biases, by_relation
 
 
 def schema(*, textual: bool, has_queries: bool, precision: str = "float32") -> pa.Schema:
