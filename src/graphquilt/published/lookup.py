@@ -35,7 +35,7 @@ class Located(NamedTuple):
     """In any relation. Otherwise nothing is known of the node, and its vector is random."""
 
     def where(self, kept: Mask) -> Self:
-        return self._make(column[kept] for column in self)
+        return type(self)._make(column[kept] for column in self)
 
     def vectors(self, blobs: Blobs, tables: Sequence[BlobRef]) -> F32:
         return published_vectors(self.codes(blobs, tables))
