@@ -40,3 +40,25 @@ of that comes from tastes and how much from popularity.
 
 **Cost.** The generator replays every night, so its time grows with `--night`. At 4 M edges night 0 takes 3.7 CPU
 seconds and night 30 takes 11, against 7 without drift.
+
+## Honest nights
+
+**Problem.** A node that took over a slot also took over the edges that pointed at it, with their old times. To a check that compares rows, that
+is a rewritten past: 15 of 15 dated nights were held by its prototype, and 4 of 15 undated ones, for ids that had exactly another's neighbours.
+
+**Options.** Dropping the edges of a product that leaves would have left every newcomer nearly bare, and changed what the quality floors measure.
+Letting every edge propose a new target each night keeps the degrees, but costs a draw for each edge and night. We hand the edge to another source of the same
+niche instead, which keeps the newcomer's degree and taste at the cost of one hash. A row is now dated no earlier than the arrival of either end, or the move that changed it.
+
+**Cost.** The new sources count as changed nodes, so only 68.1% of nodes kept their edges over a night. Redrawing 1.8% of the nodes, not 2.5%, gave 69.8%, and 1.6% passes the
+70% that the tests ask for. Night 0 keeps its edges. Its times moved back a year, since later nights lay ahead of the clock.
+
+## The lake
+
+The graph of a night is a state, in which old rows vanish at any age. Real input is a log, so `--lake` draws events instead, from the same market on the event's own day.
+A file's name decides its bytes, so going to another moment is a difference of two lists, and needs no record of what was written. The price is that a rewritten file gets a new name.
+
+- **Small shoppers.** With a quarter of the shoppers as regulars, the median shopper had 5 events, since regulars who leave add ids. With 12% it has 3 or fewer.
+- **The erasure** takes planted shoppers, whose three files are known. Erasing ordinary ones would need every file drawn again to find them.
+- **Labels** must name exactly the nodes that have rows, which takes a pass over the window. So they are written only on request, and deleted when the lake changes.
+- **Threads.** Sixteen threads on a lake of 1 M rows spent 18 s in the kernel and 13 s computing. There is now at most one for each million rows.

@@ -176,3 +176,25 @@ def test_a_graph_is_never_overwritten(tmp_path):
     write_graph(tmp_path, Recipe(edges=1000))
     with pytest.raises(UsageError, match="already holds a graph"):
         write_graph(tmp_path, Recipe(edges=1000))
+
+
+@pytest.mark.parametrize("night", [1, 12])
+def test_a_night_adds_no_row_to_the_past(tmp_path, night):
+    def rows(night):
+        write_graph(tmp_path / str(night), Recipe(edges=100_000, night=night, times=True))
+        return Counter(zip(*pq.read_table(tmp_path / str(night) / "edges").to_pydict().values(), strict=True))
+
+    before, after = rows(night - 1), rows(night)
+    assert min(row[-1] for row in after - before) >= max(row[-1] for row in before)
+
+
+def test_a_new_product_does_not_take_over_the_neighbours_of_one_that_left(tmp_path, market):
+    after = Graph(tmp_path, edges=200_000, night=3)
+
+    def products(graph, other):
+        only = (node for node in graph.nodes if node[0] == "product" and node not in other.labels)
+        return [set(graph.neighbours[node]) for node in only if len(set(graph.neighbours[node])) >= 10]
+
+    left, new = products(market, after), products(after, market)
+    assert len(new) > 10
+    assert np.mean([max(len(one & other) for other in left) / len(one) for one in new]) < 0.3

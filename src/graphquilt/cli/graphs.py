@@ -23,6 +23,8 @@ def synth(
     edges: Annotated[float, Option(help="About how many, such as 300e6.")] = 2e6,
     seed: int = 0,
     night: Annotated[int, Option(help="The same market after so many nights of change.")] = 0,
+    lake: Annotated[bool, Option("--lake", help="Keep 30 days of events in files by date and hour.")] = False,
+    hour: Annotated[int, Option(help="With --lake: so many hours after that night.")] = 0,
     hub_share: Annotated[float, Option(help="The share of all edges that one node has.")] = 0.1,
     hub_type: Annotated[str, Option(help="shopper, product, term or seller.")] = "product",
     hub_end: Annotated[str, Option(help="src or dst.")] = "dst",
@@ -35,7 +37,7 @@ def synth(
     # needs the edges. Give it to score a graph that is in the stores. See
     # journal/plainer-kernels-and-readers.md.
     only_truth: Annotated[
-        bool, Option("--only-truth", help="Write truth/ alone, for a stored graph.")
+        bool, Option("--only-truth", help="Write truth/ alone, for a stored graph or a lake.")
     ] = False,
     home: OptionalHome = None,
     part: Annotated[str, Option(help="With store://NAME: make only part I/N, counting from 0.")] = "0/1",
@@ -43,7 +45,14 @@ def synth(
 ) -> None:
     """Generate a retail graph with planted communities, a hub and fraud rings."""
     from graphquilt.inputs.stored import is_stored
-    from graphquilt.tools.synth import Recipe, store_part, write_graph, write_truth
+    from graphquilt.tools.synth import (
+        Recipe,
+        store_part,
+        write_graph,
+        write_lake,
+        write_lake_truth,
+        write_truth,
+    )
 
     recipe = validated(
         Recipe,
@@ -62,9 +71,17 @@ def synth(
     )
 
     index, of = _parse_part(part)
-    if not is_stored(out):
-        if of > 1:
-            raise UsageError("--part is for store://NAME; a folder is written whole")
+    if of > 1 and not is_stored(out):
+        raise UsageError("--part is for store://NAME; a folder is written whole")
+    if hour and not lake:
+        raise UsageError("--hour is for --lake")
+    if lake and not only_truth:
+        changed = write_lake(out, recipe, hour, threads)
+        echo(f"{out}: {changed.files:,} files, {changed.added:,} added and {changed.dropped:,} dropped")
+        return
+    if lake:
+        written = write_lake_truth(out, recipe, hour, threads)
+    elif not is_stored(out):
         written = (write_truth if only_truth else write_graph)(out, recipe, threads)
     elif not home or only_truth:
         raise UsageError(f"{out} needs --home, and holds no truth")

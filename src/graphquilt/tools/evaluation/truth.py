@@ -72,7 +72,8 @@ class Truth:
         file = self._folder / f"{name}.parquet"
         if not file.is_file():
             raise BadInputError(
-                f"{file}: no such file; `graphquilt synth` makes a graph with its truth. "
+                f"{file}: no such file; `graphquilt synth` makes a graph with its truth, "
+                "and a lake's with --only-truth. "
                 "For the scores that every run gives itself, use `graphquilt status`"
             )
         with as_bad_input(str(file)):

@@ -13,7 +13,7 @@ from graphquilt.tools.synth.recipe import NodeType
 
 TURNOVER: Final[dict[NodeType, float]] = {"shopper": 0.01, "product": 0.003, "term": 0.003, "seller": 0.003}
 """A node leaves the market, and a new one takes its slot."""
-RESAMPLE_RATE: Final = 0.025
+RESAMPLE_RATE: Final = 0.016
 """A node has half of its edges drawn again."""
 NICHE_MOVE_RATE: Final = 0.007
 """A shopper takes up a random niche of its community. The edges that followed from its old taste change."""

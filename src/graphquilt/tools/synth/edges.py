@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from graphquilt.inputs.values import repeated
 from graphquilt.tools.synth.drift import RESAMPLE_RATE
@@ -16,9 +17,10 @@ from graphquilt.tools.synth.recipe import NodeType
 EDGES_PER_CHUNK = 1_000_000
 HELD_OUT = 200_000
 """About this many edges are held out for scoring, but no more than 2% of a small graph."""
-_REQUIRED_COLUMNS = ["src_type", "src", "relation", "dst_type", "dst"]
+REQUIRED_COLUMNS: Final = ["src_type", "src", "relation", "dst_type", "dst"]
 _MOST_EDGES_OF_A_NODE = 2**32
-_NIGHT_ZERO = np.datetime64("2027-01-01", "s")
+NIGHT_ZERO: Final = np.datetime64("2026-01-01", "s")
+"""When night 0 ends. It lies in the past, because a run distrusts times that are ahead of the clock."""
 _DAYS_BEFORE_NIGHT_ZERO = 180
 
 
@@ -60,7 +62,8 @@ def chunks(market: Market) -> list[Chunk]:
 def draw(market: Market, chunk: Chunk) -> tuple[pa.Table, pa.Table]:
     """Return the chunk's edges for the input, and the edges that are held out of it for scoring."""
     kept, held_out = zip(*(_ordinary(market, relation, chunk) for relation in RELATIONS), strict=True)
-    return table_of([*kept, *_rings(market, chunk), _hub(market, chunk)]), table_of(held_out)
+    planted = [*ring_edges(market, chunk.share(market.rings)), _hub(market, chunk)]
+    return table_of([*kept, *planted]), table_of(held_out)
 
 
 def table_of(batches: Iterable[pa.RecordBatch]) -> pa.Table:
@@ -68,7 +71,7 @@ def table_of(batches: Iterable[pa.RecordBatch]) -> pa.Table:
     return pa.Table.from_batches(batches).unify_dictionaries()
 
 
-def _edges(
+def edges_between(
     relation: str,
     source: Population,
     target: Population,
@@ -77,7 +80,7 @@ def _edges(
     weights: Ints | int = 1,
     nights: Ints | int = 0,
 ) -> pa.RecordBatch:
-    """The edges between these slots, each of which was drawn on one of the `nights`."""
+    """The edges between these slots. Each dates from one of the `nights`, or from when an end arrived."""
     recipe = source.recipe
     rows = len(src)
     columns = {
@@ -90,11 +93,47 @@ def _edges(
     if recipe.weights:
         columns["weight"] = np.full(rows, weights, np.float32)
     if recipe.times:
+        nights = np.maximum(nights, np.maximum(source.arrival(src), target.arrival(dst)))
         # Those of night 0 are spread over the months before it, and the others over their own day.
         pairs = KeyedRandom.of(recipe.seed, relation, src).fork("target", dst)
         days = nights - pairs.uniform("time") * np.where(nights, 1, _DAYS_BEFORE_NIGHT_ZERO)
-        columns["time"] = _NIGHT_ZERO + (days * 86_400).astype("timedelta64[s]")
+        columns["time"] = NIGHT_ZERO + (days * 86_400).astype("timedelta64[s]")
     return pa.record_batch(columns)
+
+
+class Aimed(NamedTuple):
+    scope: Ints
+    dst: Ints
+    weights: Ints
+
+
+def aim(
+    market: Market, relation: Relation, slots: Ints, owner: Ints, random: KeyedRandom, nights: Ints
+) -> Aimed:
+    """Draw a target for each edge, whose source is `slots[owner]`, by the popularity of its night."""
+    source = market[relation.source]
+    target = market[relation.target]
+    taste_slots = source.history(slots).taste_slots
+    scope = np.searchsorted(SCOPE_THRESHOLDS, random.uniform("reach"))
+    own = source.community(taste_slots)
+    own_taste = source.taste(taste_slots, own)[owner] + 0.12 * (random.uniform("whim") - 0.5)
+    taste = np.where(scope == NICHE, own_taste, random.uniform("taste"))
+    second = _nodes(source, slots).below("second interest", market.communities)
+    community = _community(market, scope, own=own[owner], second=second[owner], random=random)
+    dst = target.pick(community, taste, random, nights)
+    dst[scope == BESTSELLER] = target.bestseller(random[scope == BESTSELLER], nights[scope == BESTSELLER])
+    # People come back to what they like best, so a weight says something about an edge.
+    return Aimed(scope, dst, weights=1 + random.zipf("visits", np.where(scope == NICHE, 4, 2)))
+
+
+def is_held_out(market: Market, relation: Relation, src: Ints, dst: Ints) -> NDArray[np.bool_]:
+    """Only the pair of ends decides, so a held-out pair is not in the input under any relation."""
+    pairs = KeyedRandom.of(market.recipe.seed, relation.source, src).fork(relation.target, dst)
+    return pairs.uniform("held out") < min(0.02, HELD_OUT / market.recipe.edges)
+
+
+def _nodes(population: Population, slots: Ints) -> KeyedRandom:
+    return KeyedRandom.of(population.recipe.seed, f"{population.type} node", population.ids(slots))
 
 
 def _ordinary(market: Market, relation: Relation, chunk: Chunk) -> tuple[pa.RecordBatch, pa.RecordBatch]:
@@ -102,7 +141,7 @@ def _ordinary(market: Market, relation: Relation, chunk: Chunk) -> tuple[pa.Reco
     source = market[relation.source]
     target = market[relation.target]
     slots = chunk.share(source.members)
-    nodes = KeyedRandom.of(recipe.seed, f"{source.type} node", source.ids(slots))
+    nodes = _nodes(source, slots)
     mean = (recipe.edges - market.hub_edges) * relation.share / source.members
     degree = (mean * nodes.lognormal("activity", 1.0) + nodes.uniform(relation.name)).astype(np.int64)
 
@@ -110,28 +149,24 @@ def _ordinary(market: Market, relation: Relation, chunk: Chunk) -> tuple[pa.Reco
     ordinal = np.arange(len(owner)) - (np.cumsum(degree) - degree)[owner]
     redrawn = np.stack([nodes.last_night(half, RESAMPLE_RATE / 2, recipe.night) for half in ("even", "odd")])
     history = source.history(slots)
-    # An edge dates from the night on which its source arrived, or last redrew that half of its edges.
-    nights = np.maximum(redrawn, history.arrived)[ordinal & 1, owner]
-    random = nodes[owner].fork(relation.name, nights * _MOST_EDGES_OF_A_NODE + ordinal)
+    # An edge was drawn on the night on which its source arrived, or last redrew that half of its edges.
+    drawn = np.maximum(redrawn, history.arrived)[ordinal & 1, owner]
+    random = nodes[owner].fork(relation.name, drawn * _MOST_EDGES_OF_A_NODE + ordinal)
+    scope, dst, weights = aim(market, relation, slots, owner, random, drawn)
+    moved = history.moved[owner]
+    nights = np.where(np.isin(scope, [NICHE, COMMUNITY, DEPARTMENT]), np.maximum(drawn, moved), drawn)
 
-    scope = np.searchsorted(SCOPE_THRESHOLDS, random.uniform("reach"))
-    own = source.community(history.taste_slots)
-    own_taste = source.taste(history.taste_slots, own)[owner] + 0.12 * (random.uniform("whim") - 0.5)
-    taste = np.where(scope == NICHE, own_taste, random.uniform("taste"))
-    second = nodes.below("second interest", market.communities)
-    community = _community(market, scope, own=own[owner], second=second[owner], random=random)
-    dst = target.pick(community, taste, random, nights)
-    dst[scope == BESTSELLER] = target.bestseller(random[scope == BESTSELLER], nights[scope == BESTSELLER])
-    # People come back to what they like best, so a weight says something about an edge.
-    weights = 1 + random.zipf("visits", np.where(scope == NICHE, 4, 2))
+    # An edge goes when its target leaves. The newcomer in that slot gets one from a node of like taste.
     src = slots[owner]
-    edges = _edges(relation.name, source, target, src, dst, weights, nights)
+    arrived = target.arrival(dst)
+    gone = np.flatnonzero(arrived > nights)
+    src[gone] = source.alike(history.taste_slots[owner[gone]], random[gone].fork("newcomer", arrived[gone]))
+    nights[gone] = np.maximum(nights[gone], moved[gone])
+    edges = edges_between(relation.name, source, target, src, dst, weights, nights)
 
-    # Only the pair of ends decides, so a held-out pair is not in the input under any relation.
-    pairs = KeyedRandom.of(recipe.seed, source.type, src).fork(target.type, dst)
-    out = pairs.uniform("held out") < min(0.02, HELD_OUT / recipe.edges)
+    out = is_held_out(market, relation, src, dst)
     _, firsts = np.unique([src[out], dst[out]], axis=1, return_index=True)
-    return edges.filter(~out), edges.select(_REQUIRED_COLUMNS).filter(out).take(firsts)
+    return edges.filter(~out), edges.select(REQUIRED_COLUMNS).filter(out).take(firsts)
 
 
 def _community(market: Market, scope: Ints, own: Ints, second: Ints, random: KeyedRandom) -> Ints:
@@ -145,28 +180,27 @@ def _community(market: Market, scope: Ints, own: Ints, second: Ints, random: Key
     return community
 
 
-def _rings(market: Market, chunk: Chunk) -> Iterator[pa.RecordBatch]:
+def ring_edges(market: Market, rings: Ints) -> Iterator[pa.RecordBatch]:
     """In a fraud ring, fake accounts buy most of one seller's products. Random views disguise this."""
     shoppers = market["shopper"]
     products = market["product"]
     sellers = market["seller"]
-    grid = np.meshgrid(chunk.share(market.rings), range(RING_SLOTS["shopper"]), range(RING_SLOTS["product"]))
+    grid = np.meshgrid(rings, range(RING_SLOTS["shopper"]), range(RING_SLOTS["product"]))
     ring, account, item = (axis.ravel() for axis in grid)
     accounts = shoppers.ring_slot(ring, account)
     items = products.ring_slot(ring, item)
     random = KeyedRandom.of(market.recipe.seed, "ring", accounts).fork("item", items)
 
-    yield _edges("sold_by", products, sellers, items, sellers.ring_slot(ring, position=0)).filter(
+    yield edges_between("sold_by", products, sellers, items, sellers.ring_slot(ring, position=0)).filter(
         account == 0
     )
-    yield _edges("bought", shoppers, products, accounts, items).filter(random.uniform("buys") < 0.75)
-    yield _edges("viewed", shoppers, products, random.below("passer-by", shoppers.members), items)
-    yield _edges("viewed", shoppers, products, accounts, random.below("cover", products.members))
+    yield edges_between("bought", shoppers, products, accounts, items).filter(random.uniform("buys") < 0.75)
+    yield edges_between("viewed", shoppers, products, random.below("passer-by", shoppers.members), items)
+    yield edges_between("viewed", shoppers, products, accounts, random.below("cover", products.members))
 
 
 def _hub(market: Market, chunk: Chunk) -> pa.RecordBatch:
     recipe = market.recipe
-    hubs = market[recipe.hub_type]
     neighbours = market[market.hub_neighbour_type]
     numbers = chunk.share(market.hub_edges)
     if not recipe.hub_distinct:
@@ -177,7 +211,13 @@ def _hub(market: Market, chunk: Chunk) -> pa.RecordBatch:
         )
     else:
         neighbour = (numbers * (neighbours.members / max(market.hub_edges, 1))).astype(np.int64)
+    return hub_edges(market, neighbour)
+
+
+def hub_edges(market: Market, neighbour: Ints) -> pa.RecordBatch:
+    hubs = market[market.recipe.hub_type]
+    neighbours = market[market.hub_neighbour_type]
     hub = np.full(len(neighbour), hubs.first_extra)
-    if recipe.hub_end == "src":
-        return _edges("shown_to", hubs, neighbours, hub, neighbour)
-    return _edges("viewed", neighbours, hubs, neighbour, hub)
+    if market.recipe.hub_end == "src":
+        return edges_between("shown_to", hubs, neighbours, hub, neighbour)
+    return edges_between("viewed", neighbours, hubs, neighbour, hub)

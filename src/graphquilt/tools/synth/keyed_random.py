@@ -67,7 +67,7 @@ class KeyedRandom:
 
     def last_night(self, event: str, probability: float, tonight: int) -> Ints:
         """Return the last night on which an event with this nightly probability happened, or 0 if none."""
-        last = np.zeros(len(self.keys), np.int64)
+        last = np.zeros(self.keys.shape, np.int64)
         for night in range(1, tonight + 1):
             last[self.uniform(f"{event} on night {night}") < probability] = night
         return last

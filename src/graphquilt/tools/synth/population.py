@@ -83,11 +83,20 @@ class Population:
         ranks = self._original_ranks(random.zipf("rank", niche_size), niche_size, first, nights)
         return np.asarray(first + niches * ranks)
 
+    def alike(self, slots: Ints, random: KeyedRandom) -> Ints:
+        """Draw a member from the niche of each of these slots."""
+        community = self.community(slots)
+        size = self.starts[community + 1] - self.starts[community]
+        niches = np.minimum(size, NICHES)
+        niche = (slots - self.starts[community]) % niches
+        niche_size = (size - niche - 1) // niches + 1
+        return np.asarray(self.starts[community] + niche + niches * random.below("alike", niche_size))
+
     def bestseller(self, random: KeyedRandom, nights: Ints) -> Ints:
         """Draw a member by a ranking of the whole market, which is independent of those in the niches."""
         sizes = np.full(len(nights), self.members)
         ranks = self._original_ranks(random.zipf("fame", sizes), sizes, sizes, nights)
-        return _shuffled(ranks, self.members)
+        return shuffled(ranks, self.members)
 
     def _original_ranks(self, ranks: Ints, sizes: Ints, rankings: Ints, nights: Ints) -> Ints:
         """A niche's ranking is numbered by its first slot, and the market's by the number of members."""
@@ -102,11 +111,11 @@ class Population:
 
     def ids(self, slots: Ints) -> Ints:
         """Return the ids of tonight's nodes. They do not reveal the communities, and are never reused."""
-        return _shuffled(slots, self.slots) + self._arrival(slots) * self.slots
+        return shuffled(slots, self.slots) + self.arrival(slots) * self.slots
 
     def history(self, slots: Ints) -> History:
         """Only shoppers move. Drawing a slot to imitate keeps the communities at their expected sizes."""
-        arrived = self._arrival(slots)
+        arrived = self.arrival(slots)
         moved = np.zeros_like(slots)
         taste_slots = slots.copy()
         if self.type != "shopper":
@@ -126,7 +135,7 @@ class Population:
         taste_slots[near] = first + self._random(slots[near]).fork("move", night[near]).below("slot", size)
         return History(arrived, moved, taste_slots)
 
-    def _arrival(self, slots: Ints) -> Ints:
+    def arrival(self, slots: Ints) -> Ints:
         return self._last_night(slots, "arrival", drift.TURNOVER[self.type])
 
     def _random(self, slots: Ints) -> KeyedRandom:
@@ -137,7 +146,7 @@ class Population:
         return self._random(slots).last_night(event, probability, self.recipe.night) * (slots < self.members)
 
 
-def _shuffled(numbers: Ints, count: int) -> Ints:
+def shuffled(numbers: Ints, count: int) -> Ints:
     """Map the numbers through a fixed permutation of all the numbers below `count`."""
     stride = min(int(0.618 * count), 2**62 // count)
     while math.gcd(stride, count) != 1:

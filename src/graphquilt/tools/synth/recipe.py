@@ -14,7 +14,7 @@ class Recipe(Frozen):
 
     edges: int = Field(ge=1000, description="About how many edges. There is one node for every 19.")
     seed: int = Field(default=0, ge=0, lt=2**63)
-    night: int = Field(default=0, ge=0, description="Each night changes 2 to 3% of the last one's edges.")
+    night: int = Field(default=0, ge=0, description="Each night changes about 2% of the last one's edges.")
     communities: int | None = Field(default=None, ge=1, description="By default, one for 2,000 nodes.")
     rings: int | None = Field(default=None, ge=0, description="Fraud rings; by default, one for 5,000 nodes.")
     weights: bool = True

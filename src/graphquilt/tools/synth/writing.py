@@ -69,7 +69,7 @@ def store_part(
             files.extend(copy([SourceFile.of_bytes(f"{holds}/{name}", holds, data)]))
 
         own = chunks(market)[index::of]
-        with _pool(threads) as pool:
+        with thread_pool(recipe, threads) as pool:
             counts[:] = pool.map(lambda chunk: _generate(market, chunk, save).written, own)
         return sorted(files, key=lambda kept: kept.file.name)
 
@@ -89,8 +89,8 @@ def _write(root: Path, recipe: Recipe, threads: int | None, save: Save | None) -
     truth.mkdir(parents=True, exist_ok=True)
     counts = []
     held_out = []
-    schema = _labels(market, Chunk(number=0, of=2**62)).schema  # This chunk has one node of each type.
-    with _pool(threads) as pool, pq.ParquetWriter(truth / "labels.parquet", schema) as labels:
+    schema = labels_of(market, Chunk(number=0, of=2**62)).schema  # This chunk has one node of each type.
+    with thread_pool(recipe, threads) as pool, pq.ParquetWriter(truth / "labels.parquet", schema) as labels:
         for made in pool.map(lambda chunk: _generate(market, chunk, save), chunks(market)):
             labels.write_table(made.labels)
             counts.append(made.written)
@@ -100,8 +100,9 @@ def _write(root: Path, recipe: Recipe, threads: int | None, save: Save | None) -
     return _total(counts)
 
 
-def _pool(threads: int | None) -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(threads or min(usable_cores(), MOST_THREADS))
+def thread_pool(recipe: Recipe, threads: int | None) -> ThreadPoolExecutor:
+    """On small arrays, threads only fight over the interpreter's lock."""
+    return ThreadPoolExecutor(threads or min(usable_cores(), MOST_THREADS, len(chunks(Market(recipe)))))
 
 
 def _total(counts: Sequence[Written]) -> Written:
@@ -110,15 +111,15 @@ def _total(counts: Sequence[Written]) -> Written:
 
 def _generate(market: Market, chunk: Chunk, save: Save | None) -> _ChunkResult:
     kept, held_out = draw(market, chunk)
-    labels = _labels(market, chunk)
+    labels = labels_of(market, chunk)
     if save:
         name = f"part-{chunk.number:05}.parquet"
-        save("edges", name, _encode(kept))
-        save("nodes", name, _encode(labels.select(["type", "id"])))
+        save("edges", name, encode(kept))
+        save("nodes", name, encode(labels.select(["type", "id"])))
     return _ChunkResult(Written(len(labels), len(kept)), labels, held_out)
 
 
-def _encode(table: pa.Table) -> memoryview:
+def encode(table: pa.Table) -> memoryview:
     sink = pa.BufferOutputStream()
     repetitive = [name for name in table.column_names if name not in ("src", "dst", "id", "time")]
     pq.write_table(
@@ -132,7 +133,7 @@ def _encode(table: pa.Table) -> memoryview:
     return memoryview(sink.getvalue()).cast("B")
 
 
-def _labels(market: Market, chunk: Chunk) -> pa.Table:
+def labels_of(market: Market, chunk: Chunk) -> pa.Table:
     batches = []
     for population in market.populations.values():
         slots = chunk.share(population.slots)
