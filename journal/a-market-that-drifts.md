@@ -62,3 +62,9 @@ A file's name decides its bytes, so going to another moment is a difference of t
 - **The erasure** takes planted shoppers, whose three files are known. Erasing ordinary ones would need every file drawn again to find them.
 - **Labels** must name exactly the nodes that have rows, which takes a pass over the window. So they are written only on request, and deleted when the lake changes.
 - **Threads.** Sixteen threads on a lake of 1 M rows spent 18 s in the kernel and 13 s computing. There is now at most one for each million rows.
+
+## What it did to the guide's scores
+
+The guide to recommendations tests on the last two weeks. A newcomer's rows used to lie in the past, so training saw products that did not exist yet. On honest nights its Recall@10
+went from .038 to .019, and ALS's from .060 to .025, since nobody can foresee an unknown product. The guide now tests only products that were on sale, which gives .032 against .042.
+Figures from before and after this change cannot be compared.
