@@ -36,5 +36,5 @@ did not start after the upgrade, and machines from one image would all have stop
 An empty store under such a line still waits, and says why. A fstab, machine ID or note that could not be read also failed every start and every put, and is now no evidence.
 `test_a_store_that_has_always_done_without_a_volume_of_fstabs_goes_on` and `test_evidence_that_cannot_be_read_keeps_no_store_out` show both.
 
-**What has no fix.** A store that has no line in fstab and gets a new home at each start. All that it can read is then the same as on a machine that was replaced, which must join and say that it has nothing.
-The catalog could keep the note, but could not tell the two apart either. `test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing` shows it, and is expected to fail.
+**What seemed to have no fix.** A store that has no line in fstab and gets a new home at each start. All that it can read is then the same as on a machine that was replaced, which must join and say that it has nothing.
+[The catalog now lists the disks](the-list-of-disks.md), which mends that, and has replaced both the open folder and the note in the home.

@@ -22,18 +22,26 @@ from cryptography.x509.oid import NameOID
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import Timing
 from graphquilt.storage.disk import Disk
+from graphquilt.storage.disk_list import listed_disks
+from graphquilt.storage.folder_catalog import FolderCatalog
 from graphquilt.storage.replicated import ReplicatedBlobs
+from graphquilt.storage.volume import Volume
 from graphquilt.storage.wire import READER, WRITER, Keys
 
 NODE = """
-import ssl, sys
+import pathlib, ssl, sys
+from graphquilt.storage.disk_list import OwnDisk
+from graphquilt.storage.folder_catalog import FolderCatalog
 from graphquilt.storage.node import serve
+from graphquilt.storage.volume import Volume
 from graphquilt.storage.wire import listen
 name, folder, port, ca, identity, cores = sys.argv[1:]
 tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
 tls.load_cert_chain(identity)
 listener = listen("127.0.0.1", int(port))
-serve(name, folder, listener, tls, cores=int(cores))
+folder = pathlib.Path(folder)
+own_disk = OwnDisk(name, Volume(folder), lambda: FolderCatalog(folder.parent))
+serve(name, folder, listener, tls, cores=int(cores), own_disk=own_disk)
 """
 PUT = """
 import json, pathlib, sys
@@ -174,6 +182,9 @@ class Store(Service):
 class Stores:
     def __init__(self, folder: Path, authority: Authority, count: int, *, cores: int = 8) -> None:
         self.authority = authority
+        self.catalog = FolderCatalog(folder)
+        """It holds only the list of disks."""
+        self.catalog.prepare()
         self.nodes = [Store(folder / f"store{n}", authority, cores) for n in range(count)]
         self.urls = {node.folder.name: node.url for node in self.nodes}
         self.workers: dict[str, str] = {}
@@ -182,6 +193,7 @@ class Stores:
             node.start()
         for node in self.nodes:
             eventually(node.listens)
+            eventually(Volume(node.folder).disk)
 
     def client(
         self,
@@ -192,7 +204,15 @@ class Stores:
     ) -> ReplicatedBlobs:
         keys, disk = self.authority.keys(role), here and Disk(here.folder, here.folder.name)
         self._clients.append(
-            ReplicatedBlobs(self.urls, keys, lambda: catalog, timing, workers=self.workers, here=disk)
+            ReplicatedBlobs(
+                self.urls,
+                keys,
+                lambda: catalog,
+                timing,
+                workers=self.workers,
+                here=disk,
+                listed_disks=lambda: listed_disks(self.catalog),
+            )
         )
         return self._clients[-1]
 

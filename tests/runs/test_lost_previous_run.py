@@ -11,6 +11,7 @@ import pytest
 from typer.testing import CliRunner
 
 from graphquilt.cli import app
+from graphquilt.cluster.health import cluster_status
 from graphquilt.home import Home
 from graphquilt.published.format import Manifest
 from graphquilt.runs.copies import plan_without_lost_blobs
@@ -18,7 +19,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.tools.synth.recipe import Recipe
 from graphquilt.tools.synth.writing import write_graph
-from tests.local_cluster import LocalCluster
+from tests.local_cluster import LocalCluster, eventually
 from tests.runs.commands import Commands
 
 
@@ -173,6 +174,43 @@ def test_a_cluster_whose_stores_all_answer_does_not_wait_for_what_none_of_them_h
         cluster.down()
     assert (exit_code, status["state"]) == (0, "published")
     assert status["drift"] < 0.1
+
+
+@pytest.mark.parametrize("end", ["they return", "they are written off"])
+def test_a_night_waits_for_two_disks_that_went_together(tmp_path, graph, end):
+    def is_warned():
+        warnings = cluster_status(cluster.home).warnings
+        return any("an earlier disk of store-0, store-1 may hold" in each for each in warnings)
+
+    def swap_disks(*, out, into):
+        cluster.kill(*stores)
+        for data in map(cluster.home.data_dir, stores):
+            (data / "store").rename(data / out)
+            (data / into).mkdir(exist_ok=True)
+            (data / into).rename(data / "store")
+        cluster.up()
+
+    home = tmp_path / "home"
+    cluster = LocalCluster(home, stores=2)
+    stores = cluster.names("store")
+    try:
+        cluster.up()
+        first_night(home, graph)
+        swap_disks(out="first", into="empty")
+        eventually(is_warned)
+        assert command(home, "run", graph, "--run-id=two", "--deadline=20s").exit_code == 1
+        with closing(cluster.home.catalog()) as catalog:
+            spec = Ledger(catalog).run("two").spec
+        assert spec.previous and not spec.lost
+        if end == "they return":
+            swap_disks(out="second", into="first")
+        else:
+            assert "not a store" in str(command(home, "cluster", "write-off", "store-9").exception)
+            assert command(home, "cluster", "write-off", *stores).exit_code == 0
+        exit_code = command(home, "run", graph, "--run-id=three").exit_code
+    finally:
+        cluster.down()
+    assert exit_code == (0 if end == "they return" else 3), "a night that starts from nothing is held"
 
 
 @pytest.mark.parametrize("error", [errno.EIO, errno.EMFILE, errno.EACCES])

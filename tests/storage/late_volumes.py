@@ -26,9 +26,9 @@ def main(path: Path) -> None:
     def unmount() -> None:
         subprocess.run(["umount", "--lazy", *map(cluster.home.data_dir, stores)], check=True)
 
-    def has_tried(name: str) -> bool:
+    def is_waiting(name: str) -> bool:
         report = cluster.report(name)
-        return report is not None and "volume" in report.waiting.get("store", "volume")
+        return report is not None and "volume" in report.waiting.get("store", "")
 
     mount("first")
     cluster.up()
@@ -39,9 +39,14 @@ def main(path: Path) -> None:
             blobs.put_sections("run", [b"the volumes would hide this"])
 
     cluster.kill(*stores)
+    for note in cluster.home.path.glob("locks/store-*"):  # As in a container that gets a new home.
+        note.unlink()
     cluster.start(*stores)
-    eventually(lambda: all(map(has_tried, stores)))
-    assert all(cluster.report(name).waiting for name in stores)
+    eventually(lambda: all(map(is_waiting, stores)))
+    with closing(cluster.home.blobs()) as blobs:
+        assert blobs.surely_lost([ref], overdue=True) == []
+        with pytest.raises(UnavailableError, match="its volume"):
+            blobs.put_sections("run", [b"the volumes would hide this"])
     mount("first")
     cluster.wait_until_ready(*stores)
     with closing(cluster.home.blobs()) as blobs:
@@ -53,7 +58,8 @@ def main(path: Path) -> None:
     cluster.start(*stores)
     cluster.wait_until_ready(*stores)
     with closing(cluster.home.blobs()) as blobs:
-        assert blobs.surely_lost([ref], overdue=False) == [ref]
+        # No run keeps that blob, so the leader drops the first disks by itself.
+        eventually(lambda: blobs.surely_lost([ref], overdue=False) == [ref])
         blobs.put_sections("run", [b"the new disks take this"])
 
 

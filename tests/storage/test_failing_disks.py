@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
-from graphquilt.storage import disk
+from graphquilt.runs.copies import short_of_copies
+from graphquilt.storage import disk, disk_list
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.connections import RequestGroup, Timing
 from graphquilt.storage.folder import FolderBlobs
@@ -204,6 +205,7 @@ def test_a_large_read_asks_each_silent_store_only_once(authority: Authority, mon
 
 @pytest.mark.parametrize("fate", ["goes away", "is emptied", "is deleted"])
 def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores, fate: str) -> None:
+    """Only a disk that is still there can say that it was emptied."""
     blobs = stores.client(timing=PATIENT)
     (ref,) = put_some(blobs, count=1)
     holders = stores.holders(ref)
@@ -214,21 +216,87 @@ def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores
             shutil.rmtree(node.folder / ref.space if fate == "is emptied" else node.folder)
     blobs.sweep("other")  # Any write stamps the bare mount point.
     assert blobs.examine([ref]) == [(0, 0)]
-    assert blobs.surely_lost([ref], overdue=True) == ([] if fate == "goes away" else [ref])
+    assert blobs.surely_lost([ref], overdue=True) == ([ref] if fate == "is emptied" else [])
 
     for node in holders:
-        node.restart()  # That is how a disk is replaced.
-    assert stores.client(timing=PATIENT).surely_lost([ref], overdue=True) == [ref]
+        node.restart()
+    blobs = stores.client(timing=PATIENT)
+    assert blobs.surely_lost([ref], overdue=True) == ([ref] if fate == "is emptied" else [])
+    for store, present in blobs.disks().items():
+        disk_list.write_off(stores.catalog, store, present=present)
+    assert blobs.surely_lost([ref], overdue=False) == [ref]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from a new machine")
 def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(stores: Stores) -> None:
+    """That holds however long they run and whatever they take, and for as long as one volume is missing."""
     (ref,) = put_some(stores.client(timing=PATIENT), count=1)
-    for node in stores.holders(ref):
+    first, _ = holders = stores.holders(ref)
+    for node in holders:
         node.kill()
         node.folder.rename(node.folder.with_suffix(".away"))
         node.restart()
-    assert stores.client(timing=PATIENT).surely_lost([ref], overdue=False) == []
+    blobs = stores.client(timing=PATIENT)
+    assert blobs.surely_lost([ref], overdue=False) == []
+
+    later = [blobs.put_sections("later", [b"%d" % place], place) for place in range(3)]
+    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref, *later]))
+    for node in holders:
+        node.restart()
+    assert blobs.surely_lost([ref], overdue=True) == []
+    disk_list.write_off(stores.catalog, first.folder.name, present=blobs.disks()[first.folder.name])
+    assert blobs.surely_lost([ref], overdue=True) == []
+
+    for node in holders:
+        node.folder.rename(node.folder.with_suffix(".hidden"))
+        node.folder.with_suffix(".away").rename(node.folder)
+    assert blobs.audit([ref], deep=True) == [2]
+    assert 0 in blobs.audit(later, deep=True)
+    assert blobs.surely_lost(later, overdue=True) == [], "what the volumes hide is not lost either"
+
+
+def test_a_missing_disk_is_dropped_once_no_blob_needs_it_and_listed_again_if_it_returns(
+    stores: Stores,
+) -> None:
+    def reconcile() -> set[str]:
+        disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
+        return {disk.id for disk in disk_list.listed_disks(stores.catalog) if disk.store == name}
+
+    blobs = stores.client(timing=PATIENT)
+    (ref,) = put_some(blobs, count=1)
+    node = stores.holders(ref)[0]
+    name = node.folder.name
+    old = blobs.disks()[name]
+    node.kill()
+    node.folder.rename(node.folder.with_suffix(".away"))
+    node.restart()
+    eventually(lambda: blobs.disks()[name])
+    new = blobs.disks()[name]
+    assert reconcile() == {old, new}
+    assert blobs.repair([ref], deep=False) == []
+    assert reconcile() == {new}
+
+    shutil.rmtree(node.folder)
+    node.folder.with_suffix(".away").rename(node.folder)
+    assert reconcile() == {old}
+
+
+def test_a_store_that_was_taken_out_before_its_blobs_were_copied_has_lost_nothing(stores: Stores) -> None:
+    (ref,) = put_some(stores.client(timing=PATIENT), count=1)
+    rotten, taken_out = stores.holders(ref)
+    flip_byte(rotten.file(ref), 100)
+    del stores.urls[taken_out.folder.name]
+    assert stores.client(timing=PATIENT).surely_lost([ref], overdue=True) == []
+
+
+def test_a_disk_takes_only_scratch_until_the_catalog_lists_it(stores: Stores) -> None:
+    for node in stores.nodes:
+        node.kill()
+        shutil.rmtree(node.folder)
+        node.command[2] = NODE.replace("FolderCatalog(folder.parent)", "FolderCatalog(folder / 'nowhere')")
+        node.restart()
+    stores.client().put_sections("run.scratch", [b"a"])
+    with pytest.raises(UnavailableError, match="waiting for the catalog"):
+        stores.client().put_sections("run", [b"a"])
 
 
 def test_a_disk_that_is_swapped_under_its_store_is_filled_again(stores: Stores) -> None:

@@ -158,7 +158,7 @@ def test_a_full_node_is_passed_over_and_keeps_no_part_of_the_blob(stores: Stores
     stores.nodes[1].kill()
     with pytest.raises(UnavailableError, match="507"):
         blobs.put_sections("run", [bytes(20 << 20)])
-    assert [path.name for path in full.folder.rglob("*") if path.is_file()] == [".owner"]
+    assert {path.name for path in full.folder.rglob("*") if path.is_file()} == {".disk", ".owner"}
 
 
 @pytest.mark.parametrize("point", ["blob-before-fsync", "blob-after-fsync", "store-before-ack"])

@@ -1,13 +1,18 @@
 """A store whose volume is not mounted, and one whose disk was replaced."""
 
+import json
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from graphquilt.storage import volume
+from graphquilt.errors import UnavailableError
+from graphquilt.storage import disk_list, volume
 from graphquilt.storage.disk import Disk
+from graphquilt.storage.disk_list import OwnDisk
+from graphquilt.storage.durable import write_checked
+from graphquilt.storage.folder_catalog import FolderCatalog
 from graphquilt.storage.volume import Volume
 from tests import namespaces
 
@@ -22,7 +27,19 @@ class Machine:
         self.escaped = str(self.point).replace(" ", "\\040")
         self.folder = self.point / "data" / "store"
         self.volume = Volume(self.folder, path / "note")
+        self.catalog = FolderCatalog(path)
+        self.catalog.prepare()
         self.unmount()
+
+    def start(self, folder: Path | None = None) -> str | None:
+        """Start its store, and return what that waits for."""
+        volume = Volume(folder) if folder else self.volume
+        volume.folder.mkdir(parents=True, exist_ok=True)
+        try:
+            OwnDisk("store", volume, lambda: self.catalog).require_listed()
+        except UnavailableError as error:
+            return str(error)
+        return None
 
     def unmount(self) -> None:
         volume.MOUNTS.write_text("1 0 8:1 / / rw - ext4 /dev/sda1 rw\n2 1 0:5 / /proc rw - proc proc rw\n")
@@ -42,31 +59,38 @@ def machine(tmp_path, monkeypatch) -> Machine:
 
 def test_the_volume_that_a_store_was_on_is_awaited_until_any_disk_is_mounted_there(machine):
     machine.mount()
-    machine.volume.remember()
+    machine.start()
     machine.unmount()
-    assert str(machine.point) in machine.volume.awaited()
+    assert str(machine.point) in machine.start()
     machine.mount(device="8:32")
-    assert machine.volume.awaited() is None
+    assert machine.start() is None
 
 
-@pytest.mark.parametrize("change", ["another machine", "another folder", "no note"])
+@pytest.mark.parametrize("change", ["another machine", "another folder", "written off"])
 def test_a_store_that_has_moved_awaits_nothing(machine, tmp_path, change):
     machine.mount()
-    machine.volume.remember()
+    machine.start()
     machine.unmount()
     if change == "another machine":
         volume.MACHINE_ID.write_text("new")
-    elif change == "no note":
-        (tmp_path / "note").unlink()
+    elif change == "written off":
+        disk_list.write_off(machine.catalog, "store", present="")
     folder = tmp_path / "elsewhere" if change == "another folder" else machine.folder
-    assert Volume(folder, tmp_path / "note").awaited() is None
+    assert machine.start(folder) is None
+
+
+def test_the_volume_that_version_0_4_noted_is_awaited_at_the_first_start(machine, tmp_path):
+    write_checked(tmp_path / "note", json.dumps(["", str(machine.point), "/"]))
+    assert str(machine.point) in machine.start()
+    machine.mount()
+    assert machine.start() is None
 
 
 def test_a_folder_that_systemd_binds_onto_itself_is_no_volume(machine):
     machine.mount(device="8:1", source=machine.escaped)
-    machine.volume.remember()
+    machine.start()
     machine.unmount()
-    assert machine.volume.awaited() is None
+    assert machine.start() is None
 
 
 @pytest.mark.parametrize(
@@ -79,9 +103,9 @@ def test_a_folder_that_systemd_binds_onto_itself_is_no_volume(machine):
 )
 def test_a_container_that_is_given_a_bare_mount_point_waits(machine, before, now, is_awaited):
     machine.mount(source=before)
-    machine.volume.remember()
+    machine.start()
     machine.mount(device="9:1", source=now)
-    assert bool(machine.volume.awaited()) == is_awaited
+    assert bool(machine.start()) == is_awaited
 
 
 @pytest.mark.parametrize(
@@ -96,17 +120,17 @@ def test_a_container_that_is_given_a_bare_mount_point_waits(machine, before, now
 )
 def test_a_volume_that_fstab_names_is_awaited_with_no_note(machine, line, is_awaited):
     volume.FSTAB.write_text(f"/dev/sda2 none swap sw 0 0\n\n{line.format(machine.escaped)}\n")
-    assert bool(machine.volume.awaited()) == is_awaited
+    assert bool(machine.start()) == is_awaited
     machine.mount()
-    assert machine.volume.awaited() is None
+    assert machine.start() is None
 
 
 def test_a_store_that_has_always_done_without_a_volume_of_fstabs_goes_on(machine):
     """A cloud image may name a disk that this kind of machine never has."""
     disk = Disk(machine.folder, volume=machine.volume)
-    disk.write("run", DIGEST, [memoryview(b"from before the upgrade")])
+    Disk(machine.folder).write("run", DIGEST, [memoryview(b"from before the upgrade")])
     volume.FSTAB.write_text(f"/dev/sdb {machine.escaped} auto defaults,nofail,comment=cloudconfig 0 2\n")
-    assert machine.volume.awaited() is None
+    assert machine.start() is None
     disk.write("next", DIGEST, [memoryview(b"a")])
 
 
@@ -115,36 +139,38 @@ def test_neither_scratch_nor_a_stamp_nor_a_refused_copy_makes_a_bare_mount_point
     disk = Disk(machine.folder, volume=machine.volume)
     disk.stamp.claim("catalog")
     disk.write("run.scratch", DIGEST, [memoryview(b"a")])
-    with disk.locked(DIGEST), pytest.raises(OSError, match="its volume"):
+    with disk.locked(DIGEST), pytest.raises(OSError, match="does not list"):
         disk.write("run", DIGEST, [memoryview(b"a")])
-    assert machine.volume.awaited()
+    assert machine.start()
 
 
 def test_old_copies_under_a_mount_point_do_not_pass_for_the_volume_that_was_noted(machine):
+    machine.start()
     Disk(machine.folder).write("run", DIGEST, [memoryview(b"from before the volume was added")])
     machine.mount()
-    machine.volume.remember()
+    machine.start()
     machine.unmount()
-    assert machine.volume.awaited()
+    assert machine.start()
 
 
 @pytest.mark.parametrize("name", ["FSTAB", "MACHINE_ID", "note"])
 def test_evidence_that_cannot_be_read_keeps_no_store_out(machine, tmp_path, name):
     """Docker makes a folder where a file that it is told to bind is missing."""
     machine.mount()
-    machine.volume.remember()
+    machine.start()
     (tmp_path / name).unlink(missing_ok=True)
     (tmp_path / name).mkdir()
+    assert machine.start() is None
     Disk(machine.folder, volume=machine.volume).write("run", DIGEST, [memoryview(b"a")])
 
 
 def test_only_scratch_is_written_to_a_bare_mount_point(machine):
     machine.mount()
-    machine.volume.remember()
+    machine.start()
     disk = Disk(machine.folder, volume=machine.volume)
     machine.unmount()
     disk.write("run.scratch", DIGEST, [memoryview(b"a")])
-    with pytest.raises(OSError, match="its volume"):
+    with pytest.raises(OSError, match="does not list"):
         disk.write("run", DIGEST, [memoryview(b"a")])
     assert not list(machine.folder.glob("run/*"))
 

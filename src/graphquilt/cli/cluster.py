@@ -1,6 +1,7 @@
 """`graphquilt cluster ...` and `graphquilt node`."""
 
 from collections import defaultdict
+from contextlib import closing
 from itertools import groupby
 from pathlib import Path
 from typing import Annotated
@@ -9,6 +10,7 @@ from typer import Argument, Option, Typer, echo
 
 from graphquilt import logs
 from graphquilt.cli.options import JsonOption
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.description import DEFAULT_PORT, expand
 from graphquilt.paths import local_path
@@ -78,6 +80,29 @@ def resume(home: FolderOption) -> None:
 
     starting.resume(home)
     echo("The catalog has a quorum.")
+
+
+@app.command()
+def write_off(
+    stores: Annotated[list[str], Argument(help="The stores whose earlier disks will never return.")],
+    home: FolderOption,
+) -> None:
+    """Stop waiting for these stores' earlier disks. Runs then do without whatever only those held."""
+    from graphquilt.runs.copies import LONG_PING_SECONDS
+    from graphquilt.storage import disk_list
+
+    with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
+        silent = blobs.unreachable(LONG_PING_SECONDS)
+        present = blobs.disks()
+        known = present.keys() | {disk.store for disk in disk_list.listed_disks(catalog)}
+        for store in stores:
+            if store not in known:
+                raise UsageError(f"{store} is not a store of this cluster")
+            if store in silent:
+                raise UnavailableError(f"{store} does not answer: start it, or take it out of cluster.toml")
+        for store in stores:
+            disk_list.write_off(catalog, store, present=present.get(store, ""))
+    echo(f"Nothing waits for an earlier disk of {', '.join(stores)}.")
 
 
 @app.command()

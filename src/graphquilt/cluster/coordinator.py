@@ -32,12 +32,13 @@ from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs import retention
-from graphquilt.runs.copies import Inventory
+from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.exporting.exporter import end_due
 from graphquilt.runs.ledger import COUNTED, FAILING, LEADER, REASONS, SCRUB, SHORT, Ledger
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
+from graphquilt.storage import disk_list
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.surplus import WARRANT_SECONDS
@@ -292,6 +293,7 @@ class Leader:
             jobs.repeat(self._repairer.repair, REPAIR_SECONDS, share=0.5)
             jobs.repeat(self._note_store_starts, REPAIR_SECONDS, share=0.1)
             jobs.repeat(self._replace_stores_taken_out, REPAIR_SECONDS, share=0.2)
+            jobs.repeat(self._reconcile_disks, PING_SECONDS, share=0.1)
             jobs.repeat(self._scrub, SCRUB_SECONDS)
             jobs.repeat(self._confirm_graphs, SCRUB_SECONDS, share=0.02)
             jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)
@@ -361,6 +363,15 @@ class Leader:
             precious = [ref for ref in self._repairer.wanted() if not is_scratch(ref.space)]
             with closing(Home(self._home.location).blobs()) as blobs:
                 blobs.repair(precious, deep=False)
+
+    def _reconcile_disks(self) -> None:
+        blobs = self._fleet.blobs
+
+        def has_all_copies() -> bool:
+            precious = [ref for ref in self._repairer.wanted() if not is_scratch(ref.space)]
+            return not short_of_copies(blobs, precious)
+
+        disk_list.reconcile(self._ledger.catalog, blobs.disks, has_all_copies)
 
     def _confirm_graphs(self) -> None:
         StoredGraphs(self._ledger.catalog, self._fleet.blobs).confirm()

@@ -1,7 +1,7 @@
 """`graphquilt cluster status`: the state of every node, reported promptly however broken the cluster is."""
 
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
@@ -18,6 +18,7 @@ from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.ledger import COUNTED, RELIEVED, SHORT, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import value_of
+from graphquilt.storage.disk_list import listed_disks
 from graphquilt.storage.ownership import IDENTITY_KEY
 
 _LEADER_SECONDS = 2.0
@@ -72,6 +73,8 @@ class _CatalogView:
     failing: dict[str, str] = field(default_factory=dict)
     relieved: str = ""
     short_of_copies: int = 0
+    missing_disks: list[str] = field(default_factory=list)
+    """The stores that have had a disk which is still listed beside their newest."""
     counted: list[str] = field(default_factory=list)
     """The stores' starts since which the leader has counted all copies, and made those that it could."""
     unreadable_runs: list[str] = field(default_factory=list)
@@ -99,6 +102,11 @@ def cluster_status(home: Home) -> ClusterStatus:
         warnings.append(
             f"{known.short_of_copies:,} blob(s) lack a copy that cannot be made: "
             "take no store out, and see `graphquilt verify`"
+        )
+    if known.short_of_copies and known.missing_disks:
+        warnings.append(
+            f"an earlier disk of {_some(known.missing_disks)} may hold the only copies of some blobs, so "
+            "runs that need those wait: mount it, or give it up with `graphquilt cluster write-off`"
         )
     warnings += _doubts_of_copies(home, gateways, answers, known)
     if known.unreadable_runs:
@@ -158,6 +166,9 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
             counted = value_of(catalog, COUNTED).decode().split()
             view.short_of_copies = int(value_of(catalog, SHORT, b"0"))
             view.counted = counted
+            disks = Counter(disk.store for disk in listed_disks(catalog))
+            stores = {node.name for node in home.require_cluster().having("store")}
+            view.missing_disks = sorted(name for name in disks if disks[name] > 1 or name not in stores)
             _, unreadable = ledger.records()
             view.unreadable_runs = list(unreadable)
             view.kept_versions = {

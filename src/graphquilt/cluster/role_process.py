@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from functools import partial
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 from typing import Final
@@ -62,6 +63,7 @@ def main() -> None:
     processes.end_with_any_thread()
     threading.Thread(target=_tell_supervisor, args=[state], daemon=True).start()
     if role == "store":
+        from graphquilt.storage.disk_list import OwnDisk
         from graphquilt.storage.node import serve
         from graphquilt.storage.wire import listen
 
@@ -70,8 +72,16 @@ def main() -> None:
         listener = listen(node.listen, node.port_of(Port.STORE))
         state.waiting_for = None
         folder = home.data_dir(name) / "store"
-        volume = home.volume(name)
-        serve(name, folder, listener, tls, cores=cores, own_catalog=home.catalog_identity, volume=volume)
+        own_disk = OwnDisk(name, home.volume(name), home.catalog, partial(setattr, state, "waiting_for"))
+        serve(
+            name,
+            folder,
+            listener,
+            tls,
+            cores=cores,
+            own_catalog=home.catalog_identity,
+            own_disk=own_disk if "store" in node.roles else None,
+        )
     elif role == "coordinator":
         from graphquilt.cluster import coordinator
 

@@ -214,13 +214,12 @@ class Supervisor:
         for port in map(self._node.port_of, _FIXED_PORTS[role]):
             if processes.is_taken(self._node.listen, port):
                 return f"port {port}, which another program has taken"
-        # A store on a bare mount point would say that all its blobs are lost.
-        if role in ("store", "worker") and "store" in self._node.roles:
-            if awaited := self._volume.awaited():
-                return awaited
-            if role == "store":
-                with suppress(OSError):
-                    self._volume.remember()
+        if (
+            role in ("store", "worker")
+            and "store" in self._node.roles
+            and (awaited := self._volume.awaited())
+        ):
+            return awaited
         with suppress(OSError):
             if role == "store" and (owner := self._stamp.owner()) and owner.store != self._node.name:
                 return f"a disk of its own: {self._data_dir} is the disk of {owner.store}"

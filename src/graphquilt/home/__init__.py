@@ -5,7 +5,7 @@ cluster.toml        present only if the installation is a cluster
 may-found-catalog   lets a new cluster start its first catalog, and is then removed
 credentials/        of a node, or of a reader
 nodes/NAME/         all of a node's state, unless `node --data-dir` puts it elsewhere
-locks/              which nodes run here, and which volume each store was last on
+locks/              which nodes run here
 catalog/            the embedded default's catalog
 blobs/              its blobs
 log.jsonl           and its log
@@ -32,6 +32,7 @@ from graphquilt.paths import local_path, private_folder, refuse_secrets
 from graphquilt.settings import parse_toml, read_toml
 from graphquilt.storage import ownership
 from graphquilt.storage.catalog import Catalog, CatalogDamagedError, CatalogReplacedError
+from graphquilt.storage.disk_list import ListedDisk, listed_disks
 from graphquilt.storage.object_stores import is_object_url, tidy_url
 from graphquilt.storage.volume import Volume
 
@@ -141,9 +142,9 @@ class Home:
         return Path(os.environ.get(DATA_DIR_VARIABLE) or self.path / "nodes" / name)
 
     def volume(self, name: str, data_dir: Path | None = None) -> Volume:
-        """That of the node's store. Its note lies in the home, without which no node starts."""
+        """That of the node's store."""
         folder = (data_dir or self.data_dir(name)) / "store"
-        return Volume(folder, note=self.path / "locks" / f"{name}.volume")
+        return Volume(folder, old_note=self.path / "locks" / f"{name}.volume")
 
     # Backends are imported on demand, since most processes need only one and supervisors need none.
 
@@ -265,8 +266,13 @@ class Home:
             workers=workers,
             latest=lambda: _store_urls(self.latest_cluster()),
             here=Disk(self.data_dir(here) / "store", here, volume=self.volume(here)) if here else None,
+            listed_disks=self._listed_disks,
             is_reader=self._is_reader,
         )
+
+    def _listed_disks(self) -> set[ListedDisk]:
+        with closing(self.catalog()) as catalog:
+            return listed_disks(catalog)
 
     def tell_of_new_stores(self, blobs: "Blobs") -> None:
         """A client that knows only some of the stores would take the blobs on the others for lost."""

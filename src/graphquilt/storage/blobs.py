@@ -118,10 +118,14 @@ class Blobs(Protocol):
     def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
         """The blobs of which every disk that could hold a copy has said that it has none, or a corrupt one.
 
-        A disk that does not answer, or cannot tell, may have a sound one. So may one that fails to read that
-        very file, until the blob is `overdue`.
+        A disk that is missing, does not answer, or cannot tell, may have a sound one. So may one that fails
+        to read that very file, until the blob is `overdue`.
         """
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=True), strict=True) if not sound]
+
+    def disks(self) -> dict[str, str]:
+        """The ID of each storage node's disk. It is empty if the node is silent or the disk unlisted."""
+        return {}
 
     def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
         """Like `repair`, but it raises `UnavailableError` unless all the others end up with all their copies.

@@ -71,11 +71,9 @@ CORRUPT = Copies(sound=0, corrupt=1)
 
 
 class Condition(Enum):
-    """What a disk says of one copy, as the bytes of an audit's answer. Older clients read only the first."""
+    """What a disk says of one copy, as the bytes of an audit's answer."""
 
     MISSING = b"\0"
-    AWAY = b"\0\1"
-    """It is missing, but may be on the volume that has gone from under the store, and may return."""
     SOUND = b"\1"
     CORRUPT = b"\2"
     UNREADABLE = b"\2\1"
@@ -87,10 +85,6 @@ class Condition(Enum):
     def copies(self) -> Copies:
         is_corrupt = self in (Condition.CORRUPT, Condition.UNREADABLE)
         return Copies(sound=int(self is Condition.SOUND), corrupt=int(is_corrupt))
-
-    @property
-    def is_absent(self) -> bool:
-        return self in (Condition.MISSING, Condition.AWAY)
 
     def is_hopeless(self, *, overdue: bool) -> bool:
         """Whether a deep inspection that found this shows that the disk will never give a sound copy."""
@@ -130,11 +124,6 @@ class Disk:
         self._incoming = self.root / ".incoming"
         self._failed = FailedCopies()
         self._open_table = _cached_table if cache_tables else _map_table
-        self._first_root: int | None = None
-
-    def hold_volume(self) -> None:
-        """Keep the folder open for good, to tell a copy that was deleted from one whose volume went away."""
-        self._first_root = os.open(self.root, os.O_RDONLY)
 
     def put(self, blob: Sealed, catalog: str) -> None:
         self.stamp.claim(catalog)
@@ -163,8 +152,8 @@ class Disk:
                 written = os.fstat(file.fileno())
             crash_point("blob-after-fsync")
             # A copy on a bare mount point would be hidden when the volume returns.
-            if durable and self._volume and (awaited := self._volume.awaited()):
-                raise OSError(errno.ENODEV, f"waiting for {awaited}")
+            if durable and self._volume and not self.id():
+                raise OSError(errno.ENODEV, "the catalog does not list this disk yet")
             is_new = durable and not target.exists()
             while not _move(draft, target):
                 pass
@@ -246,7 +235,7 @@ class Disk:
                 self._sync_folders(path)  # That may be what failed.
                 self._failed.discard(file)
         except _ABSENT:
-            return Condition.AWAY if self._may_be_on_first_volume(space, digest) else Condition.MISSING
+            return Condition.MISSING
         except OSError as error:
             if file and error.errno not in OVERLOADED:
                 self._failed.add(file)
@@ -254,14 +243,9 @@ class Disk:
             return Condition.UNREADABLE if is_this_file else Condition.UNKNOWN
         return Condition.SOUND
 
-    def _may_be_on_first_volume(self, space: str, digest: str) -> bool:
-        if self._first_root is None or is_scratch(space):
-            return False
-        try:
-            os.stat(f"{space}/{digest}", dir_fd=self._first_root)
-        except OSError as error:
-            return not isinstance(error, _ABSENT)
-        return True
+    def id(self) -> str:
+        """That under which the catalog lists it, if it does."""
+        return self._volume.disk() if self._volume else ""
 
     def digests(self, space: str, written_before: float) -> list[str]:
         found = []

@@ -58,6 +58,6 @@ class Doubts:
 
     def _turns_out_bad(self, space: str, digest: str) -> bool:
         found = self._disk.inspect(space, digest, deep=True)
-        if is_bad := not (found is Condition.SOUND or found.is_absent):
+        if is_bad := found not in (Condition.SOUND, Condition.MISSING):
             log.warning("the copy of %s/%s is %s", space, digest, found.name.lower())
         return is_bad

@@ -37,11 +37,11 @@ from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableErr
 from graphquilt.paths import close_to_others
 from graphquilt.storage import handshakes, wire
 from graphquilt.storage.disk import NOTHING, OVERLOADED, Condition, Disk, Fill, map_table_once
+from graphquilt.storage.disk_list import OwnDisk
 from graphquilt.storage.doubts import Doubts
 from graphquilt.storage.formats import BlobRef, is_scratch
 from graphquilt.storage.ownership import WrongOwnerError
 from graphquilt.storage.surplus import Warrants
-from graphquilt.storage.volume import Volume
 
 log = logging.getLogger(__name__)
 
@@ -60,7 +60,7 @@ _MOST_VALUES = 600_000
 """In the listing of a read, which is twice what our client sends. Parsing takes memory for each value."""
 _PLAIN_ASCII = bytes(range(0x20, 0x7F)).replace(b"\\", b"") + b"\t\n\r"
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
-_READING_ROUTES = ("GET", "/sections", "/rows", "/blobs", "/audit", "/scrub", "/spaces")
+_READING_ROUTES = ("GET", "/sections", "/rows", "/blobs", "/audit", "/scrub", "/losses", "/disk", "/spaces")
 _COUNTERS = {
     "requests": "Requests received.",
     "refusals": "Requests answered with an error.",
@@ -92,8 +92,11 @@ class _RefusalError(Exception):
 class _Store:
     """What the node's processes share. It is also a Prometheus collector."""
 
-    def __init__(self, disk: Disk, fill: Fill | None, own_catalog: Callable[[], str] | None) -> None:
+    def __init__(
+        self, disk: Disk, fill: Fill | None, own_catalog: Callable[[], str] | None, own_disk: OwnDisk | None
+    ) -> None:
         self.disk = disk
+        self.own_disk = own_disk
         self.doubts = Doubts(self.disk)
         self.warrants = Warrants()
         self.fill = fill
@@ -122,7 +125,7 @@ def serve(
     cores: int | None = None,
     fill: Fill | None = None,
     own_catalog: Callable[[], str] | None = None,
-    volume: Volume | None = None,
+    own_disk: OwnDisk | None = None,
 ) -> NoReturn:
     """Serve until killed, as there is nothing to flush. A store that caches a home's blobs has a `fill`.
 
@@ -135,16 +138,17 @@ def serve(
     handshakes.guarded(tls)
     with suppress(OSError):  # A disk that cannot be written can still be read.
         close_to_others(Path(data_dir))
-    store = _Store(Disk(Path(data_dir), name, cache_tables=True, volume=volume), fill, own_catalog)
+    disk = Disk(Path(data_dir), name, cache_tables=True, volume=own_disk.volume if own_disk else None)
+    store = _Store(disk, fill, own_catalog, own_disk)
     with suppress(OSError):  # A disk too full for a stamp can still be read.
         store.disk.stamp.claim()
-    with suppress(OSError):
-        store.disk.hold_volume()
     store.disk.drop_drafts(older_than=0)
     REGISTRY.register(store)  # So that the node's supervisor serves the metrics too.
     store.process = _fork_together(min(cores or _MAX_PROCESSES, _MAX_PROCESSES, usable_cores()))
     threading.Thread(target=_keep_unmapping_tables, daemon=True).start()
     threading.Thread(target=store.doubts.keep_checking, daemon=True).start()
+    if own_disk and store.process == 0:
+        threading.Thread(target=own_disk.list_soon, daemon=True).start()
 
     def handle(plain: socket.socket) -> None:
         # The handshake runs in the connection's own thread, so a stranger who stalls holds up nobody.
@@ -307,11 +311,15 @@ class _Session:
         space, _, digest = path.removeprefix("/blobs/").partition("/")
         size = self._unread
         try:
+            if self._store.own_disk and not is_scratch(space):
+                self._store.own_disk.require_listed()
             # Scratch is not hashed again. TLS has guarded it so far, and its readers check each part.
             body = self._body() if is_scratch(space) else _checked(self._body(), digest)
             self._disk.write(space, digest, body)
         except (ConnectionError, TimeoutError, ssl.SSLError):
             raise
+        except (UnavailableError, AccessDeniedError) as error:
+            raise _RefusalError(HTTPStatus.SERVICE_UNAVAILABLE, error) from error
         except OSError as error:
             log.warning("cannot store %s/%s: %s", space, digest, error)
             full = error.errno in _DISK_FULL
@@ -333,6 +341,10 @@ class _Session:
                     yield self._read(self._disk.whole, space, digest)
             case "/audit" | "/scrub":
                 yield from self._inspect(listing, deep=route == "/scrub")
+            case "/losses":
+                yield from self._losses(listing)
+            case "/disk":
+                yield memoryview(self._disk.id().encode())
             case "/spaces":
                 for space in self._disk.spaces():
                     yield memoryview(space.encode())
@@ -389,9 +401,18 @@ class _Session:
             if found.copies.corrupt:
                 log.warning("the copy of %s/%s is %s", space, digest, found.name.lower())
                 self._store.count("rotten_copies")
-            if deep and not is_scratch(space) and not (found is Condition.SOUND or found.is_absent):
+            if deep and not is_scratch(space) and found not in (Condition.SOUND, Condition.MISSING):
                 self._store.doubts.doubt_the_others()
             yield memoryview(found.value)
+
+    def _losses(self, listing: bytes) -> _Parts:
+        """Each answer names the disk that gave it, since a volume may come or go at any moment."""
+        for space, digest, size in _NUMBERED.validate_json(listing):
+            disk = self._disk.id()
+            found = self._disk.inspect(space, digest, size, deep=True)
+            if self._disk.id() != disk:
+                found = Condition.UNKNOWN
+            yield memoryview(disk.encode() + b" " + found.value)
 
     def _body(self) -> _Parts:
         """The request's body, in pieces that share one buffer."""

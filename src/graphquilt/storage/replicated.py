@@ -14,12 +14,13 @@ from graphquilt.storage import surplus, wire
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.connections import RequestGroup, StoreConnections, Timing
 from graphquilt.storage.disk import Condition, Copies, Disk, check_space
+from graphquilt.storage.disk_list import ListedDisk
 from graphquilt.storage.fetch import fetch
 from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.ownership import WrongOwnerError, check_same_catalog
 from graphquilt.storage.placement import COPIES, Ring
 from graphquilt.storage.readings import Reading
-from graphquilt.storage.survey import Findings, read_back, report, survey
+from graphquilt.storage.survey import Findings, lost_on_all, read_back, report, survey
 
 log = logging.getLogger(__name__)
 
@@ -42,18 +43,20 @@ class ReplicatedBlobs(Blobs):
         here: Disk | None = None,
         uses_relays: bool = False,
         latest: Callable[[], tuple[Mapping[str, str], Mapping[str, str]]] | None = None,
+        listed_disks: Callable[[], set[ListedDisk]] = set,
         is_reader: bool = False,
     ) -> None:
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker.
 
         A worker always uses relays where its own link to a store is dead. `latest` gives the stores and the
-        workers as they are now, if they can change.
+        workers as they are now, if they can change. `listed_disks` reads the catalog's list of disks.
         """
         workers = workers or {}
         self._catalog_identity = functools.cache(catalog_identity)
         self._stores = StoreConnections({}, keys, timing or Timing())
         self._here = here
         self._latest = latest
+        self._listed_disks = listed_disks
         self._is_reader = is_reader
         self._uses_relays = uses_relays or here is not None
         self._former_rings: list[Ring] = []
@@ -228,11 +231,23 @@ class ReplicatedBlobs(Blobs):
             )
             return all(found.is_hopeless(overdue=overdue) for found in answers)
 
-        return [
-            findings.ref
-            for findings in survey(self._stores, self._ring, refs, deep=True)
-            if is_lost(findings)
-        ]
+        lost = [each.ref for each in survey(self._stores, self._ring, refs, deep=True) if is_lost(each)]
+        if not lost:
+            return []
+        return lost_on_all(self._stores, self._ring, lost, self._listed_disks(), overdue=overdue)
+
+    def disks(self) -> dict[str, str]:
+        self._include_latest()
+        found = dict.fromkeys(self.nodes, "")
+
+        def note(node: str, part: memoryview) -> None:
+            found[node] = str(part, "ascii")
+
+        body = wire.request_body([])
+        self._tell(
+            (node, HttpRequest("POST", "/disk", body, functools.partial(note, node))) for node in found
+        )
+        return found
 
     def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
         surplus.trim(self._stores, self._ring, refs, self._catalog_identity(), may_trim)
@@ -313,7 +328,7 @@ class ReplicatedBlobs(Blobs):
         ref, sound, others = findings
         if not (sound or findings.corrupt):
             return False
-        failing = {node for node, found in others.items() if not found.is_absent}
+        failing = {node for node, found in others.items() if found is not Condition.MISSING}
         unfit = self._stores.silent() | sound | failing
         spares = [node for node in self._writable(ref) if node not in unfit]
         is_short = len(sound) < self.copies

@@ -10,6 +10,7 @@ from graphquilt.storage import wire
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.connections import StoreConnections
 from graphquilt.storage.disk import Condition
+from graphquilt.storage.disk_list import ListedDisk
 from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 
@@ -88,7 +89,7 @@ def _read_strays(
     strays: list[tuple[str, Findings]] = []
 
     def note(node: str, blob: Findings, part: memoryview) -> None:
-        if not (_CONDITIONS[bytes(part)].is_absent or node in blob.sound or node in blob.others):
+        if not (bytes(part) == Condition.MISSING.value or node in blob.sound or node in blob.others):
             strays.append((node, blob))
 
     nodes = set(ring.names) - skipping
@@ -101,6 +102,28 @@ def _read_strays(
         ]
         nodes -= stores.broadcast(requests, least_progress=_TRICKLE_BYTES)
     stores.broadcast(_requests(strays, deep=True), deep=True)
+
+
+def lost_on_all(
+    stores: StoreConnections, ring: Ring, refs: Sequence[BlobRef], disks: set[ListedDisk], *, overdue: bool
+) -> list[BlobRef]:
+    """The blobs of which every one of these disks says that it will never give a sound copy."""
+    hopeless: dict[BlobRef, set[ListedDisk]] = {ref: set() for ref in refs}
+
+    def note(node: str, ref: BlobRef, part: memoryview) -> None:
+        disk, _, found = bytes(part).partition(b" ")
+        if _CONDITIONS[found].is_hopeless(overdue=overdue):
+            hopeless[ref].add(ListedDisk(node, disk.decode()))
+
+    nodes = {disk.store for disk in disks}.intersection(ring.everyone)
+    requests = []
+    for node, share in wire.shares((node, ref) for node in nodes for ref in refs):
+        body = wire.request_body([(ref.space, ref.digest, ref.size) for ref in share])
+        requests.append(
+            (node, HttpRequest("POST", "/losses", body, wire.in_turn(share, partial(note, node))))
+        )
+    stores.broadcast(requests, deep=True)
+    return [ref for ref in refs if hopeless[ref] >= disks]
 
 
 def report(stores: StoreConnections, failed: Collection[tuple[str, BlobRef]]) -> None:

@@ -1,11 +1,13 @@
-"""Tells a store whose volume is not mounted from one whose disk was replaced.
+"""Says which disk a store's folder is on, and whether it lies on the bare mount point of a late volume.
 
-Both have an empty folder, so the evidence must lie outside it: in /etc/fstab, and in a *note* of the mount
-that the folder was last on. A new disk is mounted where the old one was, and a new machine has no note.
+A disk bears a *label*, with the ID under which the catalog lists it (see `disk_list`). The label holds only
+on the mount where it was written, since an old copy of the folder may lie beneath that mount.
 """
 
+import errno
 import json
 import re
+import secrets
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
@@ -24,37 +26,74 @@ class _Mount(NamedTuple):
     """The folder of that device's file system which is mounted. It is "/" unless this is a bind mount."""
 
 
-class Volume:
-    def __init__(self, folder: Path, note: Path) -> None:
-        self._folder = folder
-        self._note = note
+class Label(NamedTuple):
+    id: str
+    mount: str
+    is_listed: bool
 
-    def awaited(self) -> str | None:
-        """What the folder waits for, if it belongs on a volume that is not there."""
-        folder = self._folder.resolve()
+
+class Volume:
+    def __init__(self, folder: Path, old_note: Path | None = None) -> None:
+        """`old_note` is the file in which version 0.4 kept the store's last mount."""
+        self.folder = folder
+        self._old_note = old_note
+        self._label_file = folder / ".disk"
+
+    def disk(self) -> str:
+        """The ID of the disk that is there now, which is empty unless it has been listed."""
+        with suppress(OSError):
+            if (label := self._label()) and label.is_listed:
+                return label.id
+        return ""
+
+    def draft_label(self) -> Label:
+        """It is written before it is listed, or a disk that takes no writes would list an ID at each try."""
+        label = self._label() or Label(secrets.token_hex(8), self.mount(), is_listed=False)
+        write_checked(self._label_file, json.dumps(label))
+        return label
+
+    def confirm(self, label: Label) -> None:
+        if self._label() != label:
+            raise OSError(errno.ENODEV, "the disk was changed while it was being listed")
+        write_checked(self._label_file, json.dumps(label._replace(is_listed=True)))
+
+    def _label(self) -> Label | None:
+        text = read_checked(self._label_file)
+        label = Label(*json.loads(text)) if text else None
+        return label if label and label.mount == self.mount() else None
+
+    def mount(self) -> str:
+        """The machine and the mount, if any. One of the same device as the mount above is no volume."""
+        mounts = sorted(_mounts_above(self.folder.resolve()).items())
+        volumes = [
+            json.dumps([_text(MACHINE_ID), str(point), mount.source])
+            for (_, above), (point, mount) in pairwise(mounts)
+            if mount.device != above.device
+        ]
+        return volumes[-1] if volumes else ""
+
+    def old_note(self) -> str:
+        with suppress(OSError):
+            return (self._old_note and read_checked(self._old_note)) or ""
+        return ""
+
+    def awaited(self, last_mount: str = "") -> str | None:
+        """What the folder waits for, if /etc/fstab or its `last_mount` puts it on a volume that is not there.
+
+        A new disk is mounted where the old one was, and a new machine has another ID, so neither waits.
+        """
+        folder = self.folder.resolve()
         if not (mounts := _mounts_above(folder)):
             return None
         for point in _fstab_points():
             if point in (folder, *folder.parents[:-1]) and point not in mounts and not _is_lived_in(folder):
                 return f"its volume at {point}, which {FSTAB} names"
-        with suppress(OSError):
-            if note := read_checked(self._note):
-                machine, noted, source = json.loads(note)
-                is_ours = machine == _text(MACHINE_ID) and folder.is_relative_to(noted)
-                if is_ours and _is_bare(mounts.get(Path(noted)), source):
-                    return f"its volume at {noted} (if that has gone for good, delete {self._note})"
+        if last_mount:
+            machine, noted, source = json.loads(last_mount)
+            is_ours = machine == _text(MACHINE_ID) and folder.is_relative_to(noted)
+            if is_ours and _is_bare(mounts.get(Path(noted)), source):
+                return f"its volume at {noted} (if that has gone for good, give `cluster write-off`)"
         return None
-
-    def remember(self) -> None:
-        """Note the mount that the folder is on. One of the same device as the mount above is no volume."""
-        mounts = sorted(_mounts_above(self._folder.resolve()).items())
-        volumes = [
-            (point, mount) for (_, above), (point, mount) in pairwise(mounts) if mount.device != above.device
-        ]
-        for point, mount in volumes[-1:]:
-            note = json.dumps([_text(MACHINE_ID), str(point), mount.source])
-            if note != read_checked(self._note):
-                write_checked(self._note, note)
 
 
 def _is_lived_in(folder: Path) -> bool:

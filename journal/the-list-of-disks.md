@@ -1,0 +1,38 @@
+# The catalog lists the disks
+
+**The problem.** Two stores that started before their volumes were mounted said "missing", like two new machines. Their blobs were then surely lost,
+and a night did without part of the last one. [The earlier fixes](bug-s5b-vanished-volume.md) gathered evidence on the store's own machine, and failed where it had none.
+
+**The wrong guess** was that the two cases must be told apart. They cannot be, and need not be. A replaced store must join and be filled, and so may one whose volume is late.
+What must not happen is that the empty folder answers *for the old disk*.
+
+## The options
+
+| | A late volume | A replaced disk | Two replaced together |
+|---|---|---|---|
+| A grace of 15 minutes (tried earlier) | Lost after 15 minutes | Repaired | Waits 15 minutes |
+| A note in the home (0.4) | Lost if the home is new | Repaired | Goes on |
+| An empty store waits for an operator | Safe | Waits, which breaks a promise | Waits |
+| **A list of disks** | Safe | Repaired | Waits for an operator |
+
+The last two were not timed, since they differ only in what they allow.
+
+## The design
+
+- A disk has a random ID, which the catalog lists before the disk takes a precious blob. The label is written, listed, and then marked as listed. So a disk that takes no writes lists nothing, and a restart needs no catalog.
+- A blob is surely lost only if every listed disk says so. Each answer names its disk, since asking for the ID apart from the answer would miss a volume that came or went between them.
+- The leader drops a missing disk once every blob has two copies, and lists any that it meets and the catalog lacks, as after a restore.
+  It drops none of a store that shows no ID: that may be a new disk between its listing and its mark.
+- The catalog also keeps the store's last mount, so a store on a bare mount point takes nothing that the volume would hide. If it does, as on a machine with a new ID, the hidden disk is itself listed, and its blobs are waited for.
+- A label holds only on the mount where it was written. Whoever copies a folder to a new volume leaves the same ID beneath the mount point, and that stale copy must not answer for the volume.
+
+The same rule covers a store that was taken out of `cluster.toml` too early, which used to make its blobs lost.
+
+**What went.** The folder that each store held open, with its answer "away", and the note in the home. That note is read once more, at the first start after the upgrade.
+
+**The cost.** Two reads and one commit for each new disk. The leader reads the list and asks each store for its ID every 5 s. A put reads the label and the mounts twice.
+Two disks that really die together now need `cluster write-off`, and so does one that dies while the other copy of a blob is corrupt.
+
+**The tests.** The old expected failure asked once, and not as `overdue`, so a timer would have passed it. Its neighbour even demanded that a restart prove the loss.
+`test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing` now asks as overdue, after writes, a second restart, the leader's pass and the write-off of just one disk.
+`test_a_night_waits_for_two_disks_that_went_together` has a real cluster.
