@@ -148,7 +148,9 @@ logging.getLogger("tornado").error("something else")
 
 
 def test_a_lack_of_descriptors_is_no_changed_disk(tmp_path):
-    disk = MemberDisk(tmp_path)
+    disk = MemberDisk(tmp_path, "here:1")
+    disk.enter("c-1-a")
+    disk.begin("a", "c-1-a")
     (tmp_path / "a/member/wal").mkdir(parents=True)
     (tmp_path / "a/member/wal/0.wal").touch()
     disk.seal("a")

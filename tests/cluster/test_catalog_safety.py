@@ -2,16 +2,15 @@
 
 import shutil
 import socket
-import zlib
 from contextlib import ExitStack, closing
 from pathlib import Path
 
 import psutil
 import pytest
 
-from graphquilt.cluster import local, reports
+from graphquilt.cluster import local, reports, restore
 from graphquilt.cluster.health import cluster_status
-from graphquilt.cluster.membership import checkup, starting
+from graphquilt.cluster.membership import checkup
 from graphquilt.cluster.membership.etcd import Admin
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Port
@@ -164,11 +163,14 @@ def test_a_current_disk_that_lost_its_seal_votes_before_an_old_copy(members: Loc
     taken_at = disk_of(members, A).count(slot_of(members, A).name).heartbeats
     members.kill(B)
     write(members, "known to A and C alone", through=C)
-    eventually(lambda: members.report(C).heartbeats[A] > taken_at + 1)
+    eventually(lambda: members.report(C).witnessed(A, disk_of(members, A).epoch()) > taken_at + 1)
     members.kill(A, C)
     members.restore(A)
     (disk_of(members, C).folder / "witness").chmod(0o400)
     members.start(*MEMBERS)
+    await_reason(members, A, "cluster restore")
+    eventually(lambda: all(map(members.report, MEMBERS)))
+    restore.restore(members.home)
     assert_whole(members, {"known to A and C alone"})
 
 
@@ -180,7 +182,7 @@ def test_a_snapshot_of_a_stopped_machine_does_not_vote_and_no_last_copy_is_delet
     three.start(A, B)
     await_reason(three, A, "may be an old copy")
     await_reason(three, B, "may be an old copy")
-    starting.resume(three.home)
+    restore.restore(three.home, accept_loss=True)
     write(three, "known to A and B alone", through=B)
     three.kill(A, B)
     roll_back(slot_of(three, A), tmp_path / "snapshot")
@@ -188,7 +190,7 @@ def test_a_snapshot_of_a_stopped_machine_does_not_vote_and_no_last_copy_is_delet
     for name in (A, C):
         await_reason(three, name, f"{B}, since its own disk may be an old copy")
 
-    starting.resume(three.home)
+    restore.restore(three.home, accept_loss=True)
     three.start(B)
     eventually(lambda: any(f"without {B}'s disk" in each for each in cluster_status(three.home).warnings))
     three.restart(B)
@@ -213,7 +215,7 @@ def test_a_member_whose_only_listener_is_lost_confirms_nothing_with_one_that_ret
     if ending == "it returns":
         three.start(B)
     else:
-        starting.resume(three.home)
+        restore.restore(three.home, accept_loss=True)
     three.wait_until_ready(A, C)
     with closing(three.home.catalog()) as catalog:
         assert catalog.get("runs/one") is None
@@ -228,7 +230,7 @@ def test_a_snapshot_of_a_stopped_machine_loses_nothing_when_the_late_member_boot
     shutil.copytree(slot_of(three, A), tmp_path / "snapshot")
     three.start(A, B)
     eventually(lambda: three.report(A) and three.report(B))
-    starting.resume(three.home)
+    restore.restore(three.home, accept_loss=True)
     with closing(three.home.catalog()) as catalog:
         assert patiently(lambda: catalog.commit(expect={}, put={"runs/two": b"{}"}), 120)
     await_listeners(three, A, B)
@@ -278,7 +280,7 @@ def test_a_snapshot_from_just_before_a_commit_is_known_to_be_old(members: LocalC
             snapshot = disk.count(disk.slot()).heartbeats
             assert catalog.commit(expect={}, put={"runs/one": b"{}"})
             answers = reports.ask(members.home, members.description.having("store")).values()
-            assert sum(report.heartbeats[A] > snapshot for report in answers) >= 2
+            assert sum(report.witnessed(A, disk.epoch()) > snapshot for report in answers) >= 2
 
 
 def test_nothing_lasting_is_committed_that_too_few_witnesses_would_know_of(members: LocalCluster) -> None:
@@ -334,22 +336,6 @@ def test_members_that_outlived_the_stores_resume_without_one_of_them(members: Lo
     members.start(A, B, *members.names("store"))
     members.wait_until_ready(A, B)
     assert keys(members, B) == {"kept"}
-
-
-def test_the_disks_of_version_0_3_resume_without_one_of_them(members: LocalCluster) -> None:
-    """Such a slot has only its heartbeats, beside etcd's own folder."""
-    write(members, "kept", through=A)
-    members.kill(*MEMBERS)
-    for name in MEMBERS:
-        slot = slot_of(members, name)
-        count = disk_of(members, name).count(slot.name).heartbeats
-        for path in filter(Path.is_file, slot.iterdir()):
-            path.unlink()
-        line = b"%d 1" % count
-        (slot / "heartbeats").write_bytes(b"%s\n%08x\n" % (line, zlib.crc32(line)))
-    members.start(A, C)
-    members.wait_until_ready(A, C)
-    assert keys(members, C) == {"kept"}
 
 
 @pytest.mark.parametrize("step", ["member-removed", "member-sealed"])

@@ -2,7 +2,6 @@
 
 import itertools
 import shutil
-import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -10,8 +9,7 @@ import httpx
 import psutil
 import pytest
 
-from graphquilt.cluster import processes, reports
-from graphquilt.cluster.membership import starting
+from graphquilt.cluster import processes, restore
 from graphquilt.cluster.membership.etcd import Admin, Identity
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.starting import Age, Start, age_of_disk, start_without_quorum
@@ -39,7 +37,7 @@ def members(idle_cluster: LocalCluster) -> LocalCluster:
 
 
 def disk_of(cluster: LocalCluster, name: str) -> MemberDisk:
-    return MemberDisk(cluster.home.data_dir(name) / "catalog")
+    return MemberDisk(cluster.home.data_dir(name) / "catalog", cluster.description.node(name).address)
 
 
 def is_witnessed(cluster: LocalCluster, name: str) -> bool:
@@ -198,7 +196,7 @@ def test_a_snapshot_that_keeps_the_seal_forms_no_quorum_with_one_that_lags(
     members.resume(A)
     members.kill(C)
     write(members, "known to A and B alone", through=B)
-    eventually(lambda: members.report("store-0").heartbeats[A] > taken_at)
+    eventually(lambda: members.report("store-0").witnessed(A, disk.epoch()) > taken_at)
     members.kill(A, B)
     shutil.rmtree(slot)
     shutil.copytree(tmp_path / "snapshot", slot)
@@ -227,8 +225,8 @@ def test_a_power_cut_that_one_member_does_not_survive_needs_witnesses_or_an_oper
     members.kill(A, C, *stores)
     members.start(A, C)
     for name in (A, C):
-        await_reason(members, name, "may be an old copy; `graphquilt cluster resume`")
-    starting.resume(members.home)
+        await_reason(members, name, "may be an old copy; `graphquilt cluster restore`")
+    restore.restore(members.home, accept_loss=True)
     assert keys(members, C) == {"kept"}
 
 
@@ -236,7 +234,7 @@ def test_a_new_catalog_is_founded_only_on_request(members: LocalCluster) -> None
     write(members, "lost with the disks", through=A)
     assert not members.home.founding_token.exists()
     with pytest.raises(UsageError, match="holds a catalog"):
-        starting.found(members.home)
+        restore.found(members.home)
 
     members.kill(*MEMBERS)
     for name in MEMBERS:
@@ -246,103 +244,12 @@ def test_a_new_catalog_is_founded_only_on_request(members: LocalCluster) -> None
     for name in MEMBERS:
         await_reason(members, name, "every member's disk is empty")
 
-    starting.found(members.home)
+    restore.found(members.home)
     assert_whole(members, set())
 
 
-def test_a_new_catalog_takes_no_disk_of_the_right_one_that_is_put_back(
-    members: LocalCluster, tmp_path: Path
-) -> None:
-    write(members, "precious", through=A)
-    members.kill(*MEMBERS)
-    for name in MEMBERS:
-        disk_of(members, name).folder.rename(tmp_path / name)
-    members.start(*MEMBERS)
-    for name in MEMBERS:
-        await_reason(members, name, "every member's disk is empty")
-    starting.found(members.home)
-    assert_whole(members, set())
-
-    def put_back(*names: str) -> None:
-        members.kill(*names)
-        for name in names:
-            shutil.rmtree(folder := disk_of(members, name).folder)
-            (tmp_path / name).rename(folder)
-
-    put_back(A)
-    members.start(A)
-    await_reason(members, A, "its disk holds another catalog")
-    put_back(B, C)
-    members.start(B, C)
-    eventually(lambda: members.report(B) and members.report(C))
-    starting.resume(members.home)
-    assert_whole(members, {"precious"})
-
-
-def test_two_copies_bring_a_catalog_back_though_the_third_disk_holds_a_new_one(
-    members: LocalCluster, tmp_path: Path
-) -> None:
-    write(members, "precious", through=A)
-    members.kill(*MEMBERS)
-    for name in MEMBERS:
-        disk_of(members, name).folder.rename(tmp_path / name)
-    members.start(*MEMBERS)
-    for name in MEMBERS:
-        await_reason(members, name, "every member's disk is empty")
-    starting.found(members.home)
-    assert_whole(members, set())
-
-    members.kill(*MEMBERS)
-    for name in (A, B):
-        shutil.rmtree(folder := disk_of(members, name).folder)
-        shutil.copytree(tmp_path / name, folder)
-    members.start(*MEMBERS)
-    await_reason(members, C, "its disk holds another catalog")
-    starting.resume(members.home)
-    assert keys(members, B) == {"precious"}
-
-
-def test_a_restored_catalog_keeps_a_later_disk_that_is_put_back(
-    members: LocalCluster, tmp_path: Path
-) -> None:
-    for name in MEMBERS:
-        members.back_up(name)
-    write(members, "precious", through=A)
-    members.kill(*MEMBERS)
-    disk = disk_of(members, A)
-    shutil.copytree(disk.folder, tmp_path / "later")
-    for name in MEMBERS:
-        members.restore(name)
-    members.start(*MEMBERS)
-    eventually(lambda: all(map(members.report, MEMBERS)))
-    starting.resume(members.home)
-    assert_whole(members, set())
-
-    def has_dealt_with_its_disks() -> bool:
-        with reports.client(members.home, 60) as http, suppress(UnavailableError):
-            return not Admin(http, members.description.node(A)).has(f"passed-over/{A}")
-        return False
-
-    eventually(has_dealt_with_its_disks)
-    members.kill(A)
-    shutil.rmtree(disk.folder)
-    (tmp_path / "later").rename(disk.folder)
-    members.start(A)
-    assert_whole(members, set())
-    logs = "set-aside-*/member/wal/*.wal"
-    eventually(lambda: any(b"precious" in log.read_bytes() for log in disk.folder.glob(logs)))
-
-    eventually(has_dealt_with_its_disks)
-    kept = disk.folders_set_aside()
-    members.kill(A)
-    members.start(A)
-    assert_whole(members, set())
-    assert disk.folders_set_aside() == kept
-
-
-@pytest.mark.parametrize("is_noted", [False, True], ids=["a moment later", "much later"])
 def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
-    members: LocalCluster, tmp_path: Path, is_noted: bool
+    members: LocalCluster, tmp_path: Path
 ) -> None:
     """As with snapshots of whole volumes, the seals stay as they are."""
     everyone = [*MEMBERS, *members.names("store")]
@@ -355,11 +262,6 @@ def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
     for name in everyone:
         members.resume(name)
     write(members, "precious", through=A)
-    if is_noted:
-        disk = disk_of(members, A)
-        with connect(members, A) as catalog:
-            revision = max(catalog.commit(expect={}, put={"test/precious": b"x"}) for _ in range(20))
-        eventually(lambda: disk.position(disk.slot()).revision >= revision)
     members.kill(*everyone)
     mine = disk_of(members, A).folder
     shutil.copytree(mine, tmp_path / "later")
@@ -375,239 +277,8 @@ def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
     members.start(A)
     assert_whole(members, set())
     members.restart(A)
-    logs = "set-aside-*/member/wal/*.wal" if is_noted else "*.wal"
-    assert any(b"precious" in log.read_bytes() for log in mine.rglob(logs))
-
-
-def test_a_member_that_is_late_after_power_cuts_sets_nothing_aside_and_keeps_one_spare_copy(
-    members: LocalCluster,
-) -> None:
-    disk = disk_of(members, C)
-    for cut in ("first", "second"):
-        write(members, cut, through=C)
-        eventually(lambda: disk.position(disk.slot()).revision)
-        members.kill(*MEMBERS)
-        members.start(A, B)
-        members.wait_until_ready(A, B)
-        members.start(C)
-        members.wait_until_ready(C)
-        members.restart(C)
-    assert sorted(path.name for path in disk.folder.iterdir() if path.is_dir()) == ["a", "b", "spare"]
-    assert any(b"test/second" in log.read_bytes() for log in disk.folder.glob("spare/member/wal/*.wal"))
-
-
-def test_a_crash_while_resuming_from_an_old_copy_does_not_forget_the_disk_that_was_passed_over(
-    members: LocalCluster, tmp_path: Path
-) -> None:
-    members.back_up(A)
-    members.kill(B)
-    write(members, "precious", through=C)
-    members.kill(A, C)
-    members.restore(A)
-    disk = disk_of(members, C)
-    (disk.folder / disk.slot() / "position").unlink(missing_ok=True)  # Or that might show it to be later.
-    members.start(B)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("GRAPHQUILT_CRASH_AT", "member-resuming")
-        members.start(A)
-    eventually(lambda: members.report(A) and members.report(B))
-    with pytest.raises(UnavailableError, match=f"{A} did not take the request"):
-        starting.resume(members.home)
-    eventually(lambda: not processes.supervisor_pid(members.home, A))
-    members.start(A)
-    members.wait_until_ready(A, B)
-    members.start(C)
-    assert_whole(members, set())
     logs = "set-aside-*/member/wal/*.wal"
-    eventually(lambda: any(b"precious" in log.read_bytes() for log in disk.folder.glob(logs)))
-
-
-def test_a_disk_that_notes_no_era_is_set_aside_only_if_it_did_not_follow_this_one(
-    members: LocalCluster,
-) -> None:
-    """Version 0.3 notes none, nor does it take back the mark of a member that was passed over."""
-    members.back_up(B)
-    with reports.client(members.home, 60) as http:
-        admin, disk, era = Admin(http, members.description.node(C)), disk_of(members, A), "0123456789abcdef"
-
-        def puts(key: str, value: str = "") -> bool:
-            with suppress(UnavailableError):
-                admin.put(key, value)
-                return True
-            return False
-
-        eventually(lambda: puts("era", era))
-        eventually(lambda: era.encode() in (disk.folder / disk.slot() / "member/snap/db").read_bytes())
-        members.kill(A)
-        (disk.folder / disk.slot() / "era").unlink(missing_ok=True)
-        eventually(lambda: puts(f"passed-over/{A}"))
-        members.start(A)
-        assert_whole(members, set())
-        eventually(lambda: not admin.has(f"passed-over/{A}"))
-    assert not disk.folders_set_aside()
-
-    members.kill(B)
-    members.restore(B)
-    members.start(B)
-    eventually(disk_of(members, B).folders_set_aside)
-
-
-@pytest.mark.parametrize("third", ["restarts", "keeps running"])
-def test_two_disks_that_are_known_to_be_later_outvote_a_restored_one_which_is_kept(
-    members: LocalCluster, tmp_path: Path, third: str
-) -> None:
-    def go_on(key: str, *names: str) -> None:
-        write(members, key, through=A)
-        with connect(members, A) as catalog:
-            revision = max(catalog.commit(expect={}, put={f"test/{key}": b"x"}) for _ in range(20))
-        disks = [disk_of(members, name) for name in names]
-        eventually(lambda: all(disk.position(disk.slot()).revision >= revision for disk in disks))
-
-    for name in (A, B):
-        members.back_up(name)
-    go_on("precious", A, B)
-    members.kill(*MEMBERS)
-    for name in (A, B):
-        shutil.copytree(disk_of(members, name).folder, tmp_path / name)
-        members.restore(name)
-    members.wipe(C)
-    members.start(*MEMBERS)
-    eventually(lambda: all(map(members.report, MEMBERS)))
-    starting.resume(members.home)
-    assert_whole(members, set())
-    go_on("after the restore", C)
-
-    stopped = MEMBERS if third == "restarts" else (A, B)
-    members.kill(*stopped)
-    for name in (A, B):
-        shutil.rmtree(folder := disk_of(members, name).folder)
-        (tmp_path / name).rename(folder)
-    members.start(*stopped)
-    eventually(lambda: all(map(members.report, MEMBERS)))
-    starting.resume(members.home)
-    assert_whole(members, {"precious"})
-    folder, logs = disk_of(members, C).folder, "set-aside-*/member/wal/*.wal"
-    eventually(lambda: any(b"after the restore" in log.read_bytes() for log in folder.glob(logs)))
-
-
-@pytest.mark.parametrize(
-    ("one", "other", "expected"),
-    [
-        ((9, 0, ""), (7, 5, "x"), True),
-        ((9, 5, "y"), (7, 5, "x"), True),
-        ((4, 0, ""), (7, 5, "x"), False),
-        ((6, 5, "x"), (9, 7, "y"), False),
-        ((6, 5, "x"), (9, 5, "x"), False),
-        ((0, 0, ""), (9, 5, "x"), False),
-    ],
-)
-def test_a_disk_that_only_lags_contradicts_no_other(one: tuple, other: tuple, expected: bool) -> None:
-    first, second = reports.Position(*one), reports.Position(*other)
-    assert first.contradicts(second) == second.contradicts(first) == expected
-
-
-def test_two_later_disks_bring_a_catalog_back_though_the_third_holds_a_restored_one(
-    members: LocalCluster, tmp_path: Path
-) -> None:
-    for name in (A, B):
-        members.back_up(name)
-    write(members, "precious", through=A)
-    assert_whole(members, {"precious"})
-    databases = [(disk := disk_of(members, name)).folder / disk.slot() / "member/snap/db" for name in (A, B)]
-    eventually(lambda: all(b"precious" in database.read_bytes() for database in databases))
-    members.kill(*MEMBERS)
-    for name in (A, B):
-        shutil.copytree(disk_of(members, name).folder, tmp_path / name)
-        members.restore(name)
-    members.wipe(C)
-    members.start(*MEMBERS)
-    eventually(lambda: all(map(members.report, MEMBERS)))
-    starting.resume(members.home)
-    assert_whole(members, set())
-
-    members.kill(*MEMBERS)
-    for name in (A, B):
-        shutil.rmtree(folder := disk_of(members, name).folder)
-        (tmp_path / name).rename(folder)
-    members.start(*MEMBERS)
-    eventually(lambda: all(map(members.report, MEMBERS)))
-    starting.resume(members.home)
-    assert_whole(members, {"precious"})
-
-
-def test_a_copy_of_the_catalogs_disks_at_other_addresses_leaves_the_live_one_alone(
-    members: LocalCluster, tmp_path: Path
-) -> None:
-    def voters() -> set[tuple[str, str]]:
-        return {(each.id, each.peer_url) for each in identities(members, B)}
-
-    def etcds() -> list[psutil.Process]:
-        nodes = (psutil.Process(members.pgid(name)) for name in (B, C))
-        return [child for node in nodes for child in node.children()]
-
-    copy = LocalCluster(tmp_path / "copy")
-    shutil.copytree(members.home.credentials.folder, copy.home.credentials.folder, dirs_exist_ok=True)
-    before = voters(), etcds()
-    for name in MEMBERS:
-        members.pause(name)
-    for name in MEMBERS:
-        shutil.copytree(members.home.data_dir(name), copy.home.data_dir(name))
-    for name in MEMBERS:
-        members.resume(name)
-    members.kill(A)
-    try:
-        copy.start(*MEMBERS)
-
-        def is_refused() -> bool:
-            with suppress(UnavailableError):
-                assert (voters(), etcds()) == before
-            nodes = (processes.supervisor_pid(copy.home, name) for name in MEMBERS)
-            assert not any(psutil.Process(node).children() for node in nodes if node), "the copy runs an etcd"
-            reasons = [report.waiting["catalog"] for report in map(copy.report, MEMBERS) if report]
-            return sum("also runs elsewhere" in reason for reason in reasons) == 2  # Two make its quorum.
-
-        eventually(is_refused)
-        assert (voters(), etcds()) == before
-
-        members.kill(B, C)
-        with pytest.raises(UnavailableError):  # The original may be down only for a moment.
-            keys(copy, A, patience=6)
-        starting.resume(copy.home)
-        assert_whole(copy, set())
-    finally:
-        copy.down()
-
-
-def test_a_live_catalog_keeps_its_members_for_a_minute_beside_a_copy_of_its_disks(
-    members: LocalCluster, tmp_path: Path
-) -> None:
-    def voters() -> set[tuple[str, str]]:
-        return {(each.id, each.peer_url) for each in identities(members, B)}
-
-    def etcds() -> list[psutil.Process]:
-        nodes = (psutil.Process(members.pgid(name)) for name in (B, C))
-        return [child for node in nodes for child in node.children()]
-
-    copy = LocalCluster(tmp_path / "copy")
-    shutil.copytree(members.home.credentials.folder, copy.home.credentials.folder, dirs_exist_ok=True)
-    before = voters(), etcds()
-    for name in MEMBERS:
-        members.pause(name)
-    for name in MEMBERS:
-        shutil.copytree(members.home.data_dir(name), copy.home.data_dir(name))
-    for name in MEMBERS:
-        members.resume(name)
-    members.kill(A)
-    try:
-        copy.start(*MEMBERS)
-        give_up = time.monotonic() + 60
-        while time.monotonic() < give_up:
-            time.sleep(0.5)
-            with suppress(UnavailableError):
-                assert etcds() == before[1]
-                assert voters() == before[0]
-    finally:
-        copy.down()
+    assert any(b"precious" in log.read_bytes() for log in mine.rglob(logs))
 
 
 def test_empty_machines_found_nothing_without_the_token(idle_cluster: LocalCluster) -> None:
@@ -738,8 +409,8 @@ def test_a_disk_wiped_under_a_running_member_is_noticed(members: LocalCluster) -
         (("sound", "sound", None), "RESUME RESUME"),
         (("suspect", "sound", None), "WAIT RESUME"),
         (("suspect", "sound", "sound"), "WAIT RESUME RESUME"),
-        (("suspect", "suspect", "sound"), "RESUME WAIT RESUME"),
-        (("suspect", "suspect", "suspect"), "RESUME RESUME WAIT"),
+        (("suspect", "suspect", "sound"), "WAIT WAIT RESUME"),
+        (("suspect", "suspect", "suspect"), "WAIT WAIT WAIT"),
     ],
 )
 def test_who_may_start_without_a_quorum(disks: tuple, expected: str) -> None:
@@ -781,21 +452,6 @@ def test_witnesses_that_vouch_for_a_disk_include_one_of_any_that_confirm_a_commi
         assert answered & heard or not (panel.can_vouch(answered, names) and panel.are_enough(heard))
 
 
-def test_an_old_disk_votes_only_on_request_and_after_every_other_copy() -> None:
-    def voters(disks: tuple, old: set[str], *, is_permitted: bool = False) -> list[str]:
-        by_name = dict(zip(MEMBERS, disks, strict=True))
-        starts = {
-            name: start_without_quorum(name, by_name, old=old, is_permitted=is_permitted) for name in by_name
-        }
-        return [name for name, start in starts.items() if start is Start.RESUME]
-
-    assert voters(("suspect", "sound", "suspect"), {A}) == [B, C]
-    assert voters(("suspect", "sound", "suspect"), {A}, is_permitted=True) == [B, C]
-    assert voters(("suspect", "sound", "empty"), {A}) == [B]
-    assert voters(("suspect", "sound", "empty"), {A}, is_permitted=True) == [A, B]
-    assert voters(("suspect", "suspect", "suspect"), {A, B, C}) == [A, B]
-
-
 def test_a_disk_of_unknown_age_resumes_only_if_every_member_answers() -> None:
     assert start_without_quorum(A, {A: "sound", B: "sound", C: None}, Age.UNKNOWN) is Start.WAIT
     assert start_without_quorum(A, {A: "sound", B: "sound", C: "empty"}, Age.UNKNOWN) is Start.RESUME
@@ -812,7 +468,7 @@ def test_two_machines_of_three_go_on_unaided_after_a_power_cut(members: LocalClu
         with suppress(UnavailableError):
             return keys(members, C, patience=1) == {"kept"}
         reports = [members.report(name) for name in (A, C)]
-        if all(report and "cluster resume" in report.waiting.get("catalog", "") for report in reports):
+        if all(report and "cluster restore" in report.waiting.get("catalog", "") for report in reports):
             raise KnownIssueError("both wait for an operator")
         return False
 

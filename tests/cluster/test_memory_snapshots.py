@@ -12,7 +12,7 @@ import pytest
 from graphquilt.cluster import reports
 from graphquilt.cluster.membership.etcd import Admin, running_etcd
 from graphquilt.cluster.membership.member_disk import MemberDisk
-from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Heartbeats, Witness
+from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Heartbeats
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Port
 from tests.cluster.test_catalog_safety import leader_of, members, three
@@ -50,7 +50,7 @@ def make_leader(cluster: LocalCluster, name: str) -> None:
 def commit_after_the_snapshot(cluster: LocalCluster, folder: Path) -> None:
     """B's etcd cannot call the copy of A, but the copy calls B, which is enough."""
     shutil.copytree(disk_of(cluster, A).folder, folder)
-    disk = MemberDisk(folder)
+    disk = MemberDisk(folder, cluster.description.node(A).address)
     slot = disk.slot()
     copy = cluster.description.node(A).model_copy(
         update={"port": cluster.description.node("coordinator-0").port}
@@ -58,7 +58,7 @@ def commit_after_the_snapshot(cluster: LocalCluster, folder: Path) -> None:
     its_etcd = running_etcd(cluster.home, copy, folder, slot=slot, peers={})
     with its_etcd, reports.client(cluster.home, 2) as http:
         node = cluster.description.node(A)
-        heartbeats = Heartbeats(cluster.description, node, disk, slot, http, goes_on=bool, went_back=bool)
+        heartbeats = Heartbeats(cluster.description, node, disk, slot, http, went_back=bool)
         with heartbeats.beating(Admin(http, copy)):
             # Until the copy has taken part in a commit, B may be writing to the paused A's socket.
             write(cluster, FIRST, through=B)
@@ -66,7 +66,9 @@ def commit_after_the_snapshot(cluster: LocalCluster, folder: Path) -> None:
             eventually(lambda: C not in disk.listeners(slot) | disk.former_listeners(slot))
             heartbeats.confirm()
             counted = disk.count(slot).heartbeats
-            eventually(lambda: (report := cluster.report(B)) and report.heartbeats[A] > counted + 1)
+            eventually(
+                lambda: (report := cluster.report(B)) and report.witnessed(A, disk.epoch()) > counted + 1
+            )
 
 
 @pytest.mark.parametrize("lagging", ["restarted", "woken"])
@@ -133,34 +135,16 @@ def test_no_etcd_is_left_waiting_for_an_old_member_to_find(members: LocalCluster
     assert_whole(members, {KEY})
 
 
-@pytest.mark.parametrize("is_marked", [True, False], ids=["of this version", "of 0.3"])
-def test_a_witness_with_the_disk_of_another_cluster_stops_no_member(
-    members: LocalCluster, tmp_path: Path, is_marked: bool
-) -> None:
-    running = [etcd_of(members, name) for name in (A, B, C)]
-    members.kill("store-0")
-    members.wipe("store-0")
-    folder = members.home.data_dir("store-0")
-    other = LocalCluster(tmp_path / "other")
-    witness = Witness(other.description, folder, other.home.credentials.fingerprint())
-    for name in (A, B, C):
-        witness.hear(Heartbeat(member=name, count=10**6))
-    if not is_marked:
-        for mark in folder.glob("heartbeats/.*"):
-            mark.unlink()
-    members.start("store-0")
-    eventually(lambda: min(witness.counts().values()) > 10**6 + 1)
-    assert [etcd_of(members, name) for name in (A, B, C)] == running
-
-
 def test_a_second_cluster_with_the_same_keys_and_witnesses_stops_no_member(members: LocalCluster) -> None:
     running = [etcd_of(members, name) for name in (A, B, C)]
     url = f"{members.description.node('store-0').url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/store-0"
     with reports.client(members.home, 60) as http:
         for name in (A, B, C):
-            heartbeat = Heartbeat(member=name, count=10**6, catalog=1)
+            heartbeat = Heartbeat(member=name, count=10**6, epoch="another")
             http.post(url, content=heartbeat.model_dump_json()).raise_for_status()
-    eventually(lambda: (report := members.report("store-0")) and min(report.heartbeats.values()) > 10**6 + 1)
+    epoch = disk_of(members, A).epoch()
+    heard = members.report("store-0").witnessed(A, epoch)
+    eventually(lambda: members.report("store-0").witnessed(A, epoch) > heard + 1)
     assert [etcd_of(members, name) for name in (A, B, C)] == running
 
 
@@ -170,19 +154,10 @@ def test_a_second_cluster_with_the_same_witnesses_condemns_no_disk_at_a_start(me
         for store in members.description.having("store"):
             url = f"{store.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{store.name}"
             for name in (A, B, C):
-                heartbeat = Heartbeat(member=name, count=10**6, catalog=1)
+                heartbeat = Heartbeat(member=name, count=10**6, epoch="another")
                 http.post(url, content=heartbeat.model_dump_json()).raise_for_status()
     members.start(A, B)
     members.wait_until_ready(A, B)
-
-
-def test_a_count_that_names_no_catalog_counts_for_all(idle_cluster: LocalCluster, tmp_path: Path) -> None:
-    witness = Witness(idle_cluster.description, tmp_path, "keys")
-    witness.hear(Heartbeat(member=A, count=5, catalog=1))
-    witness.hear(Heartbeat(member=A, count=7, catalog=2))
-    assert witness.counts_by_catalog() == {1: {A: 5}, 2: {A: 7}}
-    witness.hear(Heartbeat(member=A, count=9))
-    assert (witness.counts(), witness.counts_by_catalog()) == ({A: 9}, {1: {}, 2: {}})
 
 
 @pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")

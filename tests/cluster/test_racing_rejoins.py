@@ -48,4 +48,4 @@ def test_a_member_that_loses_a_race_for_the_learners_place_starts_again(idle_clu
     else:
         listed.append(identity(idle_cluster, A, "b", is_learner=True))
     with pytest.raises(UnavailableError):
-        member._rejoin(leader)
+        member._rejoin(leader, "c-1-a")

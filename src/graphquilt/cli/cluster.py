@@ -67,19 +67,32 @@ def init(
 @app.command()
 def found(home: FolderOption) -> None:
     """Start a new catalog, with no runs, on running members whose disks are all empty."""
-    from graphquilt.cluster.membership import starting
+    from graphquilt.cluster.restore import found
 
-    starting.found(home)
+    found(home)
     echo("A new catalog is running. If the stores held an earlier one's data, run `graphquilt adopt`.")
 
 
 @app.command()
-def resume(home: FolderOption) -> None:
-    """Restart the catalog without the members that do not answer. Whatever only they know is lost."""
-    from graphquilt.cluster.membership import starting
+def backup(file: Annotated[Path, Argument(help="The file to write.")], home: FolderOption) -> None:
+    """Write the running catalog to one file. The vectors stay on the stores, and are not in it."""
+    from graphquilt.cluster.backup import back_up
 
-    starting.resume(home)
-    echo("The catalog has a quorum.")
+    echo(f"Wrote {len(back_up(home, file).keys):,} keys to {file}")
+
+
+@app.command()
+def restore(
+    home: FolderOption,
+    file: Annotated[Path | None, Argument(help="A backup, or a member's folder.")] = None,
+    accept_loss: Annotated[
+        bool, Option("--accept-loss", help="Go on though confirmed commits may be dropped.")
+    ] = False,
+) -> None:
+    """Start the catalog again in a new epoch, from a backup or else from the best of the members' disks."""
+    from graphquilt.cluster.restore import restore
+
+    echo(f"The catalog is running, in epoch {restore(home, file, accept_loss=accept_loss).number}.")
 
 
 @app.command()

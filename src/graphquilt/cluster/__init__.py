@@ -5,6 +5,8 @@ role_process   the process of a role that is written in Python, and the supervis
 coordinator    the role that runs Dask's scheduler and, once elected, the driver
 worker         the role that runs Dask's worker for the leader
 membership/    the role that runs etcd, and the rules for when its disk may be trusted
+backup         `graphquilt cluster backup`, and how a catalog's keys are read out of etcd and into it
+restore        `graphquilt cluster restore`, which begins a new epoch; `restore_steps` has a member's part
 gateway        the few calls of etcd that readers may make
 nursery        the process that forks the processes in which tasks run, on any engine
 reports        what each node says about itself

@@ -12,17 +12,15 @@ from graphquilt.cluster import processes, reports
 from graphquilt.cluster.local import LOOPBACK
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
-from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port, Role
-from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.ledger import COUNTED, RELIEVED, SHORT, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.disk_list import listed_disks
-from graphquilt.storage.ownership import IDENTITY_KEY
+from graphquilt.storage.ownership import IDENTITY_KEY, Epoch
 
 _LEADER_SECONDS = 2.0
-_COUNT_SECONDS = 3.0
 _CUT_OFF_SECONDS: Final = 30.0
 """A link counts as broken after this long. A shorter silence may be a restart or a burst of load."""
 RENEWAL_NOTICE: Final = timedelta(days=90)
@@ -92,12 +90,6 @@ def cluster_status(home: Home) -> ClusterStatus:
     gateways = [node for node in home.require_cluster().gateways if node.name in serving]
     known = _ask_catalog(home, gateways) if gateways else _CatalogView()
     warnings = list(concerns(home, heard, known.identity))
-    warnings += (
-        f"{name}'s catalog disk is from before its last restart, so it cannot vote beside the later disk of "
-        f"{_some(later)}: `graphquilt cluster resume` goes on if most are later. If not, see the runbook"
-        for name, later in reports.superseded(answers).items()
-        if not gateways
-    )
     if known.short_of_copies:
         warnings.append(
             f"{known.short_of_copies:,} blob(s) lack a copy that cannot be made: "
@@ -108,7 +100,7 @@ def cluster_status(home: Home) -> ClusterStatus:
             f"an earlier disk of {_some(known.missing_disks)} may hold the only copies of some blobs, so "
             "runs that need those wait: mount it, or give it up with `graphquilt cluster write-off`"
         )
-    warnings += _doubts_of_copies(home, gateways, answers, known)
+    warnings += _doubts_of_copies(home, answers, known)
     if known.unreadable_runs:
         warnings.append(
             f"this version cannot read the record of {_some(known.unreadable_runs)}. A coordinator of this "
@@ -181,13 +173,9 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
     return view
 
 
-def _doubts_of_copies(
-    home: Home, gateways: Sequence[Node], answers: Mapping[str, NodeReport], known: _CatalogView
-) -> Iterator[str]:
+def _doubts_of_copies(home: Home, answers: Mapping[str, NodeReport], known: _CatalogView) -> Iterator[str]:
     """A store is ready at once, even on an empty disk. It is in doubt until its copies have been counted."""
     cluster = home.require_cluster()
-    names = [known.leader] if known.leader else [node.name for node in cluster.having("coordinator")]
-    leaders = [answers[name] for name in names if name in answers]
     if not any(report.store_catalog for report in answers.values()):
         return
     stores = cluster.having("store")
@@ -196,42 +184,12 @@ def _doubts_of_copies(
             "copies may still be lacking, since the leader counts those on a store that cluster.toml "
             "does not name: restart the coordinators before any store"
         )
-    if not leaders or any(leader.store_start for leader in leaders):
-        starts = reports.store_starts(answers, stores)
-        if uncounted := [name for name, start in starts.items() if start not in known.counted]:
-            yield (
-                f"copies may still be lacking on {_some(uncounted)}, until the leader has counted and "
-                "repaired them: replace no other store meanwhile"
-            )
-            return
-    # Version 0.3 does not tell of its starts, nor of what it has counted.
-    involved = leaders + [answers[store.name] for store in stores if store.name in answers]
-    if not all(report.store_start for report in involved) and not (
-        gateways and _has_all_copies(home, gateways)
-    ):
+    starts = reports.store_starts(answers, stores)
+    if uncounted := [name for name, start in starts.items() if start not in known.counted]:
         yield (
-            "copies may still be lacking, and version 0.3 does not say where: "
-            "replace no store until this warning goes, or `graphquilt verify` passes"
+            f"copies may still be lacking on {_some(uncounted)}, until the leader has counted and "
+            "repaired them: replace no other store meanwhile"
         )
-
-
-def _has_all_copies(home: Home, gateways: Sequence[Node]) -> bool:
-    """Count them ourselves, in a thread that we can abandon. If that fails or takes long, say no."""
-    is_whole = threading.Event()
-
-    def count() -> None:
-        with (
-            suppress(GraphquiltError),
-            closing(home.catalog_through(gateways)) as catalog,
-            closing(home.blobs()) as blobs,
-        ):
-            if not short_of_copies(blobs, Inventory(Ledger(catalog), blobs).refs()):
-                is_whole.set()
-
-    counter = threading.Thread(target=count, daemon=True)
-    counter.start()
-    counter.join(_COUNT_SECONDS)
-    return is_whole.is_set()
 
 
 def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -> Iterator[str]:
@@ -247,7 +205,8 @@ def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -
         else:
             yield f"{name}'s address leads to {report.name}: check cluster.toml and DNS"
 
-    foreign = [name for name, report in answers.items() if report.store_catalog not in ("", catalog)]
+    ours = ("", Epoch.parse(catalog or "").catalog)
+    foreign = [name for name, each in answers.items() if Epoch.parse(each.store_catalog).catalog not in ours]
     if foreign and catalog is not None:
         yield (
             f"another catalog owns {_some(foreign)}, so nothing can be written there: "
@@ -279,7 +238,7 @@ def _catalog_concerns(home: Home, answers: Mapping[str, NodeReport]) -> Iterator
     for name, report in answers.items():
         if report.catalog_set_aside:
             folders = _some(report.catalog_set_aside)
-            yield f"the catalog went on without {name}'s disk, and may lack what that keeps in {folders}"
+            yield f"the catalog went on without {name}'s disk: check `graphquilt runs`, then delete {folders}"
 
 
 def _broken_links(answers: Mapping[str, NodeReport]) -> Iterator[str]:

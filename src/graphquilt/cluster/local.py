@@ -15,7 +15,7 @@ from typing import Final, TextIO
 
 import psutil
 
-from graphquilt.cluster import processes, reports
+from graphquilt.cluster import processes, reports, restore
 from graphquilt.cluster.membership.etcd import find_etcd
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home, Port
@@ -53,7 +53,8 @@ def up(home: Home) -> list[str]:
     Paused nodes are left as they are. The others may be unable to get ready without them, so in that case we
     wait only briefly, and running out of time is not an error.
     """
-    nodes = home.require_cluster().nodes
+    cluster = home.require_cluster()
+    nodes = cluster.nodes
     started: dict[str, int] = {}
     ready: set[str] = set()
     began = time.monotonic()
@@ -69,7 +70,11 @@ def up(home: Home) -> list[str]:
             return paused
         # Nothing is ready before the catalog is, and asking every node would only slow its start.
         asked = [node for node in pending if "catalog" in node.roles] or pending
-        waiting = {name: report.waiting for name, report in reports.ask(home, asked).items()}
+        answers = reports.ask(home, asked)
+        waiting = {name: report.waiting for name, report in answers.items()}
+        disks = {getattr(answers.get(name), "catalog_disk", None) for name in cluster.member_addresses}
+        if not down and disks - {"empty"} and disks.isdisjoint([None, "sound"]):
+            restore.restore(home)  # The home was copied, or is of an earlier version.
         # Wait until every supervisor holds its lock, or `cluster down` would miss those still starting.
         if not down and {reasons.get("catalog") for reasons in waiting.values()} == {reports.NO_CATALOG}:
             raise UnavailableError(f"the catalog waits for {reports.NO_CATALOG}")

@@ -4,18 +4,20 @@ import time
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
-from typing import Final, Literal, NamedTuple
+from typing import Final, Literal
 
 import httpx
 from pydantic import Field, ValidationError
 
+from graphquilt.cluster.marks import Mark
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.settings import Frozen
+from graphquilt.storage.ownership import Epoch
 
 REPORT_PATH: Final = "/report"
 NO_CATALOG: Final = (
     "its data: every member's disk is empty. Mount their volumes, "
-    "or start a new catalog with `graphquilt cluster found`"
+    "give `graphquilt cluster restore FILE`, or start a new catalog with `graphquilt cluster found`"
 )
 """What a catalog member says that it waits for when only an operator can help."""
 FORMER_STORES: Final = "former"
@@ -24,94 +26,8 @@ NO_LEADER: Final = "a coordinator to join"
 """What a worker waits for until it can take a leader's calls."""
 _TIMEOUT_SECONDS: Final = 1.5
 
-DiskState = Literal["empty", "sound", "suspect"]
-
-
-class Position(NamedTuple):
-    """A revision of the catalog, and the revision and the name of its last restart up to that."""
-
-    revision: int = 0
-    restarted_at: int = 0
-    restart: str = ""
-    earlier: tuple[tuple[int, str], ...] = ()
-    """The restarts before that, the newest first. If none is left out, they end in (0, "")."""
-
-    @property
-    def restarts(self) -> tuple[tuple[int, str], ...]:
-        return ((self.restarted_at, self.restart), *self.earlier)
-
-    def contradicts(self, other: "Position") -> bool:
-        """Whether they cannot be of one history. There, they would agree as far as both have got."""
-        revision = min(self.revision, other.revision)
-        names = {self._restart_by(revision), other._restart_by(revision)}
-        return len(names - {None}) > 1
-
-    def lacks_restart_of(self, other: "Position") -> bool:
-        return self._restart_by(other.restarted_at) not in (None, other.restart)
-
-    def _restart_by(self, revision: int) -> str | None:
-        return next((name for made_at, name in self.restarts if made_at <= revision), None)
-
-
-class Entry(NamedTuple):
-    place: int
-    """Its index in the log."""
-    term: int
-    checksum: int | None
-
-
-class Log(NamedTuple):
-    """The first two entries of each term in a Raft log, and how far that is committed, and goes."""
-
-    entries: tuple[Entry, ...] = ()
-    committed: int = 0
-    last: int = 0
-    removed: frozenset[int] = frozenset()
-    """The identities that it knows to have been removed, as one is whenever its member rejoins."""
-    identity: int | None = None
-    """etcd's ID for the member whose log it is."""
-
-    @property
-    def term(self) -> int:
-        return self.entries[-1].term if self.entries else 0
-
-    def contradicts(self, other: "Log") -> bool:
-        """Whether they cannot be of one history. There, Raft replaces only what is not committed."""
-        return self._would_lose_to(other) or other._would_lose_to(self)
-
-    def only_lags(self, other: "Log") -> bool:
-        """Whether Raft would safely make it like the other. If they do not overlap, it gets a whole copy."""
-        if (
-            not self.entries
-            or (self.term, self.last) > (other.term, other.last)
-            or self.committed > other.last
-        ):
-            return False
-        places = (entry.place for entry in self.entries + other.entries if entry.place <= self.last)
-        taken_for_equal = [place for place in places if self.term_at(place) == other.term_at(place)]
-        return not self._differs(other, max([self.committed, *taken_for_equal]))
-
-    def is_superseded_by(self, other: "Log") -> bool:
-        """Whether the other has all that it has, and would tell its etcd to stop."""
-        return self.identity in other.removed and self.only_lags(other)
-
-    def term_at(self, place: int) -> int | None:
-        return next((entry.term for entry in reversed(self.entries) if entry.place <= place), None)
-
-    def _would_lose_to(self, other: "Log") -> bool:
-        """Raft takes the uncommitted end of the other log too, unless that is of an earlier term."""
-        kept = other.last if other.term >= self.term else other.committed
-        return self._differs(other, min(self.committed, kept))
-
-    def _differs(self, other: "Log", up_to: int) -> bool:
-        own = {entry.place: entry.checksum for entry in self.entries}
-        its = {entry.place: entry.checksum for entry in other.entries}
-        return any(
-            len({self.term_at(place), other.term_at(place)} - {None}) > 1
-            or len({own.get(place), its.get(place)} - {None}) > 1
-            for place in {*own, *its}
-            if place <= up_to
-        )
+DiskState = Literal["empty", "sound", "suspect", "moved", "outdated"]
+"""Only a sound disk runs. The last three are a copy, another host's, and one of an earlier epoch."""
 
 
 class RoleState:
@@ -151,24 +67,20 @@ class NodeReport(Frozen):
     """Whether a suspect disk is known to be an old copy, or to be damaged."""
     catalog_count: int | None = None
     """The count of heartbeats on its disk."""
-    catalog_id: int | None = None
-    """etcd's ID for the catalog on its disk."""
-    catalog_position: Position = Position()
-    """How far its disk is known to have followed that catalog."""
-    catalog_log: Log = Log()
-    """That on its disk, if it has looked for want of a quorum."""
-    catalog_passed_over: list[str] = Field(default_factory=list)
-    """The members that its catalog went on without, from an old copy, and that were not back by then."""
+    catalog_epoch: str = ""
+    """The last that its member has entered."""
+    catalog_addresses: dict[str, str] = Field(default_factory=dict)
+    """Where its own cluster.toml now has each member."""
     catalog_peer_url: str | None = None
     """That of the identity whose data is on its disk."""
     catalog_voters: list[str] = Field(default_factory=list)
     """The members that vote, if its own has a quorum."""
     catalog_set_aside: list[str] = Field(default_factory=list)
     """The folders that may hold what the catalog has lost."""
-    heartbeats: dict[str, int] = Field(default_factory=dict)
-    """The highest count that this node has witnessed from each catalog member."""
-    heartbeats_by_catalog: dict[int, dict[str, int]] = Field(default_factory=dict)
-    """The same for each catalog, since another cluster may have this witness and the same names."""
+    heartbeat_counts: dict[str, dict[str, int]] = Field(default_factory=dict)
+    """For each epoch, the highest count that this node has witnessed from each catalog member."""
+    marks: list[Mark] = Field(default_factory=list)
+    """Its own member's, and all that it has witnessed, of every epoch."""
     store_catalog: str = ""
     """The identity of the catalog that its store belongs to, once it has been written to."""
     store_start: str | None = None
@@ -179,10 +91,12 @@ class NodeReport(Frozen):
     loss: float = 0
     """The share of its TCP segments that were lately sent again."""
 
-    def witnessed(self, member: str, catalog: int | None) -> int | None:
-        """The highest count that this member may have sent as a member of this catalog."""
-        own = self.heartbeats_by_catalog.get(catalog, {}) if catalog else {}
-        return own.get(member, self.heartbeats.get(member))
+    def epochs(self) -> list[Epoch]:
+        """Those that its member and its store are in."""
+        return [Epoch.parse(identity) for identity in (self.catalog_epoch, self.store_catalog) if identity]
+
+    def witnessed(self, member: str, epoch: str) -> int | None:
+        return self.heartbeat_counts.get(epoch, {}).get(member)
 
 
 def ask(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:
@@ -205,19 +119,6 @@ def ask_addresses(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:
     with ThreadPoolExecutor(max_workers=128) as pool:
         reports = pool.map(ask_one, nodes)
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}
-
-
-def superseded(answers: Mapping[str, NodeReport]) -> dict[str, list[str]]:
-    """The members whose disks cannot vote beside some later ones, and whose those are."""
-    later = {
-        name: [
-            other.name
-            for other in answers.values()
-            if other.catalog_id == each.catalog_id and each.catalog_log.is_superseded_by(other.catalog_log)
-        ]
-        for name, each in answers.items()
-    }
-    return {name: others for name, others in later.items() if others}
 
 
 def store_starts(answers: Mapping[str, NodeReport], stores: Iterable[Node]) -> dict[str, str]:

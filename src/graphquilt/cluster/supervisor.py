@@ -27,11 +27,11 @@ from graphquilt.cluster.gateway import Gateway
 from graphquilt.cluster.handicaps import LossMeter
 from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.member_disk import SLOTS
-from graphquilt.cluster.membership.starting import PERMIT_PATH
 from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Witness
-from graphquilt.cluster.reports import REPORT_PATH, Log, NodeReport, Position
+from graphquilt.cluster.reports import REPORT_PATH, NodeReport
+from graphquilt.cluster.restore_steps import RESTORE_PATH, RestoreSteps
 from graphquilt.cluster.role_process import RoleProcess
-from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.paths import close_to_others
 from graphquilt.storage import handshakes, wire
@@ -80,11 +80,12 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
 class Supervisor:
     def __init__(self, home: Home, node: Node, data_dir: Path) -> None:
         self.loss = LossMeter()
+        self._home = home
         self._node = node
         self._data_dir = data_dir
         self._stamp = Stamp(data_dir / "store", node.name)
         self._volume = home.volume(node.name, data_dir)
-        self._witness = Witness(home.require_cluster(), data_dir, home.credentials.fingerprint())
+        self._witness = Witness(home.require_cluster(), data_dir)
         self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
         self._version = version("graphquilt")
         self._starts = dict.fromkeys(node.services, 0)
@@ -92,6 +93,7 @@ class Supervisor:
         self._obstacles: dict[Role, str | None] = {}
         """Why each role could not be started at the last try."""
         self._member = Member(home, node, data_dir / "catalog") if "catalog" in node.roles else None
+        self._restore = RestoreSteps(home, node, self._member) if self._member else None
         self._gateway = Gateway(home, node) if node in home.require_cluster().gateways else None
         self._roles = {
             role: self._member
@@ -118,21 +120,16 @@ class Supervisor:
         states = {role: runner.state for role, runner in self._roles.items()}
         reasons = {role: self._obstacles.get(role) or state.waiting_for for role, state in states.items()}
         heartbeats = {}
-        by_catalog = {}
         owner = None
-        count = catalog_id = None
-        position = Position()
-        passed_over = []
+        count = None
+        epoch = ""
         member = self._member
         with suppress(OSError):  # A node whose disk has failed still reports.
             heartbeats = self._witness.counts()
-            by_catalog = self._witness.counts_by_catalog()
             owner = self._stamp.owner()
+            epoch = member.disk.epoch() if member else ""
             if member and (slot := member.disk.slot()):
                 count = member.disk.count(slot).heartbeats
-                catalog_id = member.disk.catalog(slot)
-                position = member.disk.position(slot)
-                passed_over = member.disk.passed_over(slot)
         return NodeReport(
             name=self._node.name,
             pgid=os.getpgrp(),
@@ -143,15 +140,12 @@ class Supervisor:
             catalog_disk=self._member.disk.state() if self._member else None,
             catalog_disk_is_old=bool(member and member.disk.is_condemned()),
             catalog_count=count,
-            catalog_id=catalog_id,
-            catalog_position=position,
-            catalog_log=member.starter.log if member else Log(),
-            catalog_passed_over=passed_over,
+            catalog_epoch=epoch,
+            catalog_addresses=self._home.latest_cluster().member_addresses if member else {},
             catalog_peer_url=self._node.url(SLOTS[slot]) if member and (slot := member.disk.slot()) else None,
             catalog_voters=member.voters if member else [],
             catalog_set_aside=member.disk.folders_set_aside() if member else [],
-            heartbeats=heartbeats,
-            heartbeats_by_catalog=by_catalog,
+            heartbeat_counts=heartbeats,
             loss=self.loss.share,
             store_catalog=owner.catalog if owner else "",
             store_start=f"{self._own_start}.{self._starts.get('store', 0)}.{self._stamp.mark()}",
@@ -186,7 +180,7 @@ class Supervisor:
     def answer_post(self, path: str, body: bytes, *, is_from_node: bool) -> tuple[int, bytes]:
         """Only nodes may use our own paths. Anything else is a reader's call to the catalog."""
         route, _, addressee = path.rpartition("/")
-        if route not in (HEARTBEAT_PATH, PERMIT_PATH, CONFIRM_PATH):
+        if route not in (HEARTBEAT_PATH, CONFIRM_PATH) and not route.startswith(RESTORE_PATH):
             if self._gateway is None:
                 return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: this node has no gateway"
             return self._gateway.forward(path, body)
@@ -198,17 +192,16 @@ class Supervisor:
             if route == HEARTBEAT_PATH:
                 heard = self._witness.hear(Heartbeat.model_validate_json(body))
                 return HTTPStatus.OK, heard.model_dump_json().encode()
-            if self._member is None:
+            if self._member is None or self._restore is None:
                 return HTTPStatus.NOT_FOUND, b"this node is no catalog member"
             if route == CONFIRM_PATH:
                 self._member.confirm()
                 return HTTPStatus.OK, b"{}"
-            self._member.starter.permit(body.decode())
-        except UnavailableError as error:
+            return HTTPStatus.OK, self._restore.take(route.removeprefix(RESTORE_PATH), body)
+        except (GraphquiltError, OSError) as error:
             return HTTPStatus.SERVICE_UNAVAILABLE, str(error).encode()
         except ValueError as error:
             return HTTPStatus.BAD_REQUEST, str(error).encode()
-        return HTTPStatus.OK, b""
 
     def _find_obstacle(self, role: Role) -> str | None:
         for port in map(self._node.port_of, _FIXED_PORTS[role]):
@@ -270,11 +263,16 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         length = self.headers.get("Content-Length", "")
-        if not length.isdecimal() or len(length) > 9 or int(length) > _MAX_REQUEST_BYTES:
+        is_from_node = wire.common_name(self.connection) == wire.WRITER
+        may_be_large = is_from_node and self.path.startswith(RESTORE_PATH)
+        if (
+            not length.isdecimal()
+            or len(length) > 12
+            or (int(length) > _MAX_REQUEST_BYTES and not may_be_large)
+        ):
             self.send_error(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "request is too large")
             return
         body = self.rfile.read(int(length))
-        is_from_node = wire.common_name(self.connection) == wire.WRITER
         status, reply = self.server.supervisor.answer_post(self.path, body, is_from_node=is_from_node)
         self._send(status, reply)
 

@@ -1,6 +1,5 @@
 """The files by which a machine or a reader proves who it is. docs/security.md gives the reasoning."""
 
-import hashlib
 import ssl
 from datetime import UTC, datetime
 from pathlib import Path
@@ -41,10 +40,6 @@ class Credentials:
         """When they expire. A CA and its certificates are issued together, so they share one date."""
         dates = (ssl.cert_time_to_seconds(str(ca["notAfter"])) for ca in self.client_context().get_ca_certs())
         return datetime.fromtimestamp(min(dates), UTC)
-
-    def fingerprint(self) -> str:
-        """It tells a node's cluster from others, and a renewal keeps it."""
-        return hashlib.sha256(self.ca_key.read_bytes()).hexdigest()[:16]
 
     def client_context(self, *, check_hostname: bool = False) -> ssl.SSLContext:
         context = self._context(ssl.PROTOCOL_TLS_CLIENT, self.ca)

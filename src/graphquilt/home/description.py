@@ -52,6 +52,10 @@ class Node(Frozen):
         """What it runs. A worker that is no storage node still runs a store, to serve its own scratch."""
         return (*self.roles, "store") if "worker" in self.roles and "store" not in self.roles else self.roles
 
+    @property
+    def address(self) -> str:
+        return f"{self.host}:{self.port}"
+
     def port_of(self, service: Port) -> int:
         return self.port + service
 
@@ -126,6 +130,10 @@ class ClusterDescription(Frozen):
     def gateways(self) -> list[Node]:
         """The nodes through which readers use the catalog."""
         return self.having("coordinator" if self.etcd else "catalog")
+
+    @property
+    def member_addresses(self) -> dict[str, str]:
+        return {node.name: node.address for node in self.having("catalog")}
 
     @property
     def key_prefix(self) -> str:

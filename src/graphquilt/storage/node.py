@@ -9,6 +9,7 @@ import hashlib
 import logging
 import mmap
 import os
+import re
 import selectors
 import shutil
 import signal
@@ -40,7 +41,7 @@ from graphquilt.storage.disk import NOTHING, OVERLOADED, Condition, Disk, Fill, 
 from graphquilt.storage.disk_list import OwnDisk
 from graphquilt.storage.doubts import Doubts
 from graphquilt.storage.formats import BlobRef, is_scratch
-from graphquilt.storage.ownership import WrongOwnerError
+from graphquilt.storage.ownership import IDENTITY_PATTERN, WrongOwnerError
 from graphquilt.storage.surplus import Warrants
 
 log = logging.getLogger(__name__)
@@ -277,7 +278,7 @@ class _Session:
             return
 
         catalog = headers.get(wire.CATALOG_HEADER, "")
-        if not catalog.isalnum():
+        if not re.fullmatch(IDENTITY_PATTERN, catalog):
             raise WrongOwnerError(f"{route} needs the identity of a catalog")
         try:
             if self._store.own_catalog and route != "/adopt" and stamp.is_unclaimed(catalog):

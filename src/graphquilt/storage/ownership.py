@@ -8,10 +8,11 @@ be first. journal/identity.md gives the reasons.
 
 import fcntl
 import os
+import re
 import secrets
 from contextlib import suppress
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, Self
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.paths import close_to_others
@@ -19,12 +20,42 @@ from graphquilt.storage.catalog import ABSENT, Catalog
 from graphquilt.storage.durable import create_checked, make_folder, read_checked, sync_parents, write_checked
 
 IDENTITY_KEY: Final = "identity"
+IDENTITY_PATTERN: Final = r"^([A-Za-z0-9]+)(?:-([0-9]{1,6})-([a-f0-9]+))?$"
 _CANARY: Final = "whole"
 """An empty file beside the stamp. `rm -r *` takes it, and does so after all the spaces."""
 
 
 class WrongOwnerError(UsageError):
     """The folder belongs to another catalog, or to a store of another name."""
+
+
+class Epoch(NamedTuple):
+    """One life of a catalog, from its founding or a restore to the next restore. As text, it is the identity.
+
+    Only a catalog whose members graphquilt runs has any but epoch 0.
+    """
+
+    catalog: str
+    number: int = 0
+    nonce: str = ""
+    """Two restores that know nothing of each other may choose the same number."""
+
+    @classmethod
+    def parse(cls, identity: str) -> Self:
+        if not (match := re.fullmatch(IDENTITY_PATTERN, identity)):
+            return cls(identity)
+        return cls(match[1], int(match[2] or 0), match[3] or "")
+
+    @classmethod
+    def draw(cls, number: int, catalog: str = "") -> Self:
+        """Of this catalog, or else of a new one."""
+        return cls(catalog or secrets.token_hex(8), number, secrets.token_hex(4))
+
+    def __str__(self) -> str:
+        return f"{self.catalog}-{self.number}-{self.nonce}" if self.number else self.catalog
+
+    def follows(self, other: "Epoch") -> bool:
+        return self.catalog == other.catalog and self > other
 
 
 def no_catalog() -> str:

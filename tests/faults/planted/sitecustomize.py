@@ -126,13 +126,7 @@ def sweeps_the_unknown(orphans):
 
 
 def founds_unasked(starting):
-    decide = starting.Starter.decide
-
-    def as_if_permitted(self):
-        self.permit("found")
-        return decide(self)
-
-    starting.Starter.decide = as_if_permitted
+    starting.Starter._objection_to_founding = lambda *_: None
 
 
 def blames_the_run(dispatcher):

@@ -35,6 +35,8 @@ class Checkup:
         self._me = Admin(http, node)
         self._others = [Admin(http, member) for member in members if member != node]
         self._is_formed = False
+        self._awaited: list[str] = []
+        """The members that must vote before a new epoch takes commits."""
         self._passed_at = self._compared_at = time.monotonic()
         self._stuck_since: float | None = None
         """Since when it has led, and no commit has passed."""
@@ -57,7 +59,7 @@ class Checkup:
         if now - self._passed_at > REPORT_SECONDS:
             return COMMITS if is_stuck else QUORUM
         if not self._is_formed:
-            absent = ", ".join(name for name in self._names if name not in self.voters)
+            absent = ", ".join(name for name in self._awaited if name not in self.voters)
             return f"{absent} to join the new catalog" if absent and self.voters else QUORUM
         if now - self._compared_at > COMPARE_SECONDS:
             self._compared_at = now
@@ -69,13 +71,12 @@ class Checkup:
 
     def _count_voters(self) -> None:
         """With fewer voters than members, the loss of one machine could be the end of a new catalog."""
-        is_forming = self._me.has(FORMING)  # This read takes a quorum.
+        awaited = self._awaited = self._me.get(FORMING).split()  # This read takes a quorum.
         voters = {each.node for each in self._me.identities() if not each.is_learner}
         self.voters = [name for name in self._names if name in voters]
-        if is_forming and self.voters == self._names:
+        if awaited and voters.issuperset(awaited):
             self._me.delete(FORMING)
-            is_forming = False
-        self._is_formed = not is_forming
+        self._is_formed = voters.issuperset(awaited)
 
     def _leads_in_vain(self) -> bool:
         """Small packets keep it the leader. A probe that is sent to another member takes large ones too."""

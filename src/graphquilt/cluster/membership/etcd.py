@@ -7,6 +7,7 @@ import shutil
 import socket
 import subprocess
 import threading
+import time
 from base64 import b64decode, b64encode
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -16,7 +17,7 @@ from typing import Any, Final, NamedTuple
 import httpx
 from pydantic import AliasChoices, AliasPath, BaseModel, Field
 
-from graphquilt.cluster import processes
+from graphquilt.cluster import processes, reports
 from graphquilt.cluster.membership import door
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.errors import UnavailableError, UsageError
@@ -40,6 +41,7 @@ _TUNING = {
 }
 _MAINTENANCE_SECONDS: Final = 300
 _HASH_SECONDS: Final = 30
+_ALONE_SECONDS: Final = 60
 _COMMIT_SECONDS: Final = 5
 _PROBE_KEY: Final = "probe" * 400
 """It does not fit in one packet."""
@@ -55,19 +57,12 @@ def find_etcd() -> str:
 
 @contextmanager
 def running_etcd(
-    home: Home, node: Node, folder: Path, *, slot: str, peers: Mapping[str, str], found: bool = False
+    home: Home, node: Node, folder: Path, *, slot: str, peers: Mapping[str, str]
 ) -> Iterator[subprocess.Popen[bytes]]:
-    """etcd, behind its door. `peers` has the other members' URLs.
-
-    Both that and `found` matter only if the slot is empty.
-    """
+    """etcd, behind its door. `peers` has the other members' URLs, and matters only if the slot is empty."""
     with _spare_port() as for_clients, _spare_port() as for_peers:
         ports = {node.port_of(Port.CATALOG): for_clients, node.port_of(SLOTS[slot]): for_peers}
-        command = _command(home, node, folder, slot=slot, peers=peers, found=found)
-        command += [
-            f"--listen-client-urls=https://{door.LOOPBACK}:{for_clients}",
-            f"--listen-peer-urls=https://{door.LOOPBACK}:{for_peers}",
-        ]
+        command = _command(_flags(home, node, folder, slot, peers), for_clients, for_peers)
         # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
         with (
             processes.child(door.command(node.listen, ports)) as its_door,
@@ -83,6 +78,34 @@ def running_etcd(
 
 
 @contextmanager
+def etcd_alone(home: Home, node: Node, folder: Path, *, slot: str, is_a_copy: bool) -> Iterator["Admin"]:
+    """An etcd that no client can find and no member can hear: a new one, or that of a throwaway copy."""
+    flags = _flags(home, node, folder, slot, {})
+    # A copy calls the members that its log names. It trusts none of them, so nothing passes.
+    flags |= {"peer-trusted-ca-file": flags["peer-cert-file"], "initial-cluster-state": "new"}
+    flags["force-new-cluster"] = str(is_a_copy).lower()
+    with (
+        _spare_port() as for_clients,
+        _spare_port() as for_peers,
+        processes.child(_command(flags, for_clients, for_peers), env={}) as etcd,
+        reports.client(home, _ALONE_SECONDS) as http,
+    ):
+        admin = Admin(
+            http, node.model_copy(update={"host": door.LOOPBACK, "port": for_clients - Port.CATALOG})
+        )
+        deadline = time.monotonic() + _ALONE_SECONDS
+        while etcd.poll() is None and time.monotonic() < deadline:
+            try:
+                admin.confirm()
+            except UnavailableError:
+                time.sleep(0.05)
+            else:
+                yield admin
+                return
+        raise UnavailableError(f"etcd did not start on {folder / slot}")
+
+
+@contextmanager
 def _spare_port() -> Iterator[int]:
     """etcd can listen on it, and meanwhile it is given to nobody else."""
     with socket.socket() as holder:
@@ -91,22 +114,29 @@ def _spare_port() -> Iterator[int]:
         yield holder.getsockname()[1]
 
 
-def _command(
-    home: Home, node: Node, folder: Path, *, slot: str, peers: Mapping[str, str], found: bool
-) -> list[str]:
+def _command(flags: Mapping[str, object], for_clients: int, for_peers: int) -> list[str]:
+    return [
+        find_etcd(),
+        *(f"--{flag}={value}" for flag, value in flags.items()),
+        f"--listen-client-urls=https://{door.LOOPBACK}:{for_clients}",
+        f"--listen-peer-urls=https://{door.LOOPBACK}:{for_peers}",
+    ]
+
+
+def _flags(home: Home, node: Node, folder: Path, slot: str, peers: Mapping[str, str]) -> dict[str, object]:
     credentials = home.credentials
     folder.mkdir(parents=True, exist_ok=True)
     certificate = folder / "host.pem"
     key = folder / "host.key"
     issue_for_host(credentials, node.host, certificate=certificate, key=key)
     members = {**peers, node.name: node.url(SLOTS[slot])}
-    flags = {
+    return {
         "name": node.name,
         "data-dir": folder / slot,
         "advertise-client-urls": node.url(Port.CATALOG),
         "initial-advertise-peer-urls": members[node.name],
         "initial-cluster": ",".join(f"{name}={url}" for name, url in members.items()),
-        "initial-cluster-state": "new" if found else "existing",
+        "initial-cluster-state": "existing",
         "initial-cluster-token": secrets.token_hex(8),
         "client-cert-auth": "true",
         "trusted-ca-file": credentials.ca,
@@ -119,7 +149,6 @@ def _command(
         "quota-backend-bytes": home.config.catalog_quota_mib << 20,
         **_TUNING,
     }
-    return [find_etcd(), *(f"--{flag}={value}" for flag, value in flags.items())]
 
 
 class Identity(BaseModel):
@@ -138,8 +167,6 @@ class Status(NamedTuple):
     is_learner: bool
     committed: int
     applied: int
-    catalog: int
-    """etcd's ID for its cluster, which is drawn when a catalog is founded."""
 
 
 class Fingerprint(NamedTuple):
@@ -159,9 +186,6 @@ class Peer:
 
     def identities(self) -> list[Identity]:
         return [Identity.model_validate(member) for member in self._get("members")]
-
-    def version(self) -> str:
-        return str(self._get("version")["etcdserver"])
 
     def fingerprint(self, revision: int = 0) -> Fingerprint:
         """At this revision, or else at its latest. etcd refuses to be given the one that it has compacted."""
@@ -192,61 +216,43 @@ class Admin:
         """The revision at which a full member last did so. It has nothing to gain until there is another."""
 
     def status(self) -> Status:
-        status = self._call("maintenance/status")
+        status = self.call("maintenance/status")
         return Status(
             is_leader=status.get("leader") == status["header"]["member_id"],
             has_leader="leader" in status,
             is_learner=status.get("isLearner", False),
             committed=int(status.get("raftIndex", 0)),
             applied=int(status.get("raftAppliedIndex", 0)),
-            catalog=int(status["header"]["cluster_id"]),
         )
 
     def confirm(self) -> None:
         """Make a linearisable read, which succeeds only if the member has a quorum and is up to date."""
-        self._call("kv/range", key="AA==")
+        self.call("kv/range", key="AA==")
 
     def probe(self) -> None:
         """Pass an entry through the log. Deleting a key that is not there works even in a full catalog."""
         self.delete(_PROBE_KEY)
 
     def has(self, key: str) -> bool:
-        return "kvs" in self._call("kv/range", key=_text(key))
+        return "kvs" in self.call("kv/range", key=_text(key))
 
     def get(self, key: str) -> str:
-        found = self._call("kv/range", key=_text(key)).get("kvs", [{}])
+        found = self.call("kv/range", key=_text(key)).get("kvs", [{}])
         return b64decode(found[0].get("value", "")).decode()
 
     def revision_of(self, key: str) -> int:
         """When the key was last written, or 0."""
-        found = self._call("kv/range", key=_text(key)).get("kvs")
+        found = self.call("kv/range", key=_text(key)).get("kvs")
         return int(found[0]["mod_revision"]) if found else 0
 
-    def newest(self, folder: str, limit: int, up_to: int = 0) -> tuple[int, list[tuple[int, str]]]:
-        """The catalog's revision, and that and the name of the last keys made in `folder/` by `up_to`."""
-        answer = self._call(
-            "kv/range",
-            key=_text(folder),
-            range_end=_text(f"{folder[:-1]}0"),
-            max_create_revision=up_to,
-            sort_target="CREATE",
-            sort_order="DESCEND",
-            limit=limit,
-        )
-        found = [
-            (int(each["create_revision"]), b64decode(each["key"]).decode().removeprefix(folder))
-            for each in answer.get("kvs", [])
-        ]
-        return int(answer["header"]["revision"]), found
-
     def put(self, key: str, value: str = "") -> None:
-        self._call("kv/put", _COMMIT_SECONDS, key=_text(key), value=_text(value))
+        self.call("kv/put", _COMMIT_SECONDS, key=_text(key), value=_text(value))
 
     def delete(self, key: str) -> None:
-        self._call("kv/deleterange", _COMMIT_SECONDS, key=_text(key))
+        self.call("kv/deleterange", _COMMIT_SECONDS, key=_text(key))
 
     def identities(self) -> list[Identity]:
-        return _identities(self._call("cluster/member/list"))
+        return _identities(self.call("cluster/member/list"))
 
     def metrics(self) -> str:
         try:
@@ -261,45 +267,42 @@ class Admin:
         return [peer.node for peer in peers if int(peer.id) not in active]
 
     def add_learner(self, peer_url: str) -> list[Identity]:
-        return _identities(self._call("cluster/member/add", peerURLs=[peer_url], isLearner=True))
+        return _identities(self.call("cluster/member/add", peerURLs=[peer_url], isLearner=True))
 
     def promote(self, identity: Identity) -> None:
-        self._call("cluster/member/promote", ID=identity.id)
-
-    def move(self, identity: Identity, peer_url: str) -> None:
-        self._call("cluster/member/update", _COMMIT_SECONDS, ID=identity.id, peerURLs=[peer_url])
+        self.call("cluster/member/promote", ID=identity.id)
 
     def remove(self, identity: Identity) -> None:
-        self._call("cluster/member/remove", ID=identity.id)
+        self.call("cluster/member/remove", ID=identity.id)
 
     def make_room(self, quota_bytes: int) -> bool:
         """If etcd has filled its quota, drop its old revisions and clear the alarm that blocks all writes.
 
         Returns False if the catalog is still too full to be written.
         """
-        alarms = self._call("maintenance/alarm", action="GET").get("alarms", [])
-        status = self._call("maintenance/status")
+        alarms = self.call("maintenance/alarm", action="GET").get("alarms", [])
+        status = self.call("maintenance/status")
         is_large = int(status["dbSize"]) > _FULL_SHARE * quota_bytes  # The quota limits the size of the file.
         if not (alarms := [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]):
             if is_large and int(status["dbSizeInUse"]) < quota_bytes / 2:  # Another has cleared our alarm.
-                self._call("maintenance/defragment", _MAINTENANCE_SECONDS)
+                self.call("maintenance/defragment", _MAINTENANCE_SECONDS)
             return True
         revision = status["header"]["revision"]
         with suppress(UnavailableError):  # Another member may have compacted this far already.
-            self._call("kv/compaction", _MAINTENANCE_SECONDS, revision=revision, physical=True)
+            self.call("kv/compaction", _MAINTENANCE_SECONDS, revision=revision, physical=True)
         # `dbSizeInUse` would not tell whether this helps. It lags until a write, and the alarm stops those.
         if is_large and revision != self._defragmented_at:
-            self._call("maintenance/defragment", _MAINTENANCE_SECONDS)
+            self.call("maintenance/defragment", _MAINTENANCE_SECONDS)
             self._defragmented_at = revision
-        if int(self._call("maintenance/status")["dbSize"]) > _FULL_SHARE * quota_bytes:
+        if int(self.call("maintenance/status")["dbSize"]) > _FULL_SHARE * quota_bytes:
             return False
         # Clear other members' alarms too, since they may have left. One that is still full raises it again.
         for alarm in alarms:
-            self._call("maintenance/alarm", action="DEACTIVATE", **alarm)
+            self.call("maintenance/alarm", action="DEACTIVATE", **alarm)
         log.warning("the catalog was full, and dropping its old revisions has made room")
         return True
 
-    def _call(self, method: str, seconds: float | None = None, /, **request: object) -> dict[str, Any]:
+    def call(self, method: str, seconds: float | None = None, /, **request: object) -> dict[str, Any]:
         url = f"{self.node.url(Port.CATALOG)}/v3/{method}"
         try:
             response = self._http.post(url, json=request, timeout=seconds or self._http.timeout)

@@ -24,10 +24,10 @@ def needing(me: Node, home: Home, http: httpx.Client) -> list[Identity]:
     answers = reports.ask(home, members)
     if len(answers) < len(members):
         return []  # A silent member may have been promoted since, and have commits that no other has.
+    if len({report.catalog_epoch for report in answers.values()} - {""}) > 1:
+        return []
     lists: dict[str, list[Identity] | None] = {}
     for report in answers.values():
-        if report.catalog_disk == "sound" and not report.catalog_peer_url:
-            return []  # An older version does not say which identity it has.
         if url := report.catalog_peer_url:
             lists[url] = None
             if report.catalog_disk == "sound":

@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import Final, NamedTuple, Self
 
 import httpx
+from pydantic import Field
 
 from graphquilt.cluster.membership.etcd import Admin
 from graphquilt.cluster.membership.member_disk import Count, MemberDisk
@@ -29,6 +30,7 @@ from graphquilt.home import ClusterDescription, Node, Port
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
 from graphquilt.storage.etcd import ASKING, WITNESSED
+from graphquilt.storage.ownership import IDENTITY_PATTERN
 
 log = logging.getLogger(__name__)
 
@@ -44,10 +46,8 @@ _STORE_WITNESSES: Final = 3
 class Heartbeat(Frozen):
     member: str
     count: int
-    catalog: int | None = None
-    """etcd's ID for the member's catalog."""
-    may_be_foreign: bool = False
-    """In an answer, that the count may be another cluster's, which has this witness too or had its disk."""
+    epoch: str = Field(pattern=IDENTITY_PATTERN)
+    """Another cluster may have this witness too, and the same names."""
 
 
 def majority_of(voters: int) -> int:
@@ -94,66 +94,40 @@ class Panel(NamedTuple):
         """
         return bool(self.stores) or not self.can_vouch(set(self.names) - heard, listeners)
 
-    def listeners(self, disk: MemberDisk, slot: str) -> set[str]:
-        """A disk that names none may say that most were listening. We then assume that all were."""
-        if (names := disk.listeners(slot)) is not None:
-            return names
-        return set(self.names) if disk.count(slot).witnessed else set()
-
 
 class Witness:
     """One machine's memory of the highest count that it has heard from each member."""
 
-    def __init__(self, cluster: ClusterDescription, data_dir: Path, fingerprint: str) -> None:
-        """Each count is marked with its catalog, and the `fingerprint` of the credentials that we have."""
-        self._folder = data_dir / "heartbeats"
-        self._fingerprint = fingerprint
+    def __init__(self, cluster: ClusterDescription, data_dir: Path) -> None:
+        self._folder = data_dir / "heartbeats" / "epochs"
         self._members = [node.name for node in cluster.having("catalog")]
         self._writing = threading.Lock()
 
-    def counts(self) -> dict[str, int]:
-        return self._read(self._folder)
-
-    def counts_by_catalog(self) -> dict[int, dict[str, int]]:
-        """A member is left out if its highest count named no catalog, as those of version 0.3 do not."""
-        highest = self.counts()
-        folders = (folder for folder in self._folder.glob("catalogs/*") if folder.name.isdecimal())
-        found = {int(folder.name): self._read(folder) for folder in folders}
-        known = {name for each in found.values() for name in each if each[name] >= highest.get(name, 0)}
-        return {catalog: {name: each[name] for name in known & set(each)} for catalog, each in found.items()}
+    def counts(self) -> dict[str, dict[str, int]]:
+        """For each epoch."""
+        return {folder.name: self._read(folder) for folder in self._folder.glob("*")}
 
     def hear(self, heartbeat: Heartbeat) -> Heartbeat:
-        """Record a heartbeat durably, and return the highest count that this member has ever sent."""
+        """Record a heartbeat durably, and return the highest count that this member has sent in its epoch."""
         if heartbeat.member not in self._members:
             raise ValueError(f"{heartbeat.member!r} is no catalog member")
-        mark = self._folder / f".{heartbeat.member}"
-        origin = f"{self._fingerprint} {heartbeat.catalog}"
+        folder = self._folder / heartbeat.epoch
         with self._writing:
-            if heartbeat.catalog is not None:
-                self._record(self._folder / "catalogs" / str(heartbeat.catalog), heartbeat)
-            count = self._record(self._folder, heartbeat)
-            is_marked = read_checked(mark) == origin
-            if not is_marked and count == heartbeat.count:
-                overwrite_checked(mark, origin)
-        return Heartbeat(member=heartbeat.member, count=count, may_be_foreign=not is_marked)
+            count = max(heartbeat.count, self._read(folder).get(heartbeat.member, 0))
+            make_folder(folder)
+            overwrite_checked(folder / heartbeat.member, str(count))
+        return heartbeat.model_copy(update={"count": count})
 
     def _read(self, folder: Path) -> dict[str, int]:
         found = {member: read_checked(folder / member) for member in self._members}
         return {member: int(text) for member, text in found.items() if text}
-
-    def _record(self, folder: Path, heartbeat: Heartbeat) -> int:
-        count = max(heartbeat.count, self._read(folder).get(heartbeat.member, 0))
-        make_folder(folder)
-        overwrite_checked(folder / heartbeat.member, str(count))
-        return count
 
 
 class Heartbeats:
     """Writes each count to the member's own disk, and then tells it to the witnesses.
 
     When the listeners change, a snapshot may still name the *former* ones. So nothing is confirmed until
-    those have heard a later count, or an operator `goes_on` without them. `went_back` is called if this very
-    process turns out to be an old copy.
+    those have heard a later count. `went_back` is called if this very process turns out to be an old copy.
     """
 
     def __init__(
@@ -164,23 +138,21 @@ class Heartbeats:
         slot: str,
         http: httpx.Client,
         *,
-        goes_on: Callable[[], bool],
         went_back: Callable[[], None],
     ) -> None:
-        self._goes_on = goes_on
         self._went_back = went_back
         self._name = member.name
         self._panel = Panel.of(cluster, member)
         self._witnesses = [cluster.node(name) for name in self._panel.names]
         self._disk = disk
         self._slot = slot
-        self._catalog = disk.catalog(slot)
+        self._epoch = disk.epoch()
         self._http = http
         self._changed = threading.Condition()
         self._stop = threading.Event()
         self._count = disk.count(slot).heartbeats
         self._heard: dict[str, int] = {}
-        self._listeners = self._panel.listeners(disk, slot)
+        self._listeners = disk.listeners(slot)
         self._former = disk.former_listeners(slot)
         self._former_until = self._count
         """No disk with a later count than this names the former listeners."""
@@ -262,7 +234,7 @@ class Heartbeats:
         listening = self._listening()
         self._missed = {name: missed + 1 for name, missed in self._missed.items()}
         know_better = self._reached(self._former_until + 1)
-        if self._former and (self._panel.would_expose(know_better, self._former) or self._goes_on()):
+        if self._former and self._panel.would_expose(know_better, self._former):
             self._set_former(set())
         # If nobody listens, nothing is confirmed, and those that listened last still know the most.
         if listening and listening != self._disk.listeners(self._slot) and not self._former:
@@ -307,7 +279,7 @@ class Heartbeats:
             tried_at = told
             heard = answer.count
             # Only a witness's first answer may be about a disk that this member had before.
-            if heard > max(told, self._heard.get(node.name, heard)) and not answer.may_be_foreign:
+            if heard > max(told, self._heard.get(node.name, heard)):
                 self._end()
                 self._went_back()
                 return
@@ -319,7 +291,7 @@ class Heartbeats:
     def _tell(self, node: Node, count: int) -> Heartbeat | None:
         """The highest count that this witness has heard, if it answers."""
         url = f"{node.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{node.name}"
-        heartbeat = Heartbeat(member=self._name, count=count, catalog=self._catalog)
+        heartbeat = Heartbeat(member=self._name, count=count, epoch=self._epoch)
         try:
             reply = self._http.post(url, content=heartbeat.model_dump_json())
             return Heartbeat.model_validate_json(reply.raise_for_status().content)

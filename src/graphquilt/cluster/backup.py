@@ -1,0 +1,153 @@
+"""A catalog's keys as one value: read from running members or from a folder, kept in a file, and loaded."""
+
+import gzip
+import shutil
+import tempfile
+import zlib
+from base64 import b64decode, b64encode
+from collections import Counter
+from contextlib import suppress
+from itertools import groupby
+from pathlib import Path
+from typing import Final, Literal, NamedTuple, Self
+
+from graphquilt.cluster import reports
+from graphquilt.cluster.membership.etcd import Admin, etcd_alone
+from graphquilt.cluster.membership.member_disk import MemberDisk
+from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.home import Home, Node
+from graphquilt.settings import Frozen
+from graphquilt.storage.durable import replace_file
+from graphquilt.storage.etcd import FORMING, key_span
+from graphquilt.storage.head import HEAD_KEY, Head
+from graphquilt.storage.holds import HOLD_SECONDS
+from graphquilt.storage.ownership import IDENTITY_KEY, Epoch
+
+_PAGE: Final = 1000
+_PAGE_SECONDS: Final = 20
+_CONNECT_SECONDS: Final = 3
+_OF_THE_MEMBERS: Final = (b"asking-witnesses", b"witnessed/", b"restarts/", b"passed-over/", b"era")
+"""The keys that members keep for themselves, or did in version 0.4. They mean nothing in another epoch."""
+
+
+class Key(NamedTuple):
+    """Its name and its value are in Base64, as etcd gives them."""
+
+    revision: int
+    name: str
+    value: str
+    lease: int
+
+
+class Backup(Frozen):
+    format: Literal["graphquilt-catalog-1"] = "graphquilt-catalog-1"
+    revision: int = 0
+    keys: tuple[Key, ...] = ()
+    """In the order in which they were last written. Of those with a lease, only the holds are kept."""
+
+    @classmethod
+    def of_member(cls, member: Admin, revision: int = 0) -> Self:
+        """As it was at this revision, or else as it is now."""
+        request = {**key_span(""), "limit": _PAGE}
+        keys = []
+        while True:
+            page = member.call("kv/range", _PAGE_SECONDS, **request, revision=revision)
+            revision = revision or int(page["header"]["revision"])
+            for pair in page.get("kvs", ()):
+                name, lease = b64decode(pair["key"]), int(pair.get("lease", 0))
+                if name.startswith(b"holds/") or not (lease or name.startswith(_OF_THE_MEMBERS)):
+                    keys.append(Key(int(pair["mod_revision"]), pair["key"], pair.get("value", ""), lease))
+            if not page.get("more"):
+                return cls(revision=revision, keys=tuple(sorted(keys)))
+            request["key"] = b64encode(name + b"\0").decode()
+
+    @classmethod
+    def of_folder(cls, home: Home, node: Node, folder: Path, *, scratch: Path | None = None) -> Self:
+        """From a member's folder, or one slot of it. etcd runs on a copy, since it rewrites the log."""
+        data = folder / (MemberDisk(folder, node.address).slot() or "") / "member"
+        if not any(data.glob("wal/*.wal")):
+            raise UsageError(f"{folder} holds no catalog")
+        with tempfile.TemporaryDirectory(prefix="reading-", dir=scratch) as copy:
+            Path(copy, "a").mkdir(mode=0o700)
+            shutil.copytree(data, Path(copy, "a", "member"))
+            with etcd_alone(home, node, Path(copy), slot="a", is_a_copy=True) as etcd:
+                return cls.of_member(etcd)
+
+    @classmethod
+    def of_file(cls, file: Path) -> Self:
+        try:
+            return cls.model_validate_json(gzip.decompress(file.read_bytes()), strict=True)
+        except (gzip.BadGzipFile, EOFError, zlib.error, ValueError) as error:
+            raise UsageError(f"{file} is damaged, or was not written by `cluster backup`") from error
+        except OSError as error:
+            raise UsageError(f"cannot read {file}: {error.strerror}") from error
+
+    @property
+    def epoch(self) -> Epoch:
+        return Epoch.parse(self.get(IDENTITY_KEY).decode())
+
+    @property
+    def head(self) -> Head:
+        return Head.parse(self.get(HEAD_KEY))
+
+    def get(self, name: str) -> bytes:
+        return next((b64decode(key.value) for key in self.keys if key.name == _text(name)), b"")
+
+    def values(self, *prefixes: str) -> dict[bytes, str]:
+        wanted = tuple(prefix.encode() for prefix in prefixes)
+        return {name: key.value for key in self.keys if (name := b64decode(key.name)).startswith(wanted)}
+
+
+class Founding(Frozen):
+    """What a new epoch begins with. It takes no commit until these `members` vote."""
+
+    epoch: Epoch
+    members: list[str]
+    backup: Backup
+
+    def load(self, home: Home, node: Node, folder: Path, slot: str) -> None:
+        """Keys keep the order of their revisions, and readers their leases."""
+        own = {_text(IDENTITY_KEY): _text(str(self.epoch)), _text(FORMING): _text(" ".join(self.members))}
+        keys = [Key(0, name, value, 0) for name, value in own.items()]
+        keys += (key for key in self.backup.keys if key.name not in own)
+        with etcd_alone(home, node, folder, slot=slot, is_a_copy=False) as etcd:
+            for lease in {key.lease for key in keys} - {0}:
+                etcd.call("lease/grant", ID=lease, TTL=HOLD_SECONDS)
+            for _, together in groupby(keys, key=lambda key: key.revision):
+                puts = [{"key": key.name, "value": key.value, "lease": key.lease} for key in together]
+                etcd.call("kv/txn", success=[{"request_put": put} for put in puts])
+            etcd.probe()  # A log says that an entry was committed only with the next one.
+
+
+def our_members(home: Home) -> list[Node]:
+    home.credentials.require_node()
+    if not (members := home.require_cluster().having("catalog")):
+        raise UsageError("this cluster's catalog is in an etcd that graphquilt does not run")
+    return members
+
+
+def back_up(home: Home, file: Path) -> Backup:
+    """Write what most members give alike. This asks only their etcd, so they may be of any version."""
+    members = our_members(home)
+    found: Counter[Backup] = Counter()
+    revision = 0
+    with reports.client(home, _CONNECT_SECONDS) as http:
+        for member in (Admin(http, node) for node in members):
+            with suppress(UnavailableError):
+                member.confirm()
+                backup = Backup.of_member(member, revision)
+                revision = backup.revision
+                found[backup] += 1
+                if found[backup] > len(members) // 2:
+                    break
+        else:
+            raise UnavailableError("too few members gave the same catalog: see `graphquilt cluster status`")
+    try:
+        replace_file(file, gzip.compress(backup.model_dump_json().encode(), compresslevel=1))
+    except OSError as error:
+        raise UsageError(f"cannot write {file}: {error.strerror}") from error
+    return backup
+
+
+def _text(text: str) -> str:
+    return b64encode(text.encode()).decode()

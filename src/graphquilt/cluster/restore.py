@@ -1,0 +1,168 @@
+"""Begins a new epoch of the catalog, which is the only way on when too few members' disks may run.
+
+Most members are halted, and their folders are read. Each of them then enters the new epoch, which leaves the
+old one without a quorum for good. Only then does one found a new etcd cluster, which the others join. Nothing
+is deleted on the way, so a restore that is interrupted can simply be repeated.
+"""
+
+import secrets
+import threading
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Final
+
+import httpx
+
+from graphquilt.cluster import reports
+from graphquilt.cluster.backup import Backup, Founding, our_members
+from graphquilt.cluster.losses import best_of, possible_loss
+from graphquilt.cluster.reports import NodeReport
+from graphquilt.cluster.restore_steps import HALT_SECONDS, RESTORE_PATH, Request
+from graphquilt.errors import RefusedError, UnavailableError, UsageError
+from graphquilt.home import Home, Node, Port
+from graphquilt.storage.ownership import Epoch
+
+_STEP_SECONDS: Final = 600
+_HALTING_SECONDS: Final = 5
+_FORMING_SECONDS: Final = 600
+
+
+def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False) -> Epoch:
+    """Go on from a backup or a member's folder, or else from the best of the members' own folders."""
+    members = our_members(home)
+    given = source and (
+        Backup.of_folder(home, members[0], source) if source.is_dir() else Backup.of_file(source)
+    )
+    answers = reports.ask(home, home.require_cluster().nodes)
+    present = _taking_part(home, answers, needed=len(members) // 2 + 1)
+    with _halted(home, present) as steps:
+        folders = steps.read()
+        if not (chosen := given or best_of(folders.values(), answers)):
+            raise UsageError("no member that answers has a catalog that can be read: name a backup")
+        if not accept_loss and (doubt := possible_loss(chosen, folders, answers, home.require_cluster())):
+            raise RefusedError(f"nothing was restored, since {doubt}. To go on anyway, give --accept-loss")
+        epoch = _next_epoch(
+            answers, [each.epoch for each in (chosen, *folders.values())], chosen.epoch.catalog
+        )
+        steps.enter(epoch, chosen)
+    _await_forming(home, present, epoch)
+    return epoch
+
+
+def found(home: Home) -> Epoch:
+    """Start a new catalog, with no runs. Any member that does not answer might hold the right one."""
+    answers = reports.ask(home, home.require_cluster().nodes)
+    members = _taking_part(home, answers, needed=len(our_members(home)))
+    for member in members:
+        if answers[member.name].catalog_disk != "empty":
+            raise UsageError(f"{member.name} holds a catalog, so no new one is founded")
+    with _halted(home, members) as steps:
+        steps.read()
+        steps.enter(epoch := _next_epoch(answers, [], catalog=""), Backup())
+    _await_forming(home, members, epoch)
+    return epoch
+
+
+def _taking_part(home: Home, answers: Mapping[str, NodeReport], *, needed: int) -> list[Node]:
+    """A member whose own cluster.toml has other members may belong to the original of which we are a copy."""
+    cluster = home.require_cluster()
+    absent = {}
+    for name in cluster.member_addresses:
+        if name not in answers:
+            absent[name] = f"{name} does not answer"
+        elif answers[name].catalog_addresses != cluster.member_addresses:
+            absent[name] = f"{name} has other members in its cluster.toml, or runs an earlier version"
+    present = [member for member in cluster.having("catalog") if member.name not in absent]
+    if len(present) < needed:
+        raise UnavailableError(
+            f"this takes {needed} members, even if empty, but {'; '.join(absent.values())}"
+        )
+    return present
+
+
+def _next_epoch(answers: Mapping[str, NodeReport], others: Sequence[Epoch], catalog: str) -> Epoch:
+    known = [*others, *(epoch for report in answers.values() for epoch in report.epochs())]
+    return Epoch.draw(1 + max((epoch.number for epoch in known), default=0), catalog)
+
+
+def _await_forming(home: Home, members: Sequence[Node], epoch: Epoch) -> None:
+    deadline = time.monotonic() + _FORMING_SECONDS
+    while time.monotonic() < deadline:
+        answers = reports.ask(home, members).values()
+        ready = [
+            each for each in answers if each.catalog_epoch == str(epoch) and "catalog" not in each.waiting
+        ]
+        if len(ready) == len(members):
+            return
+        time.sleep(0.2)
+    raise UnavailableError("the new epoch has not formed: see `graphquilt cluster status`, or repeat this")
+
+
+class _Steps:
+    """Has these members take the steps of one restore."""
+
+    def __init__(self, members: Sequence[Node], http: httpx.Client) -> None:
+        self._members = members
+        self._http = http
+        self._request = Request(token=secrets.token_hex(8))
+
+    def read(self) -> dict[str, Backup]:
+        """What each member's folder holds, unless it is empty or unreadable."""
+        with ThreadPoolExecutor(len(self._members)) as pool:
+            replies = {member.name: pool.submit(self._take, member, "read") for member in self._members}
+        return {
+            name: Backup.model_validate_json(text)
+            for name, each in replies.items()
+            if (text := each.result())
+        }
+
+    def enter(self, epoch: Epoch, backup: Backup) -> None:
+        founder, *others = self._members
+        for member in others:
+            self._take(member, "enter", epoch=epoch)
+        founding = Founding(epoch=epoch, members=[member.name for member in self._members], backup=backup)
+        self._take(founder, "enter", epoch=epoch, founding=founding)
+
+    def halt(self) -> None:
+        for member in self._members:
+            self._take(member, "halt", _HALTING_SECONDS)
+
+    def release(self) -> None:
+        for member in self._members:
+            with suppress(UnavailableError):
+                self._take(member, "release", _HALTING_SECONDS)
+
+    def _take(self, member: Node, step: str, seconds: float = _STEP_SECONDS, **fields: object) -> bytes:
+        url = f"{member.url(Port.SUPERVISOR)}{RESTORE_PATH}{step}/{member.name}"
+        body = self._request.model_copy(update=fields).model_dump_json()
+        try:
+            response = self._http.post(url, content=body, timeout=seconds)
+        except httpx.HTTPError as error:
+            raise UnavailableError(f"{member.name} did not answer, so repeat this: {error!r}") from error
+        if not response.is_success:
+            raise UnavailableError(f"{member.name} declined, so repeat this: {response.text}")
+        return response.content
+
+
+@contextmanager
+def _halted(home: Home, members: Sequence[Node]) -> Iterator[_Steps]:
+    is_over = threading.Event()
+    with reports.client(home, _STEP_SECONDS) as http, ThreadPoolExecutor(1) as pool:
+        steps = _Steps(members, http)
+
+        def keep_halted() -> None:
+            while not is_over.wait(HALT_SECONDS / 5):
+                with suppress(UnavailableError):
+                    steps.halt()
+
+        keeping = pool.submit(keep_halted)
+        try:
+            steps.halt()
+            yield steps
+        finally:
+            is_over.set()
+            keeping.result()
+            steps.release()
