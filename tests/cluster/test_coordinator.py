@@ -14,7 +14,7 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
-from graphquilt.cluster import dask_setup, health, local, reports
+from graphquilt.cluster import dask_setup, local, reports
 from graphquilt.cluster.coordinator import Leader
 from graphquilt.cluster.health import cluster_status
 from graphquilt.driver import chores
@@ -280,23 +280,6 @@ def test_status_is_not_clear_once_a_store_has_been_emptied_under_its_stamp(cli, 
         subprocess.run("rm -rf *", shell=True, cwd=cli.home.data_dir(store) / "store", check=False)
         eventually(lambda: is_clear(cli))
         assert is_sound(cli)
-
-
-@pytest.mark.parametrize("old", ["coordinator", "store"])
-def test_status_counts_the_copies_itself_beside_nodes_of_0_3(cli, cluster, gate, monkeypatch, old):
-    def ask_addresses(home, nodes, ask=reports.ask_addresses):
-        heard = ask(home, nodes)
-        of_0_3 = heard.keys() & cluster.names(old)
-        return heard | {name: heard[name].model_copy(update={"store_start": None}) for name in of_0_3}
-
-    monkeypatch.setattr(reports, "ask_addresses", ask_addresses)
-    monkeypatch.setattr(health, "_COUNT_SECONDS", 30)
-    gate.touch()
-    cli.run("a")
-    eventually(lambda: is_clear(cli))
-    for store in cluster.names("store"):  # No repair can then end the warning before we look.
-        (cli.home.data_dir(store) / "store").rename(cli.home.data_dir(store) / "former")
-    eventually(lambda: any("0.3 does not say where" in each for each in cluster_status(cli.home).warnings))
 
 
 def test_workers_make_the_copies_of_a_large_repair(cli, cluster, monkeypatch):

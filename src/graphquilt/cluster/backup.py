@@ -76,7 +76,10 @@ class Backup(Frozen):
     @classmethod
     def of_file(cls, file: Path) -> Self:
         try:
-            return cls.model_validate_json(gzip.decompress(file.read_bytes()), strict=True)
+            backup = cls.model_validate_json(gzip.decompress(file.read_bytes()))
+            if not backup.model_fields_set >= cls.model_fields.keys():
+                raise ValueError("a field is missing")
+            return backup
         except (gzip.BadGzipFile, EOFError, zlib.error, ValueError) as error:
             raise UsageError(f"{file} is damaged, or was not written by `cluster backup`") from error
         except OSError as error:

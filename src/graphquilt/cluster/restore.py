@@ -28,6 +28,7 @@ from graphquilt.storage.ownership import Epoch
 _STEP_SECONDS: Final = 600
 _HALTING_SECONDS: Final = 5
 _FORMING_SECONDS: Final = 600
+_SILENT_SECONDS: Final = 15
 
 
 def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False) -> Epoch:
@@ -89,9 +90,11 @@ def _next_epoch(answers: Mapping[str, NodeReport], others: Sequence[Epoch], cata
 
 
 def _await_forming(home: Home, members: Sequence[Node], epoch: Epoch) -> None:
-    deadline = time.monotonic() + _FORMING_SECONDS
-    while time.monotonic() < deadline:
+    began = heard_at = time.monotonic()
+    while (now := time.monotonic()) - began < _FORMING_SECONDS and now - heard_at < _SILENT_SECONDS:
         answers = reports.ask(home, members).values()
+        if len(answers) == len(members):
+            heard_at = time.monotonic()
         ready = [
             each for each in answers if each.catalog_epoch == str(epoch) and "catalog" not in each.waiting
         ]

@@ -1,0 +1,285 @@
+"""`cluster backup` and `cluster restore`, with real etcd processes."""
+
+import gzip
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from graphquilt.cluster import processes
+from graphquilt.cluster.backup import back_up
+from graphquilt.cluster.health import cluster_status
+from graphquilt.cluster.restore import found, restore
+from graphquilt.errors import RefusedError, UnavailableError, UsageError
+from graphquilt.runs.patience import patiently
+from graphquilt.storage.ownership import Epoch
+from tests.cluster.epochs import (
+    answers_nothing,
+    assert_whole,
+    await_reason,
+    catalog,
+    commit,
+    commits,
+    folder_of,
+    go_on,
+    kept_by,
+    put_back,
+    start,
+)
+from tests.local_cluster import LocalCluster, eventually
+
+__all__ = ["catalog"]
+
+
+def wipe_all(cluster: LocalCluster) -> None:
+    cluster.kill(*(members := cluster.names("catalog")))
+    for name in members:
+        cluster.wipe(name)
+    start(cluster, *members)
+
+
+def test_a_backup_brings_back_every_key_in_order_and_the_readers_holds_but_no_leader(
+    catalog: LocalCluster, tmp_path: Path
+) -> None:
+    with closing(catalog.home.catalog()) as client:
+        reader, leader = client.grant(600), client.grant(600)
+        client.commit(expect={}, put={f"holds/a/{reader}": b"1"}, lease=reader)
+        client.commit(expect={}, put={"leader": b"x"}, lease=leader)
+        for batch in reversed(range(12)):
+            client.commit(expect={}, put={f"many/{batch}/{n}": bytes([n]) * 1000 * n for n in range(100)})
+        before = client.scan("many/")
+    first = Epoch.parse(catalog.home.catalog_identity())
+    back_up(catalog.home, file := tmp_path / "backup")
+    wipe_all(catalog)
+    assert go_on(catalog, file).follows(first)
+
+    assert_whole(catalog, {"early"})
+    with closing(catalog.home.catalog()) as client:
+        after = client.scan("many/")
+        assert [(key, after[key].value) for key in sorted(after, key=lambda key: after[key].revision)] == [
+            (key, before[key].value) for key in sorted(before, key=lambda key: before[key].revision)
+        ]
+        assert (client.renew(reader), client.renew(leader), client.get("leader")) == (True, False, None)
+        assert list(client.scan("holds/")) == [f"holds/a/{reader}"]
+
+
+def test_a_restore_drops_a_confirmed_commit_only_if_it_is_told_to(
+    catalog: LocalCluster, tmp_path: Path
+) -> None:
+    back_up(catalog.home, file := tmp_path / "backup")
+    commit(catalog, "late")
+    epoch = catalog.home.catalog_identity()
+    with pytest.raises(RefusedError, match="--accept-loss"):
+        restore(catalog.home, file)
+    assert_whole(catalog, {"early", "late"})
+    assert catalog.home.catalog_identity() == epoch
+
+    go_on(catalog, file)
+    assert_whole(catalog, {"early"})
+    first = catalog.names("catalog")[0]
+    assert kept_by(catalog, first) == {"early", "late"}
+    assert any(f"without {first}'s disk" in each for each in cluster_status(catalog.home).warnings)
+
+    go_on(catalog, Path(*catalog.report(first).catalog_set_aside))
+    assert_whole(catalog, {"early", "late"})
+
+
+def test_an_old_backup_is_refused_though_every_members_disk_is_gone(
+    catalog: LocalCluster, tmp_path: Path
+) -> None:
+    back_up(catalog.home, file := tmp_path / "backup")
+    commit(catalog, "late")
+    wipe_all(catalog)
+    with pytest.raises(UsageError, match="name a backup"):
+        restore(catalog.home)
+    with pytest.raises(RefusedError):
+        restore(catalog.home, file)
+
+
+def test_a_file_that_is_no_whole_backup_is_refused_before_any_member_stops(
+    catalog: LocalCluster, tmp_path: Path
+) -> None:
+    back_up(catalog.home, file := tmp_path / "backup")
+    whole = file.read_bytes()
+    flipped = whole[:30] + bytes([whole[30] ^ 1]) + whole[31:]
+    for content in (b"", b"text", whole[:-9], flipped, gzip.compress(b"{}"), gzip.compress(b"[1]")):
+        file.write_bytes(content)
+        with pytest.raises(UsageError, match="is damaged"):
+            go_on(catalog, file)
+    with pytest.raises(UsageError, match="cannot read"):
+        go_on(catalog, tmp_path / "missing")
+    with pytest.raises(UsageError, match="holds no catalog"):
+        go_on(catalog, tmp_path)
+    assert not any(catalog.report(name).waiting for name in catalog.names("catalog"))
+
+
+def test_a_backup_that_fails_leaves_the_last_one(catalog: LocalCluster, tmp_path: Path) -> None:
+    back_up(catalog.home, file := tmp_path / "backup")
+    content = file.read_bytes()
+    catalog.kill(*catalog.names("catalog")[1:])
+    with pytest.raises(UnavailableError, match="too few members"):
+        back_up(catalog.home, file)
+    assert (file.read_bytes(), file.stat().st_mode & 0o077) == (content, 0)
+
+
+def test_a_catalog_can_be_restored_from_one_folder(catalog: LocalCluster) -> None:
+    *others, last = members = catalog.names("catalog")
+    catalog.restart(last)
+    commit(catalog, "late")
+    catalog.back_up(last)
+    catalog.kill(*members)
+    catalog.restore(last)
+    for name in others:
+        catalog.wipe(name)
+    start(catalog, *members)
+    go_on(catalog)
+    assert "early" in commits(catalog)
+    assert_whole(catalog, kept_by(catalog, last))
+
+
+def test_folders_that_were_copied_in_turn_go_on_from_the_last(catalog: LocalCluster) -> None:
+    members = catalog.names("catalog")
+    for name in members:
+        catalog.back_up(name)
+        catalog.restart(name)
+        commit(catalog, f"after {name}")
+        commit(catalog, "early")  # So that every member has the one before.
+    catalog.kill(*members)
+    for name in members:
+        catalog.restore(name)
+    start(catalog, *members)
+    go_on(catalog)
+    assert_whole(catalog, {"early", *(f"after {name}" for name in members[:-1])})
+
+
+def test_a_restore_keeps_a_commit_after_which_every_member_was_killed_at_once(catalog: LocalCluster) -> None:
+    members = catalog.names("catalog")
+    commit(catalog, "the last")
+    catalog.kill(*members)
+    for name in members:
+        copy = shutil.copytree(folder_of(catalog, name), catalog.home.path / "copy")
+        put_back(catalog, name, copy)
+    start(catalog, *members)
+    restore(catalog.home)
+    assert_whole(catalog, {"early", "the last"})
+
+
+def test_a_disk_that_was_passed_over_gives_way_to_one_that_still_runs_and_has_yet_to_note_it(
+    catalog: LocalCluster,
+) -> None:
+    """It starts just as the restored member is lost, and has a commit that the restore gave up."""
+    restored, *lagging, passed_over = members = catalog.names("catalog")
+    for name in (restored, *lagging):
+        catalog.back_up(name)
+    commit(catalog, "given up")
+    commit(catalog, "given up")
+    catalog.kill(*members)
+    for name in (restored, *lagging):
+        catalog.restore(name)
+    start(catalog, restored, *lagging)
+    with pytest.raises(RefusedError):
+        restore(catalog.home)
+    go_on(catalog)
+    commit(catalog, "after the restore")
+    catalog.kill(restored)
+    start(catalog, passed_over)
+    assert answers_nothing(catalog) or commits(catalog) == {"early", "after the restore"}
+
+    catalog.start(restored)
+    assert_whole(catalog, {"early", "after the restore"})
+    assert kept_by(catalog, passed_over) == {"early", "given up"}
+
+
+def test_a_disk_that_was_passed_over_does_not_vote_after_a_power_cut(catalog: LocalCluster) -> None:
+    first, *others, passed_over = catalog.names("catalog")
+    catalog.kill(passed_over)
+    go_on(catalog)
+    commit(catalog, "after the restore")
+    catalog.kill(first, *others)
+    start(catalog, *others, passed_over)
+    await_reason(catalog, passed_over, "of an earlier epoch")
+    assert answers_nothing(catalog)
+    catalog.start(first)
+    assert_whole(catalog, {"early", "after the restore"})
+
+
+def test_a_member_that_slept_through_a_restore_joins_the_new_epoch(catalog: LocalCluster) -> None:
+    sleeper = catalog.names("catalog")[0]
+    catalog.pause(sleeper)
+    go_on(catalog)
+    commit(catalog, "after the restore")
+    catalog.resume(sleeper)
+    assert_whole(catalog, {"early", "after the restore"})
+
+
+@pytest.mark.parametrize("third", ["restarts", "keeps running"])
+def test_a_disk_is_known_to_be_later_by_a_commit_that_only_its_log_has_yet(
+    catalog: LocalCluster, tmp_path: Path, third: str
+) -> None:
+    """A restore is undone with folders that stopped just as they took their only commit since the backup."""
+    *most, last = members = catalog.names("catalog")
+    back_up(catalog.home, file := tmp_path / "backup")
+    catalog.kill(last)
+    commit(catalog, "precious")
+    catalog.kill(*most)
+    for name in most:
+        folder_of(catalog, name).rename(tmp_path / name)
+    start(catalog, *members)
+    go_on(catalog, file)
+    commit(catalog, "after the restore")
+
+    catalog.kill(*(stopped := members if third == "restarts" else most))
+    for name in most:
+        put_back(catalog, name, tmp_path / name)
+    start(catalog, *stopped)
+    for name in most:
+        await_reason(catalog, name, "of an earlier epoch")
+    assert answers_nothing(catalog)
+    with pytest.raises(RefusedError, match="later epoch"):
+        restore(catalog.home, folder_of(catalog, most[0]))
+    go_on(catalog, folder_of(catalog, most[0]))
+    assert_whole(catalog, {"early", "precious"})
+    assert "after the restore" in kept_by(catalog, last)
+
+
+@pytest.mark.parametrize(
+    ("step", "place"), [("member-entered", 0), ("member-entered", 1), ("member-founded", 0)]
+)
+def test_a_restore_that_a_crash_interrupts_can_be_repeated(
+    catalog: LocalCluster, monkeypatch: pytest.MonkeyPatch, step: str, place: int
+) -> None:
+    victim = catalog.names("catalog")[place]
+    with monkeypatch.context() as patch:
+        patch.setenv("GRAPHQUILT_CRASH_AT", step)
+        catalog.restart(victim)
+    with pytest.raises(UnavailableError):
+        restore(catalog.home)
+    eventually(lambda: not processes.supervisor_pid(catalog.home, victim))
+    start(catalog, victim)
+    patiently(lambda: restore(catalog.home), 120)
+    assert_whole(catalog, {"early"})
+
+
+def test_a_new_catalog_takes_no_disk_of_the_right_one_that_is_put_back(
+    catalog: LocalCluster, tmp_path: Path
+) -> None:
+    first, *others, last = members = catalog.names("catalog")
+    catalog.kill(*members)
+    for name in members:
+        folder_of(catalog, name).rename(tmp_path / name)
+    start(catalog, *members)
+    found(catalog.home)
+    assert_whole(catalog, set())
+
+    catalog.kill(first)
+    put_back(catalog, first, tmp_path / first)
+    catalog.start(first)
+    await_reason(catalog, first, "its disk holds another catalog")
+    catalog.kill(*others, last)
+    for name in others:
+        put_back(catalog, name, shutil.copytree(tmp_path / name, tmp_path / "copy"))
+    start(catalog, *others, last)
+    await_reason(catalog, last, "its disk holds another catalog")
+    go_on(catalog)
+    assert_whole(catalog, {"early"})
