@@ -1,4 +1,4 @@
-"""A catalog's folder runs only on its own host. So a member that moves is replaced, and a copy harms nobody."""
+"""A catalog's folder runs only on its own host. So a member that moves is replaced, and no copy harms."""
 
 from pathlib import Path
 
