@@ -97,6 +97,20 @@ def test_an_old_backup_is_refused_though_every_members_disk_is_gone(
         restore(catalog.home, file)
 
 
+def test_a_deletion_from_before_a_restore_takes_nothing(catalog: LocalCluster) -> None:
+    before = catalog.home.catalog_identity()
+    with closing(catalog.home.blobs(catalog_identity=lambda: before)) as blobs:
+        refs = [blobs.put_sections("run", [b"kept"], place) for place in range(3)]
+        blobs.sweep("nothing")
+        catalog.kill(down := catalog.names("store")[0])
+        go_on(catalog)
+    start(catalog, down)
+    catalog.wait_until_ready(down)
+    with closing(catalog.home.blobs(catalog_identity=lambda: before)) as blobs:
+        blobs.sweep("run")
+        assert blobs.audit(refs, deep=True) == [2, 2, 2]
+
+
 def test_a_file_that_is_no_whole_backup_is_refused_before_any_member_stops(
     catalog: LocalCluster, tmp_path: Path
 ) -> None:

@@ -72,3 +72,60 @@ def test_an_empty_store_goes_to_its_own_clusters_catalog_whoever_writes_first(st
     with pytest.raises(UnavailableError, match="belongs to catalog ours"):
         stores.client(catalog="theirs").put_sections("run", [b"theirs"])
     stores.client().put_sections("run", [b"ours"])
+
+
+FIRST, SECOND = "ours-1-aa", "ours-2-bb"
+
+
+def follow(stores: Stores, file: Path, epoch: str) -> None:
+    """Restart the stores with a catalog of their own, which is in the epoch that the file has."""
+    file.write_text(epoch)
+    for node in stores.nodes:
+        asks = f"own_catalog=__import__('pathlib').Path('{file}').read_text"
+        node.command[2] = NODE.replace("cores=int(cores)", f"cores=1, {asks}")
+        node.restart()
+
+
+@pytest.mark.parametrize("earlier", ["ours", FIRST], ids=["of version 0.4", "of this version"])
+@pytest.mark.parametrize("how", ["it is told", "it was down"])
+def test_a_store_refuses_an_earlier_epoch_once_its_catalog_is_restored(
+    stores: Stores, tmp_path: Path, earlier: str, how: str
+) -> None:
+    follow(stores, file := tmp_path / "epoch", earlier)
+    old, new = stores.client(catalog=earlier), stores.client(catalog=SECOND)
+    refs = [old.put_sections("run", [b"kept"], place) for place in range(3)]
+    old.sweep("nothing")
+    if how == "it is told":
+        file.write_text(SECOND)
+        new.announce_epoch()
+    else:
+        follow(stores, file, SECOND)
+
+    late = stores.client(catalog=earlier)
+    late.delete(refs)
+    late.sweep("run")
+    assert new.audit(refs, deep=True) == [2, 2, 2]
+    with pytest.raises(UnavailableError, match=f"in epoch {SECOND}, and not in {earlier}"):
+        late.put_sections("run", [b"late"])
+    new.sweep("run")
+    assert new.audit(refs, deep=True) == [0, 0, 0]
+
+
+def test_a_store_takes_no_epoch_from_a_restored_copy_of_its_catalog(stores: Stores, tmp_path: Path) -> None:
+    follow(stores, tmp_path / "epoch", FIRST)
+    ours, copy = stores.client(catalog=FIRST), stores.client(catalog=SECOND)
+    refs = [ours.put_sections("run", [b"kept"], place) for place in range(3)]
+    copy.announce_epoch()
+    copy.sweep("run")
+    with pytest.raises(UnavailableError, match=f"in epoch {FIRST}"):
+        copy.put_sections("run", [b"the copy's"])
+    refs.append(ours.put_sections("run", [b"more"]))
+    assert ours.audit(refs, deep=True) == [2, 2, 2, 2]
+
+
+def test_a_store_never_follows_its_catalog_back_to_an_earlier_epoch(stores: Stores, tmp_path: Path) -> None:
+    follow(stores, file := tmp_path / "epoch", SECOND)
+    ref = stores.client(catalog=SECOND).put_sections("run", [b"kept"])
+    follow(stores, file, FIRST)
+    stores.client(catalog=FIRST).sweep("run")
+    assert stores.client(catalog=SECOND).audit([ref], deep=True) == [2]

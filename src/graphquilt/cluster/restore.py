@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
@@ -50,6 +50,7 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         )
         steps.enter(epoch, chosen)
     _await_forming(home, present, epoch)
+    _fence(home, epoch)
     return epoch
 
 
@@ -102,6 +103,15 @@ def _await_forming(home: Home, members: Sequence[Node], epoch: Epoch) -> None:
             return
         time.sleep(0.2)
     raise UnavailableError("the new epoch has not formed: see `graphquilt cluster status`, or repeat this")
+
+
+def _fence(home: Home, epoch: Epoch) -> None:
+    """A store that is down asks for the epoch before it next deletes anything."""
+    from graphquilt.storage.replicated import ReplicatedBlobs
+
+    with closing(home.blobs(catalog_identity=lambda: str(epoch))) as blobs:
+        if isinstance(blobs, ReplicatedBlobs):
+            blobs.announce_epoch()
 
 
 class _Steps:

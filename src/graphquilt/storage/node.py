@@ -41,7 +41,7 @@ from graphquilt.storage.disk import NOTHING, OVERLOADED, Condition, Disk, Fill, 
 from graphquilt.storage.disk_list import OwnDisk
 from graphquilt.storage.doubts import Doubts
 from graphquilt.storage.formats import BlobRef, is_scratch
-from graphquilt.storage.ownership import IDENTITY_PATTERN, WrongOwnerError
+from graphquilt.storage.ownership import IDENTITY_PATTERN, WrongOwnerError, check_epoch
 from graphquilt.storage.surplus import Warrants
 
 log = logging.getLogger(__name__)
@@ -62,6 +62,7 @@ _MOST_VALUES = 600_000
 _PLAIN_ASCII = bytes(range(0x20, 0x7F)).replace(b"\\", b"") + b"\t\n\r"
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _READING_ROUTES = ("GET", "/sections", "/rows", "/blobs", "/audit", "/scrub", "/losses", "/disk", "/spaces")
+_DELETING_ROUTES = ("/delete", "/trim", "/sweep")
 _COUNTERS = {
     "requests": "Requests received.",
     "refusals": "Requests answered with an error.",
@@ -102,9 +103,27 @@ class _Store:
         self.warrants = Warrants()
         self.fill = fill
         self.own_catalog = own_catalog
+        self._has_asked = False
         self.process = 0
         """Each process counts in a slot of its own, in memory that stays shared after the fork."""
         self._counts = {name: memoryview(mmap.mmap(-1, 8 * _MAX_PROCESSES)).cast("Q") for name in _COUNTERS}
+
+    def follow_own_catalog(self, catalog: str, *, is_deletion: bool) -> None:
+        """Ask it if a writer is ahead of us. We may also have missed a restore while we were down."""
+        stamp = self.disk.stamp
+        if self.own_catalog is None:
+            return
+        if stamp.is_unclaimed(catalog):
+            stamp.claim(self.own_catalog())
+        elif stamp.is_behind(catalog) or (is_deletion and not self._has_asked):
+            own = self.own_catalog()
+            try:
+                stamp.advance(own)
+            except OSError:  # A disk that is too full for the stamp may be cleared, by its own catalog alone.
+                if catalog == own:
+                    raise
+            check_epoch(catalog, own)
+            self._has_asked = not stamp.is_behind(own)
 
     def count(self, name: str, amount: int = 1) -> None:
         self._counts[name][self.process] += amount
@@ -281,11 +300,13 @@ class _Session:
         if not re.fullmatch(IDENTITY_PATTERN, catalog):
             raise WrongOwnerError(f"{route} needs the identity of a catalog")
         try:
-            if self._store.own_catalog and route != "/adopt" and stamp.is_unclaimed(catalog):
-                stamp.claim(self._store.own_catalog())
+            if route != "/adopt":
+                self._store.follow_own_catalog(catalog, is_deletion=route in _DELETING_ROUTES)
             stamp.claim(catalog, take_over=route == "/adopt")
         except (UnavailableError, AccessDeniedError) as error:
-            raise _RefusalError(HTTPStatus.SERVICE_UNAVAILABLE, f"no stamp yet: {error}") from error
+            raise _RefusalError(
+                HTTPStatus.SERVICE_UNAVAILABLE, f"this store must ask its catalog: {error}"
+            ) from error
         except OSError as error:
             # A disk that is too full for its first stamp must still be able to make room.
             if route == "/adopt" or error.errno not in _DISK_FULL:

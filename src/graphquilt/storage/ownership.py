@@ -3,13 +3,15 @@
 Every catalog has a random identity. The first catalog to write to a store leaves that identity in a file, its
 *stamp*, and from then on the store accepts writes and deletions from no other. So a new or mistaken catalog
 cannot delete another's runs. A cluster's store asks its own catalog for that identity, so that no other can
-be first. journal/identity.md gives the reasons.
+be first. A restore gives a cluster's catalog a later *epoch*, which is part of its identity. A store takes
+that too only from its own catalog. journal/identity.md and journal/epochs.md give the reasons.
 """
 
 import fcntl
 import os
 import re
 import secrets
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple, Self
@@ -56,6 +58,13 @@ class Epoch(NamedTuple):
 
     def follows(self, other: "Epoch") -> bool:
         return self.catalog == other.catalog and self > other
+
+
+def check_epoch(identity: str, own: str) -> None:
+    if identity != own and Epoch.parse(identity).catalog == Epoch.parse(own).catalog:
+        raise WrongOwnerError(
+            f"the catalog was restored: this store is in epoch {own}, and not in {identity}"
+        )
 
 
 def no_catalog() -> str:
@@ -137,6 +146,7 @@ class Stamp:
         if owner.store != self.store:
             raise WrongOwnerError(f"{self._folder} is the disk of {owner.store}, and not of {self.store}")
         if catalog and owner.catalog and catalog != owner.catalog:
+            check_epoch(catalog, owner.catalog)
             raise WrongOwnerError(
                 f"{self._folder} belongs to catalog {owner.catalog}, and this is catalog {catalog}: "
                 "bring the right catalog back, or start over with `graphquilt adopt`"
@@ -151,20 +161,32 @@ class Stamp:
             sync_parents(self._folder)
             with suppress(OSError):  # The file system may have no links.
                 create_checked(self._file, f"{self.store} {catalog}", self._folder.stat().st_mode & 0o666)
-        if take_over or self.is_unclaimed(catalog):
-            make_folder(self._folder)
-            lock = os.open(self._folder, os.O_RDONLY)
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX)
-                if take_over or self.is_unclaimed(catalog):
-                    self.check()
-                    write_checked(self._file, f"{self.store} {catalog}")
-                    self.share()
-                    sync_parents(self._folder)
-            finally:
-                os.close(lock)
+        self._rewrite_if(lambda: take_over or self.is_unclaimed(catalog), catalog)
         self.check(catalog)
+
+    def advance(self, catalog: str) -> None:
+        """Take this identity if it is a later epoch of the owner's."""
+        self._rewrite_if(lambda: self.is_behind(catalog), catalog)
+
+    def is_behind(self, catalog: str) -> bool:
+        owner = self.owner()
+        return owner is not None and Epoch.parse(catalog).follows(Epoch.parse(owner.catalog))
 
     def is_unclaimed(self, catalog: str) -> bool:
         owner = self.owner()
         return owner is None or bool(catalog and not owner.catalog)
+
+    def _rewrite_if(self, is_due: Callable[[], bool], catalog: str) -> None:
+        if not is_due():
+            return
+        make_folder(self._folder)
+        lock = os.open(self._folder, os.O_RDONLY)
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            if is_due():
+                self.check()
+                write_checked(self._file, f"{self.store} {catalog}")
+                self.share()
+                sync_parents(self._folder)
+        finally:
+            os.close(lock)

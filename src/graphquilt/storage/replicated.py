@@ -175,6 +175,10 @@ class ReplicatedBlobs(Blobs):
         check_same_catalog(decided_by, request.catalog)
         self._tell((node, request) for node in self._ring.everyone)  # A worker may once have been a store.
 
+    def announce_epoch(self) -> None:
+        """Any request from a later epoch has a store follow its catalog, and refuse earlier epochs."""
+        self._tell((node, self._change("/delete", [])) for node in self._ring.everyone)
+
     def adopt(self) -> list[str]:
         request = self._change("/adopt", [])
         return sorted(self._stores.broadcast(((node, request) for node in self._ring.everyone), patient=True))
