@@ -24,30 +24,13 @@ from pyiceberg.types import DateType, NestedField
 from graphquilt import Table
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs.iceberg import partition_values
-from graphquilt.inputs.rows import by_table, check_tallies, read_split
 from graphquilt.inputs.snapshot import fingerprint, take_snapshot
 from graphquilt.inputs.sources import find_files
-from graphquilt.settings import InputSettings, validated
-from tests.inputs.reading import all_rows, edges, write
+from graphquilt.settings import InputSettings
+from tests.inputs.reading import edges, write
 
 LARGE = 1_700_000_000_000_000_001
 MIDNIGHT = datetime(2026, 10, 2, tzinfo=UTC).timestamp()
-
-
-@pytest.fixture
-def rows_of(blobs):
-    def rows_of(graph, **settings):
-        snapshot = take_snapshot(graph, blobs, "run", validated(InputSettings, settings))
-        splits = (read_split(blobs, snapshot, index) for index in range(snapshot.splits))
-        check_tallies(by_table(rows.tally for split in splits for rows in split))
-        return all_rows(blobs, snapshot)
-
-    return rows_of
-
-
-@pytest.fixture
-def pairs_of(rows_of):
-    return lambda graph, **settings: [(row[1], row[3]) for row in rows_of(graph, **settings)]
 
 
 @pytest.mark.parametrize("gap", [None, float("nan"), pd.NA])
@@ -460,15 +443,6 @@ def test_an_imported_iceberg_file_gets_the_value_of_its_partition(tmp_path, rows
     assert rows_of(table.metadata_location) == rows_of(rows)
 
 
-def test_a_listing_has_only_the_fields_that_workers_of_0_3_can_read(graph, blobs):
-    events = write(graph / "events.csv", "src_type,src,relation,dst_type,dst\nshopper,1,bought,item,2\n")
-    snapshot = take_snapshot(events, blobs, "run", InputSettings())
-    [section] = blobs.read_sections([(snapshot.listing, 0)])
-    [excerpt] = json.loads(bytes(section))["excerpts"]
-    assert {len(field) for field in excerpt["binding"].values()} == {5}
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 def test_strings_among_types_in_a_column_leave_the_text_ids_of_other_types_alone(graph, pairs_of):
     events = write(graph / "events.csv", "src_type,src,relation,dst_type,dst\nshopper,1,bought,item,2\n")
     terms = pa.Table.from_pylist(

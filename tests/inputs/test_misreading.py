@@ -4,7 +4,6 @@ import errno
 import gzip
 import os
 import shlex
-from contextlib import closing
 from unittest import mock
 
 import pyarrow as pa
@@ -14,30 +13,10 @@ from deltalake import write_deltalake
 from graphquilt.errors import BadInputError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs.snapshot import take_snapshot
-from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.settings import InputSettings
-from tests.inputs.reading import all_rows, edges, upload, write
+from tests.inputs.reading import edges, write
 
 UNTYPED = edges().select(["src", "dst"])
-
-
-@pytest.fixture(params=["folder", "s3", "uploaded"])
-def read_graph(request, graph, blobs, read, tmp_path):
-    """Reads whatever the test has written under `graph`, from each kind of place."""
-
-    def from_s3(**settings):
-        url = request.getfixturevalue("s3_url")
-        upload(graph, url)
-        return read(url, **settings)
-
-    def uploaded(**settings):
-        with closing(Home(tmp_path / "catalog").catalog()) as catalog:
-            StoredGraphs(catalog, blobs).upload(str(graph), "store://g")
-            snapshot = take_snapshot("store://g", blobs, "run", InputSettings(**settings), catalog)
-        return all_rows(blobs, snapshot)
-
-    readers = {"folder": lambda **settings: read(graph, **settings), "s3": from_s3, "uploaded": uploaded}
-    return readers[request.param]
 
 
 @pytest.mark.parametrize(

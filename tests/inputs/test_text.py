@@ -36,8 +36,8 @@ def test_a_typed_graph_with_weights_and_nodes(graph, read):
     assert read(graph) == [("user", "NA", "item", "null", "likes", 0.5), ("user", "é")]
 
 
-@pytest.mark.parametrize("odd", ["007", "+7", "-0", "0x7", " 7", "7.0", "7e0", "٧", str(2**63)])  # noqa: RUF001
-def test_one_id_that_is_not_canonical_makes_all_ids_strings(graph, read, odd):
+@pytest.mark.parametrize("odd", ["007", "0x7", "7.5", "٧", str(2**63)])  # noqa: RUF001
+def test_a_word_beside_only_a_few_integers_makes_all_ids_strings(graph, read, odd):
     write(graph / "edges/a.csv", "src,dst\n7,0\n")
     write(graph / "edges/b.csv", f"src,dst\n7,{odd}\n")
     assert pairs(read(graph)) == [("7", "0"), ("7", odd)]

@@ -3,18 +3,21 @@
 The client takes a snapshot:
 
 tables         what the user may give as a graph
-sources        lists a table's files; `naming` refuses the folders that would be misread
-table_formats  does the same for Delta, Iceberg and tables in memory
+sources        lists a table's files
+naming         tells data from markers, and refuses the folders that would be misread
+commits        leaves out the files that their writer has not committed, or has replaced
+table_formats  finds the files of Delta, Iceberg and tables in memory
 iceberg        opens an Iceberg table without obeying its properties
 files          reads a file's bytes from a disk, a bucket or blobs, and copies them into blobs
 stored         keeps a graph's files in the home, for many runs
 schema         decides which of a file's columns supplies each value
+id_kinds       decides whether the ids in text are integers
 splits         divides the rows among tasks
 snapshot       does all of the above, in order
 
 Then each task reads its split:
 
 parquet, text  decode the two formats
-values         turns a column into ids, labels, weights or times
+values         turns a column into ids, labels, weights or times, with `times` and `casts`
 rows           keeps the good rows, and counts the bad ones
 """

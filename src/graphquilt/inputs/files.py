@@ -24,7 +24,8 @@ from graphquilt.errors import (
     UnavailableError,
     is_the_machines,
 )
-from graphquilt.settings import Frozen
+from graphquilt.inputs.id_kinds import Spellings
+from graphquilt.settings import Frozen, InputColumn
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.object_stores import is_object_url, locate, without_reply
@@ -102,7 +103,7 @@ class Metadata(Frozen):
     """A file's columns and blocks of rows, taken from its Parquet footer or from a scan of its text."""
 
     columns: dict[str, str]
-    """The kind of each column: "integer", "string", "float", "timestamp", or a type that we cannot use."""
+    """The kind of each: "integer", "string", "float", "decimal", "timestamp", or a type that is of no use."""
     blocks: tuple[Block, ...]
     field_ids: dict[str, int] = Field(default_factory=dict)
     """The numbers by which Delta and Iceberg know the columns, whatever they are called later."""
@@ -114,8 +115,8 @@ class Metadata(Frozen):
     """The character between the fields of a text file. It is None for Parquet."""
     positional: bool = False
     """Whether this is text with no header, in which case the columns are named "1", "2" and so on."""
-    types: dict[str, frozenset[str]] = Field(default_factory=dict, exclude=True)
-    """The names in each column of types of a text file. Those with too many for a graph are missing."""
+    spellings: dict[InputColumn, dict[str, Spellings]] = Field(default_factory=dict, exclude=True)
+    """How a text file writes its ids, by their types. Without a column of types, they are under ""."""
 
     @property
     def rows(self) -> int:

@@ -5,12 +5,12 @@ succeed with the wrong edges. Those are recognised here by their names and refus
 """
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping
 from pathlib import PurePosixPath
 from typing import Final
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.files import DATA_SUFFIXES, FileKind, format_suffix
+from graphquilt.inputs.files import DATA_SUFFIXES, PARQUET_SUFFIXES, FileKind, SourceFile, format_suffix
 
 _TABLE_FORMATS: Final = {
     "a Delta table": re.compile(r"(^|/)_delta_log/"),
@@ -18,7 +18,8 @@ _TABLE_FORMATS: Final = {
     "a Hudi table": re.compile(r"(^|/)\.hoodie(/|_partition_metadata)"),
     "a Paimon table": re.compile(r"(^|/)snapshot/snapshot-\d+$"),
     "a Lance table": re.compile(r"(^|/)_versions/[^/]*\.manifest$"),
-    "a transactional Hive table": re.compile(r"(^|/)(base_\d{7}|(delete_)?delta_\d{7}_\d{7})(_v?\d+)*/"),
+    "a transactional Hive table": re.compile(r"(^|/)(base|(delete_)?delta_\d{7,})_\d{7,}(_v?\d+)*/"),
+    "a DuckLake table": re.compile(r"(^|/)ducklake-[\da-f-]{36}(-delete)?\.parquet$"),
     "a Spark streaming table": re.compile(r"(^|/)_spark_metadata/"),
 }
 """In each of these a log says which files count. The others hold deleted, replaced or uncommitted rows."""
@@ -29,7 +30,19 @@ _ADVICE: Final = {
     "an Iceberg table": "Give its current .metadata.json file, or iceberg://CATALOG/NAME, as a source",
 }
 
-_UNFINISHED: Final = re.compile(r"(^|/)_temporary/|\.(_COPYING_|inprogress|partial|part|tmp)$")
+_UNFINISHED: Final = re.compile(
+    r"(^|/)(_temporary|__magic[^/]*|beam-temp-[^/]*|temp-beam-[^/]*)/"
+    r"|\.(_COPYING_|inprogress|partial|part|tmp|gstmp|filepart|crdownload|valid-length)$"
+)
+"""These writers bring their files into view one by one, so the others may be only a part of the table."""
+_STAGED: Final = re.compile(
+    r"(^|/)(_impala_insert_staging|_(task_)?tmp\.[^/]*)(/|$)|\.(inprogress\.[\w-]+|in-progress|pending)$"
+)
+"""Impala, Hive and Flink keep rows here until they commit them. A stream always has some."""
+_SIDECAR: Final = re.compile(
+    r"(_\$folder\$|\.(metadata|crc|md5|sha1|sha256|done|success)|(^|/)(Thumbs\.db|desktop\.ini))$"
+)
+"""EMR's stand-in for a folder, Athena's description of a result, checksums, and what Windows leaves."""
 _BACKUP: Final = re.compile(r"(\.(bak|old|orig)|~)(/|$)")
 
 
@@ -45,26 +58,44 @@ def refuse_table_formats(source: str, names: Iterable[str]) -> None:
                 )
 
 
-def data_files(source: str, names: Sequence[str]) -> list[str]:
-    """Which of all the files in a table's folder are read.
+def is_hidden(name: str) -> bool:
+    return name.startswith(".") or "/." in name
 
-    Only markers such as _SUCCESS and names that begin with a dot are left out.
-    """
-    refuse_table_formats(source, names)
-    chosen = [name for name in names if _is_data(source, name)]
-    _refuse_converted_copies(source, chosen)
-    return chosen
+
+def folders_above(name: str) -> list[str]:
+    """Those within the table's folder, which is itself ""."""
+    parts = name.split("/")
+    return ["/".join(parts[:count]) for count in range(len(parts))]
+
+
+def data_files(source: str, files: Mapping[str, SourceFile]) -> list[str]:
+    """Which files of a table's folder may hold its rows. They are given by their paths within it."""
+    folders = {folder for name in files for folder in folders_above(name)}
+    finished = {name.rpartition("/")[0] for name in files if name.rpartition("/")[2] == "_SUCCESS"}
+
+    def is_nothing(name: str) -> bool:
+        """Object stores have empty objects for folders, and writers leave empty parts.
+
+        But Parquet with no rows still has a footer, so it takes a _SUCCESS to show that none is to come.
+        """
+        if files[name].size or _UNFINISHED.search(name.rpartition("/")[2]):
+            return False
+        if name in folders or finished.intersection(folders_above(name)):
+            return True
+        return format_suffix(name) not in PARQUET_SUFFIXES and not _UNFINISHED.search(name)
+
+    return [name for name in sorted(files) if not is_nothing(name) and _is_data(source, name)]
 
 
 def _is_data(source: str, name: str) -> bool:
     path = PurePosixPath(name)
-    if any(part.startswith(".") for part in path.parts):
-        return False
     is_marker = any(part.startswith("_") for part in path.parts)
     if _UNFINISHED.search(name) or (not is_marker and any(map(_UNFINISHED.search, path.parts))):
         raise BadInputError(
             f"{source}/{name}: its name shows that a writer has not finished. Wait, or remove what it left"
         )
+    if _STAGED.search(name) or _SIDECAR.search(name):
+        return False
     if is_marker:
         if format_suffix(name) in DATA_SUFFIXES:
             raise BadInputError(
@@ -79,7 +110,7 @@ def _is_data(source: str, name: str) -> bool:
     return True
 
 
-def _refuse_converted_copies(source: str, names: Iterable[str]) -> None:
+def refuse_converted_copies(source: str, names: Iterable[str]) -> None:
     by_stem: dict[str, str] = {}
     for name in names:
         suffix = format_suffix(name)

@@ -1,8 +1,9 @@
 """Reading Parquet files. The snapshot reads each file's footer, and a task reads some of its rows."""
 
 import operator
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+import re
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 
 import pyarrow as pa
@@ -12,7 +13,6 @@ import xxhash
 
 from graphquilt.inputs.files import (
     NO_ROWS,
-    PARQUET_SUFFIXES,
     SECTION_BYTES,
     Block,
     Metadata,
@@ -42,12 +42,27 @@ _KEYS_OF_LIBRARIES = (
     b"writer.",
 )
 """What a library puts in a footer under these says only how the file was written."""
+_MAGIC_BYTES = 64
+_OTHER_FORMATS = {
+    rb"PARE": "it is encrypted. Write the table without that",
+    rb"ORC": "it is ORC. Write the table as Parquet",
+    rb"Obj\x01": "it is Avro. Write the table as Parquet",
+    rb"ARROW1": "it is in Arrow's own format. Write the table as Parquet",
+    rb"PK\x03\x04": "it is a ZIP archive or a workbook. Unpack it, or save it as CSV",
+    rb"\s*[\[{]": "it is JSON. Write the table as Parquet or CSV, or if this is no part of it, move it away",
+    rb"\x1f\x8b|BZh|\x28\xb5\x2f\xfd|\x04\x22\x4d\x18": (
+        "it is compressed as a whole. If it is text, name it like that, as in .csv.gz. If not, unpack it"
+    ),
+    rb"[^\x00\x02-\x08\x0e-\x1f]+\Z": (
+        "it is text. Name it like that (.csv, .tsv, .txt), or if it is no part of the table, move it away"
+    ),
+}
+"""What a file is if it begins so."""
 
 
 def read_metadata(file: SourceFile) -> Metadata:
     size = file.size
-    hint = "" if file.name.endswith(PARQUET_SUFFIXES) else ", and not named like text (.csv, .tsv, .csv.gz)"
-    with as_bad_input(f"{file.name}: not a sound Parquet file{hint}"):
+    with as_bad_input(f"{file.name}: not a sound Parquet file"), _naming_other_formats(file):
         opened = pq.ParquetFile(RangeFile(file.read, size), pre_buffer=False)
         footer = opened.metadata
         schema = opened.schema_arrow
@@ -64,6 +79,28 @@ def read_metadata(file: SourceFile) -> Metadata:
         notes=_notes(footer),
         tail_bytes=min(max(footer.serialized_size + _TRAILER_BYTES, FOOTER_PROBE_BYTES), size),
     )
+
+
+@contextmanager
+def _naming_other_formats(file: SourceFile) -> Iterator[None]:
+    try:
+        yield
+    except (pa.ArrowException, OSError):
+        head = bytes(file.read(0, min(file.size, _MAGIC_BYTES)))
+        for magic, cause in _OTHER_FORMATS.items():
+            if re.match(magic, head) and not head.startswith(b"PAR1"):
+                raise ValueError(cause) from None
+        raise
+
+
+def summarized_files(file: SourceFile) -> set[str]:
+    """The files whose row groups a _metadata file describes. Another file of that name has none."""
+    try:
+        footer = pq.read_metadata(pa.BufferReader(file.read(0, file.size)))
+        _check_chunks(footer, size=2**62)
+    except (pa.ArrowException, OSError):
+        return set()
+    return {footer.row_group(index).column(0).file_path for index in range(footer.num_row_groups)} - {""}
 
 
 def _notes(footer: pq.FileMetaData) -> str:
@@ -109,11 +146,13 @@ def _kind(type_: pa.DataType) -> str:
         return _kind(type_.value_type)
     if pa.types.is_integer(type_):
         return "integer"
-    if type_ in (pa.string(), pa.large_string(), pa.string_view()):
+    if pa.types.is_decimal(type_):
+        return "decimal"
+    if type_ in (pa.string(), pa.large_string(), pa.string_view(), pa.uuid()):
         return "string"
     if pa.types.is_timestamp(type_) or pa.types.is_date(type_):
         return "timestamp"
-    return "float" if pa.types.is_floating(type_) or pa.types.is_decimal(type_) else str(type_)
+    return "float" if pa.types.is_floating(type_) else str(type_)
 
 
 def groups_in_window(file: SourceFile, column: str, settings: InputSettings) -> set[int]:
@@ -130,6 +169,22 @@ def groups_in_window(file: SourceFile, column: str, settings: InputSettings) -> 
                 may_be_wanted &= compare(ds.field(column), pc.cast(pa.scalar(bound), options=rounded_down))
     # A null time must still be refused, or counted as a bad row.
     return {group.id for group in fragment.subset(may_be_wanted | ds.field(column).is_null()).row_groups}
+
+
+def names_in(file: SourceFile, metadata: Metadata, column: str) -> set[str]:
+    """The distinct values of a column of labels. A row group is read only if its statistics allow several."""
+    names = set()
+    with as_bad_input(file.name, column):
+        opened = pq.ParquetFile(RangeFile(file.read, file.size), pre_buffer=False)
+        position = [leaf.path for leaf in opened.schema].index(column)
+        for group in (index for index, block in enumerate(metadata.blocks) if block.rows):
+            known = opened.metadata.row_group(group).column(position).statistics
+            if known and known.has_min_max and known.min == known.max:
+                names.add(known.min)
+                continue
+            for batch in opened.iter_batches(row_groups=[group], columns=[column], use_threads=False):
+                names.update(batch.column(0).unique().to_pylist())
+    return names - {None}
 
 
 def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.ChunkedArray]:

@@ -1,6 +1,6 @@
 """Reading the rows of one split, counting those that are bad, and refusing a table that has too many."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import parquet, text, values
 from graphquilt.inputs.files import ReadRange
-from graphquilt.inputs.schema import as_bad_input
+from graphquilt.inputs.schema import ENDS, as_bad_input, how_to_name
 from graphquilt.inputs.splits import Excerpt, Snapshot, Split
-from graphquilt.settings import Frozen, InputColumn
+from graphquilt.settings import IGNORED, Frozen, InputColumn
 from graphquilt.storage.blobs import Blobs
 
 
@@ -62,20 +62,24 @@ def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> CheckedRows:
 
 def checked_rows(read: ReadRange, excerpt: Excerpt) -> CheckedRows:
     name = excerpt.file.name
-    file_format = text if excerpt.delimiter else parquet
-    read_column = file_format.column_reader(read, excerpt)
+    if excerpt.delimiter:
+        table, malformed = text.read_lines(read, excerpt)
+        read_column = table.column
+    else:
+        read_column, malformed = parquet.column_reader(read, excerpt), []
     given = {}
     usable = {}
     for column, field in excerpt.binding.items():
         with as_bad_input(name, field.name):
             if field.stored_as is None:
-                given[column] = pa.chunked_array([values.repeated(field.constant, excerpt.rows)])
+                constants = values.repeated(field.constant, excerpt.rows - len(malformed))
+                given[column] = pa.chunked_array([constants])
             else:
                 given[column] = read_column(field.stored_as)
             usable[column] = values.usable(
-                column, given[column], integer_ids=field.kind == "integer", unit=excerpt.settings.time_unit
+                column, given[column], integer_ids=field.kind == "integer", settings=excerpt.settings
             )
-    kept, tally = _choose_rows(excerpt, given, usable)
+    kept, tally = _choose_rows(excerpt, given, usable, malformed)
     if "time" in usable:
         usable["time"] = pc.floor(usable["time"])
     columns = {}
@@ -86,15 +90,18 @@ def checked_rows(read: ReadRange, excerpt: Excerpt) -> CheckedRows:
 
 
 def _choose_rows(
-    excerpt: Excerpt, given: dict[InputColumn, pa.ChunkedArray], usable: dict[InputColumn, pa.ChunkedArray]
+    excerpt: Excerpt,
+    given: dict[InputColumn, pa.ChunkedArray],
+    usable: dict[InputColumn, pa.ChunkedArray],
+    malformed: Sequence[str],
 ) -> tuple[NDArray[np.bool_], Tally]:
     """Leave out the rows outside the window, and refuse or skip the bad ones within it."""
-    wanted = np.ones(excerpt.rows, bool)
+    wanted = np.ones(excerpt.rows - len(malformed), bool)
     if "time" in usable and excerpt.settings.has_window:
         wanted = ~values.outside_window(usable["time"], excerpt.settings)
-    rows = int(np.count_nonzero(wanted))
+    rows = int(np.count_nonzero(wanted)) + len(malformed)
     kept = wanted.copy()
-    example = None
+    example = f"{excerpt.file.name}: {malformed[0]}" if malformed else None
     for column, field in excerpt.binding.items():
         if not usable[column].null_count:
             continue
@@ -102,9 +109,11 @@ def _choose_rows(
         if len(bad_rows) and not example:
             complaint = values.complaint(column, given[column], bad_rows, rows)
             example = f"{excerpt.file.name}: column '{field.name}': {complaint}"
+            if not excerpt.settings.max_bad_rows:
+                is_null = not given[column][bad_rows[0]].is_valid
+                advice = _advice(excerpt, column, are_all_bad=len(bad_rows) == rows, is_null=is_null)
+                raise BadInputError(f"{example}. {advice}")
         kept[bad_rows] = False
-    if example and not excerpt.settings.max_bad_rows:
-        raise BadInputError(f"{example}. To skip such rows, set a limit with --max-bad-rows or max_bad_rows")
     good_rows = int(np.count_nonzero(kept))
     return kept, Tally(
         table=excerpt.table,
@@ -115,6 +124,23 @@ def _choose_rows(
         example=example,
         had_edges=excerpt.file.holds == "edges",
     )
+
+
+def _advice(excerpt: Excerpt, column: InputColumn, *, are_all_bad: bool, is_null: bool) -> str:
+    settings = excerpt.settings
+    skipping = "To skip such rows, set a limit with --max-bad-rows or max_bad_rows"
+    if column in ENDS[excerpt.file.holds] and not is_null:
+        if not excerpt.binding[column].is_text:
+            return f"To keep such ids, write the column as strings. {skipping}"
+        as_given = settings.advice(flag="--csv-ids string", key='csv_ids="string"')
+        return f"If that is an id, say {as_given}. {skipping}"
+    if not are_all_bad or column not in ("weight", "time"):
+        return skipping
+    ignoring = f"to ignore the column, say {how_to_name(settings, column, IGNORED)}"
+    if column == "time" and not is_null:
+        unit = settings.advice(flag="--time-unit s", key='time_unit="s"')
+        return f"Write the times so, or if they count seconds, say {unit} (or ms, us, ns); {ignoring}"
+    return f"Fill it in, or {ignoring}" + (f". {skipping}" if is_null else "")
 
 
 def by_table(tallies: Iterable[Tally]) -> list[Tally]:

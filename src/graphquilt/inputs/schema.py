@@ -31,11 +31,10 @@ UNTYPED: Final[dict[Label, str]] = {
     "dst_type": "node",
     "type": "node",
 }
-_CANONICAL_INTEGER: Final = re.compile(r"0|-?[1-9][0-9]{0,18}")
 
 
 class Field(NamedTuple):
-    """One column of a table, and where one of the table's files keeps it. Older workers read these too."""
+    """One column of a table, and where one of the table's files keeps it."""
 
     name: str
     kind: str
@@ -58,8 +57,8 @@ def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
         text = None if value is None else str(value)
         # A log knows whether "12" is a string. A folder's name does not, and is read like a field of CSV.
         is_typed = bool(file.constants) and isinstance(value, str | int)
-        is_string = isinstance(value, str) and (is_typed or not _is_integer(value))
-        fields[name] = Field(name, "string" if is_string else "integer", is_text=not is_typed, constant=text)
+        kind = "string" if isinstance(value, str) else "integer"
+        fields[name] = Field(name, kind, is_text=not is_typed, constant=text)
     names = file.names.of(metadata) if file.names else {}
     for stored_as, kind in metadata.columns.items():
         if present := names.get(stored_as, stored_as):
@@ -71,10 +70,6 @@ def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
             ids: fields[position] for ids, position in zip(ENDS[file.holds], metadata.columns, strict=True)
         }
     return fields
-
-
-def _is_integer(text: str) -> bool:
-    return bool(_CANONICAL_INTEGER.fullmatch(text)) and -(2**63) <= int(text) < 2**63
 
 
 def partition_keys(name: str) -> dict[str, str | None]:
@@ -95,50 +90,12 @@ class Shape(NamedTuple):
     holds: FileKind
     fields: Mapping[str, Field]
     settings: InputSettings
-    types: Mapping[str, frozenset[str]]
-    """As in `Metadata.types`."""
 
 
 def bind(shapes: Sequence[Shape]) -> list[Binding]:
-    """Decide which field supplies each value of each shape, and which ids in text are integers."""
+    """Decide which field supplies each value of each shape. The kind of the ids in text is still open."""
     implied = _implied_labels(shapes)
-    bindings = [_bind(shape, implied) for shape in shapes]
-    ends = [
-        (binding, ids, _types_in(shape, binding[label]), shape.settings.csv_ids)
-        for shape, binding in zip(shapes, bindings, strict=True)
-        for ids, label in ENDS[shape.holds].items()
-    ]
-    # The ids of one type must be all integers or all strings. None stands for types that vary by row.
-    textual_types = {
-        binding[label].constant
-        for shape, binding in zip(shapes, bindings, strict=True)
-        for ids, label in ENDS[shape.holds].items()
-        if binding[ids].kind != "integer"
-    }
-    _spread(
-        textual_types,
-        [
-            types
-            for binding, ids, types, choice in ends
-            if types and binding[ids].is_text and choice == "auto"
-        ],
-    )
-    for binding, ids, types, choice in ends:
-        if binding[ids].is_text:
-            meets_strings = textual_types & {*types, None} if types else textual_types
-            is_integer = not meets_strings if choice == "auto" else choice == "int"
-            binding[ids] = binding[ids]._replace(kind="integer" if is_integer else "string")
-    return bindings
-
-
-def _types_in(shape: Shape, label: Field) -> frozenset[str] | None:
-    return frozenset([label.constant]) if label.constant else shape.types.get(label.stored_as or "")
-
-
-def _spread(textual_types: set[str | None], columns: Sequence[frozenset[str]]) -> None:
-    """A column of text has one kind of id, for all the types that share it."""
-    while more := {each for types in columns if types & textual_types for each in types} - textual_types:
-        textual_types |= more
+    return [_bind(shape, implied) for shape in shapes]
 
 
 def _implied_labels(shapes: Sequence[Shape]) -> dict[Label, str]:
@@ -161,7 +118,10 @@ def _implied_labels(shapes: Sequence[Shape]) -> dict[Label, str]:
 
 
 def _bind(shape: Shape, implied: dict[Label, str]) -> Binding:
-    binding = {ids: _find(shape, ids, kinds=("integer", "string")) for ids in ENDS[shape.holds]}
+    binding = {}
+    for ids in ENDS[shape.holds]:
+        field = _find(shape, ids, kinds=("integer", "string", "decimal"))
+        binding[ids] = field._replace(kind="integer") if field.kind == "decimal" else field
     defaults = implied | shape.settings.defaults
     for label in LABELS[shape.holds]:
         if not _is_given(shape, label) and label in defaults:
@@ -169,9 +129,9 @@ def _bind(shape: Shape, implied: dict[Label, str]) -> Binding:
         else:
             binding[label] = _find(shape, label, kinds=("string",))
     if shape.holds == "edges" and _is_given(shape, "weight"):
-        binding["weight"] = _find(shape, "weight", kinds=("float", "integer"))
+        binding["weight"] = _find(shape, "weight", kinds=("float", "integer", "decimal"))
     if shape.holds == "edges" and _is_given(shape, "time"):
-        numbers = ("integer", "float") if shape.settings.time_unit else ()
+        numbers = ("integer", "float", "decimal") if shape.settings.time_unit else ()
         binding["time"] = _find(shape, "time", kinds=("timestamp", "string", *numbers))
     return binding
 
@@ -194,10 +154,16 @@ def _find(shape: Shape, column: InputColumn, kinds: Sequence[str]) -> Field:
     if field.is_text or field.stored_as is None or field.kind in kinds:
         return field
     message = f"{shape.file}: column '{name}' holds {field.kind}; expected {' or '.join(kinds)}"
-    if column == "time":
+    if column == "time" and field.kind in ("integer", "float", "decimal"):
         unit = settings.advice(flag="--time-unit s", key='time_unit="s"')
         ignoring = how_to_name(settings, column, IGNORED)
         message += f". If it counts seconds since 1970, say {unit} (or ms, us, ns); to ignore it, {ignoring}"
+    elif column in ("time", "weight"):
+        message += f". To ignore it, say {how_to_name(settings, column, IGNORED)}"
+    elif field.kind == "float":
+        message += ". Floats round long ids, so write the column as integers (in pandas, as Int64)"
+    else:
+        message += ". Cast it to a string where the table is written"
     raise BadInputError(message)
 
 

@@ -18,7 +18,7 @@ import pyarrow as pa
 import xxhash
 
 from graphquilt.errors import BadInputError, UsageError, brief
-from graphquilt.inputs import parquet, schema, sources, stored, text, values
+from graphquilt.inputs import id_kinds, parquet, schema, sources, stored, text, values
 from graphquilt.inputs.files import (
     NO_ROWS,
     FileKind,
@@ -34,7 +34,7 @@ from graphquilt.inputs.rows import CheckedRows, checked_rows, read_excerpt
 from graphquilt.inputs.splits import Excerpt, RowRange, Snapshot, Split, divide
 from graphquilt.inputs.table_formats import memory_file
 from graphquilt.inputs.tables import Graph, canonical, location, tables_of
-from graphquilt.settings import InputSettings
+from graphquilt.settings import InputColumn, InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import Catalog
@@ -186,7 +186,7 @@ def _inspect(
         else:
             raise UsageError(f"{where} can be read only by itself, and with the home that stores it")
         tables.append(_FoundTable(name, where, own_settings, files, table.version))
-    return _apply_windows(_bind(tables))
+    return _with_kinds_of_ids(_apply_windows(_bind(tables)))
 
 
 def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
@@ -207,14 +207,65 @@ def _bind(tables: Sequence[_FoundTable]) -> list[_BoundFile]:
         for file, metadata in zip(table.files, all_metadata, strict=True):
             if metadata.rows:
                 fields = schema.fields_of(file, metadata)
-                shape = schema.Shape(file.name, file.holds, fields, table.settings, metadata.types)
-                likeness = (table, file.holds, tuple(fields.items()), frozenset(metadata.types.items()))
+                shape = schema.Shape(file.name, file.holds, fields, table.settings)
+                likeness = (table, file.holds, tuple(fields.items()))
                 shapes.setdefault(likeness, shape)
                 filled.append((table, file, metadata, likeness))
     bindings = dict(zip(shapes, schema.bind(list(shapes.values())), strict=True))
     return [
         _BoundFile(table, file, metadata, bindings[likeness]) for table, file, metadata, likeness in filled
     ]
+
+
+def _with_kinds_of_ids(files: list[_BoundFile]) -> list[_BoundFile]:
+    """Settle, for each column of ids that are text, whether they are integers."""
+    kinds: dict[tuple[int, InputColumn], str] = {}
+    undecided = []
+    with_strings = []
+    for index, file in enumerate(files):
+        choice = file.table.settings.csv_ids
+        for ids in schema.ENDS[file.source.holds]:
+            field = file.binding[ids]
+            if field.is_text and choice == "auto":
+                undecided.append((index, ids))
+            elif field.is_text and choice == "int":
+                kinds[index, ids] = "integer"
+            elif field.is_text or field.kind == "string":
+                kinds[index, ids] = "string"
+                with_strings.append((file, ids))
+    columns = in_parallel(lambda end: _text_ids(files[end[0]], end[1]), undecided)
+    verdicts = id_kinds.are_integers(columns)
+    if any(verdicts):  # Only then is it worth reading the types of Parquet files.
+        string_types = in_parallel(lambda end: _types_of(*end), with_strings)
+        verdicts = id_kinds.are_integers(columns, set[str]().union(*string_types))
+    for end, are_integers in zip(undecided, verdicts, strict=True):
+        kinds[end] = "integer" if are_integers else "string"
+    settled = list(files)
+    for (index, ids), kind in kinds.items():
+        if (field := (file := settled[index]).binding[ids]).kind != kind:
+            settled[index] = file._replace(binding=file.binding | {ids: field._replace(kind=kind)})
+    return settled
+
+
+def _text_ids(file: _BoundFile, ids: InputColumn) -> id_kinds.TextIds:
+    field = file.binding[ids]
+    if field.stored_as is None:
+        constant = None if field.constant is None else field.constant.encode()
+        spellings = id_kinds.Spellings.of(pa.chunked_array([[constant]], pa.large_binary()))
+        by_type = dict.fromkeys(_types_of(file, ids), spellings)
+    else:
+        found = file.metadata.spellings[ids]
+        by_type = {name: found[name if name in found else ""] for name in _types_of(file, ids)}
+    return id_kinds.TextIds(file.source.name, field.name, file.table.settings, by_type)
+
+
+def _types_of(file: _BoundFile, ids: InputColumn) -> set[str]:
+    label = file.binding[schema.ENDS[file.source.holds][ids]]
+    if label.stored_as is None:
+        return set() if label.constant is None else {label.constant}
+    if file.metadata.delimiter:
+        return set(file.metadata.spellings[ids])
+    return parquet.names_in(file.source, file.metadata, label.stored_as)
 
 
 def _apply_windows(files: list[_BoundFile]) -> list[_BoundFile]:
@@ -252,7 +303,7 @@ def _within_window(file: _BoundFile) -> _BoundFile:
     with schema.as_bad_input(file.source.name, field.name):
         if field.stored_as is None:
             given = pa.chunked_array([values.repeated(field.constant, rows=1)])
-            seconds = values.usable("time", given, integer_ids=False, unit=settings.time_unit)
+            seconds = values.usable("time", given, integer_ids=False, settings=settings)
             if not values.outside_window(seconds, settings).all():
                 return file
             wanted = set()

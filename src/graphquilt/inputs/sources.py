@@ -7,7 +7,7 @@ from pathlib import Path, PurePosixPath
 from typing import get_args
 
 from graphquilt.errors import AccessDeniedError, BadInputError
-from graphquilt.inputs import naming, text
+from graphquilt.inputs import commits, naming, text
 from graphquilt.inputs.files import (
     DATA_SUFFIXES,
     FileKind,
@@ -90,10 +90,17 @@ def _in_table(folder: str, table: str, holds: FileKind, version: int | None) -> 
     if "version-hint.text" in _entries(f"{folder}/metadata"):
         return iceberg_files(folder, holds, version)
     openers = _files_under(folder)
-    names = naming.data_files(folder, sorted(openers))
+    naming.refuse_table_formats(folder, sorted(openers))
+    files = {
+        name: opener(f"{table}/{name}".lstrip("/"), holds)
+        for name, opener in openers.items()
+        if not naming.is_hidden(name)
+    }
+    names = commits.committed(folder, files, naming.data_files(folder, files))
+    naming.refuse_converted_copies(folder, names)
     if not is_object_url(folder):
         _check_links(folder, names)
-    return [openers[name](f"{table}/{name}".lstrip("/"), holds) for name in names]
+    return [files[name] for name in names]
 
 
 def _entries(folder: str) -> list[str]:
@@ -116,12 +123,10 @@ def _files_under(folder: str) -> dict[str, Callable[[str, FileKind], SourceFile]
     store, key = locate(folder)
     with bucket_errors(folder):
         found = {item["path"].removeprefix(key).lstrip("/"): item for item in store.list(key).collect()}
-    # Some tools make an empty object to stand for each folder.
-    folders = {"", *(str(parent) for name in found for parent in PurePosixPath(name).parents)}
     return {
         name: partial(open_object, f"{folder}/{name}", item)
         for name, item in found.items()
-        if item["size"] or name not in folders
+        if name or item["size"]
     }
 
 

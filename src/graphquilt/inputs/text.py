@@ -5,7 +5,7 @@ import re
 import shutil
 import tempfile
 from codecs import BOM_UTF8
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import reduce
 from pathlib import PurePosixPath
@@ -17,7 +17,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import values
+from graphquilt.inputs import id_kinds, values
 from graphquilt.inputs.files import (
     CODECS,
     Block,
@@ -35,6 +35,8 @@ from graphquilt.settings import IGNORED, InputColumn, InputSettings
 BLOCK_BYTES = 1 << 21
 LONGEST_LINE = 1 << 20
 _MOST_TYPES_NOTED = 1024
+_NULLS = ["", r"\N", r"\\N"]
+"""PostgreSQL, MySQL, Hive and Snowflake write the last two, which are nobody's id."""
 _PREAMBLE = re.compile(rb"(?:\xef\xbb\xbf)?(?:[#%][^\n]*\n|\r?\n)*")
 """This matches a byte order mark, and the comments with which many published edge lists begin."""
 _HASHTAG = re.compile(rb"^[#%][^\s#%]", re.MULTILINE)
@@ -103,11 +105,14 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     delimiter, columns, header, start, may_have_comments, _ = layout
     is_in_field = False
     blocks = []
-    integers = set(columns)
-    ids = {settings.columns.get(column, column) for column in ENDS[file.holds]} & integers or set(columns[:2])
-    unread = _unread(file, columns, settings) if header or len(columns) > len(ENDS[file.holds]) else set()
-    labels = {settings.columns.get(label, label) for label in ENDS[file.holds].values()} & integers
-    types = dict.fromkeys(labels, frozenset[str]())
+    ends = ENDS[file.holds]
+    stored_as = {column: column for column in columns}
+    if not header and len(columns) == len(ends):
+        stored_as |= dict(zip(ends, columns, strict=True))
+    found = {each: stored_as.get(settings.columns.get(each) or each) for each in ends}
+    ids = {column for column in found.values() if column} or set(columns[:2])
+    unread = _unread(file, columns, settings) if header or len(columns) > len(ends) else set()
+    spellings: dict[InputColumn, dict[str, id_kinds.Spellings]] = {end: {} for end in ends}
     while start < file.size:
         lines = bytes(file.read(start, min(start + BLOCK_BYTES, file.size)))
         if start + len(lines) < file.size:
@@ -117,41 +122,43 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         if b'"' in lines:
             _refuse_stray_quotes(name, lines, delimiter, columns, unread)
             is_in_field = _refuse_escaped_line_breaks(name, lines, delimiter, is_in_field=is_in_field)
-        table = _parse(name, lines, delimiter, columns, settings)
+        table, malformed = _parse(name, lines, delimiter, columns, settings)
         if header:
             _refuse_second_header(name, table, unread)
         if may_have_comments and any(mark in lines for mark in (b"#", b"%", BOM_UTF8[:1])):
             _refuse_second_top(file, lines, layout, ids, settings)
-        doubtful = {column for column in integers if not _are_canonical_integers(table[column])}
-        if doubtful & ids and (settings.max_bad_rows or settings.has_window):
-            table_used = _rows_that_are_used(file, table, ids, settings)
-            doubtful = {column for column in doubtful if not _are_canonical_integers(table_used[column])}
-        integers -= doubtful
-        types = _with_types_in(table, types)
-        blocks.append(Block(rows=len(table), start=start, stop=start + len(lines)))
+        blocks.append(Block(rows=len(table) + len(malformed), start=start, stop=start + len(lines)))
         start += len(lines)
+        if settings.max_bad_rows or settings.has_window:
+            table = _rows_that_are_used(file, table, ids, settings)
+        for end, label in ends.items():
+            types = settings.columns.get(label, label)
+            _note_ids(spellings[end], table, found[end], types if types != IGNORED else None)
     return Metadata(
-        columns={column: "integer" if column in integers else "string" for column in columns},
+        columns=dict.fromkeys(columns, "string"),
         blocks=tuple(blocks),
         delimiter=delimiter,
         positional=not header,
-        types=types,
+        spellings=spellings,
     )
 
 
-def _with_types_in(table: pa.Table, types: dict[str, frozenset[str]]) -> dict[str, frozenset[str]]:
-    found = {
-        column: names | {name.decode(errors="replace") for name in table[column].unique().to_pylist() if name}
-        for column, names in types.items()
-    }
-    return {column: names for column, names in found.items() if len(names) <= _MOST_TYPES_NOTED}
+def _note_ids(
+    found: dict[str, id_kinds.Spellings], table: pa.Table, ids: str | None, types: str | None
+) -> None:
+    """Ids that are in a folder's name have no column, but their types may still have one."""
+    if len(found) <= _MOST_TYPES_NOTED:
+        id_kinds.add_block(
+            found,
+            table[ids] if ids else pa.chunked_array([pa.nulls(len(table), pa.large_binary())]),
+            table[types] if types in table.column_names else None,
+        )
 
 
 def _delimiter(name: str, first_line: str) -> str:
-    by_suffix = {".csv": ",", ".tsv": "\t"}.get(format_suffix(name))
-    if by_suffix == "," and "," not in first_line and ";" in first_line:
-        return ";"  # Spreadsheets write this wherever the decimal mark is a comma.
-    return by_suffix or next((mark for mark in "\t, " if mark in first_line), ",")
+    # Spreadsheets write semicolons wherever the decimal mark is a comma, Redshift bars, and Hive \x01.
+    marks = {".csv": ",;\t|\x01", ".tsv": "\t"}.get(format_suffix(name), "\t,\x01| ;")
+    return next((mark for mark in marks if mark in first_line), "\t" if marks == "\t" else ",")
 
 
 def _is_header(file: SourceFile, fields: Sequence[str], settings: InputSettings) -> bool:
@@ -172,26 +179,39 @@ def _is_header(file: SourceFile, fields: Sequence[str], settings: InputSettings)
     )
 
 
-def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.ChunkedArray]:
-    blocks = [
-        _parse(excerpt.file.name, read(start, stop), excerpt.delimiter, excerpt.header, excerpt.settings)
-        for _, start, stop in excerpt.blocks.values()
-    ]
-    table = pa.concat_tables(blocks).slice(excerpt.skip, excerpt.rows)
-    return lambda name: table[name]
+def read_lines(read: ReadRange, excerpt: Excerpt) -> tuple[pa.Table, list[str]]:
+    """The excerpt's rows, and apart from them, what is wrong with each of its malformed lines.
+
+    In a block, those are counted after the rows.
+    """
+    tables = []
+    complaints = []
+    first = excerpt.skip
+    last = excerpt.skip + excerpt.rows
+    for rows, start, stop in excerpt.blocks.values():
+        lines = read(start, stop)
+        table, malformed = _parse(
+            excerpt.file.name, lines, excerpt.delimiter, excerpt.header, excerpt.settings
+        )
+        tables.append(table[max(first, 0) : max(last, 0)])
+        complaints += malformed[max(first - len(table), 0) : max(last - len(table), 0)]
+        first -= rows
+        last -= rows
+    return pa.concat_tables(tables), complaints
 
 
 def _parse(
     name: str, lines: bytes | memoryview, delimiter: str, columns: Sequence[str], settings: InputSettings
-) -> pa.Table:
-    """Parse every column as bytes. Only an empty, unquoted field is null, so "NA" is an ordinary id.
+) -> tuple[pa.Table, list[str]]:
+    """Parse every column as bytes. Few unquoted fields are null, so "NA" may be an ordinary id.
 
-    If bad rows may be skipped, each line with the wrong number of fields becomes a row of nulls at the end.
+    If bad rows may be skipped, the lines with the wrong number of fields are left out, and described.
     """
     malformed = []
 
     def set_aside(row: pyarrow.csv.InvalidRow) -> str:
-        malformed.append(row.number)
+        fault = "fields are missing" if row.actual_columns < len(columns) else "there are too many fields"
+        malformed.append(f"{fault} in {row.text[:60]!r}: expected {len(columns)}, found {row.actual_columns}")
         return "skip"
 
     if bytes(lines[: len(BOM_UTF8)]) == BOM_UTF8:  # Arrow would drop it, but this is not the file's start.
@@ -207,17 +227,16 @@ def _parse(
             ),
             pyarrow.csv.ConvertOptions(
                 column_types=dict.fromkeys(columns, pa.large_binary()),
-                null_values=[""],
+                null_values=_NULLS,
                 strings_can_be_null=True,
                 quoted_strings_can_be_null=False,
             ),
         )
-    nulls = pa.table(dict.fromkeys(columns, pa.nulls(len(malformed), pa.large_binary())))
-    return pa.concat_tables([table, nulls]) if malformed else table
+    return table, malformed
 
 
 def _with_legible_mistakes(lines: bytes, delimiter: str, fields: int) -> bytes:
-    """Arrow cannot set a malformed line aside unless it is UTF-8, so such a one is replaced by another."""
+    """Arrow cannot set a malformed line aside unless it is UTF-8, so such a one is made so."""
 
     def is_utf8(text: bytes) -> bool:
         return text.isascii() or text.decode(errors="ignore").encode() == text
@@ -230,7 +249,8 @@ def _with_legible_mistakes(lines: bytes, delimiter: str, fields: int) -> bytes:
         return lines
     mark = delimiter.encode()
     return b"\n".join(
-        mark * fields if not is_utf8(line) and is_malformed(line) else line for line in lines.splitlines()
+        line.decode(errors="replace").encode() if not is_utf8(line) and is_malformed(line) else line
+        for line in lines.splitlines()
     )
 
 
@@ -360,14 +380,14 @@ def _refuse_second_top(
         return
     if not (marked := _MARKED_LINE.findall(lines)):
         return
-    table = _parse(file.name, b"\n".join(marked), layout.delimiter, layout.columns, settings)
+    table, _ = _parse(file.name, b"\n".join(marked), layout.delimiter, layout.columns, settings)
     table = _rows_that_are_used(file, table, ids, settings)
     firsts = table.columns[0].to_pylist()
     # A name such as #N/A beside integer ids is no comment.
     are_rows = (
         layout.has_bare_header
         and all(_HASHTAG.match(first) for first in firsts)
-        and all(_are_canonical_integers(table[column]) for column in ids)
+        and all(id_kinds.ordinary_integers(table[column]) is not None for column in ids)
     )
     if firsts and not are_rows:
         raise BadInputError(
@@ -394,18 +414,8 @@ def _rows_that_are_used(
     for column in ("weight", "time") if file.holds == "edges" else ():
         if (name := settings.columns.get(column, column)) in given:
             with as_bad_input(file.name, name):
-                numbers = values.usable(column, given[name], integer_ids=False, unit=settings.time_unit)
+                numbers = values.usable(column, given[name], integer_ids=False, settings=settings)
             used &= numbers.is_valid().to_numpy()
             if column == "time":
                 used &= ~values.outside_window(numbers, settings)
     return table.filter(used)
-
-
-def _are_canonical_integers(ids: pa.ChunkedArray) -> bool:
-    """Whether all are integers written in the usual way. Otherwise "007" and "7" would become one id."""
-    try:
-        written = ids.cast(pa.large_string())
-        canonical = written.cast(pa.int64()).cast(pa.large_string())
-    except pa.ArrowInvalid:
-        return False
-    return bool(canonical.equals(written))

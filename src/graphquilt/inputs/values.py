@@ -12,16 +12,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from graphquilt.inputs.casts import cast_or_null, matching
+from graphquilt.inputs.times import times_in
 from graphquilt.settings import InputColumn, InputSettings, Label, TimeUnit, checked_name
 
 _INTEGER: Final = r"^-?\d+$"
 _NUMBER: Final = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
-_DATE: Final = r"\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])"
-_CLOCK: Final = r"[T ]([01]\d|2[0-3])(:[0-5]\d(:[0-5]\d(\.\d+)?)?)?"
-_ZONE: Final = r"(Z|[+-]\d\d(:?\d\d)?)"
+_EXACT_IN_A_FLOAT: Final = 2**53
 _TICKS_PER_SECOND: Final[dict[TimeUnit, float]] = {"s": 1, "ms": 1e3, "us": 1e6, "ns": 1e9}
 _YEAR_1: Final = -62_135_596_800
 _YEAR_10000: Final = 253_402_300_800
+_RULE_OF_IDS: Final = "among integers, an id must be a plain integer of 64 bits"
 _RULES: Final[dict[InputColumn, str]] = {
     "weight": "a weight must be from 0 to 3.4e38",
     "time": "a time must be like 2027-01-05 or 2027-01-05T09:30:00Z, or a number of the time_unit since 1970",
@@ -29,27 +30,31 @@ _RULES: Final[dict[InputColumn, str]] = {
 
 
 def usable(
-    column: InputColumn, given: pa.ChunkedArray, integer_ids: bool, unit: TimeUnit | None
+    column: InputColumn, given: pa.ChunkedArray, integer_ids: bool, settings: InputSettings
 ) -> pa.ChunkedArray:
     """Return labels with a dictionary, ids as int64 or large_string, and weights and times as float64."""
+    if given.type == pa.uuid():
+        given = _uuids(given)
     is_encoded = pa.types.is_dictionary(given.type)
     if column in get_args(Label):
         return given if is_encoded else pc.dictionary_encode(given.cast(pa.string()))
     if is_encoded:
         encoded = single_chunk(given)
-        return usable(column, pa.chunked_array([encoded.dictionary]), integer_ids, unit).take(encoded.indices)
-    if pa.types.is_large_binary(given.type) and column in ("weight", "time"):
-        given = _cast_or_null(given, pa.large_string())  # A field of text that is not UTF-8 is no number.
+        return usable(column, pa.chunked_array([encoded.dictionary]), integer_ids, settings).take(
+            encoded.indices
+        )
+    if pa.types.is_large_binary(given.type) and (integer_ids or column in ("weight", "time")):
+        given = utf8_or_null(given)  # A field of text that is not UTF-8 is no number.
     if not pa.types.is_primitive(given.type) and not pa.types.is_decimal(given.type):
         given = given.cast(pa.large_string())
         given.validate(full=True)  # Arrow does not check that the strings in a Parquet file are UTF-8.
     if column == "weight":
         return _within(_numbers(given), least=0, most=float(np.finfo(np.float32).max))
     if column == "time":
-        return _within(_seconds(given, unit), least=_YEAR_1, most=_YEAR_10000)
-    if pa.types.is_integer(given.type):
-        return given.cast(pa.int64())
-    return _cast_or_null(_matching(given, _INTEGER), pa.int64()) if integer_ids else given
+        return _within(_seconds(given, settings.time_unit), least=_YEAR_1, most=_YEAR_10000)
+    if pa.types.is_large_string(given.type):
+        return integers_in(given, padded=settings.csv_ids == "int") if integer_ids else given
+    return cast_or_null(given, pa.int64())
 
 
 def outside_window(seconds: pa.ChunkedArray, settings: InputSettings) -> NDArray[np.bool_]:
@@ -68,36 +73,46 @@ def complaint(column: InputColumn, given: pa.ChunkedArray, bad_rows: NDArray[np.
         return "found a time outside the years 1 to 9999"
     if found is None:
         return f"{min(given.null_count, len(bad_rows))} of {rows} values are null"
-    shown = repr(found.decode(errors="replace") if isinstance(found, bytes) else found)
-    return f"found {shown[:60]}; {_RULES.get(column, 'an id must be an integer of 64 bits')}"
+    found = found.decode(errors="replace") if isinstance(found, bytes) else found
+    shown = repr(found) if isinstance(found, str) else str(found)
+    return f"found {shown[:60]}; {_RULES.get(column, _RULE_OF_IDS)}"
 
 
-def _cast_or_null(text: pa.ChunkedArray, to: pa.DataType) -> pa.ChunkedArray:
-    """Some text has the right form and still no value, such as the 30th of February."""
-
-    def cast(some: pa.Array) -> list[pa.Array]:
-        try:
-            return [some.cast(to)]
-        except pa.ArrowInvalid:
-            half = len(some) // 2
-            return cast(some[:half]) + cast(some[half:]) if half else [pa.nulls(1, to)]
-
-    try:
-        return text.cast(to)
-    except pa.ArrowInvalid:
-        distinct = text.unique()
-        return pa.chunked_array(cast(distinct)).take(pc.index_in(text, distinct))
+def utf8_or_null(fields: pa.ChunkedArray) -> pa.ChunkedArray:
+    return cast_or_null(fields, pa.large_string())
 
 
-def _matching(text: pa.ChunkedArray, pattern: str) -> pa.ChunkedArray:
-    return pc.if_else(pc.match_substring_regex(text, pattern), text, None)
+def integers_in(text: pa.ChunkedArray, *, padded: bool) -> pa.ChunkedArray:
+    """pandas writes `12.0` in a column that had a gap. That was a float, so a long one was rounded.
+
+    `padded` says whether `007` is 7.
+    """
+    integer = r"-?\d+" if padded else r"-?(?:0|[1-9]\d*)"
+    plain = matching(text, f"^{integer}$")
+    if plain.null_count == text.null_count:
+        return cast_or_null(plain, pa.int64())
+    whole = rf"^\s*({integer})(\.0*)?\s*$"
+    digits = pc.replace_substring_regex(matching(text, whole), pattern=whole, replacement=r"\1")
+    integers = cast_or_null(digits, pa.int64())
+    is_long = pc.greater_equal(pc.abs(integers), _EXACT_IN_A_FLOAT)
+    return pc.if_else(pc.and_(is_long, pc.match_substring(text, ".")), None, integers)
+
+
+def _uuids(given: pa.ChunkedArray) -> pa.ChunkedArray:
+    """In the form in which every database prints them."""
+    ids = single_chunk(given).storage
+    octets = np.frombuffer(ids.buffers()[1] or b"", np.uint8)[16 * ids.offset :][: 16 * len(ids)]
+    digits = np.frombuffer(octets.tobytes().hex().encode(), np.uint8).reshape(-1, 32)
+    text = np.insert(digits, [8, 12, 16, 20], ord("-"), axis=1)
+    strings = pa.Array.from_buffers(pa.binary(36), len(ids), [None, pa.py_buffer(text.ravel())])
+    return pa.chunked_array([pc.if_else(ids.is_valid(), strings.cast(pa.large_string()), None)])
 
 
 def _numbers(given: pa.ChunkedArray) -> pa.ChunkedArray:
     if pa.types.is_large_string(given.type):
         with suppress(pa.ArrowInvalid):
             return given.cast(pa.float64())
-        return _cast_or_null(_matching(given, _NUMBER), pa.float64())
+        return cast_or_null(matching(pc.utf8_trim_whitespace(given), _NUMBER), pa.float64())
     return given.cast(pa.float64(), safe=False)
 
 
@@ -119,25 +134,16 @@ def _seconds(given: pa.ChunkedArray, unit: TimeUnit | None) -> pa.ChunkedArray:
         micros = pc.divide(given, 1000)
         was_rounded_up = pc.greater(pc.multiply(micros, 1000), given)
         return _seconds(pc.subtract(micros, was_rounded_up.cast(pa.int64())), "us")
+    elif unit == "ns" and pa.types.is_decimal(given.type):
+        return _seconds(given.cast(pa.large_string()), unit)
     elif unit == "ns" and pa.types.is_large_string(given.type):
-        exact = _seconds(_cast_or_null(_matching(given, _INTEGER), pa.int64()), unit)
+        exact = _seconds(cast_or_null(matching(given, _INTEGER), pa.int64()), unit)
         return pc.coalesce(exact, _seconds(_numbers(given), unit))
     elif unit:
         return pc.divide(_numbers(given), float(_TICKS_PER_SECOND[unit]))
     else:
-        times = _iso_times(given)
+        times = times_in(given)
     return _seconds(times.cast(pa.int64()), times.type.unit)
-
-
-def _iso_times(text: pa.ChunkedArray) -> pa.ChunkedArray:
-    """Arrow parses times with a zone or times without one, but never both at once."""
-    try:
-        return text.cast(pa.timestamp("us"))
-    except pa.ArrowInvalid:
-        text = pc.replace_substring_regex(text, pattern=r"(\.\d{6})\d+", replacement=r"\1")
-    plain = _cast_or_null(_matching(text, f"^{_DATE}({_CLOCK})?$"), pa.timestamp("us"))
-    zoned = _cast_or_null(_matching(text, f"^{_DATE}{_CLOCK}{_ZONE}$"), pa.timestamp("us", tz="UTC"))
-    return pc.coalesce(plain, zoned.cast(plain.type))
 
 
 def single_chunk(values: pa.ChunkedArray) -> pa.Array:

@@ -1,0 +1,185 @@
+"""Which of a folder's files count, by the records that their writer has left beside them.
+
+A failed write, or one that was overwritten, leaves sound files that are no part of the table. Databricks says
+so in its commit markers. Redshift, Dask and Arrow list the files of their last write in a manifest.
+"""
+
+import json
+import posixpath
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import Final, NamedTuple
+
+from pydantic import BaseModel, Field, ValidationError
+
+from graphquilt.errors import BadInputError
+from graphquilt.inputs import parquet
+from graphquilt.inputs.files import SourceFile
+from graphquilt.inputs.naming import folders_above
+from graphquilt.storage.bucket import in_parallel
+
+_MARKER: Final = re.compile(r"_(started|committed)_([^.]+)")
+_TRANSACTION: Final = re.compile(r"(?:^|-)tid-([^-.]+)")
+_REDSHIFT_MANIFEST: Final = re.compile(r"manifest(\.json)?$", re.IGNORECASE)
+_REDSHIFT_PART: Final = r"(\d{4,}_part_\d{2,}|\d{3})(\.\w+)*"
+_DASK_PART: Final = r"part\.\d+\.parquet"
+_PROBE_BYTES: Final = 4096
+
+
+class _Commit(BaseModel):
+    added: list[str]
+    removed: list[str] = Field(default_factory=list)
+
+
+class _Manifest(NamedTuple):
+    name: str
+    sizes: dict[str, int | None]
+    """The files that it lists, with their sizes if it gives them."""
+    part: str
+    """The pattern of the names that its writer gives to files."""
+
+
+def committed(source: str, files: Mapping[str, SourceFile], names: Iterable[str]) -> list[str]:
+    """Those of the `names` that count. `files` has them and the markers, by their paths in the folder."""
+    manifests = list(filter(None, (_manifest(source, name, files) for name in files)))
+    left_out = {manifest.name for manifest in manifests} | _uncommitted(source, files)
+    left_out.update(name for name, file in files.items() if _is_athenas_manifest(file))
+    return _listed(source, files, [name for name in names if name not in left_out], manifests)
+
+
+def _uncommitted(source: str, files: Mapping[str, SourceFile]) -> set[str]:
+    """Databricks puts _started_ID in each folder that it writes to, and at last _committed_ID.
+
+    That lists the files which the write has added, and those which it has replaced. Both markers are removed
+    in time, but only after the files that they rule out.
+    """
+    folders: dict[str, dict[str, set[str]]] = {"started": defaultdict(set), "committed": defaultdict(set)}
+    markers = []
+    for name in files:
+        if marker := _MARKER.fullmatch(posixpath.basename(name)):
+            folders[marker[1]][marker[2]].add(posixpath.dirname(name))
+            markers += [name] if marker[1] == "committed" else []
+    commits = in_parallel(lambda name: _commit(source, name, files[name]), markers)
+    removed = {name for commit in commits for name in commit.removed}
+    added = {name: marker for marker, commit in zip(markers, commits, strict=True) for name in commit.added}
+    for name in added.keys() - removed - files.keys():
+        raise _missing(source, added[name], name)
+    for name in files.keys() - added.keys() - removed:
+        folder, base = posixpath.split(name)
+        if not (found := _TRANSACTION.search(base)):
+            continue
+        started, finished = (folders[state][found[1]] for state in ("started", "committed"))
+        if finished and folder in started - finished:
+            raise BadInputError(
+                f"{source}/{name}: its writer has not finished, since it has committed only its other "
+                "partitions. Wait, or write the table again"
+            )
+        if folder in started or folder in finished:
+            removed.add(name)
+    return removed
+
+
+def _commit(source: str, name: str, file: SourceFile) -> _Commit:
+    try:
+        commit = _Commit.model_validate_json(bytes(file.read(0, file.size)))
+    except ValidationError:
+        raise BadInputError(
+            f"{source}/{name}: it should list the files that a write has committed, but is damaged, or its "
+            "writer has not finished. Wait, or write the table again"
+        ) from None
+    folder = posixpath.dirname(name)
+    return _Commit(
+        added=[posixpath.join(folder, each) for each in commit.added],
+        removed=[posixpath.join(folder, each) for each in commit.removed],
+    )
+
+
+def _is_athenas_manifest(file: SourceFile) -> bool:
+    """It lists what one query wrote, even one that failed, and so tells nothing of the table."""
+    if not file.name.endswith("-manifest.csv"):
+        return False
+    return bool(re.match(rb"s3[an]?://[^,\t\n]*(\n|$)", _head(file)))
+
+
+def _manifest(source: str, name: str, files: Mapping[str, SourceFile]) -> _Manifest | None:
+    folder, base = posixpath.split(name)
+    file = files[name]
+    if base == "_metadata":
+        listed = [posixpath.join(folder, path) for path in parquet.summarized_files(file)]
+        return _Manifest(name, dict.fromkeys(listed), _DASK_PART) if listed else None
+    if not (ending := _REDSHIFT_MANIFEST.search(base)) or not _head(file).startswith(b"{"):
+        return None
+    try:
+        entries = json.loads(bytes(file.read(0, file.size)))["entries"]
+        sizes = {
+            _found_at(entry["url"], folder, files): entry.get("meta", {}).get("content_length")
+            for entry in entries
+        }
+    except (ValueError, LookupError, TypeError, AttributeError):
+        raise BadInputError(
+            f"{source}/{name}: it is damaged, or is not a manifest as Redshift writes them. Write the table "
+            "again, or remove the manifest to have all the files read"
+        ) from None
+    return _Manifest(name, sizes, re.escape(base[: ending.start()]) + _REDSHIFT_PART)
+
+
+def _head(file: SourceFile) -> bytes:
+    return bytes(file.read(0, min(file.size, _PROBE_BYTES))).lstrip()
+
+
+def _found_at(url: str, folder: str, files: Mapping[str, SourceFile]) -> str:
+    """The folder may have been copied since, so only the end of a URL can be trusted."""
+    parts = url.split("/")
+    endings = (posixpath.join(folder, *parts[start:]) for start in range(len(parts)))
+    return next((name for name in endings if name in files), url)
+
+
+def _listed(
+    source: str, files: Mapping[str, SourceFile], names: list[str], manifests: list[_Manifest]
+) -> list[str]:
+    """A file that no manifest lists is left out only if it is plainly what an earlier, longer write left.
+
+    Any other may as well have been added on purpose.
+    """
+    listed: set[str] = set()
+    above = defaultdict(list)
+    beside = defaultdict(list)
+    for manifest in manifests:
+        _check_files(source, files, manifest)
+        listed.update(manifest.sizes)
+        above[posixpath.dirname(manifest.name)].append(manifest)
+        for folder in set(map(posixpath.dirname, manifest.sizes)):
+            beside[folder].append(manifest)
+    stale = set()
+    for name in sorted(set(names) - listed) if manifests else ():
+        folder, base = posixpath.split(name)
+        if any(
+            re.fullmatch(each.part, base) and files[name].written <= files[each.name].written
+            for each in beside[folder]
+        ):
+            stale.add(name)
+        elif covering := [each for parent in folders_above(name) for each in above[parent]]:
+            raise BadInputError(
+                f"{source}: {covering[0].name} lists the files of a write, and {name} is not among them. "
+                f"Remove {covering[0].name} to have all the files read, or else move the others away"
+            )
+    return [name for name in names if name not in stale]
+
+
+def _check_files(source: str, files: Mapping[str, SourceFile], manifest: _Manifest) -> None:
+    for name, size in manifest.sizes.items():
+        if name not in files:
+            raise _missing(source, manifest.name, name)
+        if size not in (None, files[name].size):
+            raise BadInputError(
+                f"{source}: {manifest.name} gives {name} {size} bytes, but it has {files[name].size}, as if "
+                "a later write or a copy had not finished. Wait, or write the table again"
+            )
+
+
+def _missing(source: str, record: str, name: str) -> BadInputError:
+    return BadInputError(
+        f"{source}: {record} lists {name}, which is not there, as if a copy had not finished. Wait, or if "
+        f"it was deleted on purpose, remove {record} too"
+    )

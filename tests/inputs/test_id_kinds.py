@@ -1,0 +1,118 @@
+"""A few odd values among integer ids never make nodes, and never make the ids strings."""
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from graphquilt import Table
+from graphquilt.errors import BadInputError
+from graphquilt.inputs import text
+from tests.inputs.reading import write
+
+PAIRS = [(number, number + 1) for number in range(200)]
+LINES = "src,dst\n" + "".join(f"{src},{dst}\n" for src, dst in PAIRS)
+NULLS = ["NULL", "null", "NaN", "n/a", "NA", "None", "<NA>", "(null)", '""', '"\\N"', "-", "?", " "]
+ROUNDED = ["1.2e3", "1.23457E+11", "1e+05", "9007199254740994.0", "+7", "inf"]
+WORDS = ["guest", "007", "12.5", "1_000", str(2**63)]
+TYPED = "src_type,src,relation,dst_type,dst\n"
+
+
+def test_a_column_that_pandas_wrote_as_floats_has_the_same_ids(graph, pairs_of):
+    frame = pd.DataFrame([*PAIRS, (None, 5)], columns=["src", "dst"]).dropna()
+    assert pairs_of(write(graph / "a.csv", frame.to_csv(index=False))) == pairs_of(frame) == PAIRS
+
+
+@pytest.mark.parametrize("csv_ids", ["auto", "int"])
+@pytest.mark.parametrize("seven", ["7.0", "7.000000000", "7.", " 7", "7 ", '"7"'])
+def test_an_integer_may_have_zeros_after_its_point_or_spaces_around_it(graph, pairs_of, seven, csv_ids):
+    assert pairs_of(write(graph / "a.csv", f"src,dst\n7,{seven}\n"), csv_ids=csv_ids) == [(7, 7)]
+
+
+@pytest.mark.parametrize("place", ["the same file", "another file", "another table"])
+@pytest.mark.parametrize("odd", NULLS + ROUNDED + WORDS)
+def test_an_odd_value_among_integers_is_a_bad_row(graph, pairs_of, odd, place):
+    rows = f"5,{odd}\n" * 50
+    tables = [write(graph / "a.csv", LINES + rows if place == "the same file" else LINES)]
+    if place != "the same file":
+        tables.append(write(graph / "b.csv", "src,dst\n" + rows + "0,1\n"))
+    given = tables if place == "another table" else graph
+    with pytest.raises(BadInputError, match=r"column 'dst': found .*csv.ids.*max.bad.rows"):
+        pairs_of(given)
+    assert sorted(set(pairs_of(given, max_bad_rows=50))) == PAIRS
+    assert ("5", odd.strip('"')) in pairs_of(given, csv_ids="string")
+
+
+@pytest.mark.parametrize("odd", NULLS + ROUNDED)
+def test_a_null_or_a_rounded_number_is_no_id_even_beside_one_integer(graph, pairs_of, odd):
+    assert pairs_of(write(graph / "a.csv", f"src,dst\n7,7\n7,{odd}\n"), max_bad_rows=1) == [(7, 7)]
+
+
+@pytest.mark.parametrize("null", ["\\N", "\\\\N"])
+@pytest.mark.parametrize(("good", "expected"), [("1", 1), ("ann", "ann")])
+def test_a_databases_null_is_null_among_strings_too(graph, pairs_of, null, good, expected):
+    file = write(graph / "a.tsv", f"src\tdst\n{good}\t{good}\n{null}\t{good}\n")
+    with pytest.raises(BadInputError, match="column 'src': 1 of 2 values are null"):
+        pairs_of(file)
+    assert pairs_of(file, max_bad_rows=1) == [(expected, expected)]
+
+
+@pytest.mark.parametrize("block_bytes", [50, 1 << 20])
+@pytest.mark.parametrize(
+    "ids",
+    [
+        [f"{number:02}" for number in range(1, 57)],
+        [f"{number:05}" for number in range(0, 100_000, 37)],
+        [f"{number}A" if number % 10 == 0 else str(number) for number in range(3000)],
+        [f"+49{number}" for number in range(100)],
+        [f"{major}.{minor}" for major in range(20) for minor in range(3)],
+        ["NA", "null", "1e5", "12.0", "12", "ann"],
+    ],
+    ids=lambda ids: ids[0],
+)
+def test_codes_that_resemble_numbers_come_back_as_given(graph, pairs_of, monkeypatch, ids, block_bytes):
+    monkeypatch.setattr(text, "BLOCK_BYTES", block_bytes)
+    file = write(graph / "a.csv", "src,dst\n" + "".join(f"{each},{each}\n" for each in ids))
+    assert pairs_of(file) == [(each, each) for each in ids]
+
+
+def test_ids_in_the_names_of_folders_follow_the_same_rule(graph, pairs_of):
+    for dst in ("1", "2.0", "nan"):
+        write(graph / f"dst={dst}/a.parquet", pa.table({"src": [1]}))
+    with pytest.raises(BadInputError, match="found 'nan'"):
+        pairs_of(graph)
+    assert pairs_of(graph, max_bad_rows=1) == [(1, 1), (1, 2)]
+
+
+def test_a_type_with_few_names_is_not_taken_for_odd_values_of_another(graph, pairs_of):
+    rows = "".join(f"shopper,{src},saw,item,{dst}\n" for src, dst in PAIRS) + "shopper,1,saw,aisle,dairy\n"
+    expected = [(src, str(dst)) for src, dst in PAIRS] + [(1, "dairy")]
+    assert pairs_of(write(graph / "a.csv", TYPED + rows), max_bad_rows=5) == expected
+
+
+@pytest.mark.parametrize("odd", ["NULL", "12.0"])
+def test_an_odd_integer_does_not_slip_in_among_strings_from_elsewhere(graph, pairs_of, odd):
+    file = write(graph / "a.csv", f"{LINES}1,{odd}\n")
+    with pytest.raises(BadInputError, match=f"'{odd}' is among integers.*csv_ids="):
+        pairs_of([file, pa.table({"src": ["12"], "dst": ["ann"]})])
+
+
+@pytest.mark.parametrize("form", ["csv", "parquet", "parquet without statistics"])
+@pytest.mark.parametrize(("other", "expected"), [("page", (1, 2)), ("item", (1, "2"))])
+def test_strings_in_a_table_of_many_types_reach_only_those_types(graph, pairs_of, form, other, expected):
+    rows = [["term", "a", "on", "site", "b"], ["term", "a", "on", other, "c"], ["term", "a", "on", "ad", "d"]]
+    frame = pd.DataFrame(rows, columns=TYPED.strip().split(","))
+    if form == "csv":
+        terms = write(graph / "terms.csv", frame.to_csv(index=False))
+    else:
+        terms = write(graph / "terms.parquet", pa.table(frame), write_statistics=form == "parquet")
+    orders = Table(write(graph / "a.csv", "1,2\n"), src_type="shopper", relation="bought", dst_type="item")
+    assert pairs_of([orders, terms])[0] == expected
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.csv"])
+@pytest.mark.parametrize(("other", "expected"), [("page", 2), ("item", "2")])
+def test_strings_reach_the_ids_in_a_folders_name_only_by_its_types(graph, pairs_of, name, other, expected):
+    row = pd.DataFrame([{"src_type": "shopper", "src": 1, "relation": "saw", "dst_type": "item"}])
+    write(graph / "dst=2" / name, row.to_csv(index=False) if name == "a.csv" else pa.table(row))
+    terms = Table(pa.table({"src": ["a"], "dst": ["b"]}), src_type="term", relation="on", dst_type=other)
+    assert pairs_of([graph, terms]) == [(1, expected), ("a", "b")]
