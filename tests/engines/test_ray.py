@@ -40,11 +40,14 @@ class StockRay:
         self.nodes = []
         self.folder = folder
         self._environment = os.environ | environment | {"RAY_USAGE_STATS_ENABLED": "0"}
-        with socket.create_server((HOST, 0)) as probe:
-            self.head = f"{HOST}:{probe.getsockname()[1]}"
+        with socket.create_server((HOST, 0)) as one, socket.create_server((HOST, 0)) as other:
+            self.head = f"{HOST}:{one.getsockname()[1]}"
+            self.client = f"{HOST}:{other.getsockname()[1]}"
 
     def start(self, *options, **variables):
         common = [f"--node-ip-address={HOST}", "--num-cpus=2", "--object-store-memory=100000000", "--block"]
+        if "--head" in options:
+            common.append(f"--ray-client-server-port={self.client.split(':')[1]}")
         command = [Path(sysconfig.get_path("scripts"), "ray"), "start", *common, *options]
         environment = self._environment | {"TMPDIR": str(self.folder), "PYTHONUNBUFFERED": "1"} | variables
         log = self.folder / f"log-{len(self.nodes)}"
@@ -84,7 +87,7 @@ def ray(tmp_path, cli, monkeypatch):
 @pytest.mark.parametrize("through", ["a node", "Ray Client"])
 def test_a_run_leaves_nothing(cli, ray, tmp_path, through):
     (tmp_path / "go").touch()
-    cli.run("a", "--scheduler", f"ray://{ray.head}" if through == "a node" else f"ray://{HOST}:10001")
+    cli.run("a", "--scheduler", f"ray://{ray.head}" if through == "a node" else f"ray://{ray.client}")
     assert cli.status()["digest"] == DIGEST
     processes = [child for node in ray.nodes for child in psutil.Process(node.pid).children(recursive=True)]
     for process in processes:
@@ -165,7 +168,7 @@ def test_a_second_driver_kills_the_actors_of_a_paused_one_which_hold_the_stores_
 
 @pytest.mark.parametrize("through", ["a node", "Ray Client"])
 def test_a_driver_outlasts_rays_head(cli, ray, tmp_path, through):
-    address = f"ray://{ray.head}" if through == "a node" else f"ray://{HOST}:10001"
+    address = f"ray://{ray.head}" if through == "a node" else f"ray://{ray.client}"
     driver = cli.start_run("a", "--scheduler", address)
     eventually(lambda: len(cli.receipted("a", "train")) == PARTITIONS)
     starts = train_starts(cli)
@@ -204,7 +207,7 @@ def test_a_node_whose_actor_could_not_start_is_named_and_tried_again(cli, ray, t
     (shadow := tmp_path / "shadow").mkdir()
     (shadow / "graphquilt.py").write_text("raise ImportError('stale file handle')")
     ray.start(f"--address={ray.head}", PYTHONPATH=os.pathsep.join([str(shadow), *sys.path]))
-    address = f"ray://{ray.head}" if through == "a node" else f"ray://{HOST}:10001"
+    address = f"ray://{ray.head}" if through == "a node" else f"ray://{ray.client}"
     setup = partial(TaskProcesses.as_guest, invite(cli.home).model_dump_json())
     with closing(RayProcess(address, setup, name="ours", term=SimpleNamespace(alive=True))) as engine:
         eventually(lambda: any("stale file handle" in each.problem for each in engine.machines().values()))

@@ -5,6 +5,7 @@ one CPU, so Ray queues it beside other people's work. The actors end with the dr
 """
 
 import logging
+import os
 import secrets
 import tempfile
 import threading
@@ -17,6 +18,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
+import grpc
 import ray
 from ray.exceptions import ActorDiedError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
@@ -25,7 +27,7 @@ from graphquilt.engines import STARTING, Call, Machine, Report, Term
 from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
 from graphquilt.errors import brief, describe
 
-CLIENT_PORT: Final = 10001
+CONNECT_SECONDS: Final = 30
 LOOK_SECONDS: Final = 0.5
 SILENT_SECONDS: Final = 4.0
 """A node is taken for gone while its actor takes this long to answer."""
@@ -96,6 +98,31 @@ def _perform(host: Any, call: int, request: str) -> Any:
     return host.perform.remote(call, request).future().result()
 
 
+def _is_head(endpoint: str) -> bool:
+    """Either may be on any port. Both speak gRPC, but only the head has its standard check of health."""
+    if endpoint == "auto":
+        return True
+    if not endpoint.rpartition(":")[2].isdigit():  # Ray Client has a default port.
+        return False
+    with _channel(endpoint) as channel:
+        check = channel.unary_unary("/grpc.health.v1.Health/Check")
+        try:
+            check(b"", timeout=CONNECT_SECONDS, wait_for_ready=True)
+        except grpc.RpcError as error:
+            if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                raise ConnectionError("neither Ray Client nor Ray's head listens there") from None
+            return False
+    return True
+
+
+def _channel(endpoint: str) -> Any:
+    options = [("grpc.enable_http_proxy", 0)]
+    if os.environ.get("RAY_USE_TLS", "0").lower() not in ("1", "true"):
+        return grpc.insecure_channel(endpoint, options)
+    files = (Path(os.environ[f"RAY_TLS_{name}"]) for name in ("CA_CERT", "SERVER_KEY", "SERVER_CERT"))
+    return grpc.secure_channel(endpoint, grpc.ssl_channel_credentials(*map(Path.read_bytes, files)), options)
+
+
 @dataclass
 class _Submitted:
     host: Any
@@ -115,15 +142,19 @@ class RayEngine:
         term: Term,
         on_look: Callable[[dict[str, Machine]], None] = lambda _: None,
     ) -> None:
-        """`ray://HOST:10001` is Ray Client. With any other port, this machine must be one of Ray's nodes.
+        """`address` is that of Ray Client, or that of Ray's head if this machine is one of its nodes.
 
         Engines that have the same `name` replace each other on the nodes. Others work side by side.
         `on_look` is given the machines whenever Ray's head has answered.
         """
         self._owns_connection = not ray.is_initialized()
         if self._owns_connection:
-            target = address if address.endswith(f":{CLIENT_PORT}") else address.removeprefix("ray://")
-            ray.init(target, log_to_driver=False, logging_level=logging.WARNING)
+            endpoint = address.removeprefix("ray://")
+            ray.init(
+                endpoint if _is_head(endpoint) else address,
+                log_to_driver=False,
+                logging_level=logging.WARNING,
+            )
         self._setup = setup
         self._term = term
         self._name = name
