@@ -28,7 +28,7 @@ from graphquilt.inputs.id_kinds import Spellings
 from graphquilt.settings import Frozen, InputColumn
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
-from graphquilt.storage.object_stores import is_object_url, locate, without_reply
+from graphquilt.storage.object_stores import is_object_url, locate, refusal, without_reply
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
@@ -234,15 +234,10 @@ def bucket_errors(url: str) -> Iterator[None]:
         raise BadInputError(f"{url}: it has changed since the snapshot was taken") from error
     except FileNotFoundError as error:
         raise BadInputError(f"{url}: no such object") from error
-    except (exceptions.PermissionDeniedError, exceptions.UnauthenticatedError):
-        raise AccessDeniedError(
-            f"{url}: access is denied; check the credentials in the environment"
-        ) from None
     except exceptions.BaseError as error:
+        if cause := refusal(error):
+            raise AccessDeniedError(f"{url}: {cause}") from None
         reason = without_reply(str(error))
-        # The library has no error class for a refused listing, so we look at the message.
-        if "403 Forbidden" in reason:
-            raise AccessDeniedError(f"{url}: access is denied: {reason}") from None
         if "404 Not Found" in reason:
             raise BadInputError(f"{url}: no such bucket: {reason}") from None
         raise UnavailableError(f"waiting for {url}: {reason}") from None

@@ -19,7 +19,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.errors import BadInputError, UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError, UsageError
 from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, failure_to_read, open_file
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
 from graphquilt.inputs.tables import InMemory, Table
@@ -27,7 +27,7 @@ from graphquilt.inputs.values import single_chunk
 from graphquilt.paths import refuse_secrets
 from graphquilt.settings import InputColumn, InputSettings
 from graphquilt.storage.bucket import in_parallel
-from graphquilt.storage.object_stores import is_object_url, without_reply
+from graphquilt.storage.object_stores import is_object_url, refusal, without_reply
 
 # Lets a table be read whose files lie elsewhere; the gain was not measured. Unset, because a table's log
 # could then name any file there. Set it only to folders that the table's writers may read. See
@@ -65,6 +65,8 @@ def _our_errors(source: str, table_format: str) -> Iterator[None]:
         is_outage = not isinstance(error, FileNotFoundError) and _OUTAGE.search(
             f"{type(error).__name__}: {reason}"
         )
+        if not is_outage and not isinstance(error, ValueError) and (cause := refusal(OSError(reason))):
+            raise AccessDeniedError(f"{source}: {cause}") from None
         if re.search("(?i)<Error>|status code", reason):
             reason = without_reply(reason)
         if is_outage:

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
 from obstore import exceptions
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
-from graphquilt.storage.object_stores import locate, without_reply
+from graphquilt.storage.object_stores import locate, longer_timeout, refusal, without_reply
 
 if TYPE_CHECKING:
     from obstore import GetOptions
@@ -56,12 +56,12 @@ class Bucket:
 
     def put(self, name: str, data: bytes | memoryview) -> None:
         in_parts = len(data) > _LARGEST_SINGLE_PUT
-        self._request(lambda store: store.put(self._root + name, data, use_multipart=in_parts), len(data))
+        self._upload(lambda store: store.put(self._root + name, data, use_multipart=in_parts), len(data))
 
     def create(self, name: str, data: bytes) -> bool:
         """Write the object unless it exists. Even then, an unanswered try of ours may have written it."""
         try:
-            self._request(lambda store: store.put(self._root + name, data, mode="create"), len(data))
+            self._upload(lambda store: store.put(self._root + name, data, mode="create"), len(data))
         except FileExistsError:
             return False
         return True
@@ -96,13 +96,17 @@ class Bucket:
             for name in names if len(names) > 1 else ():
                 self.delete([name])
 
-    def _request(self, send: Callable[["ObjectStore"], T], size: int = 0) -> T:
+    def _upload(self, send: Callable[["ObjectStore"], object], size: int) -> None:
+        self._request(send, size, is_upload=True)
+
+    def _request(self, send: Callable[["ObjectStore"], T], size: int = 0, *, is_upload: bool = False) -> T:
         # Each timeout needs a client of its own, so timeouts are few: powers of two.
         seconds = FIRST_TIMEOUT_SECONDS * 2 ** (size // _SLOW_BYTES_PER_SECOND).bit_length()
         # If even the quickest of the last answers was slow, the shortest timeouts would only waste time.
         too_short = min(int(2 * min(self._answer_seconds.copy()) / seconds).bit_length(), _TRIES - 2)
-        for attempt in range(too_short, _TRIES):
-            store, _ = locate(self.url, timeout=seconds * 2**attempt)
+        timeout: int | None = seconds * 2**too_short
+        while timeout:
+            store, _ = locate(self.url, timeout=timeout)
             began = time.monotonic()
             try:
                 answer = send(store)
@@ -112,18 +116,25 @@ class Bucket:
                 failure = self._translate(error)
                 if not isinstance(failure, UnavailableError):
                     raise failure from None
+            if timeout < seconds * 2 ** (_TRIES - 1):
+                timeout *= 2
+            elif is_upload:
+                timeout = longer_timeout(
+                    self.url, size=size, timeout=timeout, waited=time.monotonic() - began
+                )
+            else:
+                break
         raise failure
 
     def _translate(self, error: Exception) -> Exception:
         """The library has no class for some answers, so we also look at its message."""
         reason = without_reply(str(error))
-        denials = (exceptions.PermissionDeniedError, exceptions.UnauthenticatedError)
         if isinstance(error, exceptions.AlreadyExistsError):
             return FileExistsError(reason)
         if isinstance(error, exceptions.PreconditionError) or "416 Range Not Satisfiable" in reason:
             return FileNotFoundError(reason)
-        if isinstance(error, denials) or "403 Forbidden" in reason:
-            return AccessDeniedError(f"{self.url}: access is denied: {reason}")
+        if cause := refusal(error):
+            return AccessDeniedError(f"{self.url}: {cause}")
         if "404 Not Found" in reason:
             return UsageError(f"{self.url}: there is no such bucket")
         if isinstance(error, exceptions.NotSupportedError | NotImplementedError) or "501 Not Impl" in reason:

@@ -14,6 +14,26 @@ if TYPE_CHECKING:
 
 _SCHEMES: Final = ("s3://", "s3a://", "gs://", "az://", "abfs://", "abfss://")
 _VARIABLES: Final = ("AWS_", "GOOGLE_", "AZURE_")
+_NEVER: Final = timedelta(days=7)
+_SLOWEST_BYTES_PER_SECOND: Final = 4 << 10
+_LONGEST_TIMEOUT: Final = 900
+_PROBE_SECONDS: Final = 5
+_STATUS: Final = re.compile(r"(?:status(?: code)?:? |: (?=\d{3} [A-Z]))(\d{3})\b")
+_CODE: Final = re.compile(r"<Code>(\w{1,64})</Code>|\(code: (\w{1,64})\)")
+_EXPIRED: Final = "the session token has expired or is not valid; put fresh credentials in the environment"
+_ELSEWHERE: Final = "the bucket is in another region; check AWS_REGION and AWS_ENDPOINT_URL"
+_DENIED: Final = "access is denied; check the credentials in the environment, and the rights that they have"
+_LASTING_CODES: Final = {
+    **dict.fromkeys(("ExpiredToken", "ExpiredTokenException", "TokenRefreshRequired"), _EXPIRED),
+    **dict.fromkeys(("InvalidToken", "InvalidTokenId", "InvalidIdentityToken"), _EXPIRED),
+    **dict.fromkeys(("AuthorizationHeaderMalformed", "IllegalLocationConstraintException"), _ELSEWHERE),
+    **dict.fromkeys(("PermanentRedirect", "IncorrectEndpoint", "InvalidRegion"), _ELSEWHERE),
+    **dict.fromkeys(("AccessDenied", "AllAccessDisabled", "AccountProblem"), _DENIED),
+}
+_PASSING_CODES: Final = ("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch")
+"""S3 gives these the status 400, though it is the network that failed."""
+_NO_REFUSALS: Final = (404, 408, 409, 412, 416, 423, 425, 429, 499)
+"""These may pass, or are the answer to what was asked."""
 
 
 def is_object_url(location: str) -> bool:
@@ -32,7 +52,8 @@ def tidy_url(url: str) -> str:
 def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
     """Split a URL into a client for its whole bucket, and a key or prefix with no slash at either end.
 
-    The client repeats a request that fails or is throttled, but gives it up after `timeout` seconds.
+    The client repeats a request that fails or is throttled, but gives it up once nothing has arrived for
+    `timeout` seconds. That is all the time that an upload has: see `longer_timeout`.
     An absolute path counts as a bucket too.
     """
     root, key = url, ""
@@ -53,9 +74,61 @@ def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
 
 def without_reply(message: str) -> str:
     """A library's message, with only the code of the server's reply. The rest may quote our credentials."""
-    code = re.search(r"<Code>(\w{1,64})</Code>", message)
+    code = _code_in(message)
     own = re.split(r'<|\{\s*"|\{$|\n', message, maxsplit=1, flags=re.MULTILINE)[0].rstrip(": ")
-    return f"{own}: {code[1]}" if code else own
+    return f"{own}: {code}" if code and code not in own else own
+
+
+def _code_in(message: str) -> str | None:
+    found = _CODE.search(message)
+    return (found[1] or found[2]) if found else None
+
+
+def refusal(error: Exception) -> str | None:
+    """Why the store will go on refusing this machine's request, and what to do. None if waiting may help.
+
+    The libraries have no class for most answers, so this goes by the message.
+    """
+    reason = without_reply(str(error))
+    code = _code_in(str(error))
+    status = int(found[1]) if (found := _STATUS.search(reason)) else 0
+    if code in _LASTING_CODES:
+        cause = _LASTING_CODES[code]
+    elif status in (301, 307) or "redirect without LOCATION" in reason:
+        cause = _ELSEWHERE
+    elif status in (401, 403) or type(error).__name__ in ("PermissionDeniedError", "UnauthenticatedError"):
+        cause = _DENIED
+    elif status == 400 and not code and "head" in reason.lower():  # The answer to a HEAD has no body.
+        cause = "the store refuses the request, as it does if a token has expired or the region is wrong"
+    elif 400 <= status < 500 and status not in _NO_REFUSALS and not _may_pass(code):
+        cause = "the store refuses the request"
+    else:
+        return None
+    return f"{cause} ({reason})"
+
+
+def _may_pass(code: str | None) -> bool:
+    return code in _PASSING_CODES or bool(re.search("Throttl|SlowDown|LimitExceeded|Timeout", code or ""))
+
+
+def longer_timeout(url: str, *, size: int, timeout: int, waited: float) -> int | None:
+    """For an upload of `size` bytes that has failed: the timeout for another try, if it was merely slow.
+
+    The library does not tell how far an upload has got. So one that used up its time counts as slow while
+    the store answers a small request, and while even the slowest link could need longer.
+    """
+    from obstore.exceptions import BaseError
+
+    if waited < timeout or timeout >= min(size / _SLOWEST_BYTES_PER_SECOND, _LONGEST_TIMEOUT):
+        return None
+    store, key = locate(f"{url}/-", timeout=_PROBE_SECONDS)
+    try:
+        store.head(key)
+    except FileNotFoundError:
+        pass
+    except BaseError:
+        return None
+    return 2 * timeout
 
 
 def environment() -> dict[str, str]:
@@ -77,7 +150,11 @@ def _connect(bucket_url: str, timeout: int, environment: frozenset[tuple[str, st
     try:
         return from_url(
             bucket_url,
-            client_options={"allow_http": plain_http, "timeout": timedelta(seconds=timeout)},
+            client_options={
+                "allow_http": plain_http,
+                "timeout": _NEVER,
+                "read_timeout": timedelta(seconds=timeout),
+            },
             retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=timeout)},
         )
     except (BaseError, ValueError) as error:

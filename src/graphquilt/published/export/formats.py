@@ -31,6 +31,8 @@ _ARRAYS: Final[dict[Content, str]] = {
     "bias": "biases",
     "degree": "degrees",
 }
+_MOST_BYTES_OF_A_NODE: Final = 2560
+"""The longest form is a vector as text. That leaves room for an id of 500 characters, in any format."""
 
 
 class File(Frozen):
@@ -49,6 +51,10 @@ class File(Frozen):
     @property
     def nodes(self) -> int:
         return sum(kind.nodes for kind in self.types.values())
+
+    @property
+    def most_bytes(self) -> int:
+        return self.nodes * _MOST_BYTES_OF_A_NODE
 
     def batches(self, blobs: Blobs) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
         for shard in self.shards:

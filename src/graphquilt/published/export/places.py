@@ -9,10 +9,12 @@ file with a name of its own, in one step that fails if the draft is gone. A roll
 """
 
 import errno
+import math
 import os
 import re
 import stat
 import tempfile
+import time
 import uuid
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -26,7 +28,14 @@ from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export.options import ExportOptions, Format, Precision
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.object_stores import is_object_url, is_relayed, locate
+from graphquilt.storage.object_stores import (
+    is_object_url,
+    is_relayed,
+    locate,
+    longer_timeout,
+    refusal,
+    without_reply,
+)
 
 CLAIM: Final = "_EXPORT"
 SUCCESS: Final = "_SUCCESS"
@@ -47,10 +56,12 @@ _LASTING_ERRORS: Final = {
 _NO_LINKS: Final = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK}
 """How s3fs, gcsfuse and many SMB shares refuse a hard link."""
 _PART_BYTES: Final = 16 << 20
-_REFUSALS: Final = ("401 Unauthorized", "403 Forbidden", "404 Not Found")
+_MOST_PARTS: Final = 10_000
+"""S3 takes no more for one object."""
+_UPLOAD_SECONDS: Final = 60
+"""What a part is given at first."""
 _WILL_NOT_COPY: Final = re.compile(r"status(?: code)?: (?!408|409|429)(4\d\d|501)")
 """The three that are left out may pass, like an error of the server's."""
-_STATUS: Final = re.compile(r"status(?: code)?: (\d{3})")
 
 
 class OutOfReachError(UsageError):
@@ -122,7 +133,7 @@ class Folder:
     def write_if_absent(self, name: str, content: bytes) -> None:
         self.write(name, [content])
 
-    def write(self, name: str, chunks: Iterable[bytes]) -> None:
+    def write(self, name: str, chunks: Iterable[bytes], most_bytes: int = 0) -> None:
         """Write a file durably. A link never replaces a file, so the first writer to finish wins."""
         path = self._path / name
         partial = self._path / f"{_PARTIAL}{uuid.uuid4().hex}"
@@ -232,7 +243,7 @@ class Bucket:
         return None
 
     def stream(self, name: str) -> Iterator[bytes]:
-        """A request for each part, since a whole file may take longer than one request is allowed."""
+        """A request for each part, since the library's relay passes on only whole answers."""
         with self._our_errors():
             size = self._store.head(self._prefix + name)["size"]
             for start in range(0, size, _PART_BYTES):
@@ -247,18 +258,43 @@ class Bucket:
         with self._our_errors(), suppress(exceptions.AlreadyExistsError):
             self._store.put(self._prefix + name, content, mode="create")
 
-    def write(self, name: str, chunks: Iterable[bytes]) -> None:
+    def write(self, name: str, chunks: Iterable[bytes], most_bytes: int = 0) -> None:
+        """If the link is slow, `chunks` is gone through again. `most_bytes` decides how large parts are."""
+        part_bytes = max(_PART_BYTES, math.ceil(most_bytes / _MOST_PARTS))
+        size = 0
+
+        def counted() -> Iterator[bytes]:
+            nonlocal size
+            for chunk in chunks:
+                size = min(size + len(chunk), part_bytes)
+                yield chunk
+
+        timeout = _UPLOAD_SECONDS
+        while True:
+            size, began = 0, time.monotonic()
+            try:
+                with self._our_errors():
+                    return self._upload(name, counted(), part_bytes, timeout)
+            except UnavailableError:
+                longer = longer_timeout(
+                    self.name, size=size, timeout=timeout, waited=time.monotonic() - began
+                )
+                if not longer:
+                    raise
+                timeout = longer
+
+    def _upload(self, name: str, chunks: Iterator[bytes], part_bytes: int, timeout: int) -> None:
+        store, _ = locate(self.name, timeout=timeout)
         if is_relayed():  # The library's writer needs one of its own stores.
-            with tempfile.NamedTemporaryFile() as spool, self._our_errors():
+            with tempfile.NamedTemporaryFile() as spool:
                 spool.writelines(chunks)
                 spool.flush()
-                self._store.put(self._prefix + name, Path(spool.name))
+                store.put(self._prefix + name, Path(spool.name), chunk_size=part_bytes, max_concurrency=2)
             return
-        with self._our_errors():
-            writer = open_writer(self._store, self._prefix + name, buffer_size=_PART_BYTES, max_concurrency=2)
-            for chunk in chunks:
-                writer.write(chunk)
-            writer.close()  # This makes the object appear, so it must not happen after an error.
+        writer = open_writer(store, self._prefix + name, buffer_size=part_bytes, max_concurrency=2)
+        for chunk in chunks:
+            writer.write(chunk)
+        writer.close()  # This makes the object appear, so it must not happen after an error.
 
     def mark(self, draft: str) -> None:
         try:
@@ -290,24 +326,15 @@ class Bucket:
         """A refusal's text is not passed on, because some servers quote the access key in it."""
         try:
             yield
-        except (exceptions.BaseError, FileNotFoundError) as error:
-            reason = str(error).splitlines()[0]
-            # The library has no error class for a refused listing, so we look at the message.
-            if any(status in reason for status in _REFUSALS):
-                advice = "check the URL, and the credentials in the environment"
-                raise OutOfReachError(f"cannot export to {self.name}: it was refused; {advice}") from None
-            without_reply = reason.partition("<")[0].rstrip(": ")
-            raise UnavailableError(f"waiting to export to {self.name}: {without_reply}") from None
-        except OSError as error:  # This is all that the library's writer raises, with the reply in its text.
-            found = _STATUS.search(str(error))
-            raise self._upload_error(found[1] if found else None) from None
-
-    def _upload_error(self, status: str | None) -> GraphquiltError:
-        if status and any(refusal.startswith(status) for refusal in _REFUSALS):
-            advice = "check the bucket's policy and quota, and the credentials in the environment"
-            return OutOfReachError(f"cannot export to {self.name}: an upload was refused; {advice}")
-        answer = f" with the status {status}" if status else ""
-        return UnavailableError(f"waiting to export to {self.name}: an upload failed{answer}")
+        except (exceptions.BaseError, OSError) as error:  # The library's writer raises only the latter.
+            reason = without_reply(str(error))
+            if cause := refusal(error):
+                raise OutOfReachError(f"cannot export to {self.name}: it was refused: {cause}") from None
+            if "404 Not Found" in reason:
+                raise OutOfReachError(
+                    f"cannot export to {self.name}: it was refused; check the URL"
+                ) from None
+            raise UnavailableError(f"waiting to export to {self.name}: {reason}") from None
 
 
 Place = Folder | Bucket

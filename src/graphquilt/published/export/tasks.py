@@ -7,6 +7,7 @@ or run late without harm, so to resume an export is to start it again.
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from typing import Final, Literal, NamedTuple, TypeAlias
 
@@ -111,7 +112,7 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
             if place.has(file.name):
                 _require_sound(blobs, place, file)
             else:
-                place.write(file.name, _while_claimed(place, task.claim, file.chunks(blobs)))
+                place.write(file.name, _Chunks(blobs, place, task.claim, file), file.most_bytes)
         case "draft":
             return _draft(place, task.claim)
         case Mark(names=names, draft=draft):
@@ -139,10 +140,19 @@ def _checksum(chunks: Iterator[bytes]) -> int:
     return checksum.intdigest()
 
 
-def _while_claimed(place: Place, claim: Claim, chunks: Iterator[bytes]) -> Iterator[bytes]:
-    """A writer may be paused for days, and someone may meanwhile empty the place and use it again."""
-    yield from chunks
-    places.require_claim(place, claim)
+@dataclass(frozen=True)
+class _Chunks:
+    """A file's bytes, as often as they are asked for."""
+
+    blobs: Blobs
+    place: Place
+    claim: Claim
+    file: File
+
+    def __iter__(self) -> Iterator[bytes]:
+        """A writer may be paused for days, and someone may meanwhile empty the place and use it again."""
+        yield from self.file.chunks(self.blobs)
+        places.require_claim(self.place, self.claim)
 
 
 def _draft(place: Place, claim: Claim) -> Written:
