@@ -22,7 +22,7 @@ _STATUS: Final = re.compile(r"(?:status(?: code)?:? |: (?=\d{3} [A-Z]))(\d{3})\b
 _CODE: Final = re.compile(r"<Code>(\w{1,64})</Code>|\(code: (\w{1,64})\)")
 _EXPIRED: Final = "the session token has expired or is not valid; put fresh credentials in the environment"
 _ELSEWHERE: Final = "the bucket is in another region; check AWS_REGION and AWS_ENDPOINT_URL"
-_DENIED: Final = "access is denied; check the credentials in the environment, and the rights that they have"
+_DENIED: Final = "access is denied; check the URL, and the credentials in the environment and their rights"
 _LASTING_CODES: Final = {
     **dict.fromkeys(("ExpiredToken", "ExpiredTokenException", "TokenRefreshRequired"), _EXPIRED),
     **dict.fromkeys(("InvalidToken", "InvalidTokenId", "InvalidIdentityToken"), _EXPIRED),
