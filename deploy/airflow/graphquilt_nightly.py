@@ -4,14 +4,17 @@ It calls the `graphquilt` command, so graphquilt can have a virtual environment 
 Airflow variables:
 
     graphquilt_graphs       s3://graphs, which has a folder such as 2027-01-05 for each night
+    graphquilt_window       90d; with it, graphquilt_graphs is instead one lake of dated edges
     graphquilt_home         s3://vectors/home
-    graphquilt_exports      s3://vectors/exports, which gets a folder for each night
+    graphquilt_exports      s3://vectors/exports, which gets a folder for each run
     graphquilt_scheduler    tcp://dask:8786; without it, Airflow's worker does the work itself
     graphquilt_command      /opt/graphquilt/bin/graphquilt; without it, the command is found on the PATH
+
+A night that is made after a later one is a backfill: it is exported, and readers keep the current run.
+`airflow backfill create` also makes nights again that have been exported, in folders such as 2027-01-05-backfill.
 """
 
 import json
-import re
 import subprocess
 from datetime import UTC, datetime, timedelta
 
@@ -24,17 +27,16 @@ NOT_WORTH_RETRYING = {
 }
 
 
-def refuse_old_night(graphquilt: str, home: str, night: str) -> None:
-    """Unless its edges have times, graphquilt would take a night that is backfilled for the newest."""
+def has_later_night(graphquilt: str, home: str, night: str) -> bool:
     listing = subprocess.run([graphquilt, "runs", "--json", home], check=False, capture_output=True)
     if listing.returncode == 2:  # There is no home before the first night. `run` reports any other mistake.
-        return
+        return False
     listing.check_returncode()
-    states = {run["run_id"]: run["state"] for run in json.loads(listing.stdout)["runs"]}
-    for other, state in states.items():
-        is_later = re.fullmatch(r"\d{4}-\d\d-\d\d", other) and other > night
-        if is_later and state in ("running", "published") and night not in states:
-            raise AirflowFailException(f"The night of {other} has been made, and this one is older.")
+    return any(
+        (run["date"] or "")[: len(night)] > night
+        for run in json.loads(listing.stdout)["runs"]
+        if run["state"] in ("running", "published") and not run["backfill"]
+    )
 
 
 @task(retries=5, retry_delay=timedelta(seconds=10), retry_exponential_backoff=2)
@@ -42,18 +44,24 @@ def run_and_export() -> str:
     """Returns the place of the export, for the tasks that load it."""
     context = get_current_context()
     night = (context.get("logical_date") or context["dag_run"].run_after).date().isoformat()
-    export = f"{Variable.get('graphquilt_exports').rstrip('/')}/{night}"
+    is_made_again = context["dag_run"].run_type == "backfill"
+    run_id = f"{night}-backfill" if is_made_again else night
+    export = f"{Variable.get('graphquilt_exports').rstrip('/')}/{run_id}"
     graphquilt = Variable.get("graphquilt_command", default="graphquilt")
     home = f"--home={Variable.get('graphquilt_home')}"
-    refuse_old_night(graphquilt, home, night)
+    graphs = Variable.get("graphquilt_graphs").rstrip("/")
+    window = Variable.get("graphquilt_window", default=None)
     command = [
         graphquilt,
         "run",
-        f"{Variable.get('graphquilt_graphs').rstrip('/')}/{night}",
+        *([graphs, f"--window={window}"] if window else [f"{graphs}/{night}"]),
         home,
-        f"--run-id={night}",  # Every try has the same ID, so it resumes the run and then the export.
+        f"--date={night}",
+        f"--run-id={run_id}",  # Every try has the same ID, so it resumes the run and then the export.
         f"--export={export}",
     ]
+    if is_made_again or has_later_night(graphquilt, home, night):
+        command.append("--backfill")
     if scheduler := Variable.get("graphquilt_scheduler", default=None):
         command.append(f"--scheduler={scheduler}")
 
@@ -64,7 +72,7 @@ def run_and_export() -> str:
     return export
 
 
-# Each night continues the last, so they take turns. A night that was missed is not worth making later.
+# Each night continues the last, so they take turns. Readers gain nothing from a night that was missed.
 @dag(schedule="0 1 * * *", start_date=datetime(2027, 1, 1, tzinfo=UTC), max_active_runs=1, catchup=False)
 def graphquilt_nightly() -> None:
     run_and_export()

@@ -23,6 +23,8 @@ from graphquilt.errors import (
 from graphquilt.inputs.tables import Graph, Table
 
 if TYPE_CHECKING:
+    import datetime
+
     from distributed import Client
 
     from graphquilt.reader import Run
@@ -49,6 +51,9 @@ def embed(
     home: str | os.PathLike[str] | None = None,
     *,
     run_id: str | None = None,
+    date: "str | datetime.date | None" = None,
+    window: "str | datetime.timedelta | None" = None,
+    backfill: bool = False,
     # `Submission` says what these two gain, why they are off and when to turn them on.
     fresh: bool = False,
     incremental: bool = False,
@@ -71,6 +76,10 @@ def embed(
             checked against it. By default it is `$GRAPHQUILT_HOME`. If that is not set either, it is the
             folder `graphquilt-home`, in which every run is fresh, so that graphs can be tried in turn.
         run_id: Repeat an ID to resume its run, or to open it if it has ended.
+        date: The day or the time that the run stands for, which puts runs in order. By default it is a
+            `run_id` that is a date, or else the time of the newest edge.
+        window: Keep only the edges of so long up to the date, such as "90d". A day is included whole.
+        backfill: Use nothing that is later than the date, and leave the current run alone.
         fresh: Ignore the previous run.
         incremental: Train only the nodes that are new or changed, as a quick refresh between nights.
         promote: If false, the run is held, and readers do not get it until `graphquilt promote`.
@@ -89,6 +98,8 @@ def embed(
     from graphquilt.embedding import carried_out, once_reached, raise_unless_usable, settings_of
     from graphquilt.home import Home
     from graphquilt.inputs.table_formats import rereadable
+    from graphquilt.progress import say
+    from graphquilt.runs.dates import parse_date, parse_window
     from graphquilt.runs.submission import Submission, new_run_id
 
     if workers is not None and workers < 1:
@@ -101,15 +112,20 @@ def embed(
         source=Table(edges) if is_plain_path else rereadable(edges),
         run_id=new_run_id() if run_id is None else run_id,
         overrides=settings,
-        fresh=fresh or not (named or incremental),
+        fresh=fresh or not (named or incremental or backfill),
         incremental=incremental,
         promote=promote,
+        date=None if date is None else parse_date(date),
+        window=None if window is None else parse_window(window),
+        backfill=backfill,
         deadline=settings_of(installation, deadline).deadline_seconds(deadline),
     )
     with carried_out(
         request, installation, scheduler=scheduler, workers=workers, progress=progress
     ) as outcome:
         raise_unless_usable(outcome.record, installation)
+        if outcome.record.turned:
+            say(f"run {outcome.record.id} {outcome.record.turned}")
         return once_reached(lambda: open(named, outcome.record.id))
 
 

@@ -94,6 +94,7 @@ def test_a_log_that_resumes_is_soon_believed_and_never_taken_for_an_older_night(
         assert latest == so_far.max() or night < 1.1 * soon
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log that loses most traffic looks the same")
-def test_a_twentieth_of_a_years_rows_may_have_the_wrong_year():
-    assert end_of(np.append(YEAR, YEAR[:50_000] + 365 * DAY)).time < YEAR.max() + DAY
+def test_many_rows_with_the_wrong_year_are_a_log_that_has_lost_most_of_its_traffic():
+    """Such a log is sound, so it is believed. The run's date or the clock must tell which it is."""
+    goes_on = YEAR[:50_000] + 365 * DAY
+    assert end_of(np.append(YEAR, goes_on)) == (goes_on.max(), 0)

@@ -8,12 +8,27 @@ from graphquilt.driver.election import campaign
 from graphquilt.driver.recorder import End, Recorder
 from graphquilt.home import Config
 from graphquilt.pipeline.facts import Census, RunFacts
+from graphquilt.runs.dates import DAY, Date
 from graphquilt.runs.records import Cost, Progress, Receipt, TaskId
 from graphquilt.runs.retention import clean_up
 from graphquilt.runs.submission import Submission, Submitter
+from support.inprocess import prepare, run
 
 FULL = Census(nodes={"shopper": 100}, edges={"bought": 1000})
 HALF = Census(nodes={"shopper": 50}, edges={"bought": 1000})
+
+
+def counted(graph, blobs):
+    return Census.model_validate(run(*prepare(graph, blobs), until="census").results["census"][0].facts)
+
+
+def ending(census, day):
+    return census.model_copy(update={"end": round(day * DAY)})
+
+
+def on(day):
+    """The date that holds the edges which end on that `day`, counted from 1970."""
+    return Date(day * DAY, (day + 1) * DAY)
 
 
 class Nights:

@@ -1,11 +1,9 @@
-"""Data is known by its content, and a path or an ID gives only a guess at its age."""
+"""Input is known by its rows. Without dates, its path, files and edges give only a guess at its age."""
 
 import gzip
 import os
 import shutil
-import tempfile
 import time
-from pathlib import Path
 
 import numpy as np
 import pyarrow.csv
@@ -14,20 +12,15 @@ import pytest
 from deltalake import write_deltalake
 
 from graphquilt import Table
-from graphquilt.errors import UsageError
 from graphquilt.home import Config
 from graphquilt.inputs.tables import canonical
-from graphquilt.pipeline.facts import Census, DistinctEdges, Log, Survivors
+from graphquilt.pipeline.facts import DistinctEdges
+from graphquilt.runs.records import PastRun
 from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.settings import InputSettings
 from graphquilt.tools.synth import Recipe, write_graph
-from support.inprocess import prepare, run
 from support.shapes import edge_table
-from tests.runs.nights import FULL, HALF
-
-
-def counted(graph, blobs):
-    return Census.model_validate(run(*prepare(graph, blobs), until="census").results["census"][0].facts)
+from tests.runs.nights import FULL, HALF, counted, ending, on
 
 
 @pytest.fixture(scope="module")
@@ -37,10 +30,6 @@ def market(tmp_path_factory):
     for night in range(5):
         write_graph(str(folder / str(night)), Recipe(edges=20_000, night=night))
     return [counted(folder / str(night), folder / "blobs") for night in range(5)]
-
-
-def ending(census, day):
-    return census.model_copy(update={"end": round(day * 86_400)})
 
 
 def submit(nights, run_id, source, **reading):
@@ -106,45 +95,6 @@ def test_a_url_has_one_spelling():
     assert canonical("s3a://graphs/monday/") == canonical("s3://graphs/monday")
 
 
-def test_a_night_that_is_backfilled_does_not_replace_a_later_one(nights, tmp_path):
-    states = []
-    for night in (5, 6, 1, 7):
-        write_graph(str(tmp_path / str(night)), Recipe(edges=20_000, night=night, times=True))
-        census = counted(tmp_path / str(night), tmp_path / "blobs")
-        states.append(nights.complete(nights.submit(f"n{night}"), census))
-    assert states == ["published", "published", "held", "published"]
-    assert "its newest edge is older than that of run n6" in nights.ledger.run("n1").reason
-
-
-def test_a_night_with_wrong_dates_does_not_hold_the_next(nights, market):
-    for night, day in enumerate([0, 1, 400, 3, 4]):
-        assert nights.complete(nights.submit(f"n{night}"), ending(market[night], day)) == "published"
-
-
-def test_a_night_whose_dates_leap_into_the_future_is_held_and_holds_no_other(nights, market):
-    today = time.time() / 86_400
-    states = [
-        nights.complete(nights.submit(f"n{night}"), ending(market[night], today + day))
-        for night, day in enumerate([-3, -2, 364, 0])
-    ]
-    assert states == ["published", "published", "held", "published"]
-    assert "its edges end 364 days in the future" in nights.ledger.run("n2").reason
-
-
-@pytest.mark.parametrize("days", [(-400, 0), (0, 20, 40), (365, 366)], ids=["resumed", "made up", "bookings"])
-def test_dates_may_leap_to_the_present_or_run_ahead_by_small_steps(nights, market, days):
-    today = time.time() / 86_400
-    for night, day in enumerate(days):
-        assert nights.complete(nights.submit(f"n{night}"), ending(market[night], today + day)) == "published"
-
-
-def test_later_dates_show_that_an_old_path_has_a_new_night(nights):
-    for day, path in enumerate("aba"):
-        tonight = nights.submit(f"n{day}", data=f"d{day}", path=path)
-        assert nights.complete(tonight, ending(FULL, day)) == "published"
-    assert nights.complete(nights.submit("corrected"), ending(FULL, 1.99)) == "published"
-
-
 def having(edges, day=None):
     """A census with the same counts as `FULL`, and the sketch that these edges would have."""
     hashes = np.random.default_rng(0).integers(0, 1 << 40, (256, 10_000))[:, list(edges)]
@@ -174,234 +124,6 @@ def test_a_night_is_not_taken_for_a_later_one_because_the_first_was_a_small_tria
     assert nights.complete(nights.submit("mon"), HALF) == "held"
     nights.complete(nights.submit("tue"), having(week_until(12)))
     assert nights.complete(nights.submit("again", data="whole", path="mon"), having(week_until(11))) == "held"
-
-
-@pytest.mark.parametrize(
-    "days", [[(10, 10), (11, 400), (11, 11)], [(10, 10), (11, 400), (12, 401), (13, 402), (14, 14)]], ids=str
-)
-def test_nights_with_wrong_dates_hold_neither_their_correction_nor_a_later_night(nights, days):
-    for number, (day, dated) in enumerate(days):
-        assert nights.complete(nights.submit(f"n{number}"), having(week_until(day), dated)) == "published"
-
-
-@pytest.fixture(scope="module")
-def mixed(tmp_path_factory):
-    """The census of a dated log until one day, beside an undated table as it was on another."""
-    folder = tmp_path_factory.mktemp("mixed")
-    edges = np.random.default_rng(5).integers(0, 2000, (2, 30_000))
-
-    def mixed(until, today):
-        times = (np.arange(100 * until) * 864 + 1_800_000_000).astype("datetime64[s]")
-        (graph := folder / f"{until}-{today}").mkdir(exist_ok=True)
-        pq.write_table(edge_table(*edges[:, : len(times)], time=times), graph / "log.parquet")
-        wishes = edges[:, 400 * today :][:, :8000]
-        pq.write_table(edge_table(*wishes, relation="wants"), graph / "wishes.parquet")
-        return counted(graph, folder / "counted")
-
-    return mixed
-
-
-@pytest.mark.parametrize(("before", "missed"), [((40, 41, 42), 40), ((40, 45, 46), 41)], ids=str)
-def test_todays_undated_table_does_not_excuse_a_backfill_of_the_log(nights, mixed, before, missed):
-    for day in before:
-        assert nights.complete(nights.submit(f"n{day}"), mixed(day, day)) == "published"
-    assert nights.complete(nights.submit("missed"), mixed(missed, before[-1] + 1)) == "held"
-    assert "its newest edge is older" in nights.ledger.run("missed").reason
-
-
-def test_wrong_dates_beside_an_undated_table_do_not_hold_the_next_night(nights, mixed):
-    for day, dated in [(40, 40), (41, 400), (42, 42)]:
-        assert nights.complete(nights.submit(f"n{day}"), ending(mixed(day, day), dated)) == "published"
-
-
-@pytest.fixture
-def tables(tmp_path):
-    """The census of some tables. Each is a range of rows. Those with times have 100 for each day."""
-    edges = np.random.default_rng(5).integers(0, 2000, (2, 30_000))
-
-    def tables(*, undated=(), hours_late=0, **dated):
-        graph = Path(tempfile.mkdtemp(dir=tmp_path))
-        for number, (relation, rows) in enumerate(dated.items()):
-            seconds = np.array(rows) * 864 + 1_700_000_000 + (3600 * hours_late if relation == "sells" else 0)
-            table = edge_table(
-                *edges[:, rows] + number, relation=relation, time=seconds.astype("datetime64[s]")
-            )
-            pq.write_table(table, graph / f"{relation}.parquet")
-        if undated:
-            pq.write_table(edge_table(*edges[::-1, undated], relation="wants"), graph / "wants.parquet")
-        return counted(graph, tmp_path / "counted")
-
-    return tables
-
-
-def states_of(nights, censuses):
-    return [nights.complete(nights.submit(f"n{number}"), each) for number, each in enumerate(censuses)]
-
-
-@pytest.mark.parametrize("missed", [40, 39], ids=["missed", "run again"])
-@pytest.mark.parametrize("last", [44, 45], ids=["corrected", "next"])
-def test_rows_that_were_deleted_from_a_log_do_not_excuse_its_backfill(nights, tables, last, missed):
-    days = [(0, 39), (0, 42), (0, 43), (0, 44), (4, last), (4, missed)]
-    states = states_of(nights, [tables(bought=range(100 * since, 100 * until)) for since, until in days])
-    assert states == ["published"] * 5 + ["held"]
-
-
-def test_a_backfill_is_held_though_its_log_loses_far_more_rows_than_it_gains_on_every_night(nights, tables):
-    days = [(0, 60), (4, 61), (8, 62), (12, 60)]
-    states = states_of(nights, [tables(bought=range(100 * since, 100 * until)) for since, until in days])
-    assert states == ["published"] * 3 + ["held"]
-
-
-def test_wrong_dates_in_a_log_that_loses_rows_hold_no_later_night(nights, tables):
-    days = [(0, 60, 0), (4, 61, 200), (8, 62, 200), (12, 63, 0)]
-    censuses = [tables(sells=range(100 * since, 100 * until), hours_late=late) for since, until, late in days]
-    assert states_of(nights, censuses) == ["published"] * 4
-
-
-@pytest.mark.parametrize(("rows", "state"), [(6300, "published"), (6050, "held")], ids=["next", "backfill"])
-def test_wrong_dates_hold_no_later_night_though_a_refresh_added_hardly_a_row(nights, tables, rows, state):
-    runs = [(6000, 0, False), (6100, 0, False), (6200, 480, False), (6201, 480, True), (rows, 0, False)]
-    for number, (count, late, incremental) in enumerate(runs):
-        tonight = nights.submit(f"n{number}", incremental=incremental)
-        found = nights.complete(tonight, tables(sells=range(count), hours_late=late))
-    assert found == state
-
-
-def test_wrong_dates_in_a_table_that_does_not_change_hold_no_later_night(nights, tables):
-    censuses = [
-        tables(sells=range(500), hours_late=hours, undated=range(200 * night, 200 * night + 8000))
-        for night, hours in enumerate([0, 0, 9, 0, 0])
-    ]
-    assert states_of(nights, censuses) == ["published"] * 5
-
-
-@pytest.mark.parametrize("today", [44, 45])
-@pytest.mark.parametrize("step", [1, 10], ids=["as large", "smaller"])
-def test_todays_dated_table_does_not_excuse_a_backfill_of_another(nights, tables, step, today):
-    days = [(40, 40), (42, 42), (43, 43), (44, 44), (41, today), (45, 45)]
-    censuses = [tables(bought=range(0, 100 * one, step), sells=range(100 * other)) for one, other in days]
-    assert states_of(nights, censuses) == ["published"] * 4 + ["held", "published"]
-    assert "its newest edge of relation 'bought' is older" in nights.ledger.run("n4").reason
-
-
-@pytest.fixture
-def shops(tmp_path):
-    """The census of some tables of one relation, under new paths. Each is a range of rows, 100 for a day."""
-    edges = np.random.default_rng(5).integers(0, 2000, (2, 30_000))
-
-    def shops(*tables, last_is_hours_late=0):
-        graph = Path(tempfile.mkdtemp(dir=tmp_path))
-        listing = ""
-        for number, rows in enumerate(tables, start=1):
-            late = 3600 * last_is_hours_late if number == len(tables) else 0
-            times = (np.array(rows) * 864 + 1_700_000_000 + late).astype("datetime64[s]")
-            pq.write_table(edge_table(*edges[:, rows], time=times), graph / f"{number}.parquet")
-            listing += f'[[table]]\nsource = "{number}.parquet"\n'
-        (graph / "graph.toml").write_text(listing)
-        return counted(graph / "graph.toml", tmp_path / "counted")
-
-    return shops
-
-
-def web(day, step=2):
-    return range(0, 100 * day, step)
-
-
-def till(day):
-    return range(1, 100 * day, 2)
-
-
-def offers(day):
-    return range(2, 100 * day, 10)
-
-
-@pytest.mark.parametrize("today", [43, 44])
-@pytest.mark.parametrize("step", [2, 10], ids=["as large", "smaller"])
-def test_todays_table_does_not_excuse_a_backfill_of_another_of_the_same_relation(nights, shops, step, today):
-    censuses = [shops(web(day, step), till(day)) for day in (39, 42, 43)]
-    censuses += [shops(till(today), web(40, step)), shops(till(45), web(45, step))]
-    assert states_of(nights, censuses) == ["published"] * 3 + ["held", "published"]
-
-
-@pytest.mark.parametrize(
-    "last",
-    [
-        [offers(30), till(44), web(44, 10)],
-        [till(44), offers(30)],
-        [web(44, 10), till(20), range(2001, 4400, 2), offers(30)],
-        [web(43, 10), till(44), offers(30)],
-        [web(44, 10), till(44), offers(25)],
-    ],
-    ids=["reordered", "one goes", "one is split", "one is late", "an offer ends"],
-)
-def test_the_tables_of_a_relation_may_change_on_a_sound_night(nights, shops, last):
-    censuses = [shops(web(day, 10), till(day), offers(30)) for day in (41, 42, 43)]
-    assert states_of(nights, [*censuses, shops(*last)]) == ["published"] * 4
-
-
-def test_wrong_dates_in_the_tables_of_a_relation_hold_no_later_night(nights, shops):
-    days = [(41, 0), (42, 0), (43, 60), (44, 0)]
-    censuses = [shops(web(day), till(day - 5), last_is_hours_late=hours) for day, hours in days]
-    assert states_of(nights, censuses) == ["published"] * 4
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
-def test_todays_rows_do_not_excuse_a_backfill_of_others_in_the_same_table(nights, tables):
-    days = [(40, 40), (42, 42), (43, 43), (41, 44)]
-    censuses = [tables(bought=[*range(0, 100 * one, 2), *range(1, 100 * other, 2)]) for one, other in days]
-    assert states_of(nights, censuses) == ["published"] * 3 + ["held"]
-
-
-@pytest.mark.parametrize(
-    "sells",
-    [
-        [(3000, 0), (3000, 0), (3000, 0), (3300, 0), (3000, 0)],
-        [(3000, 0), (3100, 0), (3200, 0), (3300, 0), (3295, 0)],
-        [(3000, 0), (3100, 0), (3200, 0), (3300, 120), (3400, 0)],
-    ],
-    ids=["an offer ends", "its last few rows go", "its dates were wrong"],
-)
-def test_one_of_several_tables_may_end_sooner_on_a_sound_night(nights, tables, sells):
-    censuses = [
-        tables(bought=range(100 * day), sells=range(rows), hours_late=hours)
-        for day, (rows, hours) in enumerate(sells, start=40)
-    ]
-    assert states_of(nights, censuses) == ["published"] * 5
-
-
-@pytest.mark.parametrize("refreshes", [0, 3])
-def test_a_sale_may_end_in_a_home_that_has_seen_only_one_full_night(nights, tables, refreshes):
-    standing = [*range(1000)]
-    sale = [*standing, *range(3900, 3915)]
-    sells = [standing, *[sale] * refreshes, standing] if refreshes else [sale, standing]
-    for day, rows in enumerate(sells, start=40):
-        tonight = nights.submit(f"n{day}", incremental=bool(refreshes) and day > 40)
-        assert nights.complete(tonight, tables(bought=range(100 * day), sells=rows)) == "published"
-
-
-def test_todays_dated_table_does_not_excuse_a_backfill_on_the_second_night(nights, tables):
-    censuses = [tables(bought=range(100 * one), sells=range(100 * day)) for one, day in [(44, 44), (41, 45)]]
-    assert states_of(nights, censuses) == ["published", "held"]
-
-
-@pytest.mark.parametrize(
-    ("count", "years", "apart"), [(30, 63, 0), (30, 63, 1000), (6000, 63, 0), (6000, 200, 1)]
-)
-def test_placeholder_dates_do_not_hide_where_a_relation_ends(tmp_path, count, years, apart):
-    bought = [*range(0, 4100 * 864, 864), *(86_400 * (365 * years + apart * np.arange(count)))]
-    for relation, seconds in [("bought", bought), ("sells", range(0, 4500 * 864, 864 * 30 // count))]:
-        times = (np.array(seconds) + 1_700_000_000).astype("datetime64[s]")
-        rows = np.arange(len(times))
-        (tmp_path / "graph").mkdir(exist_ok=True)
-        table = edge_table(rows, rows + 1, relation=relation, time=times)
-        pq.write_table(table, tmp_path / "graph" / f"{relation}.parquet")
-    log = counted(tmp_path / "graph", tmp_path / "counted").logs["bought"]
-    assert (log.end, log.lenient_end) == (1_700_000_000 + 4090 * 864, 1_700_000_000 + 4099 * 864)
-
-
-def test_the_same_edges_with_older_dates_are_a_backfill(nights):
-    for day, state in [(10, "published"), (16, "published"), (11, "held")]:
-        assert nights.complete(nights.submit(f"n{day}"), having(week_until(10), day)) == state
 
 
 def test_a_night_that_is_completed_in_place_is_known_though_every_night_is_typed_alike(nights, monkeypatch):
@@ -456,12 +178,12 @@ def test_a_rollback_rejects_runs_that_are_kept_but_were_current_long_ago(nights,
     assert nights.complete(nights.submit("again", data="bad-0")) == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=UsageError, reason="a known issue in README.md")
 def test_a_plain_rollback_goes_to_a_kept_run_that_was_current_long_ago(nights, monkeypatch):
     monkeypatch.setattr("graphquilt.runs.ledger.SUCCESSION_LENGTH", 3)
     nights.publish(*(f"n{number}" for number in range(14)))
     nights.ledger.roll_back("n3")
     assert [nights.roll_back(), nights.roll_back()] == ["n2", "n1"]
+    assert [run.id for run in nights.ledger.runs() if not run.rolled_back] == ["n0", "n1"]
 
 
 def test_a_rollback_to_an_old_run_that_was_promoted_late_rejects_only_what_followed_that(nights, monkeypatch):
@@ -522,13 +244,6 @@ def test_rows_are_known_in_files_that_were_written_again(nights, deliver, rolled
     assert deliver("wed", 1 if rolled_back else 0, how) == "held"
     assert ("a rollback rejected" if rolled_back else "first submitted") in nights.ledger.run("wed").reason
     assert deliver("thu", 0 if rolled_back else 1, how) == "published"
-
-
-def test_what_an_author_notes_in_a_footer_counts_as_data(nights, deliver):
-    assert [deliver("mon", 0), deliver("tue", 1, {"day": "tue"})] == ["published"] * 2
-    nights.roll_back()
-    assert deliver("again", 1, {"day": "tue", "writer.model.name": "other"}) == "held"
-    assert deliver("wed", 1, {"day": "wed"}) == "published"
 
 
 def test_the_checksum_depends_on_every_column(tmp_path):
@@ -623,122 +338,10 @@ def test_the_full_nights_are_remembered_behind_any_number_of_refreshes(nights, m
     nights.publish("mon", "tue")
     for hour in range(24):
         assert nights.complete(nights.submit(f"refresh-{hour}", incremental=True)) == "published"
+        nights.clean_up(keep=3)
     nights.roll_back()
     assert list(nights.ledger.nights())[:2] == ["mon", "tue"]
     assert len(nights.ledger.succession()) <= 12
-
-
-@pytest.mark.parametrize("refreshes", [2, 9])
-def test_refreshes_do_not_show_how_many_nodes_a_night_usually_loses(nights, refreshes):
-    def night(run_id, share, **request):
-        counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * share))
-        census = FULL.model_copy(update={"survivors": {"bought": {"shopper": counts}}})
-        return nights.complete(nights.submit(run_id, **request), census)
-
-    nights.publish("first")
-    for day, (share, state) in enumerate([(0.7, "published"), (0.5, "published"), (0.1, "held")]):
-        for hour in range(refreshes):
-            assert night(f"refresh-{day}-{hour}", 1, incremental=True) == "published"
-        assert night(f"n{day}", share) == state
-    assert night("wrecked-refresh", 0.5, incremental=True) == "held"
-
-
-@pytest.mark.parametrize(("refreshes", "incremental"), [(1, True), (9, True), (1, False)])
-def test_a_run_that_moves_the_window_is_judged_by_those_that_moved_it(nights, refreshes, incremental):
-    def night(run_id, since, share, **request):
-        counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * share))
-        log = Log(rows=1000, start=since, end=9, lenient_end=9, sketch="")
-        census = FULL.model_copy(
-            update={"survivors": {"bought": {"shopper": counts}}, "logs": {"bought": log}}
-        )
-        return nights.complete(nights.submit(run_id, **request), census)
-
-    assert [night("first", 0, 1), night("refresh", 0, 1, incremental=True)] == ["published"] * 2
-    for day, share in enumerate([0.7, 0.5, 0.5], start=1):
-        assert night(f"slide-{day}", day, share, incremental=incremental) == "published"
-        assert night(f"n{day}", day, 1) == "published"
-        for hour in range(refreshes):
-            assert night(f"refresh-{day}-{hour}", day, 1, incremental=incremental) == "published"
-    assert night("wrecked-refresh", 3, 0.5, incremental=incremental) == "held"
-    assert night("wrecked-night", 3, 0.5) == "held"
-    assert night("wrecked-slide", 4, 0.05, incremental=True) == "held"
-
-
-@pytest.mark.parametrize(
-    ("expiring", "incremental"), [("offers", False), ("offers", True), ("bought", False)]
-)
-def test_rows_that_expire_at_any_hour_do_not_hide_which_run_moves_a_window(nights, expiring, incremental):
-    starts = {"bought": 0, "offers": 0}
-
-    def night(run_id, share, **request):
-        starts[expiring] += 1
-        starts["bought"] += share < 1
-        counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * share))
-        logs = {name: Log(rows=9, start=at, end=99, lenient_end=99, sketch="") for name, at in starts.items()}
-        census = FULL.model_copy(update={"survivors": {"bought": {"shopper": counts}}, "logs": logs})
-        return nights.complete(nights.submit(run_id, **request), census)
-
-    night("first", 1)
-    for day, share in enumerate([0.7, 0.5, 0.5]):
-        for hour in range(9):
-            assert night(f"refresh-{day}-{hour}", 1, incremental=True) == "published"
-        assert night(f"slide-{day}", share, incremental=incremental) == "published"
-    assert night("wrecked", 0.05, incremental=incremental) == "held"
-
-
-@pytest.mark.parametrize(
-    "refreshes",
-    [
-        1,
-        2,
-        pytest.param(9, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md")),
-    ],
-)
-@pytest.mark.parametrize("start", [None, 0], ids=["no times", "a very old row"])
-def test_a_refresh_may_move_a_window_whose_start_does_not_show(nights, start, refreshes):
-    def night(run_id, share, **request):
-        counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * share))
-        logs = {} if start is None else {"bought": Log(rows=1000, start=0, end=9, lenient_end=9, sketch="")}
-        census = FULL.model_copy(update={"survivors": {"bought": {"shopper": counts}}, "logs": logs})
-        if (state := nights.complete(nights.submit(run_id, **request), census)) == "held":
-            nights.ledger.promote(run_id)
-        return state
-
-    night("first", 1)
-    for day in range(3):
-        state = night(f"slide-{day}", 0.7, incremental=True)
-        night(f"n{day}", 1)
-        for hour in range(refreshes):
-            night(f"refresh-{day}-{hour}", 1, incremental=True)
-    assert state == "published"
-    assert night("slide", 0.7, incremental=True) == "published"
-    assert night("wrecked-refresh", 0.7, incremental=True) == "held"
-
-
-@pytest.mark.parametrize(
-    "restarts",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="see README.md")
-        ),
-    ],
-)
-def test_a_refresh_may_not_lose_as_many_nodes_as_a_full_night_by_starting_again(nights, restarts):
-    def losing(share):
-        counts = Survivors(nodes_before=1000, weight_before=1000, weight=round(1000 * (1 - share)))
-        return FULL.model_copy(update={"survivors": {"bought": {"shopper": counts}}})
-
-    for day in range(4):
-        if day:
-            nights.complete(nights.submit(f"refresh-{day}", incremental=True), losing(0))
-        if nights.complete(nights.submit(f"n{day}"), losing(0.5)) == "held":
-            nights.ledger.promote(f"n{day}")
-    wreck = nights.submit("wreck", incremental=True)
-    if restarts:
-        full = wreck.spec.model_copy(update={"continuation": "full"})
-        wreck = nights.writer(wreck).restart(full, wreck.code_version, "because many nodes are new")
-    assert nights.complete(wreck, losing(0.75)) == "held"
 
 
 def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):
@@ -783,149 +386,39 @@ def test_the_nights_before_a_fresh_run_say_nothing_of_the_order_of_those_after_i
         assert nights.complete(nights.submit(f"n{number}", fresh=night == 0), census) == "published"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound night after a bad one looks the same")
 def test_a_backfill_without_times_is_known_in_a_home_of_two_nights(nights, market):
+    """Only a date can tell it from a sound night after a bad one."""
     for night in (3, 4):
-        nights.complete(nights.submit(f"n{night}"), market[night])
-    assert nights.complete(nights.submit("n0"), market[0]) == "held"
+        nights.complete(nights.submit(f"n{night}", date=on(night)), market[night])
+    assert nights.complete(nights.submit("n0", date=on(0)), market[0]) == "held"
+    assert nights.complete(nights.submit("undated"), market[0]) == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fresh night may have gone back in time")
 def test_a_backfill_is_known_after_a_fresh_night_that_followed_only_one(nights, market):
-    nights.complete(nights.submit("n0"), market[0])
-    nights.complete(nights.submit("n2", fresh=True), market[2])
-    assert nights.complete(nights.submit("missed"), market[1]) == "held"
+    """Only a date can tell that the fresh night did not go back in time."""
+    nights.complete(nights.submit("n0", date=on(0)), market[0])
+    nights.complete(nights.submit("n2", date=on(2), fresh=True), market[2])
+    assert nights.complete(nights.submit("missed", date=on(1)), market[1]) == "held"
+    assert nights.complete(nights.submit("undated"), market[1]) == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 def test_rejected_rows_are_known_though_their_writer_stamps_each_file(nights, deliver):
     deliver("mon", 0, {"job": "1"})
     deliver("tue", 1, {"job": "2"})
     nights.roll_back()
     assert deliver("again", 1, {"job": "3"}) == "held"
+    assert "a rollback rejected" in nights.ledger.run("again").reason
 
 
-def orders_and_sellers(folder, bought, sells):
-    """Each is the ends of some edges, and their seconds."""
-    graph = Path(tempfile.mkdtemp(dir=folder))
-    for relation, (ends, seconds) in {"bought": bought, "sells": sells}.items():
-        table = edge_table(*ends, relation=relation, time=np.array(seconds).astype("datetime64[s]"))
-        pq.write_table(table, graph / f"{relation}.parquet")
-    return counted(graph, folder / "counted")
+def test_rows_that_version_0_4_knew_together_with_their_stamp_are_still_known(nights):
+    def having_rows(checksum):
+        return FULL.model_copy(update={"checksum": checksum * 16})
 
-
-def log(rows, *, pairs=10**6):
-    """100 rows a day, whose edges recur after so many `pairs`."""
-    rows = np.array(rows)
-    return (rows % pairs, rows % pairs + 1), rows * 864 + 1_700_000_000
-
-
-def test_a_backfill_of_a_log_whose_edges_recur_is_held_on_the_second_night(nights, tmp_path):
-    censuses = [
-        orders_and_sellers(tmp_path, log(range(100 * one), pairs=1000), log(range(100 * day)))
-        for one, day in [(44, 44), (41, 45)]
-    ]
-    assert states_of(nights, censuses) == ["published", "held"]
-
-
-def test_a_backfill_of_a_window_whose_edges_recur_is_held_on_the_second_night(nights, tmp_path):
-    censuses = [
-        orders_and_sellers(
-            tmp_path, log(range(100 * (one - 30), 100 * one), pairs=1000), log(range(100 * day))
-        )
-        for one, day in [(44, 44), (41, 45)]
-    ]
-    assert states_of(nights, censuses) == ["published", "held"]
-
-
-def test_a_sale_may_end_on_the_second_night_though_one_row_is_dated_1970(nights, tmp_path):
-    censuses = []
-    for day, rows in [(40, [*range(1000), *range(3900, 3915)]), (41, range(1000))]:
-        ends, seconds = log(rows)
-        censuses.append(orders_and_sellers(tmp_path, log(range(100 * day)), (ends, [0, *seconds[1:]])))
-    assert states_of(nights, censuses) == ["published"] * 2
-
-
-def test_rows_may_move_from_an_archive_to_the_live_table(nights, shops):
-    days = [(60, 7), (61, 7), (62, 7), (63, 7), (64, 30)]
-    censuses = [shops(range(100 * (day - live)), range(100 * (day - live), 100 * day)) for day, live in days]
-    assert states_of(nights, censuses) == ["published"] * 5
-
-
-def test_several_runs_a_day_do_not_hide_a_daily_table(nights, tables):
-    runs = [(100 * (half // 2), 50 * half) for half in range(80, 87)] + [(4000, 4350)]
-    censuses = [tables(bought=range(bought), sells=range(sells)) for bought, sells in runs]
-    assert states_of(nights, censuses) == ["published"] * 7 + ["held"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the end of an offer looks the same")
-def test_a_backfill_of_a_table_that_seldom_gains_rows_is_held(nights, tables):
-    runs = [(40, 3000), (41, 3000), (42, 3000), (43, 3300), (44, 3000)]
-    censuses = [tables(bought=range(100 * day), sells=range(rows)) for day, rows in runs]
-    assert states_of(nights, censuses)[-1] == "held"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
-def test_a_few_rows_may_move_from_a_long_archive(nights, shops):
-    runs = [(28_000, 28_700), (28_100, 28_800), (28_200, 28_900), (28_185, 29_000)]
-    censuses = [shops(range(boundary), range(boundary, rows)) for boundary, rows in runs]
-    assert states_of(nights, censuses) == ["published"] * 4
-
-
-@pytest.mark.parametrize(("last", "state"), [(41, "held"), (45, "published")], ids=["backfill", "next"])
-def test_wrong_dates_that_go_on_for_weeks_do_not_hide_where_a_relation_ends(nights, tmp_path, last, state):
-    censuses = []
-    for one, day in [(42, 42), (43, 43), (44, 44), (last, 45)]:
-        bought = log([*range(100 * one), *range(73_000, 76_000, 30)])
-        censuses.append(orders_and_sellers(tmp_path, bought, log(range(100 * day))))
-    assert censuses[-1].stray_times == 100
-    assert states_of(nights, censuses) == ["published"] * 3 + [state]
-
-
-def test_a_relation_is_not_stale_because_tonight_doubts_its_newest_dates(nights, tables):
-    censuses = [tables(bought=range(100 * day)) for day in (42, 43, 44, 40)]
-    censuses[-1] = censuses[-1].model_copy(update={"lenient_end": censuses[-2].end + 86_400})
-    censuses[-1] = censuses[-1].model_copy(update={"distinct": tables(bought=range(4500)).distinct})
-    assert states_of(nights, censuses) == ["published"] * 4
-
-
-def test_wrong_dates_that_go_on_for_weeks_do_not_hide_where_the_graph_ends(nights, tmp_path):
-    censuses = [
-        orders_and_sellers(
-            tmp_path, log([*range(100 * day), *range(73_000, 76_000, 30)]), log(range(100 * day))
-        )
-        for day in (44, 41)
-    ]
-    assert states_of(nights, censuses) == ["published", "held"]
-
-
-@pytest.mark.parametrize(("pairs", "ahead"), [(10**6, 20), (1000, 20), (10**6, 8)])
-@pytest.mark.parametrize(("last", "state"), [(37, "held"), (63, "published")], ids=["backfill", "next"])
-def test_a_backfill_is_held_though_its_stray_dates_reach_last_night(
-    nights, tmp_path, last, state, pairs, ahead
-):
-    censuses = []
-    for day in (62, last):
-        rows = np.append(np.arange(-3000, 0), 100 * np.arange(ahead, ahead + 30) + 50) + 100 * day
-        ends, seconds = log(rows, pairs=pairs)
-        for end in ends:
-            end[3000:] += 10**7  # No other night has the edges of the strays.
-        censuses.append(orders_and_sellers(tmp_path, (ends, seconds), log(range(100 * day - 50, 100 * day))))
-    assert censuses[-1].stray_times == 30
-    assert states_of(nights, censuses) == ["published", state]
-
-
-@pytest.mark.parametrize("window", [30, 1000])
-@pytest.mark.parametrize(("last", "state"), [(37, "held"), (63, "published")], ids=["backfill", "next"])
-def test_strays_that_begin_at_once_hide_no_backfill_of_edges_that_recur(
-    nights, tmp_path, last, state, window
-):
-    censuses = []
-    for day in (62, last):
-        rows = np.append(
-            np.arange(100 * max(day - window, 0), 100 * day), 100 * np.arange(day, day + 30) + 50
-        )
-        table = log(rows, pairs=1000)
-        censuses.append(orders_and_sellers(tmp_path, table, table))
-    assert censuses[-1].lenient_end
-    assert states_of(nights, censuses) == ["published", state]
+    past = PastRun(input_order=1, data_order=1, fingerprint="old", id_is_free=False, rows="a" * 16 + "1" * 16)
+    put = {"order": b"1", "past/sun": past.model_dump_json().encode(), f"rejected/{'b' * 16}{'2' * 16}": b"1"}
+    nights.ledger.catalog.commit(expect={}, put=put)
+    nights.publish("mon")
+    assert nights.complete(nights.submit("superseded"), having_rows("a")) == "held"
+    assert nights.complete(nights.submit("rejected"), having_rows("b")) == "held"
+    nights.ledger.promote("rejected")
+    assert not nights.ledger.catalog.scan("rejected/")

@@ -1,6 +1,7 @@
 """The commands that make runs and look after them."""
 
 import json
+import math
 import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -36,6 +37,15 @@ def run(
     run_id: Annotated[
         str | None, Option("--run-id", "--run", help="Repeat an ID to resume or rejoin its run.")
     ] = None,
+    date: Annotated[
+        str | None, Option(help="The day or time that it stands for. By default, an ID that is a date.")
+    ] = None,
+    window: Annotated[
+        str | None, Option(help="Keep the edges of so long up to the date, such as 90d or 36h.")
+    ] = None,
+    backfill: Annotated[
+        bool, Option("--backfill", help="Use nothing after the date, and leave the current run alone.")
+    ] = False,
     partitions: Annotated[int | None, Option(help="By default, chosen from the graph's size.")] = None,
     seed: Annotated[int | None, Option(help="Seeds every random choice.")] = None,
     max_alignment_error: Annotated[float | None, Option(help="The gate's threshold.")] = None,
@@ -46,7 +56,7 @@ def run(
         bool, Option("--incremental", help="Train only new and changed nodes, as a quick refresh.")
     ] = False,
     # Lets someone look at a run before readers get it; the gain was not measured. Off, because each night
-    # would wait for a person. Give it for a trial or a backfill. See journal/which-run-becomes-current.md.
+    # would wait for a person. Give it for a trial. See journal/which-run-becomes-current.md.
     no_promote: Annotated[bool, Option("--no-promote", help="Hold it until `promote`.")] = False,
     deadline: Annotated[str | None, Option(help="Fail it after so long, such as 6h or 90m.")] = None,
     export: Annotated[
@@ -70,6 +80,7 @@ def run(
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
     from graphquilt.embedding import carried_out, settings_of
+    from graphquilt.runs.dates import parse_date, parse_window
     from graphquilt.runs.submission import Submission, new_run_id
 
     reading = options.input_settings(
@@ -98,13 +109,16 @@ def run(
         fresh=fresh,
         incremental=incremental,
         promote=not no_promote,
+        date=None if date is None else parse_date(date),
+        window=None if window is None else parse_window(window),
+        backfill=backfill,
         deadline=home.config.deadline_seconds(deadline),
     )
     exporting = _export_options(export, request.run_id, precision=precision, relation=relation)
     with carried_out(request, home, scheduler=scheduler, workers=workers, export=exporting) as outcome:
         _announce(outcome.record, outcome.current, home)
         if exported := outcome.wait_for_export():
-            _announce_export(exported, is_published=outcome.record.is_accepted)
+            _announce_export(exported, is_published=outcome.record.is_deliverable)
     if outcome.record.exit_code:
         raise Exit(outcome.record.exit_code)
 
@@ -150,6 +164,8 @@ def runs(home: HomeOption, as_json: JsonOption = False) -> None:
             "run_id": record.id,
             "state": record.state,
             "current": current is not None and record.id == current.id,
+            "date": str(record.date) if record.date else None,
+            "backfill": record.terms.backfill,
             "started": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(record.snapshot_cost.started)),
             "seconds": round(seconds[record.id], 1),
             "nodes": record.facts.nodes if record.facts else None,
@@ -204,7 +220,7 @@ def promote(run_id: RunArgument, home: HomeOption) -> None:
         ledger.promote(run_id)
         promoted = patiently(lambda: ledger.run(run_id))
         echo(f"run {run_id} is current")
-        if before and before.order > promoted.order:
+        if before and (before.order > promoted.order or (before.moment or 0) > (promoted.moment or math.inf)):
             undo = f"`graphquilt rollback {before.id}` undoes this"
             echo(f"warning: it replaced run {before.id}, which is newer; {undo}", err=True)
         exports = ExportClient(ledger, blobs, say, has_fleet=home.cluster is not None)
@@ -287,7 +303,7 @@ def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> N
         echo(f"To return to it: graphquilt rollback {record.id} --home {home.location}", err=True)
     if record.restarted:
         echo(f"run {record.id} was {record.restarted}")
-    if record.state == "held":
+    if record.awaits_decision:
         echo(f"To make it current: graphquilt promote {record.id} --home {home.location}", err=True)
 
 

@@ -20,6 +20,10 @@ def print_status(status: RunStatus) -> None:
     echo(f"run {status.run_id}: {status.state}" + (f" ({status.reason})" if status.reason else ""))
     if status.rolled_back:
         echo("it was rolled back")
+    if status.date:
+        echo(f"its date is {status.date}")
+    if status.newest_edge:
+        echo(f"its newest edge is of {status.newest_edge}")
     if status.state == "running":
         for concern in status.concerns:
             echo(warning(concern))

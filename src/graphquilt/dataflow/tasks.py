@@ -36,6 +36,8 @@ class RunSpec(Frozen):
     """The manifest of the published run that this one continues."""
     continuation: Annotated[Continuation, BeforeValidator(_as_named_today)] = "full"
     """How the previous run is built on. A step revises this if the graph has changed much, or is another."""
+    turned: bool = False
+    """Whether a run that does not continue the previous one is turned onto it, by one rigid rotation."""
     lost: tuple[str, ...] = ()
     """The digests of the previous run's blobs that are lost, and that this run does without."""
     nodes: int | None = None
@@ -47,6 +49,11 @@ class RunSpec(Frozen):
     def continues(self) -> bool:
         """Whether training starts from the previous run's vectors."""
         return self.previous is not None and self.continuation != "none"
+
+    @property
+    def is_turned(self) -> bool:
+        """Whether the trained vectors are rotated onto the previous run's."""
+        return self.previous is not None and (self.turned or self.continuation == "full")
 
     def can_use(self, *refs: BlobRef | None) -> bool:
         """Whether the previous run has all these blobs, and none of them is lost."""

@@ -101,19 +101,17 @@ class Recorder:
             self._check_leading()
 
     def continue_current(self) -> RunRecord:
-        """Make a run that has done no work yet continue the run that is current now.
+        """Make a run that has done no work yet continue the run that it would if it were submitted now.
 
-        Another may have become current while this one was queued, and a delay must not change a chain's bits.
+        Another may have ended while this one was queued, and a delay must not change a chain's bits.
         """
         while True:
             stored = self.running()
             run = stored.record
-            current, _ = self._ledger.pointer()
-            if not (current and promotion.is_to_continue(self._ledger, run, current.record)):
+            if not (start := promotion.new_start(self._ledger, run)):
                 return run
-            previous = current.record
-            expect = {LEADER: self._fence, run_key(previous.id): current.revision}
-            if not self._ledger.change(stored, expect=expect, **continuing(run, previous)):
+            expect = {LEADER: self._fence, run_key(start.run.record.id): start.run.revision}
+            if not self._ledger.change(stored, expect=expect, **continuing(run, start)):
                 self._check_leading()
 
     def write(
@@ -203,7 +201,7 @@ class Recorder:
         )
         concerns = promotion.concerns(self._ledger, run, current)
         reason = promotion.reason_to_hold(run, current, concerns)
-        completed = Stored(run, stored.revision)
+        completed = Stored(run.changed(**promotion.carried_on(run, current)), stored.revision)
         expect = {LEADER: self._fence, CURRENT: pointer.revision}
         crash_point("before-publication")
         if reason is None:

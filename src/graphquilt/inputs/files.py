@@ -107,8 +107,6 @@ class Metadata(Frozen):
     blocks: tuple[Block, ...]
     field_ids: dict[str, int] = Field(default_factory=dict)
     """The numbers by which Delta and Iceberg know the columns, whatever they are called later."""
-    notes: str = ""
-    """A hash of the keys and values that its author has put in a Parquet footer, if there are any."""
     tail_bytes: int = 0
     """How many bytes at the file's end every reader needs in order to load the Parquet footer."""
     delimiter: str | None = None

@@ -9,7 +9,6 @@ from functools import partial
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
-import xxhash
 
 from graphquilt.inputs.files import (
     NO_ROWS,
@@ -32,16 +31,6 @@ PREFETCH_BYTES = 1 << 27
 _TRAILER_BYTES = 8
 """The footer is followed by its length and the format's magic number."""
 _FIELD_ID = b"PARQUET:field_id"
-_KEYS_OF_LIBRARIES = (
-    b"ARROW:",
-    b"pandas",
-    b"org.apache.",
-    b"com.databricks.",
-    b"parquet.",
-    b"iceberg.",
-    b"writer.",
-)
-"""What a library puts in a footer under these says only how the file was written."""
 _MAGIC_BYTES = 64
 _OTHER_FORMATS = {
     rb"PARE": "it is encrypted. Write the table without that",
@@ -76,7 +65,6 @@ def read_metadata(file: SourceFile) -> Metadata:
         columns={field.name: _kind(field.type) for field in schema},
         blocks=blocks,
         field_ids={f.name: int(f.metadata[_FIELD_ID]) for f in schema if _FIELD_ID in (f.metadata or ())},
-        notes=_notes(footer),
         tail_bytes=min(max(footer.serialized_size + _TRAILER_BYTES, FOOTER_PROBE_BYTES), size),
     )
 
@@ -101,13 +89,6 @@ def summarized_files(file: SourceFile) -> set[str]:
     except (pa.ArrowException, OSError):
         return set()
     return {footer.row_group(index).column(0).file_path for index in range(footer.num_row_groups)} - {""}
-
-
-def _notes(footer: pq.FileMetaData) -> str:
-    notes = sorted(
-        item for item in (footer.metadata or {}).items() if not item[0].startswith(_KEYS_OF_LIBRARIES)
-    )
-    return xxhash.xxh3_64_hexdigest(ascii(notes).encode()) if notes else ""
 
 
 class _ReadBeganError(Exception):

@@ -8,9 +8,10 @@ import hashlib
 import json
 import math
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from datetime import datetime
 from functools import partial
 from typing import NamedTuple
 
@@ -109,19 +110,21 @@ def take_snapshot(
     sections = [split.model_dump_json(exclude_defaults=True).encode() for split in splits]
     sections.append(json.dumps(copies).encode())
     tables = dict.fromkeys(file.table for file in files)
+    timed = [file.table.settings for file in files if "time" in file.binding]
     return Snapshot(
         source=brief(", ".join(table.origin for table in tables)),
         place=brief(", ".join(table.place for table in tables)),
         asked=brief(", ".join(table.asked for table in tables)),
         fingerprint=_fingerprint(files, pinned),
         content=_content(files, pinned),
-        notes=_notes(files),
         edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, splits),
         node_rows=_rows(files, "nodes"),
         splits=len(splits),
         listing=blobs.put_sections(space, sections),
         written=_written(files),
-        has_times=any("time" in file.binding for file in files),
+        has_times=bool(timed),
+        since=_widest([settings.since for settings in timed], min),
+        until=_widest([settings.until for settings in timed], max),
     )
 
 
@@ -141,9 +144,15 @@ def count_rows(
     return _rows(files, "edges"), _rows(files, "nodes")
 
 
-def read_rows(graph: Graph, settings: InputSettings) -> Iterator[CheckedRows]:
+def has_times(graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog) -> bool:
+    return any("time" in file.binding for file in _inspect(graph, settings, blobs, catalog))
+
+
+def read_rows(
+    graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
+) -> Iterator[CheckedRows]:
     """Read a graph in this process, as a run would, but with no snapshot and no limit on the bad rows."""
-    files = _inspect(graph, settings, blobs=None, catalog=None)
+    files = _inspect(graph, settings, blobs, catalog)
     for ranges in divide([file.metadata.blocks for file in files]):
         for rows in ranges:
             source = files[rows.file].source
@@ -377,9 +386,9 @@ def _content(files: Sequence[_BoundFile], pinned: Sequence[InputFile]) -> str:
     return hashlib.sha256(ascii(sorted(facts)).encode()).hexdigest()
 
 
-def _notes(files: Sequence[_BoundFile]) -> str:
-    notes = sorted({file.metadata.notes for file in files} - {""})
-    return xxhash.xxh3_64_hexdigest(ascii(notes).encode()) if notes else ""
+def _widest(bounds: list[datetime | None], choose: Callable[[list[int]], int]) -> int | None:
+    known = [math.ceil(bound.timestamp()) for bound in bounds if bound]
+    return choose(known) if known and len(known) == len(bounds) else None
 
 
 def _written(files: Sequence[_BoundFile]) -> int:

@@ -24,8 +24,6 @@ class Snapshot(Frozen):
     """A hash of the files' names, sizes and checksums, and of the settings for reading them."""
     content: str = ""
     """A hash of the files' bytes and of which are read as what, whatever the files are called."""
-    notes: str = ""
-    """A hash of what their authors have noted in the files' footers, if anything. It counts as data."""
     place: str = ""
     """The `source` in its one spelling. This and `content` are empty in the records of version 0.3."""
     asked: str = ""
@@ -40,6 +38,9 @@ class Snapshot(Frozen):
     """When its newest file was last modified, in seconds since the epoch, or 0 if that is not known."""
     has_times: bool = False
     """Whether any edges have a time. Those of some files may still have none."""
+    since: int | None = None
+    until: int | None = None
+    """No table keeps an edge with a time before the first, or from the second on. Both count from 1970."""
 
 
 class Excerpt(Frozen):

@@ -45,7 +45,7 @@ def sample_by_type(task: Task, history: History, has_edges: Mask, types: I32) ->
 def sample_of_all(task: Task, history: History, has_edges: Mask) -> Returning:
     """The shard's share of one fair sample of the whole graph, if tonight's vectors are to be turned back."""
     ranks = np.flatnonzero(can_drift(history, has_edges))
-    if task.spec.is_incremental or not task.spec.continues:
+    if not task.spec.is_turned:
         ranks = ranks[:0]
     share = -(-tuning.NODES_TO_TURN_BACK_BY // layout(task.spec).shards)
     return _with_codes(task, history, _evenly(ranks, share))

@@ -2,7 +2,7 @@
 
 runs/ID                        the RunRecord
 current                        the ID of the run that readers get
-succession                     the IDs of the runs that were current in turn, less those rolled back
+succession                     the IDs of the runs that were current in turn, unless rolled back or long gone
 nights/ID                      the RunFacts of the last of those, and of the last full ones, even if erased
 order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
@@ -296,7 +296,11 @@ class Ledger:
 
     def is_rejected(self, run: RunRecord) -> bool:
         """Whether a rollback rejected a run that had the same input as this one."""
-        return any(self.catalog.get(key) for key in _rejected_keys(run.marks()))
+        return bool(self._rejections(run))
+
+    def _rejections(self, run: RunRecord) -> list[str]:
+        """Version 0.4 added a hash of the files' footers to the key of the rows."""
+        return [key for prefix in _rejected_keys(run.marks()) for key in self.catalog.scan(prefix)]
 
     def take_order(self, run_id: str, source: str) -> int:
         """Take the next number from the counter that puts runs in order.
@@ -322,6 +326,10 @@ class Ledger:
     def past(self) -> dict[str, PastRun]:
         """What is remembered of each ID that was ever submitted, apart from its record."""
         return readable_values(self.catalog, past_key(""), PastRun.model_validate_json)
+
+    def submitted(self) -> list[tuple[str, PastRun]]:
+        """The same, and what the records say, each with its ID."""
+        return [*self.past().items(), *((run.id, PastRun.of(run)) for run, _ in self.all_stored())]
 
     def unfinished(self) -> list[Stored]:
         """The runs that have not ended, oldest first. A record that this version cannot read is skipped."""
@@ -422,7 +430,7 @@ class Ledger:
             put[CURRENT] = record.id.encode()
             if (current := self.current()) and current.id != record.id:
                 put[_replaced_key(current)] = b"%f" % _now()
-            delete += _rejected_keys(record.marks())
+            delete += self._rejections(record)
             nights = readable_values(self.catalog, _night_key(""), RunFacts.model_validate_json)
             if record.facts:
                 follows = None if record.concerns else record.builds_on
@@ -448,6 +456,7 @@ class Ledger:
             remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:] + older))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
             listed = {*succession[-SUCCESSION_LENGTH:], *older}
+            listed |= {each for each in succession if each not in listed and self.catalog.get(run_key(each))}
             put[SUCCESSION] = " ".join(each for each in succession if each in listed).encode()
         if record.state != "running":
             delete += [queue_key(record.id), clock_key(record)]
@@ -685,9 +694,12 @@ class Ledger:
         else:
             kept = [each for each in succession if orders.get(each, run.order) < run.order]
         kept.append(run.id)
-        # The succession has dropped the runs that were current long ago, and one commit may not hold them.
+        # The succession has dropped some runs that were current long ago, and one commit may not hold all.
+        left = [each for each in succession if each not in kept]
         newest = max(orders.get(each, 0) for each in kept)
         dropped = {each for each, order in orders.items() if order > newest and each not in succession}
+        dropped.update(left[:-SUCCESSION_LENGTH])
+        left = left[-SUCCESSION_LENGTH:]
         if not self._reject_removed([removed[each] for each in dropped & removed.keys()], run, expect):
             return False
         for stored in (runs[each] for each in dropped & runs.keys()):
@@ -695,7 +707,6 @@ class Ledger:
                 return False
         put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept).encode()}
         put[_rollback_key(current)] = token
-        left = [each for each in succession if each not in kept]
         inputs = [erased[each].marks() for each in left if each in erased]
         for record, revision in (runs[each] for each in left if each in runs):
             rejected = record.changed(rolled_back=True, exit_code=RefusedError.exit_code)

@@ -35,7 +35,7 @@ class RunMetrics(Collector):
     def collect(self) -> Iterator[Metric]:
         run = self._current
         queued = sum(other.state == "running" for other in self._runs)
-        held = sum(other.state == "held" and (run is None or other.order > run.order) for other in self._runs)
+        held = sum(other.awaits_decision and (run is None or other.order > run.order) for other in self._runs)
         yield _gauge("runs_queued", "Runs that are queued or under way.", queued)
         yield _gauge("runs_held", "Held runs that are newer than the current one.", held)
         if run is None or run.facts is None:
@@ -44,6 +44,8 @@ class RunMetrics(Collector):
         yield _gauge("current_run_timestamp_seconds", "When its snapshot began.", run.snapshot_cost.started)
         yield _gauge("current_run_nodes", "Nodes of the current run.", run.facts.nodes)
         yield _gauge("current_run_edges", "Rows of edges of the current run.", run.facts.edges)
+        if run.newest_edge is not None:
+            yield _gauge("current_run_newest_edge_timestamp_seconds", "Its newest edge.", run.newest_edge)
         if run.facts.drift is not None:
             yield _gauge("current_run_drift", "Its drift from the run that it continues.", run.facts.drift)
         if run.facts.holdout is not None:

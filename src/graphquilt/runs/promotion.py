@@ -1,62 +1,205 @@
-"""Decides whether a run that completes becomes current by itself, or is held until someone promotes it."""
+"""Puts runs in order: which one a run continues, and whether it may take the current one's place.
 
-import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+Order is stated. Two runs are compared by their dates if both have one, and by their newest edges if both have
+times. Only if neither tells them apart does `undated` look for other signs.
+"""
+
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from pathlib import Path
-from typing import Final
+from datetime import timedelta
+from typing import Final, NamedTuple
 
-from graphquilt.pipeline.facts import Census, RunFacts
-from graphquilt.runs import checks
-from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord, normalised
-from graphquilt.settings import CheckSettings
+from graphquilt.pipeline.facts import Census
+from graphquilt.runs import checks, undated
+from graphquilt.runs.dates import DAY, HOUR, moment, parse_date
+from graphquilt.runs.ledger import Ledger, Stored
+from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord
 
 _CONCERNS_KEPT: Final = 10
-_SAME_DELIVERY_SECONDS: Final = 3600
-"""Several nights that are copied at once may arrive in any order."""
-_DAY: Final = 86_400
-_LONGEST_LEAP_DAYS: Final = 31
-"""Made-up nights may run ahead of the clock, and so may a log of bookings, but they do so by small steps."""
+_SAME_END: Final = HOUR
+"""A night that is corrected may lose its last few edges."""
+_AROUND_A_DATE: Final = DAY
+"""A date may be meant in any time zone, and may name the day that is read or the day of reading."""
+_AHEAD_OF_THE_CLOCK: Final = 31 * DAY
+"""Made-up nights may run ahead of the clock, and the clock itself may be wrong."""
+_AS_A_BACKFILL: Final = "if it is a backfill, give --backfill"
+
+
+class Start(NamedTuple):
+    """The run that another sets out from."""
+
+    run: Stored
+    is_later: bool = False
+    """If so, it is not continued. The other starts from nothing, and is then turned onto it."""
+
+
+def start_of(ledger: Ledger, run: RunRecord) -> Start | None:
+    """The current run or, if that knows of a later time than this one may, the latest that does not."""
+    if run.terms.fresh:
+        return None
+    current = ledger.pointer().run
+    if current and not run.terms.backfill and not _knows_more(current.record, run):
+        return Start(current)
+    usable = (each for each in ledger.all_stored() if each.record.is_deliverable and not each.record.retired)
+    if earlier := [each for each in usable if not _knows_more(each.record, run)]:
+        return Start(max(earlier, key=lambda each: (each.record.moment or 0, each.record.order)))
+    return current and Start(current, is_later=True)
+
+
+def new_start(ledger: Ledger, run: RunRecord) -> Start | None:
+    """What a queued run will set out from when its turn comes, if that has changed since it was submitted."""
+    start = None if run.restarts else start_of(ledger, run)
+    if start is None or start.run.record.id == run.continues or start.run.record.order > run.order:
+        return None
+    return None if ledger.receipts(run) else start
+
+
+def _knows_more(other: RunRecord, run: RunRecord) -> bool:
+    """Whether the other has seen anything after the end of a run that has yet to read its edges."""
+    until = run.spec.snapshot.until
+    if _has_earlier_date(run, other):
+        return True
+    if until is not None and other.newest_edge is not None:
+        return _most_believed(other.census) >= until
+    end = run.date.end if run.date else until
+    if end is None or other.moment is None:
+        return run.terms.backfill
+    return other.moment > end + (0 if run.terms.backfill else _AROUND_A_DATE)
+
+
+def _most_believed(census: Census | None) -> int:
+    return max(census.end or 0, census.lenient_end or 0) if census else 0
 
 
 def concerns(ledger: Ledger, run: RunRecord, current: RunRecord | None) -> tuple[str, ...]:
     """The reasons why `run` should not replace `current`, as far as they are known yet."""
+    tonight = census(ledger, run)
+    is_compared = not (run.terms.fresh or run.terms.backfill)
+    found = list(_ends_too_late(run, tonight, current if is_compared else None))
     # Someone who watches a run may have read its record just before it became the current one.
-    if current is None or current.id == run.id:
-        return ()
-    found = list(_out_of_order(ledger, run, current))
-    if not run.terms.fresh:
-        tonight, last_night = comparison(ledger, run, current)
-        if remembered := ledger.nights().get(current.id):
-            last_night = replace(last_night, slid=remembered.slid)
-        found += _leap_into_the_future(run, tonight, last_night)
-        found += checks.concerns(tonight, last_night, run.terms.checks, _earlier_nights(ledger, current))
+    if current and current.id != run.id and not run.terms.backfill:
+        found += _begun_too_early(ledger, run, current)
+        if is_compared:
+            found += _out_of_order(ledger, run, tonight, current)
+            found += _content_concerns(ledger, run, current)
     if len(found) > _CONCERNS_KEPT:
         found[_CONCERNS_KEPT:] = [f"and {len(found) - _CONCERNS_KEPT:,} more"]
     return tuple(found)
 
 
 def reason_to_hold(run: RunRecord, current: RunRecord | None, concerns: Sequence[str]) -> str | None:
-    if current and concerns:
-        return f"not made current in place of run {current.id}: {'; '.join(concerns)}"
+    if concerns:
+        in_place = f" in place of run {current.id}" if current else ""
+        return f"not made current{in_place}: {'; '.join(concerns)}"
+    if run.terms.backfill:
+        return "not made current, as --backfill asked" + (f"; it {run.turned}" if run.turned else "")
     return None if run.terms.promote else "not made current, as --no-promote asked"
 
 
-def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks.Figures, checks.Figures]:
-    """The figures of `run` and of `other`, in that order."""
-    unrelated = _why_unrelated(run, other)
-    if unrelated and run.state == "running" and not run.facts and is_to_continue(ledger, run, other):
-        unrelated = None
-    ours = replace(_figures(ledger, run), unrelated=unrelated, shares_lineage=run.shares_lineage_with(other))
-    return ours, _figures(ledger, other)
+def carried_on(run: RunRecord, current: RunRecord | None) -> RecordChanges:
+    """What a complete run takes over from the current one, so that the next needs to look at no other."""
+    if current is None or run.terms.fresh:
+        return {}
+    date = current.date or current.last_date
+    return {"last_date": str(date) if date else None, "silent_since": _silent_since(run.census, current)}
 
 
-def is_to_continue(ledger: Ledger, run: RunRecord, current: RunRecord) -> bool:
-    """Whether a queued run will be made to continue `current` when its turn comes."""
-    if run.terms.fresh or run.restarts or run.continues == current.id or run.order < current.order:
-        return False
-    return not ledger.receipts(run)
+def _ends_too_late(run: RunRecord, tonight: Census | None, current: RunRecord | None) -> Iterator[str]:
+    """Many wrong times look like a log that goes on. Only a date or a clock can tell."""
+    if tonight is None or tonight.end is None or run.spec.settings.as_of:
+        return
+    advice = "leave them out with --window or --until, or give --as-of if their times are right"
+    if run.date:
+        if tonight.end > run.date.end + _AROUND_A_DATE:
+            yield f"its edges go on to {moment(tonight.end)}, after its date of {run.date}: {advice}"
+        return
+    now = run.snapshot_cost.ended
+    if tonight.end > max(now, (current and current.newest_edge) or now) + _AHEAD_OF_THE_CLOCK:
+        advice = advice.replace("--window or ", "")
+        yield f"its edges end {(tonight.end - now) / DAY:,.0f} days in the future: {advice}"
+
+
+def _begun_too_early(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterator[str]:
+    if run.order <= ledger.last_rollback():
+        yield "it was begun before the last rollback"
+    if run.order < current.order:
+        yield f"run {current.id} has a newer snapshot"
+
+
+def _out_of_order(
+    ledger: Ledger, run: RunRecord, tonight: Census | None, current: RunRecord
+) -> Iterator[str]:
+    if reason := _why_earlier(run, tonight, current) or _why_input_is_old(ledger, run, tonight, current):
+        yield reason
+    elif run.stated is not None and (since := _silent_since(tonight, current)) is not None:
+        days = (run.stated - since) / DAY
+        if days > run.terms.checks.max_silent_days:
+            yield (
+                f"its feed seems to have stopped: the date has moved on by {days:,.3g} days, and the newest "
+                f"edge is still of {moment(current.newest_edge or 0)} (max_silent_days allows "
+                f"{run.terms.checks.max_silent_days:g})"
+            )
+
+
+def _has_earlier_date(run: RunRecord, other: RunRecord) -> bool:
+    theirs = other.date or (parse_date(other.last_date) if other.last_date else None)
+    return bool(run.date and theirs and run.date.is_before(theirs))
+
+
+def _why_earlier(run: RunRecord, tonight: Census | None, current: RunRecord) -> str | None:
+    if _has_earlier_date(run, current):
+        return f"its date of {run.date} is before {current.date or current.last_date}: {_AS_A_BACKFILL}"
+    if tonight is None and run.spec.snapshot.has_times:
+        return None
+    newest = tonight.end if tonight else None
+    if tonight and newest is not None and current.newest_edge is not None:
+        # A log that has dwindled may not be believed as far tonight as it was last night.
+        if tonight.first_stray <= current.newest_edge:
+            newest = _most_believed(tonight)
+        if current.newest_edge - newest > _SAME_END:
+            lag = timedelta(seconds=current.newest_edge - newest)
+            return f"its newest edge is older than that of run {current.id}, by {lag}: {_AS_A_BACKFILL}"
+        return None
+    ours = run.date.end if run.date else newest
+    theirs = current.date.first if current.date else current.newest_edge
+    if theirs is None:
+        return None
+    if ours is None:
+        return f"it has neither a date nor times to show that it is later than run {current.id}: give --date"
+    if ours + _AROUND_A_DATE < theirs:
+        return f"it ends at {moment(ours)}, before run {current.id} does: {_AS_A_BACKFILL}"
+    return None
+
+
+def _why_input_is_old(
+    ledger: Ledger, run: RunRecord, tonight: Census | None, current: RunRecord
+) -> str | None:
+    if run.marks() & current.marks():
+        return None
+    if ledger.is_rejected(run):
+        return "a rollback rejected a run of the same input"
+    if run.spec.snapshot.has_times and tonight is None:
+        return None
+    newest = tonight.end if tonight else None
+    if newest is not None and current.newest_edge is not None and newest - current.newest_edge > _SAME_END:
+        return None
+    known = [past for _, past in ledger.submitted()] if run.rows else []
+    if _data_order(run, known) < _data_order(current, known):
+        return f"its input was first submitted before the input of run {current.id}"
+    return None if run.date and current.date else undated.why_earlier(ledger, run, current)
+
+
+def _data_order(run: RunRecord, known: Sequence[PastRun]) -> int:
+    """When its data was first submitted, even if that was in other files."""
+    orders = [past.data_order for past in known if run.rows and run.rows in past.marks()]
+    return min(filter(None, [run.data_order, *orders]))
+
+
+def _silent_since(tonight: Census | None, current: RunRecord) -> int | None:
+    """If tonight brings no newer edge, the time that was stated by the first run to have the newest one."""
+    if tonight is None or tonight.end is None or current.newest_edge is None:
+        return None
+    return (current.silent_since or current.stated) if tonight.end <= current.newest_edge else None
 
 
 def census(ledger: Ledger, run: RunRecord) -> Census | None:
@@ -65,6 +208,28 @@ def census(ledger: Ledger, run: RunRecord) -> Census | None:
         return run.facts.census
     receipts = ledger.receipts(run, CENSUS_STEP)
     return Census.model_validate(receipts[0].result.facts, extra="ignore") if receipts else None
+
+
+def _content_concerns(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterator[str]:
+    tonight, last_night = comparison(ledger, run, current)
+    if remembered := ledger.nights().get(current.id):
+        last_night = replace(last_night, slid=remembered.slid)
+    earlier = _earlier_nights(ledger, current)
+    if run.facts and current.facts and not run.marks() & current.marks():
+        for name, lag in checks.stale_logs(tonight, [*earlier, last_night]):
+            yield f"its newest edge of relation {name!r} is older than that of run {current.id}, by {lag}"
+        for name, lag in checks.stale_tables(tonight, [*earlier, last_night]):
+            yield f"one of its tables of relation {name!r} ends before that of run {current.id}, by {lag}"
+    yield from checks.concerns(tonight, last_night, run.terms.checks, earlier)
+
+
+def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks.Figures, checks.Figures]:
+    """The figures of `run` and of `other`, in that order."""
+    unrelated = _why_unrelated(run, other)
+    if unrelated and run.state == "running" and not run.facts and new_start(ledger, run):
+        unrelated = None
+    ours = replace(_figures(ledger, run), unrelated=unrelated, shares_lineage=run.shares_lineage_with(other))
+    return ours, _figures(ledger, other)
 
 
 def _figures(ledger: Ledger, run: RunRecord) -> checks.Figures:
@@ -80,171 +245,10 @@ def _earlier_nights(ledger: Ledger, current: RunRecord) -> list[checks.Figures]:
 def _why_unrelated(run: RunRecord, other: RunRecord) -> str | None:
     if not run.shares_lineage_with(other):
         return "it does not follow on from that run, so their vectors are unrelated"
+    if run.turned:
+        return f"it {run.turned}"
     if run.builds_on is None:
         return "it could not continue the previous run, so its vectors are unrelated to that run's"
     if run.facts and run.facts.edges and run.facts.drift is None:
         return "its edges have no node in common with the run that it continues"
     return None
-
-
-def _out_of_order(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterator[str]:
-    if run.order <= ledger.last_rollback():
-        yield "it was begun before the last rollback"
-    if run.order < current.order:
-        yield f"run {current.id} has a newer snapshot"
-    elif not run.terms.fresh and (reason := _why_input_is_old(ledger, run, current)):
-        yield reason
-
-
-def _leap_into_the_future(
-    run: RunRecord, tonight: checks.Figures, last_night: checks.Figures
-) -> Iterator[str]:
-    """Many wrong dates look like a log that goes on. Only a clock can tell, and no task may look at one."""
-    ours = tonight.census.end if tonight.census else None
-    theirs = last_night.census.end if last_night.census else None
-    if ours is None or theirs is None or run.spec.settings.as_of:
-        return
-    if ours - max(theirs, run.snapshot_cost.ended) > _LONGEST_LEAP_DAYS * _DAY:
-        days = (ours - run.snapshot_cost.ended) / _DAY
-        yield f"its edges end {days:,.0f} days in the future: if those dates are wrong, give --until"
-
-
-def _why_input_is_old(ledger: Ledger, run: RunRecord, current: RunRecord) -> str | None:
-    if run.marks() & current.marks():
-        return None
-    if ledger.is_rejected(run):
-        return "a rollback rejected a run of the same input"
-    # Whatever was guessed from the current run's ID or path, it has since been taken for the newest.
-    known = [past for _, past in _submitted(ledger)] if run.rows else []
-    if _data_order(run, known) < _data_order(current, known):
-        return f"its input was first submitted before the input of run {current.id}"
-    return _why_edges_are_old(ledger, run, current, has_old_name=run.input_order < current.data_order)
-
-
-def _submitted(ledger: Ledger) -> list[tuple[str, PastRun]]:
-    return [*ledger.past().items(), *((run.id, PastRun.of(run)) for run, _ in ledger.all_stored())]
-
-
-def _data_order(run: RunRecord, known: Sequence[PastRun]) -> int:
-    """When its data was first submitted, even if that was in other files."""
-    orders = [past.data_order for past in known if run.rows and past.rows == run.rows]
-    return min(filter(None, [run.data_order, *orders]))
-
-
-def _why_edges_are_old(
-    ledger: Ledger, run: RunRecord, current: RunRecord, *, has_old_name: bool
-) -> str | None:
-    """Unknown data may be a backfill, or an old night that was corrected in place."""
-    if run.facts is None or current.facts is None:
-        return None
-    tonight = checks.Figures.of(run.facts)
-    last_night = _figures(ledger, current)
-    earlier = _earlier_nights(ledger, current)
-    moves_on = bool(earlier) and checks.moves_on(tonight, last_night, earlier[-1])
-    if lag := checks.lag(tonight, last_night):
-        # It may be the current run whose dates are wrong, and that must not hold the nights after it.
-        if not checks.ends_wrong_dates(tonight, [*earlier, last_night]):
-            return f"its newest edge is older than that of run {current.id}, by {lag}"
-    elif has_old_name and not (moves_on or checks.lag(last_night, tonight)):
-        return f"its ID or its path was first submitted before the input of run {current.id}"
-    elif not checks.lag(last_night, tonight):  # Dates that end together say no more of the order than none.
-        asked = run.spec.snapshot.asked
-        is_in_place = run.place == current.place or bool(asked and asked == current.spec.snapshot.asked)
-        if any(
-            _is_among(tonight, _lines(nights, run.terms.checks), is_in_place=is_in_place)
-            for nights in _with_and_without_refreshes(ledger.nights())
-        ):
-            return f"its edges are those of a night before run {current.id}, unless it corrects that run"
-        if _has_older_files(run, current) and not (moves_on or is_in_place):
-            return f"its files are older than those of run {current.id}"
-    for relation, lag in checks.stale_logs(tonight, [*earlier, last_night]):
-        return f"its newest edge of relation {relation!r} is older than that of run {current.id}, by {lag}"
-    for relation, lag in checks.stale_tables(tonight, [*earlier, last_night]):
-        return f"one of its tables of relation {relation!r} ends before that of run {current.id}, by {lag}"
-    return None
-
-
-def _has_older_files(run: RunRecord, current: RunRecord) -> bool:
-    """Files that were dated after their own snapshot had a wrong clock."""
-    theirs = current.spec.snapshot.written
-    is_believed = theirs <= current.snapshot_cost.ended + _SAME_DELIVERY_SECONDS
-    return is_believed and 0 < run.spec.snapshot.written < theirs - _SAME_DELIVERY_SECONDS
-
-
-def _is_among(tonight: checks.Figures, lines: list[list[checks.Figures]], *, is_in_place: bool) -> bool:
-    *earlier_lines, line = lines
-    is_same_night = tonight.has_dates and checks.are_told_apart_by_dates(line)
-    is_older = any(checks.is_backfill(tonight, each, may_correct=False) for each in earlier_lines)
-    return is_older or checks.is_backfill(tonight, line, may_correct=is_in_place or is_same_night)
-
-
-def _with_and_without_refreshes(runs: Mapping[str, RunFacts]) -> Iterator[Mapping[str, RunFacts]]:
-    """Refreshes are soon forgotten, and change too little to show what is usual from night to night."""
-    yield runs
-    if refreshes := [run_id for run_id, facts in runs.items() if facts.is_refresh]:
-        # A refresh that does not follow on from a night may have gone back in time, so it stays in the line.
-        yield {
-            run_id: facts.model_copy(update={"follows": facts.follows_night or facts.follows})
-            for run_id, facts in runs.items()
-            if run_id not in refreshes or not facts.follows_night
-        }
-
-
-def _lines(nights: Mapping[str, RunFacts], limits: CheckSettings) -> list[list[checks.Figures]]:
-    """The nights that are known to have led to the current one, oldest first, parted before each odd one.
-
-    A fresh or promoted night may have gone back in time. So those before it count only if its edges move on.
-    """
-    lines: list[list[checks.Figures]] = [[]]
-    seen: list[checks.Figures] = []
-    last_id = None
-    for run_id, facts in nights.items():
-        night = checks.Figures.of(facts)
-        if facts.follows != last_id:
-            if len(seen) < 2 or not checks.moves_on(night, seen[-1], seen[-2]):
-                lines = [[]]
-            elif checks.concerns(night, seen[-1], limits):
-                lines.append([])
-        lines[-1].append(night)
-        seen.append(night)
-        last_id = run_id
-    return lines
-
-
-def first_submitted(ledger: Ledger, new: RunRecord) -> RecordChanges:
-    """The orders of the earliest submissions that had this input, this ID or this source.
-
-    Old data must not pass for new because it is submitted under another ID, or again after a correction.
-    """
-    earlier = _submitted(ledger)
-    marks = new.marks()
-    same_data = [past for _, past in earlier if marks & past.marks()]
-    same = same_data + [past for past_id, past in earlier if past_id == new.id]
-    spellings = _spellings(new)
-    same_source = [past for _, past in earlier if past.source in spellings]
-    current = ledger.current()
-    # A path such as /data/latest gets new data every night, so it says nothing about the data's age.
-    is_reused = len({past.content or past.fingerprint for past in same_source if past.published}) > 1
-    if not is_reused and not (current and _has_same_path(new, current)):
-        same += same_source
-
-    def earliest(orders: Iterable[int]) -> int | None:
-        return min((order for order in orders if order < new.order), default=None)
-
-    return {
-        "first_submitted": earliest(past.input_order for past in same),
-        "data_first_submitted": earliest(past.data_order or past.input_order for past in same_data),
-    }
-
-
-def _has_same_path(new: RunRecord, current: RunRecord) -> bool:
-    """A relative path that is typed alike may be another, unless it is a link that has been moved."""
-    typed = os.path.normpath(Path(new.spec.snapshot.source).absolute())
-    if current.spec.snapshot.place and normalised(typed) == new.place:
-        return new.place == current.place
-    return bool(_spellings(new) & _spellings(current))
-
-
-def _spellings(run: RunRecord) -> set[str]:
-    """Its source as it was typed counts too, since that may be a link that is moved every night."""
-    return {run.place, normalised(run.spec.snapshot.source)}

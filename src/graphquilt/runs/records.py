@@ -14,7 +14,8 @@ from pydantic import Field, ValidationError
 
 from graphquilt.dataflow.tasks import Result, RunSpec, Stage
 from graphquilt.errors import brief
-from graphquilt.pipeline.facts import RunFacts
+from graphquilt.pipeline.facts import Census, RunFacts
+from graphquilt.runs.dates import Date, date_of_id, parse_date
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -23,6 +24,7 @@ State: TypeAlias = Literal["running", "published", "held", "refused", "failed", 
 CENSUS_STEP: Final = "census"
 """The step that counts the graph. It has one task, whose facts are a `Census`."""
 SPACE_PREFIX: Final = "run-"
+_CHECKSUM_DIGITS: Final = 16
 
 
 class TaskId(NamedTuple):
@@ -90,11 +92,18 @@ class HistoryEntry(NamedTuple):
 
 
 class RunOptions(Frozen):
-    """The options that a run was submitted with, beyond its `RunSpec`. None of them affects the vectors."""
+    """The options that a run was submitted with, beyond its `RunSpec`, which alone decides the vectors."""
 
     fresh: bool = False
     """Whether the run neither continues the current one nor is compared with it."""
     promote: bool = True
+    date: str | None = None
+    """As `--date` gave it."""
+    window: int | None = None
+    """In seconds."""
+    backfill: bool = False
+    until: int | None = None
+    """The end that those two put to its edges."""
     deadline: float | None = None
     """The seconds that it may take, from when it was submitted or resumed."""
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
@@ -141,7 +150,8 @@ class PastRun(Frozen):
         )
 
     def marks(self) -> set[str]:
-        return {self.fingerprint, self.content, self.rows} - {""}
+        """Version 0.4 added a hash of the files' footers to that of the rows."""
+        return {self.fingerprint, self.content, self.rows[:_CHECKSUM_DIGITS]} - {""}
 
 
 class RunOutline(Frozen):
@@ -192,6 +202,10 @@ class RunRecord(Frozen):
     reason: str | None = None
     compared_with: str | None = None
     """The ID of the run that was current when it completed."""
+    last_date: str | None = None
+    """The date of that run, or of the last before it that had one."""
+    silent_since: int | None = None
+    """If it brought no newer edge than that run, the time `stated` by the first to have the newest one."""
     concerns: tuple[str, ...] = ()
     """Why it was not made current when it completed. They stay if it is promoted."""
     exit_code: int = 0
@@ -217,6 +231,49 @@ class RunRecord(Frozen):
         return self.state == "published" and not self.rolled_back
 
     @property
+    def is_deliverable(self) -> bool:
+        """Whether its own export is due: it is accepted, or it is a backfill that raised no concern."""
+        return self.is_accepted or (self.state == "held" and self.terms.backfill and not self.concerns)
+
+    @property
+    def awaits_decision(self) -> bool:
+        return self.state == "held" and not self.is_deliverable
+
+    @property
+    def date(self) -> Date | None:
+        """The date that was stated, by `--date` or by its ID."""
+        return parse_date(self.terms.date) if self.terms.date else date_of_id(self.id)
+
+    @property
+    def census(self) -> Census | None:
+        return self.facts.census if self.facts else None
+
+    @property
+    def newest_edge(self) -> int | None:
+        """The time of its latest edge that is believed, once it is complete."""
+        return self.census.end if self.census else None
+
+    @property
+    def moment(self) -> int | None:
+        """The time that it stands for."""
+        return self.date.end if self.date else self.newest_edge
+
+    @property
+    def stated(self) -> int | None:
+        """The time that it was asked to reach: by its date, or else by `until` or `as_of`."""
+        if self.date:
+            return self.date.end
+        as_of = self.spec.settings.as_of
+        return self.spec.snapshot.until or (int(as_of.timestamp()) if as_of else None)
+
+    @property
+    def turned(self) -> str | None:
+        """Completes "it ...", if every kept run was too late to be continued."""
+        if not (self.spec.turned and self.spec.previous):
+            return None
+        return f"started fresh, so as to know nothing after its end, and was turned onto run {self.continues}"
+
+    @property
     def is_resumable(self) -> bool:
         return self.state in ("running", "failed")
 
@@ -235,8 +292,7 @@ class RunRecord(Frozen):
     @property
     def rows(self) -> str:
         """A hash of its input that no format or order changes. It is empty until the run is complete."""
-        checksum = self.facts.census.checksum if self.facts and self.facts.census else ""
-        return checksum and checksum + self.spec.snapshot.notes
+        return self.census.checksum if self.census else ""
 
     def marks(self) -> set[str]:
         """Hashes of its input. Two runs with one in common have the same data. Older ones have only one."""
@@ -308,6 +364,8 @@ class RecordChanges(TypedDict, total=False):
     state: State
     reason: str | None
     compared_with: str | None
+    last_date: str | None
+    silent_since: int | None
     concerns: tuple[str, ...]
     exit_code: int
     bad_input: bool

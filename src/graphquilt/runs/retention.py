@@ -208,11 +208,21 @@ def _spared(ledger: Ledger, runs: Sequence[RunRecord], current: Stored | None, k
     groups = (
         [run.id for run in runs],
         [run.id for run in runs if run.state == "published"],
-        [run.id for run in runs if run.state == "held" and run.order > current_order],
+        [run.id for run in runs if run.awaits_decision and run.order > current_order],
         [run.id for run in runs if run.state == "published" or run.id in half_done],
         ledger.succession(),  # The current run, and those to which a plain rollback would go.
     )
-    return {run_id for group in groups for run_id in group[-keep:]}
+    return {run_id for group in groups for run_id in group[-keep:]} | _backfills(ledger, runs, keep)
+
+
+def _backfills(ledger: Ledger, runs: Sequence[RunRecord], keep: int) -> set[str]:
+    """The last `keep`, and any number that are not exported yet, until `keep` later runs are published."""
+    published = [run.order for run in runs if run.state == "published"]
+    oldest = published[-keep] if len(published) >= keep else 0
+    recent = [run for run in runs if run.state == "held" and run.is_deliverable and run.order > oldest]
+    exports = Exports(ledger).all() if recent else []
+    exported = {export.space for export in exports if export.state == "complete"}
+    return {run.id for run in recent if run in recent[-keep:] or run.space not in exported}
 
 
 def _is_wanted(record: RunRecord, needed: set[str], runs: Sequence[Stored]) -> bool:

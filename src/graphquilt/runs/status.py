@@ -8,6 +8,7 @@ from graphquilt.dataflow.tasks import PARTITION_STEP, Stage
 from graphquilt.errors import UsageError
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, StitchFacts
 from graphquilt.runs import promotion
+from graphquilt.runs.dates import moment
 from graphquilt.runs.exporting.records import Exports, ExportStatus
 from graphquilt.runs.ledger import LEADER, Ledger, progress_key
 from graphquilt.runs.records import Progress, Receipt, RunRecord, State, StepProgress
@@ -49,6 +50,10 @@ class RunStatus(Frozen):
     """Why it was not made current, what it is waiting for, or why it was started again."""
     current: bool
     rolled_back: bool
+    date: str | None
+    """The date that was stated, by `--date` or by the run's ID."""
+    newest_edge: str | None
+    backfill: bool
     concerns: tuple[str, ...]
     """The reasons to hold it: those found when it completed or, while it runs, those known so far."""
     census: Census | None
@@ -98,6 +103,9 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         reason=reason,
         current=current is not None and current.id == run.id,
         rolled_back=run.rolled_back,
+        date=str(run.date) if run.date else None,
+        newest_edge=None if run.newest_edge is None else str(moment(run.newest_edge)),
+        backfill=run.terms.backfill,
         concerns=concerns(ledger, run),
         census=promotion.census(ledger, run),
         deadline=run.terms.deadline,

@@ -23,13 +23,15 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
 from graphquilt.inputs.tables import Graph, canonical, name_of
 from graphquilt.published.export.options import ExportOptions
-from graphquilt.runs import promotion
+from graphquilt.runs import promotion, undated
+from graphquilt.runs.dates import Date, date_of_id
 from graphquilt.runs.exporting.records import ExportRecord, require_relation
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, past_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import SPACE_PREFIX, PastRun, RecordChanges, RunOptions, RunRecord, Stopwatch
 from graphquilt.runs.retention import make_room
+from graphquilt.runs.windows import Input, bounded, find_end
 from graphquilt.settings import CheckSettings, RunSettings
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import ABSENT, Lease
@@ -68,6 +70,10 @@ class Submission:
     # nights. See journal/every-node-every-night.md.
     incremental: bool = False
     promote: bool = True
+    date: Date | None = None
+    window: int | None = None
+    """In seconds."""
+    backfill: bool = False
     deadline: float | None = None
     export: ExportOptions | None = None
 
@@ -248,7 +254,8 @@ class Submitter:
         self._refuse_spent_id(request.run_id)
         self._ledger.holds.note_begun(space)
         make_room(self._ledger, self._blobs)
-        snapshot = self._snapshot(request.source, space)
+        terms = self._terms(request)
+        snapshot = self._snapshot(self._input(request, terms), space)
         continuation: Continuation = "incremental" if request.incremental else "full"
         spec = RunSpec(snapshot=snapshot, settings=settings, continuation=continuation)
         pipeline = load_pipeline()
@@ -260,18 +267,30 @@ class Submitter:
             code_version=str(pipeline.CODE_VERSION),
             partitions=pipeline.layout(spec).partitions,
             snapshot_cost=self._stopwatch.cost(),
-            terms=RunOptions(
-                fresh=request.fresh,
-                promote=request.promote,
-                deadline=request.deadline,
-                checks=self._config.checks,
-                flags=tuple(request.overrides),
-            ),
+            terms=terms,
         )
 
-    def _snapshot(self, source: Graph, space: str) -> Snapshot:
+    def _terms(self, request: Submission) -> RunOptions:
+        terms = RunOptions(
+            fresh=request.fresh,
+            promote=request.promote and not request.backfill,
+            date=str(request.date) if request.date else None,
+            window=request.window,
+            backfill=request.backfill,
+            deadline=request.deadline,
+            checks=self._config.checks,
+            flags=tuple(request.overrides),
+        )
+        date = request.date or date_of_id(request.run_id)
+        until = find_end(self._input(request, terms), terms, date, self._blobs, self._ledger.catalog)
+        return terms.model_copy(update={"until": until})
+
+    def _input(self, request: Submission, terms: RunOptions) -> Input:
+        return bounded(Input(request.source, self._config.input), terms)
+
+    def _snapshot(self, source: Input, space: str) -> Snapshot:
         """This may take hours, in which stores may be replaced. So the copies are counted at the end."""
-        snapshot = take_snapshot(source, self._blobs, space, self._config.input, self._ledger.catalog)
+        snapshot = take_snapshot(source.graph, self._blobs, space, source.settings, self._ledger.catalog)
         try:
             lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])
         except BlobLostError:
@@ -281,7 +300,7 @@ class Submitter:
         return snapshot
 
     def _queue(self, draft: RunRecord, hold: Lease, request: Submission) -> RunRecord:
-        """Record the run, as one that continues the current one. Returns whichever run then has its ID."""
+        """Record the run, with the one that it sets out from. Returns whichever run then has its ID."""
         while not (stored := self._ledger.stored(draft.id)):
             if (entry := self._ledger.catalog.get(hold_key(draft.space, hold))) is None:
                 raise _SnapshotLostError
@@ -290,9 +309,9 @@ class Submitter:
                 past_key(draft.id): self._refuse_spent_id(draft.id),
             }
             changes = RecordChanges()
-            if not draft.terms.fresh and (current := self._ledger.pointer().run):
-                expect[run_key(current.record.id)] = current.revision
-                changes = continuing(draft, current.record)
+            if start := promotion.start_of(self._ledger, draft):
+                expect[run_key(start.run.record.id)] = start.run.revision
+                changes = continuing(draft, start)
             put = {clock_key(draft): b"%f" % self._stopwatch.cost().seconds}
             if is_stored(draft.spec.snapshot.source):
                 expect |= self._graph_of(draft)
@@ -301,7 +320,7 @@ class Submitter:
                 Stored(draft.changed(**changes), ABSENT),
                 expect=expect,
                 also_put=put | _export_entry(draft, request),
-                **promotion.first_submitted(self._ledger, draft),
+                **undated.first_submitted(self._ledger, draft),
             )
         return stored.record
 
@@ -320,7 +339,9 @@ class Submitter:
     def _rejoin(self, request: Submission, settings: RunSettings) -> RunRecord:
         record = self._ledger.run(request.run_id)
         _check_settings(request, settings, self._config.run.model_fields_set, record)
-        found = fingerprint(request.source, self._config.input, self._blobs, self._ledger.catalog)
+        _check_dates(request, record)
+        source = self._input(request, record.terms)
+        found = fingerprint(*source, self._blobs, self._ledger.catalog)
         if found != record.spec.snapshot.fingerprint:
             raise UsageError(
                 f"{name_of(request.source)} has changed since run {record.id} began: use a new run ID"
@@ -329,7 +350,7 @@ class Submitter:
             require_relation(request.export, census.edges)  # A driver that is under way does not ask again.
         self._ledger.note_old_rollback(request.run_id)
         while (stored := self._ledger.find(request.run_id)).record.is_resumable:
-            stored = stored._replace(record=self._with_whole_snapshot(stored.record, request.source))
+            stored = stored._replace(record=self._with_whole_snapshot(stored.record, source))
             stored = stored._replace(record=_with_low_memory(stored.record, settings))
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = _amended(stored.record.terms, request, self._config.checks)
@@ -337,7 +358,7 @@ class Submitter:
                 return self._ledger.run(request.run_id)
         return stored.record
 
-    def _with_whole_snapshot(self, record: RunRecord, source: Graph) -> RunRecord:
+    def _with_whole_snapshot(self, record: RunRecord, source: Input) -> RunRecord:
         """If the snapshot is lost or was given up, take it again from the unchanged input."""
         old = record.spec.snapshot
         if not record.made_room:
@@ -360,9 +381,12 @@ class Submitter:
         return record.changed(spec=record.spec.model_copy(update={"snapshot": snapshot}))
 
 
-def continuing(run: RunRecord, previous: RunRecord) -> RecordChanges:
-    """The fields to change in a run's record, so that it continues this one."""
-    spec = run.spec.model_copy(update={"previous": previous.manifest})
+def continuing(run: RunRecord, start: promotion.Start) -> RecordChanges:
+    """The fields to change in a run's record, so that it sets out from there."""
+    previous = start.run.record
+    asked = "full" if run.spec.turned else run.spec.continuation
+    how = {"continuation": "none" if start.is_later else asked, "turned": start.is_later}
+    spec = run.spec.model_copy(update={"previous": previous.manifest, **how})
     return {
         "spec": spec,
         "partitions": load_pipeline().layout(spec).partitions,
@@ -391,8 +415,25 @@ def _export_entry(run: RunRecord, request: Submission) -> dict[str, bytes]:
 
 def _amended(terms: RunOptions, request: Submission, checks: CheckSettings) -> RunOptions:
     """Whoever repeats a run's ID may give it another deadline or other limits, or ask for it to be held."""
-    changes = {"promote": terms.promote and request.promote, "deadline": request.deadline or terms.deadline}
-    return terms.model_copy(update={**changes, "checks": checks})
+    changes = {
+        "promote": terms.promote and request.promote and not request.backfill,
+        "backfill": terms.backfill or request.backfill,
+        "deadline": request.deadline or terms.deadline,
+        "checks": checks,
+    }
+    return terms.model_copy(update=changes)
+
+
+def _check_dates(request: Submission, record: RunRecord) -> None:
+    """A night that failed may be finished as a backfill, if it has been kept from all that is later."""
+    if request.date and request.date != record.date:
+        raise UsageError(f"run {record.id} has the date {record.date}, not {request.date}: use a new run ID")
+    if request.window and request.window != record.terms.window:
+        raise UsageError(f"run {record.id} has another window: use a new run ID")
+    if request.backfill and not record.terms.backfill and record.is_resumable:
+        snapshot = record.spec.snapshot
+        if not record.date or (snapshot.has_times and (snapshot.until or math.inf) > record.date.end):
+            raise UsageError(f"run {record.id} was not begun as a backfill: use a new run ID")
 
 
 def _check_settings(request: Submission, settings: RunSettings, in_file: set[str], record: RunRecord) -> None:

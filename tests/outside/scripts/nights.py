@@ -121,6 +121,7 @@ class Story:
         self.log("export", run=run, delivered=(self.folder / "delivered/_SUCCESS").exists())
         for path in self.rng.sample([bad, self.folder / "latest", shutil.copytree(bad, self.folder / "copy")], 3):
             self.run(path, "rejected")
+        self.run(self.write("stamped", self.edges(1).replace_schema_metadata({"job": "2"})), "rejected")
         self.run(self.write("wednesday", self.edges(2)), "new")
 
     def do_wrecks(self):

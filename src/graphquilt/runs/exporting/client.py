@@ -57,7 +57,7 @@ class ExportClient:
             return self._request(run, options, with_run=True)
         earlier = patiently(lambda: self._exports.own(run))
         if earlier is None or (
-            earlier.state == "complete" and not (run.is_accepted and _has_changed(earlier))
+            earlier.state == "complete" and not (run.is_deliverable and _has_changed(earlier))
         ):
             return earlier
         return self._request(run, earlier.options, with_run=True)

@@ -70,7 +70,7 @@ class ExportRecord(ExportStatus):
         return f"{_PREFIX}{self.space}/{'run' if self.with_run else hashed}"
 
     def is_due(self, run: RunRecord) -> bool:
-        return run.is_accepted or not self.with_run
+        return run.is_deliverable or not self.with_run
 
     def status(self, run: RunRecord) -> ExportStatus:
         """The record is not changed when its run ends unpublished, since that run may yet be published."""

@@ -1,0 +1,68 @@
+"""The date that a run stands for, and the edges that it keeps. Times are seconds since the epoch."""
+
+import re
+from datetime import UTC, datetime, timedelta
+from typing import Final, NamedTuple
+
+from graphquilt.errors import UsageError
+from graphquilt.settings import as_moment
+
+HOUR: Final = 3600
+DAY: Final = 24 * HOUR
+_UNITS: Final = {"m": 60, "h": HOUR, "d": DAY, "w": 7 * DAY}
+_LONGEST_WINDOW: Final = 1000 * 365 * DAY
+
+
+class Date(NamedTuple):
+    """A whole day, or a moment. Two that overlap, such as a day and one of its hours, are in no order."""
+
+    first: int
+    end: int
+    """The edges before this time belong to it."""
+
+    def is_before(self, other: "Date") -> bool:
+        return self.end <= other.first and self != other
+
+    def __str__(self) -> str:
+        moment = as_datetime(self.first)
+        return f"{moment:%Y-%m-%d}" if self.end > self.first else f"{moment:%Y-%m-%dT%H:%M:%SZ}"
+
+
+def moment(seconds: int) -> Date:
+    return Date(seconds, seconds)
+
+
+def as_datetime(seconds: int) -> datetime:
+    return datetime.fromtimestamp(seconds, UTC)
+
+
+def parse_date(given: object) -> Date:
+    """`given` is text, a date or a datetime."""
+    try:
+        first = int(as_moment(given).timestamp())
+        is_a_day = len(str(given)) <= len("2027-01-05")
+        date = Date(first, first + DAY * is_a_day)
+        as_datetime(date.end)
+    except (ValueError, OverflowError) as error:
+        raise UsageError(f"date: {error}") from error
+    return date
+
+
+def date_of_id(run_id: str) -> Date | None:
+    """A counter may have eight digits too, so only these two centuries count."""
+    try:
+        return parse_date(run_id) if run_id.startswith(("19", "20")) else None
+    except UsageError:
+        return None
+
+
+def parse_window(given: object) -> int:
+    """`given` is text or a timedelta."""
+    seconds = 0
+    if isinstance(given, timedelta):
+        seconds = round(given.total_seconds())
+    elif match := re.fullmatch(r"(\d{1,9}(?:\.\d+)?) ?([mhdw])", str(given)):
+        seconds = round(float(match[1]) * _UNITS[match[2]])
+    if not 0 < seconds <= _LONGEST_WINDOW:
+        raise UsageError(f"window: expected a duration such as 36h, 90d or 4w, found {given!r}")
+    return seconds

@@ -1,0 +1,60 @@
+"""Applies a run's `--window` and `--backfill` to its input, as bounds on the times of its edges."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+from graphquilt.inputs.snapshot import has_times, read_rows
+from graphquilt.inputs.tables import Graph, tables_of
+from graphquilt.runs.dates import Date, as_datetime
+from graphquilt.runs.records import RunOptions
+from graphquilt.settings import InputSettings
+from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.catalog import Catalog
+
+
+class Input(NamedTuple):
+    graph: Graph
+    settings: InputSettings
+
+
+def find_end(
+    given: Input, terms: RunOptions, date: Date | None, blobs: Blobs, catalog: Catalog
+) -> int | None:
+    """The time before which the run keeps its edges, if its terms set one.
+
+    A window needs times, and the snapshot says so. A backfill may have none.
+    """
+    if not (terms.window or (terms.backfill and has_times(*given, blobs, catalog))):
+        return None
+    if date:
+        return date.end
+    if given.settings.until:
+        return int(given.settings.until.timestamp())
+    return _newest_edge(given, blobs, catalog) + 1
+
+
+def _newest_edge(given: Input, blobs: Blobs, catalog: Catalog) -> int:
+    """This reads the whole input, in this process. It is 0 if no edge has a time."""
+    import numpy as np
+
+    from graphquilt.pipeline.index.stray_times import Marks, end_of_log  # It loads the compiler.
+
+    columns = (rows.columns for rows in read_rows(*given, blobs, catalog))
+    marks = [Marks.of(np.asarray(each["time"]).astype(np.int64)) for each in columns if "time" in each]
+    return end_of_log(marks).time if any(each.times for each in marks) else 0
+
+
+def bounded(given: Input, terms: RunOptions) -> Input:
+    """No table reaches beyond the run's end. One with a `since` of its own is not cut to the window."""
+    if terms.until is None:
+        return given
+    graph, settings = given
+    until = as_datetime(terms.until)
+    bounds = {"until": min(until, settings.until or until)}
+    if terms.window:
+        since = as_datetime(terms.until - terms.window)
+        bounds["since"] = max(since, settings.since or since)
+    tables = tables_of(graph, settings)
+    if any(table.until for table, _ in tables):
+        graph = [replace(table, until=min(until, own.until or until)) for table, own in tables]
+    return Input(graph, settings.model_copy(update=bounds))
