@@ -11,7 +11,7 @@ Airflow variables:
     graphquilt_command      /opt/graphquilt/bin/graphquilt; without it, the command is found on the PATH
 
 A night that is made after a later one is a backfill: it is exported, and readers keep the current run.
-`airflow backfill create` also makes nights again that have been exported, in folders such as 2027-01-05-backfill.
+`airflow backfill create` makes any nights again, in folders such as 2027-01-05-backfill.
 """
 
 import json
@@ -51,12 +51,13 @@ def run_and_export() -> str:
     home = f"--home={Variable.get('graphquilt_home')}"
     graphs = Variable.get("graphquilt_graphs").rstrip("/")
     window = Variable.get("graphquilt_window", default=None)
+    # A lake is read up to midnight, since today's rows are still arriving.
+    lake = [graphs, f"--date={night}T00:00", f"--window={window}"]
     command = [
         graphquilt,
         "run",
-        *([graphs, f"--window={window}"] if window else [f"{graphs}/{night}"]),
+        *(lake if window else [f"{graphs}/{night}", f"--date={night}"]),
         home,
-        f"--date={night}",
         f"--run-id={run_id}",  # Every try has the same ID, so it resumes the run and then the export.
         f"--export={export}",
     ]

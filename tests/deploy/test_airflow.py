@@ -65,4 +65,8 @@ def test_a_crash_is_retried_and_resumes_but_a_held_or_missing_night_is_not(tmp_p
 
     assert airflow.night("2027-01-03") == (False, [3])
     assert airflow.night("2027-01-04") == (False, [2])
+
+    cli.call("synth", airflow.graphs / "2027-01-01", "--edges", 10_000)
+    assert airflow.night("2027-01-01") == (True, [0])
+    assert (airflow.exports / "2027-01-01/_SUCCESS").exists()
     assert cli.current() == "2027-01-02"

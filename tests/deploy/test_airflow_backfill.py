@@ -6,9 +6,13 @@ from datetime import datetime
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 
-from tests.runs.commands import Commands, toy_environment
+from support.shapes import edge_table
+from tests.runs.commands import Commands
 
 DAG = Path(__file__).parents[2] / "deploy/airflow/graphquilt_nightly.py"
 
@@ -17,30 +21,61 @@ class AirflowFailError(Exception):
     pass
 
 
-def test_a_night_that_is_backfilled_does_not_replace_a_later_one(tmp_path, monkeypatch):
+@pytest.fixture
+def airflow(tmp_path, monkeypatch):
+    """Its `night` runs the task, and returns the place of the export."""
     cli = Commands(tmp_path)
     (command := tmp_path / "graphquilt").write_text(f'#!/bin/sh\n{sys.executable} -m graphquilt "$@"\n')
     command.chmod(0o755)
     variables = {"graphquilt_command": str(command), "graphquilt_home": cli.home.location}
-    variables |= {"graphquilt_graphs": f"{tmp_path}/", "graphquilt_exports": f"{tmp_path}/exports/"}
+    variables |= {"graphquilt_graphs": f"{tmp_path}/graphs/", "graphquilt_exports": f"{tmp_path}/exports/"}
+    context = {}
     sdk = SimpleNamespace(
         Variable=SimpleNamespace(get=lambda name, default=None: variables.get(name, default)),
         dag=lambda **_: lambda _: lambda: None,
         task=lambda **_: lambda function: function,
-        get_current_context=lambda: {"logical_date": datetime.fromisoformat("2027-01-01")},
+        get_current_context=lambda: context,
     )
     monkeypatch.setitem(sys.modules, "airflow.sdk", sdk)
     exceptions = SimpleNamespace(AirflowFailException=AirflowFailError)
     monkeypatch.setitem(sys.modules, "airflow.sdk.exceptions", exceptions)
-    for name, value in toy_environment().items():
-        monkeypatch.setenv(name, value)
-    dag = runpy.run_path(str(DAG))
-    (tmp_path / "2027-01-01").mkdir()
-    (tmp_path / "2027-01-01/edges.csv").write_text("src,dst\n1,2\n")
+    task = runpy.run_path(str(DAG))["run_and_export"]
 
-    cli.run("2027-01-06")
-    with pytest.raises(AirflowFailError, match="this one is older"):
-        dag["run_and_export"]()
-    assert cli.current() == "2027-01-06"
-    dag["refuse_old_night"](str(command), f"--home={cli.home.location}", "2027-01-07")
-    dag["refuse_old_night"](str(command), f"--home={tmp_path}/new", "2027-01-01")
+    def night(day, run_type="scheduled"):
+        context.update(logical_date=datetime(2026, 1, day, 1), dag_run=SimpleNamespace(run_type=run_type))
+        return Path(task())
+
+    return SimpleNamespace(cli=cli, variables=variables, night=night)
+
+
+def shoppers(export):
+    assert (export / "_SUCCESS").exists()
+    table = pq.read_table(export)
+    return sorted(table["id"].filter(pc.equal(table["type"], "shopper")).to_pylist())
+
+
+def write(folder, days, **columns):
+    """One shopper for each day, whose id it is."""
+    folder.mkdir(parents=True)
+    edges = edge_table(days, [100] * len(days), src_type="shopper", dst_type="product", **columns)
+    pq.write_table(edges, folder / "0.parquet")
+
+
+def test_a_night_that_is_backfilled_does_not_replace_a_later_one(airflow, tmp_path):
+    for day in (6, 1):
+        write(tmp_path / f"graphs/2026-01-0{day}", [day])
+        assert shoppers(airflow.night(day)) == [day]
+    assert airflow.cli.current() == "2026-01-06"
+    assert airflow.cli.status("2026-01-01")["backfill"]
+    with pytest.raises(AirflowFailError, match="The input or a setting is wrong"):
+        airflow.night(7)
+
+
+def test_a_lake_is_read_up_to_the_night_and_a_night_may_be_made_again(airflow, tmp_path):
+    days = np.arange(1, 10)
+    write(tmp_path / "graphs", days, time=np.datetime64("2025-12-31") + days)
+    airflow.variables["graphquilt_window"] = "3d"
+    assert shoppers(airflow.night(8)) == [5, 6, 7]
+    again = airflow.night(8, "backfill")
+    assert (again.name, shoppers(again)) == ("2026-01-08-backfill", [5, 6, 7])
+    assert airflow.cli.current() == "2026-01-08"
