@@ -73,7 +73,7 @@ def shop(tmp_path_factory):
     shoppers = random.integers(2_000, size=40_000)
     # Each shopper keeps to one of 20 aisles, in which a few products sell far more than the rest.
     products = shoppers % 20 * 100 + (100 * random.random(len(shoppers)) ** 3).astype(int)
-    days = np.datetime64("2027-01-01") + random.integers(300, size=len(shoppers))
+    days = np.datetime64("2026-01-01") + random.integers(300, size=len(shoppers))
     orders = pa.table({"src": shoppers, "dst": products, "time": days})
     table = graphquilt.Table(orders, src_type="shopper", dst_type="product", relation="bought")
     with graphquilt.embed(table, home=folder / "home", partitions=1) as run:

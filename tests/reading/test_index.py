@@ -22,7 +22,7 @@ def home(tmp_path_factory):
     edges = pd.DataFrame({"src_type": "shopper", "src": shoppers, "dst_type": "product"})
     edges["dst"] = [f"p{product}" for product in products]
     edges["relation"] = rng.choice(["bought", "viewed"], EDGES)
-    edges["time"] = pd.Timestamp("2027-01-01") + pd.to_timedelta(rng.integers(60, size=EDGES), "D")
+    edges["time"] = pd.Timestamp("2026-01-01") + pd.to_timedelta(rng.integers(60, size=EDGES), "D")
     home = tmp_path_factory.mktemp("home")
     graphquilt.embed(edges, home=home, partitions=4, workers=2, progress=False).close()
     return home
