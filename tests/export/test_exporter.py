@@ -8,11 +8,13 @@ from functools import partial
 from unittest.mock import Mock
 
 import pytest
+from obstore.exceptions import GenericError
+from obstore.store import S3Store
 
 import graphquilt
 from graphquilt.cli.runs import rollback
 from graphquilt.driver import chores
-from graphquilt.errors import RefusedError, UnavailableError, UsageError
+from graphquilt.errors import GraphquiltError, RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.published.export import places, tasks
 from graphquilt.published.export.options import ExportOptions
@@ -426,18 +428,100 @@ def test_a_rollback_does_not_fail_an_export_that_was_asked_for_by_hand(fleet, pl
     assert exported_run(place) == "tue"
 
 
-def test_a_rollback_says_so_if_it_cannot_reach_the_place(fleet, tmp_path, capsys):
+def test_a_rollback_that_comes_before_the_delivery_need_not_reach_the_place(fleet, tmp_path, capsys):
+    def before(task):
+        if task.action == "draft":
+            with out_of_reach(tmp_path / "place"):
+                rollback(Home(fleet.home), "mon")
+        return task
+
     fleet.publish("mon")
-    fleet.request("tue", tmp_path / "not mounted")
-    rollback(Home(fleet.home), "mon")
-    assert "was not stopped" in capsys.readouterr().err
-    assert fleet.ledger.current().id == "mon"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
-def test_a_rollback_that_cannot_reach_the_place_stops_a_mark_too(fleet, tmp_path, monkeypatch):
-    roll_back_during_the_mark(fleet, tmp_path / "place", monkeypatch)
+    fleet.request("tue", tmp_path / "place")
+    fleet.before = before
+    fleet.end_due()
+    assert fleet.ledger.current().id == "mon" and not capsys.readouterr().err
     assert "_SUCCESS" not in contents(tmp_path / "place")
+
+
+@contextmanager
+def out_of_reach(folder):
+    hidden = folder.rename(folder.with_name("not mounted"))
+    try:
+        yield
+    finally:
+        hidden.rename(folder)
+
+
+@pytest.mark.parametrize("has_fleet", [True, False])
+def test_no_mark_appears_after_a_rollback_has_succeeded_though_it_cannot_reach_the_place(
+    fleet, tmp_path, monkeypatch, has_fleet
+):
+    """It comes before each call to the place or the catalog in turn. Where it fails, its advice works."""
+    fleet.publish("mon")
+    countdown = -1
+    outcomes = []
+
+    def roll_back():
+        was_marked = "_SUCCESS" in contents(out)
+        try:
+            with out_of_reach(out):
+                rollback(Home(fleet.home), "mon")
+            outcomes.append(("succeeded", was_marked))
+        except GraphquiltError as error:
+            assert "`graphquilt rollback mon`" in str(error) and str(out) in str(error)
+            assert fleet.ledger.current().id == "mon"
+            rollback(Home(fleet.home), "mon")
+            outcomes.append(("failed", was_marked))
+
+    def pausing(method):
+        def call(*arguments, **keywords):
+            nonlocal countdown
+            countdown -= 1
+            if countdown == -1:
+                roll_back()
+            return method(*arguments, **keywords)
+
+        return call
+
+    def mark_point(name):
+        nonlocal countdown
+        countdown = step if name == "before-marking-export" else countdown
+
+    for name in ("read", "has", "sizes", "write", "mark", "tidy"):
+        monkeypatch.setattr(places.Folder, name, pausing(getattr(places.Folder, name)))
+    monkeypatch.setattr(fleet.ledger.catalog, "commit", pausing(fleet.ledger.catalog.commit))
+    monkeypatch.setattr(tasks, "crash_point", mark_point)
+    for step in itertools.count():
+        (out := tmp_path / str(step)).mkdir()
+        export = fleet.request(f"tue-{step}", out)
+        if has_fleet:
+            fleet.end_due()
+        else:
+            ExportClient(fleet.ledger, fleet.blobs, print, has_fleet=False).wait(export)
+        if len(outcomes) == step:
+            break
+        assert ("_SUCCESS" in contents(out)) == outcomes[-1][1]
+    assert {("succeeded", False), ("failed", False)} <= set(outcomes)
+
+
+def test_a_rollback_fails_while_a_mark_is_on_its_way_to_a_store_that_will_not_copy(
+    fleet, s3_url, monkeypatch
+):
+    def refuse(*_):
+        raise GenericError("Server returned non-2xx status code: 501 Not Implemented")
+
+    def write(place, name, chunks, write=places.Bucket.write):
+        if name == "_SUCCESS":
+            with pytest.raises(GraphquiltError, match="may yet be marked"):
+                rollback(Home(fleet.home), "mon")
+        write(place, name, chunks)
+
+    monkeypatch.setattr(S3Store, "copy", refuse)
+    monkeypatch.setattr(places.Bucket, "write", write)
+    fleet.publish("mon")
+    fleet.request("tue", s3_url)
+    fleet.end_due()
+    assert fleet.ledger.current().id == "mon"
 
 
 def test_the_fleet_stops_trying_to_mark_an_export_once_its_run_is_rolled_back(fleet, tmp_path, monkeypatch):

@@ -42,6 +42,8 @@ SUCCESS: Final = "_SUCCESS"
 _PARTIAL: Final = ".graphquilt-partial-"
 """A file has such a name until it is whole. Spark and PyArrow skip names that begin with a dot."""
 _DRAFT: Final = f"{_PARTIAL}mark-"
+_UNSTOPPABLE: Final = f"{_PARTIAL}unstoppable"
+"""In a store that will not copy, a writer leaves this before it last looks at its draft."""
 _WHOLE_CLAIM: Final = f"{_PARTIAL}claim-"
 """Without hard links, a claim is written in place. A copy has such a name until that has been done."""
 _LASTING_ERRORS: Final = {
@@ -308,7 +310,9 @@ class Bucket:
                 has_timed_out or not _WILL_NOT_COPY.search(str(error))
             ):
                 raise
-            self.write(SUCCESS, [])  # A store that will not copy gets a mark that no rollback can stop.
+            self.write(_UNSTOPPABLE, [])
+            if self.has(draft):
+                self.write(SUCCESS, [])
 
     def finish_claim(self) -> None:
         """An object is never half written."""
@@ -370,9 +374,20 @@ def draft_mark(place: Place) -> str:
     return name
 
 
-def stop_marking(place: Place) -> None:
-    """Once this returns, `_SUCCESS` is either there already, or needs a new draft."""
-    place.tidy(_DRAFT)
+def stop_marking(place: Place, run_id: str) -> bool:
+    """Returns whether the run's `_SUCCESS` is there already. If it is not, it now needs a new draft."""
+    claim = read_claim(place)
+    if claim is None:
+        raise OutOfReachError(f"this machine does not see the file {CLAIM} there")
+    if claim.run_id != run_id:
+        return False
+    if not place.has(SUCCESS):
+        place.tidy(_DRAFT)
+    if place.has(SUCCESS):
+        return True
+    if place.has(_UNSTOPPABLE):
+        raise OutOfReachError("a writer has begun its mark, and that store will not copy")
+    return False
 
 
 def refuse_nesting(place: Place) -> None:

@@ -39,6 +39,10 @@ class ExportTask(Frozen):
     claim: Claim
     action: Literal["claim", "draft"] | File | Mark
 
+    @property
+    def marks(self) -> bool:
+        return isinstance(self.action, Mark)
+
 
 class Written(Frozen):
     bytes: int = 0

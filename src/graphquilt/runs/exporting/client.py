@@ -1,8 +1,9 @@
 """The client's side of an export: ask for it, wait for it, and write it here if the fleet cannot."""
 
 import time
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
 from typing import TYPE_CHECKING, Any, Final, get_args
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
@@ -12,6 +13,7 @@ from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.records import (
     OPEN,
     ROLLED_BACK,
+    Delivery,
     ExportRecord,
     Exports,
     ExportState,
@@ -117,7 +119,7 @@ class ExportClient:
 
     def _write(self, export: ExportRecord, run: RunRecord) -> dict[str, Any]:
         def perform_all(tasks: "Sequence[ExportTask]") -> "list[Written]":
-            patiently(lambda: self._exports.require_due(export))
+            patiently(lambda: self._exports.require_due(export, to_mark=any(task.marks for task in tasks)))
             written = exporter.in_this_process(self._blobs)(tasks)
             if any(task.action == "claim" for task in tasks):
                 claimed = {"client_has_claimed": True}
@@ -135,44 +137,37 @@ class ExportClient:
         self._say(f"this machine is writing {export.options.place} alone, because {reason}")
 
 
-def stop_rolled_back(ledger: Ledger, say: Callable[[str], None]) -> None:
-    """After a rollback: see that no writer, however long it is paused, still marks an export that it left.
+def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None]) -> None:
+    """After a rollback to `current`: see that no writer, however long it is paused, marks a run that it left.
 
-    This only warns, since a plain rollback that is repeated goes back once more.
+    Only a writer whose delivery was committed before the rollback can. If one cannot be stopped, this raises.
     """
+    exports = Exports(ledger)
 
-    def unfinished() -> list[tuple[str, ExportStatus]]:
-        own = filter(None, (Exports(ledger).own(run) for run in ledger.runs() if run.rolled_back))
-        exports = ((export.run_id, each) for export in own for each in (export, *export.replaced))
-        return [(run_id, export) for run_id, export in exports if export.state != "complete"]
+    def stop(run: RunRecord, delivery: Delivery) -> None:
+        there = (export for export in exports.all(run) if export.options.place == delivery.place)
+        is_complete = any(export.with_run and export.state == "complete" for export in there)
+        if is_complete or places.stop_marking(places.open_place(delivery.place), run.id):
+            say(f"warning: run {run.id} had already been exported to {delivery.place}")
+        exports.forget(delivery)
 
-    @contextmanager
-    def or_warning(what: str) -> Iterator[None]:
-        try:
-            yield
-        except GraphquiltError as error:
-            advice = "To be sure, roll back to the current run, by its ID, on a machine that can reach it"
-            say(f"warning: if {what} is being marked complete, that was not stopped: {error}. {advice}")
+    def deliveries() -> list[tuple[RunRecord, Delivery]]:
+        return [(run, each) for run in ledger.runs() if run.rolled_back for each in exports.deliveries(run)]
 
-    with or_warning("an export"):
-        for run_id, export in patiently(unfinished, UNATTENDED_SECONDS):
-            with or_warning(f"the export of run {run_id}"):
-                if _stop(run_id, export):
-                    say(f"warning: run {run_id} had already been exported to {export.options.place}")
-
-
-def _stop(run_id: str, export: ExportStatus) -> bool:
-    """Returns whether it was too late."""
-    place = places.open_place(export.options.place)
-    if isinstance(place, places.Folder) and not place.has("."):
-        raise places.OutOfReachError("this machine does not see that folder")
-    claim = places.read_claim(place)
-    if claim is None and export.state == "writing":
-        raise places.OutOfReachError(f"this machine does not see its files in {place.name}")
-    if claim is None or claim.run_id != run_id:
-        return False
-    places.stop_marking(place)
-    return place.has(places.SUCCESS)
+    failures = []
+    try:
+        for run, delivery in patiently(deliveries, UNATTENDED_SECONDS):
+            try:
+                patiently(partial(stop, run, delivery), UNATTENDED_SECONDS)
+            except GraphquiltError as error:
+                failures.append(f"{delivery.place} may yet be marked as the export of run {run.id} ({error})")
+    except UnavailableError as error:
+        failures.append(f"an export may yet be marked ({error})")
+    if failures:
+        raise GraphquiltError(
+            f"run {current} is current, but {', and '.join(failures)}. Do not load it. To stop that, give "
+            f"`graphquilt rollback {current}` where it can be written. A plain one would go back once more"
+        )
 
 
 def require_complete(export: ExportStatus, otherwise: str) -> None:

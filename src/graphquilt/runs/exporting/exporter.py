@@ -36,7 +36,7 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
         patiently(lambda: exports.change(export, fields, states=OPEN, fence={LEADER: fence}))
 
     def perform_for(export: ExportRecord, tasks: "Sequence[ExportTask]") -> "list[Written]":
-        patiently(partial(exports.require_due, export))
+        patiently(partial(exports.require_due, export, to_mark=any(task.marks for task in tasks)))
         written = perform_all(tasks)
         record(export, {"state": "writing"})  # This tells the client that a worker has reached the place.
         return written

@@ -2,23 +2,22 @@
 
 exports/SPACE/run     the export that `run --export` asked for
 exports/SPACE/HASH    one that `export` asked for, by the hash of its options
+deliveries/SPACE/HASH a place where a writer may mark the run's own export, by the hash of its name
 """
 
 import hashlib
 import time
 from collections.abc import Collection, Mapping
 from contextlib import suppress
-from typing import Any, Final, Literal, Self, TypeAlias
-
-from pydantic import ValidationError
+from typing import Any, Final, Literal, NamedTuple, Self, TypeAlias
 
 from graphquilt.errors import RefusedError, UnreadableRecordError, UsageError
 from graphquilt.pipeline.facts import short_name
 from graphquilt.published.export.options import ExportOptions
-from graphquilt.runs.ledger import LEADER, Ledger
+from graphquilt.runs.ledger import LEADER, Ledger, run_key
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog import ABSENT, readable_values
+from graphquilt.storage.catalog import readable_values
 
 ExportState: TypeAlias = Literal[
     "waiting", "writing", "left to the client", "complete", "refused", "failed", "dropped"
@@ -29,6 +28,7 @@ OPEN: Final[tuple[ExportState, ...]] = ("waiting", "writing")
 """The states in which the leader is responsible for an export."""
 ROLLED_BACK: Final = "the run was rolled back"
 _PREFIX: Final = "exports/"
+_DELIVERIES: Final = "deliveries/"
 
 
 class NotDueError(RefusedError):
@@ -52,8 +52,6 @@ class ExportRecord(ExportStatus):
     run_id: str
     space: str
     requested: float
-    replaced: tuple[ExportStatus, ...] = ()
-    """The unfinished exports to other places that had this key. Their writers may only be paused."""
     client_has_claimed: bool = False
     """Whether a client has claimed the place by itself. The state "writing" says that of a leader."""
 
@@ -66,7 +64,7 @@ class ExportRecord(ExportStatus):
 
     @property
     def key(self) -> str:
-        hashed = hashlib.sha256(self.options.model_dump_json().encode()).hexdigest()[:16]
+        hashed = _hashed(self.options.model_dump_json())
         return f"{_PREFIX}{self.space}/{'run' if self.with_run else hashed}"
 
     def is_due(self, run: RunRecord) -> bool:
@@ -86,14 +84,16 @@ class ExportRecord(ExportStatus):
         return ExportStatus.model_validate(fields, extra="ignore")
 
 
-def _left_unfinished(record: bytes, new_place: str) -> tuple[ExportStatus, ...]:
-    """What a request for `new_place` must remember of the record that it replaces."""
-    try:
-        old = ExportRecord.model_validate_json(record)
-    except ValidationError:
-        return ()
-    exports = (*old.replaced, ExportStatus.model_validate(dict(old), extra="ignore"))
-    return tuple(each for each in exports if each.state != "complete" and each.options.place != new_place)
+class Delivery(NamedTuple):
+    """The leave to mark a run's own export. A rollback either comes before it, or knows of it."""
+
+    place: str
+    key: str
+    revision: int
+
+
+def _hashed(text: str) -> str:
+    return hashlib.sha256(text.encode()).hexdigest()[:16]
 
 
 def require_relation(options: ExportOptions, edges: Mapping[str, int]) -> None:
@@ -122,10 +122,26 @@ class Exports:
         if export := self.own(run):
             require_relation(export.options, edges)
 
-    def require_due(self, export: ExportRecord) -> None:
-        run = self._ledger.run(export.run_id)
-        if not export.is_due(run):
-            raise NotDueError(f"run {run.id} was rolled back")
+    def require_due(self, export: ExportRecord, *, to_mark: bool) -> None:
+        """Before a run's own export is marked, this commits its delivery, unless a rollback comes first."""
+        while True:
+            run, revision = self._ledger.find(export.run_id)
+            if not export.is_due(run):
+                raise NotDueError(f"run {run.id} was rolled back")
+            if not (to_mark and export.with_run):
+                return
+            place = export.options.place
+            put = {f"{_DELIVERIES}{run.space}/{_hashed(place)}": place.encode()}
+            if self._catalog.commit(expect={run_key(run.id): revision}, put=put):
+                return
+
+    def deliveries(self, run: RunRecord) -> list[Delivery]:
+        found = self._catalog.scan(f"{_DELIVERIES}{run.space}/")
+        return [Delivery(entry.value.decode(), key, entry.revision) for key, entry in found.items()]
+
+    def forget(self, delivery: Delivery) -> None:
+        """If someone has returned to the run, its new delivery stays."""
+        self._catalog.commit(expect={delivery.key: delivery.revision}, delete=[delivery.key])
 
     def require_due_at(self, place: str, run_id: str) -> None:
         run = self._ledger.run(run_id)
@@ -160,12 +176,7 @@ class Exports:
         return found if found and found.options == export.options else None
 
     def put(self, export: ExportRecord) -> None:
-        while True:
-            entry = self._catalog.get(export.key)
-            replaced = _left_unfinished(entry.value, export.options.place) if entry else ()
-            put = export.model_copy(update={"replaced": replaced}).entry()
-            if self._catalog.commit(expect={export.key: entry.revision if entry else ABSENT}, put=put):
-                return
+        self._catalog.commit(expect={}, put=export.entry())
 
     def change(
         self,
@@ -206,4 +217,5 @@ class Exports:
                 self.change(export, fields, states=OPEN, fence={LEADER: fence})
 
     def erase(self, run: RunRecord) -> None:
-        self._catalog.delete_prefix(f"{_PREFIX}{run.space}/")
+        for prefix in (_PREFIX, _DELIVERIES):
+            self._catalog.delete_prefix(f"{prefix}{run.space}/")
