@@ -454,7 +454,7 @@ def test_strings_among_types_in_a_column_leave_the_text_ids_of_other_types_alone
 def test_an_iceberg_partition_beyond_the_calendar_has_no_value():
     schema = Schema(NestedField(1, "day", DateType()))
     table = mock.Mock(specs=lambda: {0: PartitionSpec(PartitionField(1, 1000, IdentityTransform(), "day"))})
-    for day, values in (1, {"day": "1970-01-02"}), (2**31 - 1, {}), (-800_000, {}):
+    for day, values in (1, {"day": "1970-01-02"}), (2**31 - 1, {"day": None}), (-800_000, {"day": None}):
         assert partition_values(table, mock.Mock(spec_id=0, partition=Record(day)), schema) == values
 
 

@@ -1,5 +1,6 @@
 """A few odd values among integer ids never make nodes, and never make the ids strings."""
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
@@ -12,7 +13,7 @@ from tests.inputs.reading import write
 PAIRS = [(number, number + 1) for number in range(200)]
 LINES = "src,dst\n" + "".join(f"{src},{dst}\n" for src, dst in PAIRS)
 NULLS = ["NULL", "null", "NaN", "n/a", "NA", "None", "<NA>", "(null)", '""', '"\\N"', "-", "?", " "]
-ROUNDED = ["1.2e3", "1.23457E+11", "1e+05", "9007199254740994.0", "+7", "inf"]
+ROUNDED = ["12e2", "1.234", "1.23457E+11", "1e+05", "9007199254740994.0", "+7", "inf"]
 WORDS = ["guest", "007", "12.5", "1_000", str(2**63)]
 TYPED = "src_type,src,relation,dst_type,dst\n"
 
@@ -23,8 +24,8 @@ def test_a_column_that_pandas_wrote_as_floats_has_the_same_ids(graph, pairs_of):
 
 
 @pytest.mark.parametrize("csv_ids", ["auto", "int"])
-@pytest.mark.parametrize("seven", ["7.0", "7.000000000", "7.", " 7", "7 ", '"7"'])
-def test_an_integer_may_have_zeros_after_its_point_or_spaces_around_it(graph, pairs_of, seven, csv_ids):
+@pytest.mark.parametrize("seven", ["7.0", "7.000000000", "7.", " 7", "7 ", '"7"', "0.7e1", "7.000000e+00"])
+def test_an_integer_may_be_spelled_in_any_exact_way(graph, pairs_of, seven, csv_ids):
     assert pairs_of(write(graph / "a.csv", f"src,dst\n7,{seven}\n"), csv_ids=csv_ids) == [(7, 7)]
 
 
@@ -45,6 +46,20 @@ def test_an_odd_value_among_integers_is_a_bad_row(graph, pairs_of, odd, place):
 @pytest.mark.parametrize("odd", NULLS + ROUNDED)
 def test_a_null_or_a_rounded_number_is_no_id_even_beside_one_integer(graph, pairs_of, odd):
     assert pairs_of(write(graph / "a.csv", f"src,dst\n7,7\n7,{odd}\n"), max_bad_rows=1) == [(7, 7)]
+
+
+def test_ids_that_numpy_or_spark_wrote_as_floats_are_integers(graph, pairs_of):
+    file = write(graph / "a.txt", "1.2e3 1.234567E7\n")
+    with file.open("a") as more:
+        np.savetxt(more, [(0, 2**53 - 1), *PAIRS])
+    assert pairs_of(file, csv_header=False) == [(1200, 12_345_670), (0, 2**53 - 1), *PAIRS]
+
+
+@pytest.mark.parametrize("form", ["1.{}E+11", '"1,{}"', "1.{}", "1\N{NO-BREAK SPACE}{}"])
+def test_a_column_that_a_spreadsheet_has_mangled_is_refused(graph, pairs_of, form):
+    ids = [form.format(number) for number in range(101, 999)]
+    with pytest.raises(BadInputError, match="must be a plain integer"):
+        pairs_of(write(graph / "a.csv", "src,dst\n" + "".join(f"{each},{each}\n" for each in ids)))
 
 
 @pytest.mark.parametrize("null", ["\\N", "\\\\N"])

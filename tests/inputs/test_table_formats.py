@@ -10,14 +10,16 @@ import threading
 import uuid
 import zlib
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deltalake import DeltaTable, write_deltalake
+from deltalake import DeltaTable, WriterProperties, write_deltalake
 from pyiceberg.catalog import load_catalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table import DataScan
+from pyiceberg.typedef import Record
 from pyroaring import BitMap64
 
 from graphquilt import Table
@@ -29,9 +31,10 @@ from graphquilt.settings import InputSettings
 from graphquilt.storage.object_stores import locate
 from tests.bucket_proxy import Trouble
 from tests.conftest import free_ports
-from tests.inputs.reading import all_rows, edges, write
+from tests.inputs.reading import all_rows, edges, upload, write
 
 PLAIN = InputSettings()
+DELETION_VECTORS = {"delta.enableDeletionVectors": "true"}
 ORDERS = edges(relation=["a b/%", "saw", "saw"])
 ROWS = [("shopper", src, "product", 7, relation) for src, relation in enumerate(["a b/%", "saw", "saw"])]
 
@@ -120,21 +123,50 @@ def commit(graph, version, *actions):
     write(graph / f"_delta_log/{version:020}.json", "\n".join(map(json.dumps, actions)))
 
 
-def test_deletion_vectors_are_refused_once_they_are_used(graph, rows_of):
-    write_deltalake(graph, ORDERS, configuration={"delta.enableDeletionVectors": "true"})
-    assert rows_of(graph) == ROWS
-    # The library cannot write one, so this follows the protocol: a version, a length, a bitmap, a checksum.
-    bitmap = struct.pack("<I", 1681511377) + BitMap64([1]).serialize()
-    framed = struct.pack(">BI", 1, len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap))
-    path = write(graph / f"deletion_vector_{uuid.uuid4()}.bin", framed)
-    vector = {"storageType": "p", "pathOrInlineDv": path.as_uri(), "offset": 1}
-    vector |= {"sizeInBytes": len(bitmap), "cardinality": 1}
-    first = map(json.loads, (graph / f"_delta_log/{0:020}.json").read_text().splitlines())
+def bitmap_of(positions):
+    """As both formats frame it: a length, a magic number, a bitmap and a checksum."""
+    bitmap = struct.pack("<I", 1681511377) + BitMap64(positions).serialize()
+    return struct.pack(">I", len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap))
+
+
+def delete_from_delta(folder, positions):
+    """The library cannot write a deletion vector, so this follows the protocol."""
+    framed = bitmap_of(positions)
+    write(folder / f"deletion_vector_{uuid.UUID(int=0)}.bin", b"\x01" + framed)
+    vector = {"storageType": "u", "pathOrInlineDv": "0" * 20, "offset": 1}  # That UUID, in base 85.
+    vector |= {"sizeInBytes": len(framed) - 8, "cardinality": len(positions)}
+    first = map(json.loads, (folder / f"_delta_log/{0:020}.json").read_text().splitlines())
     [added] = [action["add"] for action in first if "add" in action]
     removed = {"path": added["path"], "dataChange": True}
-    commit(graph, 1, {"remove": removed}, {"add": added | {"deletionVector": vector}})
-    with pytest.raises(BadInputError, match=r"deletion vectors.*PURGE"):
-        rows_of(graph)
+    commit(folder, 1, {"remove": removed}, {"add": added | {"deletionVector": vector}})
+
+
+def test_rows_that_a_deletion_vector_marks_are_left_out_even_if_they_are_bad(graph, blobs, rows_of, s3_url):
+    folder = graph / "a b"
+    rows = edges(src=[0, None, 2], relation=["a b/%"] * 3)
+    write_deltalake(folder, rows, partition_by="relation", configuration=DELETION_VECTORS)
+    before = take_snapshot(folder, blobs, "run", PLAIN)
+    delete_from_delta(folder, [1])
+    after = take_snapshot(folder, blobs, "run", PLAIN)
+    assert [row[1] for row in rows_of(folder)] == [0, 2]
+    assert (before.edge_rows, after.edge_rows) == (3, 2)
+    assert before.content != after.content
+    upload(folder, s3_url)
+    assert rows_of(s3_url) == rows_of(folder)
+
+
+@pytest.mark.usefixtures("small_splits")
+@pytest.mark.parametrize("group_rows", [300, 5000])
+@pytest.mark.parametrize("first", [0, 1000])
+def test_deleted_rows_are_found_across_splits_and_within_a_window(graph, blobs, group_rows, first):
+    times = pa.array(range(5000), pa.timestamp("s", "UTC")).cast(pa.timestamp("us", "UTC"))
+    groups = WriterProperties(max_row_group_size=group_rows)
+    write_deltalake(graph, edges(5000, time=times), configuration=DELETION_VECTORS, writer_properties=groups)
+    delete_from_delta(graph, range(0, 4000, 7))
+    snapshot = take_snapshot(Table(graph, since=times[first].as_py()), blobs, "run", PLAIN)
+    expected = [number for number in range(first, 5000) if number % 7 or number >= 4000]
+    assert [row[1] for row in all_rows(blobs, snapshot)] == expected
+    assert snapshot.edge_rows == len(expected)
 
 
 def test_a_delta_feature_of_the_future_is_refused(graph, rows_of):
@@ -199,14 +231,74 @@ def test_renamed_iceberg_columns_are_followed(iceberg, rows_of):
     assert [(row[1], row[3]) for row in rows_of(iceberg.metadata_location)] == [(7, 0), (7, 1), (7, 2)]
 
 
-def test_iceberg_delete_files_are_refused(iceberg, rows_of, monkeypatch):
+def position_deletes(path, positions):
+    file = pa.BufferOutputStream()
+    paths = [path] * len(positions) + ["another file"]
+    pq.write_table(pa.table({"file_path": paths, "pos": [*positions, 0]}), file)
+    return file.getvalue().to_pybytes()
+
+
+def puffin_file(path, positions):
+    framed = bitmap_of(positions)
+    blob = {"type": "deletion-vector-v1", "fields": [], "snapshot-id": -1, "sequence-number": -1}
+    blob |= {"offset": 4, "length": len(framed), "properties": {"referenced-data-file": path}}
+    footer = json.dumps({"blobs": [blob]}).encode()
+    return b"PFA1" + framed + b"PFA1" + footer + struct.pack("<II", len(footer), 0) + b"PFA1"
+
+
+@pytest.mark.parametrize(("form", "encode"), [("PARQUET", position_deletes), ("PUFFIN", puffin_file)])
+def test_rows_that_iceberg_deletes_by_position_are_left_out(iceberg, rows_of, monkeypatch, form, encode):
     tasks = list(iceberg.scan().plan_files())
+    [task] = [task for task in tasks if task.file.record_count == 2]
+    location = f"{iceberg.location()}/data/deletes"
+    with iceberg.io.new_output(location).create() as file:
+        file.write(encode(task.file.file_path, [1]))
     # The library cannot write delete files, so one is added to what it plans.
-    deletes = {"content": DataFileContent.POSITION_DELETES, "file_format": FileFormat.PARQUET}
-    tasks[0].delete_files = {DataFile.from_args(file_path="deletes.parquet", **deletes)}
+    deletes = {"content": DataFileContent.POSITION_DELETES, "file_format": FileFormat[form]}
+    task.delete_files = {DataFile.from_args(file_path=location, **deletes)}
     monkeypatch.setattr(DataScan, "plan_files", lambda _: tasks)
-    with pytest.raises(BadInputError, match="delete files"):
+    assert rows_of(iceberg.metadata_location) == ROWS[:2]
+    task.delete_files = {DataFile.from_args(file_path="deletes.parquet", **deletes)}
+    with pytest.raises(BadInputError, match="outside the table"):
         rows_of(iceberg.metadata_location)
+
+
+def test_rows_that_iceberg_deletes_by_value_are_refused(iceberg, rows_of):
+    deletes = {"content": DataFileContent.EQUALITY_DELETES, "file_format": FileFormat.PARQUET}
+    deletes |= {"file_path": "deletes.parquet", "record_count": 1, "file_size_in_bytes": 1}
+    with iceberg.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(DataFile.from_args(partition=Record("saw"), **deletes))
+    with pytest.raises(BadInputError, match=r"equality delete files.*rewrite_data_files"):
+        rows_of(iceberg.metadata_location)
+
+
+@pytest.mark.parametrize(
+    ("column", "kind", "default", "expected"),
+    [
+        ("weight", "double", 0.5, 0.5),
+        ("weight", "long", 0, 0),
+        ("weight", "decimal(9, 2)", "1.50", 1.5),
+        ("time", "date", "1970-01-02", 86_400),
+        ("time", "timestamp", "1970-01-01T00:01:00", 60),
+        ("time", "timestamptz", "1970-01-01T00:01:00+00:00", 60),
+        ("src", "long", 12, 12),
+        ("src", "string", "012", "012"),
+        ("src", "uuid", str(uuid.UUID(int=10)), str(uuid.UUID(int=10))),
+    ],
+)
+@pytest.mark.parametrize("place", ["folder"], indirect=True)
+def test_a_column_that_iceberg_adds_has_its_default_in_older_rows(
+    iceberg, rows_of, column, kind, default, expected
+):
+    current = Path(iceberg.metadata_location)
+    metadata = json.loads(current.read_text())
+    fields = [field for field in metadata["schemas"][0]["fields"] if field["name"] != column]
+    fields.append({"id": 9, "name": column, "type": kind, "required": False, "initial-default": default})
+    metadata["schemas"].append({"type": "struct", "schema-id": 1, "fields": fields})
+    metadata |= {"format-version": 3, "next-row-id": 0, "current-schema-id": 1, "last-column-id": 9}
+    later = write(current.with_name("later.metadata.json"), json.dumps(metadata))
+    assert [row[1 if column == "src" else -1] for row in rows_of(later)] == [expected] * 3
+    assert fingerprint(later, PLAIN) != fingerprint(current, PLAIN)
 
 
 @pytest.mark.parametrize("hint", [b"1", b"2"])

@@ -195,11 +195,21 @@ def test_a_folder_whose_committed_files_cannot_be_told_is_refused(graph, read, n
         (b"ORC\x11\x00", "it is ORC"),
         (b"Obj\x01\x04", "it is Avro"),
         (b'{"src": 1, "dst": 2}\n', "it is JSON"),
-        (gzip.compress(b"1|2\n"), r"compressed.*\.csv\.gz"),
-        (b"1\x012\n", "it is text"),
+        (gzip.compress(b"1|2\n", mtime=0), "compressed.*--csv-delimiter"),
+        (b"1\x012\n", "it is text.*--csv-delimiter"),
     ],
 )
 def test_a_part_in_another_format_is_refused_as_such(graph, read, content, complaint):
     write(graph / "000000_0", content)
     with pytest.raises(BadInputError, match=complaint):
         read(graph)
+
+
+@pytest.mark.parametrize("mark", ["|", "\x01"])
+def test_parts_whose_names_tell_no_format_are_text_once_they_have_a_delimiter(graph, pairs_of, s3_url, mark):
+    write(graph / "0000_part_00", f"1{mark}2\n")
+    write(graph / "0001_part_00.gz", gzip.compress(f"3{mark}4\n".encode()))
+    write(graph / "0002_part_00", edges(1).select(["src", "dst"]))
+    upload(graph, s3_url)
+    for source in (graph, s3_url):
+        assert pairs_of(source, csv_delimiter=mark) == [(1, 2), (3, 4), (0, 7)]

@@ -127,9 +127,9 @@ def test_the_delimiters_of_warehouses(graph, pairs_of, name, mark):
 @pytest.mark.parametrize(
     ("line", "complaint"),
     [
-        (b"1", "fields are missing in '1': expected 2, found 1"),
-        (b"1,2,3", "there are too many fields in '1,2,3': expected 2, found 3"),
-        (b"caf\xe9", "fields are missing in 'caf\ufffd': expected 2, found 1"),
+        (b"1", "fields are missing in '1'. Expected 2 columns, got 1"),
+        (b"1,2,3", "there are too many fields in '1,2,3'. Expected 2 columns, got 3"),
+        (b"caf\xe9", "fields are missing in 'caf\ufffd'. Expected 2 columns, got 1"),
     ],
 )
 def test_a_malformed_line_is_reported_as_such(graph, blobs, monkeypatch, line, complaint, block_bytes):
@@ -142,3 +142,14 @@ def test_a_malformed_line_is_reported_as_such(graph, blobs, monkeypatch, line, c
     )
     assert (tally.rows, tally.skipped, tally.example) == (3500, 1750, f"a.csv: {complaint}")
     assert [row[1] for row in all_rows(blobs, snapshot)] == list(range(0, 3500, 2))
+    with pytest.raises(BadInputError, match=f"{complaint}. To skip"):
+        take_snapshot(file, blobs, "run", InputSettings())
+
+
+@pytest.mark.parametrize(
+    ("content", "complaint"),
+    [("src,dst\r1,2\r", "carriage return alone"), ("src, dst\n1, 2\n", "it has src, ' dst'")],
+)
+def test_what_cannot_be_seen_in_an_editor_is_named(graph, read, content, complaint):
+    with pytest.raises(BadInputError, match=complaint):
+        read(write(graph / "a.csv", content))

@@ -8,6 +8,7 @@ naming         tells data from markers, and refuses the folders that would be mi
 commits        leaves out the files that their writer has not committed, or has replaced
 table_formats  finds the files of Delta, Iceberg and tables in memory
 iceberg        opens an Iceberg table without obeying its properties
+deletions      records the rows that those have deleted without rewriting a file
 files          reads a file's bytes from a disk, a bucket or blobs, and copies them into blobs
 stored         keeps a graph's files in the home, for many runs
 schema         decides which of a file's columns supplies each value

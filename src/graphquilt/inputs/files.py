@@ -24,6 +24,7 @@ from graphquilt.errors import (
     UnavailableError,
     is_the_machines,
 )
+from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.id_kinds import Spellings
 from graphquilt.settings import Frozen, InputColumn
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -127,6 +128,8 @@ class ColumnNames(NamedTuple):
     by_id: Mapping[int, str]
     """This is empty if the table does not go by `Metadata.field_ids`."""
     by_stored_name: Mapping[str, str]
+    defaults: tuple[tuple[str, object], ...] = ()
+    """The value of each column that was added with one, in the files that are older."""
 
     def of(self, metadata: Metadata) -> dict[str, str | None]:
         """By each name in the file."""
@@ -151,10 +154,18 @@ class SourceFile:
     """In a table with a log, the value that all the file's rows have in each column that it lacks."""
     names: ColumnNames | None = None
     """This is set in a table with a log, whose columns may have been renamed or dropped."""
+    deleted: Deleted | None = None
+    """The rows that its table no longer has."""
+    is_declared_text: bool = False
+    """Its name tells no format, but its table has a delimiter."""
     version: int | None = None
     """That of its Delta or Iceberg table."""
     written: float = 0
     """When it was last modified, in seconds since the epoch, if that is known."""
+
+    @property
+    def is_text(self) -> bool:
+        return self.is_declared_text or is_text(self.name)
 
     @classmethod
     def of_bytes(cls, name: str, holds: FileKind, data: memoryview) -> "SourceFile":

@@ -20,16 +20,22 @@ _RESIDUES: Final = 1021
 _INTEGERS_FOR_EACH_WORD: Final = 10
 _MOST_WORDS: Final = _RESIDUES // _INTEGERS_FOR_EACH_WORD
 _NULL: Final = r"\\+N|[<(\[#]?(null|nil|none|nan|nat|n[/.]?a\.?|undefined|unknown|missing)[>)\]!]?|[-?.]*"
-_ROUNDED: Final = r"[+-]?\d+(\.\d*)?e[+-]?\d+|-?[1-9]\d*\.0*|\+\d+(\.0*)?|-?inf(inity)?"
-_NO_WORD: Final = rf"(?i)^\s*({_NULL}|{_ROUNDED})\s*$"
-"""How databases spell null, and numbers that may have lost digits. They are no sign that ids are strings."""
+_ROUNDED: Final = r"-?\d(\.\d+e\+?|e\+)\d+|-?[1-9]\d*\.0*"
+_GROUPED: Final = r"-?[1-9]\d{0,2}(([,.' ]|\xc2\xa0|\xe2\x80\xaf)\d{3})+"
+_MANGLED: Final = rf"(?i)^\s*({_ROUNDED}|{_GROUPED})\s*$"
+"""What a spreadsheet or a float makes of an integer. It may have lost digits, or be no integer after all."""
+_NO_WORD: Final = rf"(?i)^\s*({_NULL}|-?inf(inity)?|\d+e\d+|\+\d+(\.0*)?)\s*$|{_MANGLED}"
+"""These are no sign that the ids are strings."""
 
 
 class Spellings(NamedTuple):
     """How some ids are written. Those of the parts of a table add up to the same, however it is cut."""
 
     residues: int = 0
-    """Bit r is set if an integer leaves the remainder r. So there are at least as many integers as bits."""
+    """Bit r is set if an integer leaves the remainder r, so this counts the first few hundred distinct ones.
+
+    A mangled one counts as 0.
+    """
     words: frozenset[bytes] | None = frozenset()
     """The ids that are no integers, such as `guest` and `007`. It is None if there are too many to matter."""
     odd: bytes | None = None
@@ -48,7 +54,10 @@ class Spellings(NamedTuple):
             return cls(words=None)
         is_ordinary = pc.equal(integers.cast(pa.large_string()).cast(ids.type), ids).fill_null(False)
         odd = pc.min(ids.filter(pc.invert(pc.or_(is_word, is_ordinary)))).as_py()
-        return cls(_residues(integers.drop_null()), frozenset(words.to_pylist()), odd)
+        is_mangled = pc.and_(integers.is_null(), pc.match_substring_regex(ids, _MANGLED))
+        return cls(
+            _residues(pc.if_else(is_mangled, 0, integers).drop_null()), frozenset(words.to_pylist()), odd
+        )
 
     def joined(self, other: "Spellings") -> "Spellings":
         if self.words is None or other.words is None or len(self.words | other.words) > _MOST_WORDS:

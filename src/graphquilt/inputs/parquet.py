@@ -32,6 +32,7 @@ _TRAILER_BYTES = 8
 """The footer is followed by its length and the format's magic number."""
 _FIELD_ID = b"PARQUET:field_id"
 _MAGIC_BYTES = 64
+_DECLARE_TEXT = "give its --csv-delimiter or csv_delimiter, or name it like a.csv or a.csv.gz"
 _OTHER_FORMATS = {
     rb"PARE": "it is encrypted. Write the table without that",
     rb"ORC": "it is ORC. Write the table as Parquet",
@@ -40,11 +41,9 @@ _OTHER_FORMATS = {
     rb"PK\x03\x04": "it is a ZIP archive or a workbook. Unpack it, or save it as CSV",
     rb"\s*[\[{]": "it is JSON. Write the table as Parquet or CSV, or if this is no part of it, move it away",
     rb"\x1f\x8b|BZh|\x28\xb5\x2f\xfd|\x04\x22\x4d\x18": (
-        "it is compressed as a whole. If it is text, name it like that, as in .csv.gz. If not, unpack it"
+        f"it is compressed as a whole. If it is text and ends in .gz, .bz2, .zst or .lz4, {_DECLARE_TEXT}"
     ),
-    rb"[^\x00\x02-\x08\x0e-\x1f]+\Z": (
-        "it is text. Name it like that (.csv, .tsv, .txt), or if it is no part of the table, move it away"
-    ),
+    rb"[^\x00\x02-\x08\x0e-\x1f]+\Z": f"it is text. If it is part of the table, {_DECLARE_TEXT}",
 }
 """What a file is if it begins so."""
 

@@ -95,10 +95,10 @@ def _choose_rows(
     usable: dict[InputColumn, pa.ChunkedArray],
     malformed: Sequence[str],
 ) -> tuple[NDArray[np.bool_], Tally]:
-    """Leave out the rows outside the window, and refuse or skip the bad ones within it."""
-    wanted = np.ones(excerpt.rows - len(malformed), bool)
+    """Leave out the rows that are deleted or outside the window, and refuse or skip the other bad ones."""
+    wanted = excerpt.present_rows()[len(malformed) :]
     if "time" in usable and excerpt.settings.has_window:
-        wanted = ~values.outside_window(usable["time"], excerpt.settings)
+        wanted &= ~values.outside_window(usable["time"], excerpt.settings)
     rows = int(np.count_nonzero(wanted)) + len(malformed)
     kept = wanted.copy()
     example = f"{excerpt.file.name}: {malformed[0]}" if malformed else None
@@ -128,7 +128,7 @@ def _choose_rows(
 
 def _advice(excerpt: Excerpt, column: InputColumn, *, are_all_bad: bool, is_null: bool) -> str:
     settings = excerpt.settings
-    skipping = "To skip such rows, set a limit with --max-bad-rows or max_bad_rows"
+    skipping = values.HOW_TO_SKIP
     if column in ENDS[excerpt.file.holds] and not is_null:
         if not excerpt.binding[column].is_text:
             return f"To keep such ids, write the column as strings. {skipping}"

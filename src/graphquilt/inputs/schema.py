@@ -5,7 +5,7 @@ A *label* is a column that names a type or a relation.
 
 import re
 import shlex
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Final, NamedTuple, TypeAlias
 from urllib.parse import unquote
@@ -146,7 +146,7 @@ def _find(shape: Shape, column: InputColumn, kinds: Sequence[str]) -> Field:
                 flag=f"--default {column}=VALUE", key=f'{column}="VALUE"'
             )
         raise BadInputError(
-            f"{shape.file}: column '{name}' is missing; it has {', '.join(shape.fields)}. "
+            f"{shape.file}: column '{name}' is missing; it has {shown(shape.fields)}. "
             f"If it goes by another name, say {renaming}"
         )
     if field.kind == "null":  # Arrow gives a column that type if it has no value.
@@ -190,6 +190,11 @@ def how_to_name(settings: InputSettings, column: InputColumn, name: str = "NAME"
     """What the user must say to have a column of this name read as `column`."""
     key = f'{column}={{"column": "{name}"}}' if column in UNTYPED else f'{column}="{name}"'
     return settings.advice(flag="--column " + shlex.quote(f"{column}={name}"), key=key)
+
+
+def shown(names: Iterable[str]) -> str:
+    """For a message. Spaces around a name would not be seen without quotes."""
+    return ", ".join(name if name == name.strip() else repr(name) for name in names)
 
 
 def _spelling(name: str) -> str:

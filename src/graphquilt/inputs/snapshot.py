@@ -20,6 +20,7 @@ import xxhash
 
 from graphquilt.errors import BadInputError, UsageError, brief
 from graphquilt.inputs import id_kinds, parquet, schema, sources, stored, text, values
+from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import (
     NO_ROWS,
     FileKind,
@@ -28,7 +29,6 @@ from graphquilt.inputs.files import (
     Put,
     SourceFile,
     copy_files,
-    is_text,
     span_of,
 )
 from graphquilt.inputs.rows import CheckedRows, checked_rows, read_excerpt
@@ -78,6 +78,8 @@ class _BoundFile(NamedTuple):
     metadata: Metadata
     """A block that lies outside the window on time has no rows here."""
     binding: schema.Binding
+    deleted: dict[int, Deleted]
+    """By block."""
 
 
 @contextmanager
@@ -183,6 +185,8 @@ def _inspect(
             where = f"memory:{xxhash.xxh3_64_hexdigest(file.read(0, file.size))}"
         elif not stored.is_stored(where):
             files = sources.find_files(where, holds, table.version)
+            if own_settings.csv_delimiter:
+                files = in_parallel(text.declared, files)
             name = where if is_alone else f"{name} ({where})"
         elif blobs and catalog and is_alone:
             files = [
@@ -199,7 +203,7 @@ def _inspect(
 
 
 def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
-    if is_text(file.name):
+    if file.is_text:
         return text.read_metadata(file, settings)
     return file.metadata or parquet.read_metadata(file)
 
@@ -222,8 +226,16 @@ def _bind(tables: Sequence[_FoundTable]) -> list[_BoundFile]:
                 filled.append((table, file, metadata, likeness))
     bindings = dict(zip(shapes, schema.bind(list(shapes.values())), strict=True))
     return [
-        _BoundFile(table, file, metadata, bindings[likeness]) for table, file, metadata, likeness in filled
+        _BoundFile(table, file, metadata, bindings[likeness], _deleted(file, metadata))
+        for table, file, metadata, likeness in filled
     ]
+
+
+def _deleted(file: SourceFile, metadata: Metadata) -> dict[int, Deleted]:
+    if file.deleted is None:
+        return {}
+    with schema.as_bad_input(file.name):
+        return file.deleted.by_block([block.rows for block in metadata.blocks])
 
 
 def _with_kinds_of_ids(files: list[_BoundFile]) -> list[_BoundFile]:
@@ -321,7 +333,8 @@ def _within_window(file: _BoundFile) -> _BoundFile:
         else:
             return file
     blocks = tuple(block if at in wanted else NO_ROWS for at, block in enumerate(file.metadata.blocks))
-    return file._replace(metadata=file.metadata.model_copy(update={"blocks": blocks}))
+    deleted = {at: rows for at, rows in file.deleted.items() if at in wanted}
+    return file._replace(metadata=file.metadata.model_copy(update={"blocks": blocks}), deleted=deleted)
 
 
 def _pin(files: Sequence[_BoundFile], put: Put | None) -> list[InputFile]:
@@ -330,7 +343,11 @@ def _pin(files: Sequence[_BoundFile], put: Put | None) -> list[InputFile]:
 
 
 def _rows(files: Sequence[_BoundFile], holds: FileKind) -> int:
-    return sum(file.metadata.rows for file in files if file.source.holds == holds)
+    return sum(
+        file.metadata.rows - sum(deleted.rows for deleted in file.deleted.values())
+        for file in files
+        if file.source.holds == holds
+    )
 
 
 def _rows_outside_window(blobs: Blobs, splits: Sequence[Split]) -> int:
@@ -346,7 +363,7 @@ def _rows_outside_window(blobs: Blobs, splits: Sequence[Split]) -> int:
     excerpts = [excerpt for some in sample for excerpt in some]
     sampled_rows = sum(excerpt.rows for excerpt in excerpts)
     inside = in_parallel(lambda excerpt: read_excerpt(blobs, excerpt).tally.rows, excerpts)
-    outside = sampled_rows - sum(inside)
+    outside = sum(int(excerpt.present_rows().sum()) for excerpt in excerpts) - sum(inside)
     if len(sample) < len(windowed):
         # Sorted rows may hide a window between two sampled splits, and too few partitions would not fit.
         outside = max(outside - sampled_rows // len(sample), 0)
@@ -358,6 +375,9 @@ def _fingerprint(files: Sequence[_BoundFile], pinned: Sequence[InputFile]) -> st
     for table, count in Counter(file.table for file in files).items():
         facts.append([count, table.versions, table.settings.model_dump(mode="json")])
     facts += _renamed_columns(files)
+    facts += sorted(
+        {repr(each) for file in files if file.source.names for each in file.source.names.defaults}
+    )
     return hashlib.sha256(json.dumps(facts, sort_keys=True).encode()).hexdigest()
 
 
@@ -382,7 +402,8 @@ def _content(files: Sequence[_BoundFile], pinned: Sequence[InputFile]) -> str:
             column: (field.stored_as, field.constant, field.kind) for column, field in file.binding.items()
         }
         window = [settings.since, settings.until, settings.time_unit] if "time" in read else []
-        facts.append(repr([copy.size, copy.checksum or copy.name, sorted(read.items()), *map(str, window)]))
+        left_out = [*map(str, window), *file.deleted.items()]
+        facts.append(repr([copy.size, copy.checksum or copy.name, sorted(read.items()), *left_out]))
     return hashlib.sha256(ascii(sorted(facts)).encode()).hexdigest()
 
 
@@ -405,6 +426,7 @@ def _excerpt(file: _BoundFile, pinned: InputFile, rows: RowRange) -> Excerpt:
         file=pinned.within(start, stop, metadata.tail_bytes),
         binding=file.binding,
         blocks=rows.blocks,
+        deleted={at: file.deleted[at] for at in rows.blocks if at in file.deleted},
         skip=rows.skip,
         rows=rows.rows,
         tail_bytes=metadata.tail_bytes,

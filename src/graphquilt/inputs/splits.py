@@ -7,7 +7,12 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
+import numpy as np
+from numpy.typing import NDArray
+from pydantic import Field
+
 from graphquilt.inputs import schema
+from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import Block, InputFile
 from graphquilt.settings import Frozen, InputSettings
 from graphquilt.storage.blobs import BlobRef
@@ -59,6 +64,18 @@ class Excerpt(Frozen):
     delimiter: str = ""
     header: tuple[str, ...] = ()
     """Only text has these two."""
+    deleted: dict[int, Deleted] = Field(default_factory=dict)
+    """For those of the blocks that have such rows."""
+
+    def present_rows(self) -> NDArray[np.bool_]:
+        """Which of the rows have not been deleted."""
+        if not self.deleted:
+            return np.ones(self.rows, bool)
+        masks = [
+            self.deleted[index].mask(block.rows) if index in self.deleted else np.zeros(block.rows, bool)
+            for index, block in self.blocks.items()
+        ]
+        return ~np.concatenate(masks)[self.skip : self.skip + self.rows]
 
 
 class Split(Frozen):

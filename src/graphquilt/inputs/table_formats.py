@@ -1,7 +1,6 @@
 """Tables that only another library can turn into Parquet files: Delta, Iceberg, and those in memory.
 
-Only the machine that takes the snapshot needs that library. Workers read the files like any others, so a
-version that deletes rows without rewriting their files is refused.
+Only the machine that takes the snapshot needs that library. Workers read the files like any others.
 """
 
 import os
@@ -20,6 +19,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError, UsageError
+from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, failure_to_read, open_file
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
 from graphquilt.inputs.tables import InMemory, Table
@@ -80,11 +80,7 @@ def delta_files(folder: str, holds: FileKind, version: int | None) -> list[Sourc
         from deltalake import DeltaTable
 
         table = DeltaTable(root, version=version, storage_options={"allow_http": "true"})
-        if any(batch.num_rows for batch in table.deletion_vectors()):
-            raise ValueError(
-                f"version {table.version()} marks rows as deleted with deletion vectors. "
-                "Rewrite their files first, with REORG TABLE ... APPLY (PURGE)"
-            )
+        deleted = dict(_deletion_vectors(table, root))
         actions = pa.table(table.get_add_actions())
     fields = table.schema().fields
     nulls = dict.fromkeys(field.name for field in fields)
@@ -100,7 +96,19 @@ def delta_files(folder: str, holds: FileKind, version: int | None) -> list[Sourc
         },
     )
     _refuse_files_outside(root, constants)
-    return _open_logged(root, holds, table.version(), names, constants)
+    for location in deleted.keys() - set(map(_real, constants)):
+        raise BadInputError(f"{folder}: it deletes rows of {location}, which is none of its files")
+    by_location = {location: deleted[_real(location)] for location in constants if _real(location) in deleted}
+    return _open_logged(root, holds, table.version(), names, constants, by_location)
+
+
+def _deletion_vectors(table: Any, root: str) -> Iterator[tuple[str, Deleted]]:
+    prefix = unquote(table.table_uri).rstrip("/") + "/"
+    for batch in pa.RecordBatchReader.from_stream(table.deletion_vectors()):
+        for url, is_kept in zip(batch["filepath"].to_pylist(), batch["selection_vector"], strict=True):
+            path = unquote(url).removeprefix(prefix)
+            location = path if ":/" in path else f"{root}/{path}"
+            yield _real(location), Deleted.of(~is_kept.values.to_numpy(zero_copy_only=False))
 
 
 def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list[SourceFile]:
@@ -115,21 +123,20 @@ def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list
         folder = iceberg.folder_of(source, table)
         _refuse_files_outside(folder, [snapshot.manifest_list])
         _refuse_files_outside(folder, [manifest.manifest_path for manifest in snapshot.manifests(table.io)])
-        tasks = list(scan.plan_files())
-        if any(task.delete_files for task in tasks):
-            raise ValueError(
-                f"snapshot {snapshot.snapshot_id} marks rows as deleted with delete files. "
-                "Rewrite their data files first, with rewrite_data_files"
-            )
+        tasks = iceberg.planned_files(scan)
+        _refuse_files_outside(folder, {file.file_path for task in tasks for file in task.delete_files})
+        deleted = iceberg.deleted_rows(table, tasks)
         schema = scan.projection()
         by_id = {field.field_id: field.name for field in schema.fields}
         stored = {name: by_id[id_] for name, id_ in iceberg.ids_by_stored_name(table).items() if id_ in by_id}
-        nulls = dict.fromkeys(by_id.values())
+        names = ColumnNames(by_id, stored, tuple(iceberg.default_values(schema).items()))
+        lacking = dict.fromkeys(by_id.values()) | dict(names.defaults)
         constants = {
-            task.file.file_path: nulls | iceberg.partition_values(table, task.file, schema) for task in tasks
+            task.file.file_path: lacking | iceberg.partition_values(table, task.file, schema)
+            for task in tasks
         }
     _refuse_files_outside(folder, constants)
-    return _open_logged(table.location(), holds, snapshot.snapshot_id, ColumnNames(by_id, stored), constants)
+    return _open_logged(table.location(), holds, snapshot.snapshot_id, names, constants, deleted)
 
 
 def _refuse_files_outside(folder: str, locations: Iterable[str]) -> None:
@@ -158,16 +165,19 @@ def _open_logged(
     version: int,
     names: ColumnNames,
     constants: Mapping[str, dict[str, Any]],
+    deleted: Mapping[str, Deleted],
 ) -> list[SourceFile]:
     """`constants` has, by each file's location, the values of the table's columns that the file may lack.
 
-    A partition's values are in the log, and a column that was added after the file was written is null.
+    A partition's values are in the log. A column that was added later has its default, or else is null.
     """
 
     def open_logged(location: str) -> SourceFile:
         name = f"{PurePosixPath(root).name}/{location.removeprefix(root).lstrip('/')}"
         file = open_file(location, name, holds)
-        return replace(file, constants=constants[location], names=names, version=version)
+        return replace(
+            file, constants=constants[location], names=names, deleted=deleted.get(location), version=version
+        )
 
     return in_parallel(open_logged, constants)
 

@@ -20,15 +20,15 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs import id_kinds, values
 from graphquilt.inputs.files import (
     CODECS,
+    DATA_SUFFIXES,
     Block,
     Metadata,
     RangeFile,
     ReadRange,
     SourceFile,
     format_suffix,
-    is_text,
 )
-from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input, how_to_name, partition_keys
+from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input, how_to_name, partition_keys, shown
 from graphquilt.inputs.splits import Excerpt
 from graphquilt.settings import IGNORED, InputColumn, InputSettings
 
@@ -37,6 +37,7 @@ LONGEST_LINE = 1 << 20
 _MOST_TYPES_NOTED = 1024
 _NULLS = ["", r"\N", r"\\N"]
 """PostgreSQL, MySQL, Hive and Snowflake write the last two, which are nobody's id."""
+_PARQUET_MAGIC = b"PAR1"
 _PREAMBLE = re.compile(rb"(?:\xef\xbb\xbf)?(?:[#%][^\n]*\n|\r?\n)*")
 """This matches a byte order mark, and the comments with which many published edge lists begin."""
 _HASHTAG = re.compile(rb"^[#%][^\s#%]", re.MULTILINE)
@@ -69,6 +70,8 @@ def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
     line = head[start:].partition(b"\n")[0]
     with as_bad_input(name):
         first_line = line.decode().removesuffix("\r")
+        if "\r" in first_line:
+            raise ValueError("its lines end in a carriage return alone. Save it with line feeds")
         delimiter = settings.csv_delimiter or _delimiter(name, first_line)
         try:
             fields = next(csv.reader([first_line], delimiter=delimiter))
@@ -174,7 +177,7 @@ def _is_header(file: SourceFile, fields: Sequence[str], settings: InputSettings)
     if_header = how_to_name(settings, next(iter(ENDS[file.holds])))
     if_data = settings.advice(flag="--no-csv-header", key="csv_header=False")
     raise BadInputError(
-        f"{file.name}: column '{ids[0]}' is not in the first line ({', '.join(fields)}). "
+        f"{file.name}: column '{ids[0]}' is not in the first line ({shown(fields)}). "
         f"If that is a header, say {if_header}; if it is data, say {if_data}"
     )
 
@@ -211,20 +214,19 @@ def _parse(
 
     def set_aside(row: pyarrow.csv.InvalidRow) -> str:
         fault = "fields are missing" if row.actual_columns < len(columns) else "there are too many fields"
-        malformed.append(f"{fault} in {row.text[:60]!r}: expected {len(columns)}, found {row.actual_columns}")
+        malformed.append(
+            f"{fault} in {row.text[:60]!r}. Expected {len(columns)} columns, got {row.actual_columns}"
+        )
         return "skip"
 
     if bytes(lines[: len(BOM_UTF8)]) == BOM_UTF8:  # Arrow would drop it, but this is not the file's start.
         lines = b"\n" + bytes(lines)
-    if settings.max_bad_rows:
-        lines = _with_legible_mistakes(bytes(lines), delimiter, len(columns))
+    lines = _with_legible_mistakes(bytes(lines), delimiter, len(columns))
     with as_bad_input(name):
         table = pyarrow.csv.read_csv(
             pa.BufferReader(lines),
             pyarrow.csv.ReadOptions(column_names=columns, use_threads=False, block_size=len(lines) + 1),
-            pyarrow.csv.ParseOptions(
-                delimiter=delimiter, invalid_row_handler=set_aside if settings.max_bad_rows else None
-            ),
+            pyarrow.csv.ParseOptions(delimiter=delimiter, invalid_row_handler=set_aside),
             pyarrow.csv.ConvertOptions(
                 column_types=dict.fromkeys(columns, pa.large_binary()),
                 null_values=_NULLS,
@@ -232,6 +234,8 @@ def _parse(
                 quoted_strings_can_be_null=False,
             ),
         )
+    if malformed and not settings.max_bad_rows:
+        raise BadInputError(f"{name}: {malformed[0]}. {values.HOW_TO_SKIP}")
     return table, malformed
 
 
@@ -254,13 +258,22 @@ def _with_legible_mistakes(lines: bytes, delimiter: str, fields: int) -> bytes:
     )
 
 
+def declared(file: SourceFile) -> SourceFile:
+    """For a table that was given a delimiter. Redshift, Hive and Athena name text as they name Parquet."""
+    if format_suffix(file.name) in DATA_SUFFIXES or file.version is not None:
+        return file
+    if file.read(0, min(file.size, len(_PARQUET_MAGIC))) == _PARQUET_MAGIC:
+        return file
+    return decompressed(replace(file, is_declared_text=True))
+
+
 def decompressed(file: SourceFile) -> SourceFile:
     """Compressed text can only be read from its start, so it is unpacked once, into a temporary file.
 
     The file has no name, and its space is freed when nothing refers to the result.
     """
     codec = CODECS.get(PurePosixPath(file.name).suffix.lower())
-    if codec is None or not is_text(file.name):
+    if codec is None or not file.is_text:
         return file
     packed = pa.PythonFile(RangeFile(file.read, file.size), "r")
     with as_bad_input(f"{file.name}: cannot unpack it"), tempfile.NamedTemporaryFile() as unpacked:
@@ -268,7 +281,7 @@ def decompressed(file: SourceFile) -> SourceFile:
         unpacked.flush()
         with pa.memory_map(unpacked.name) as mapped:
             plain = SourceFile.of_bytes(file.name, file.holds, memoryview(mapped.read_buffer()))
-    return replace(plain, written=file.written)
+    return replace(plain, written=file.written, is_declared_text=file.is_declared_text)
 
 
 def _unread(file: SourceFile, columns: Sequence[str], settings: InputSettings) -> set[str]:

@@ -18,10 +18,12 @@ from graphquilt.settings import InputColumn, InputSettings, Label, TimeUnit, che
 
 _INTEGER: Final = r"^-?\d+$"
 _NUMBER: Final = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
+_WITH_EXPONENT: Final = r"^-?\d\.(?P<digits>\d+)[eE](?P<plus>\+?)(?P<exponent>\d\d?)$"
 _EXACT_IN_A_FLOAT: Final = 2**53
 _TICKS_PER_SECOND: Final[dict[TimeUnit, float]] = {"s": 1, "ms": 1e3, "us": 1e6, "ns": 1e9}
 _YEAR_1: Final = -62_135_596_800
 _YEAR_10000: Final = 253_402_300_800
+HOW_TO_SKIP: Final = "To skip such rows, set a limit with --max-bad-rows or max_bad_rows"
 _RULE_OF_IDS: Final = "among integers, an id must be a plain integer of 64 bits"
 _RULES: Final[dict[InputColumn, str]] = {
     "weight": "a weight must be from 0 to 3.4e38",
@@ -95,7 +97,21 @@ def integers_in(text: pa.ChunkedArray, *, padded: bool) -> pa.ChunkedArray:
     digits = pc.replace_substring_regex(matching(text, whole), pattern=whole, replacement=r"\1")
     integers = cast_or_null(digits, pa.int64())
     is_long = pc.greater_equal(pc.abs(integers), _EXACT_IN_A_FLOAT)
-    return pc.if_else(pc.and_(is_long, pc.match_substring(text, ".")), None, integers)
+    integers = pc.if_else(pc.and_(is_long, pc.match_substring(text, ".")), None, integers)
+    return pc.coalesce(integers, _integers_with_exponents(text))
+
+
+def _integers_with_exponents(text: pa.ChunkedArray) -> pa.ChunkedArray:
+    """NumPy writes every digit, and Java drops only zeros. Excel and awk round, and write a plus sign."""
+    text = matching(text, _WITH_EXPONENT)
+    parts = pc.extract_regex(text, _WITH_EXPONENT)
+    digits, plus, exponent = (pc.struct_field(parts, name) for name in ("digits", "plus", "exponent"))
+    has_all_digits = pc.greater_equal(pc.binary_length(digits), exponent.cast(pa.int64()))
+    numbers = text.cast(pa.float64())
+    is_exact = pc.and_(
+        pc.or_(has_all_digits, pc.equal(plus, "")), pc.less(pc.abs(numbers), _EXACT_IN_A_FLOAT)
+    )
+    return pc.if_else(pc.and_(is_exact, pc.equal(pc.floor(numbers), numbers)), numbers, None).cast(pa.int64())
 
 
 def _uuids(given: pa.ChunkedArray) -> pa.ChunkedArray:
