@@ -29,7 +29,6 @@ from graphquilt.runs.records import RunRecord
 from graphquilt.runs.retention import INTERRUPTED
 from graphquilt.runs.submission import REMINDER_SECONDS, Submission, Submitter
 from graphquilt.storage.catalog import CatalogDamagedError
-from graphquilt.storage.folder_catalog import FolderCatalog
 
 T = TypeVar("T")
 
@@ -75,7 +74,6 @@ def carried_out(
             stack.enter_context(logs.diverted_to(home.log_file))
         caller = None
         if not home.cluster:  # This comes first, so that the pipeline loads there and here at the same time.
-            once_reached(partial(_refuse_to_strand, ledger, request.run_id), request.deadline)
             caller = Caller(
                 home, ledger, blobs, say, run_id=request.run_id, scheduler=scheduler, workers=workers
             )
@@ -112,24 +110,6 @@ def carried_out(
                 say(line)
         current = submitter.current()
         yield Outcome(record, current, wait_for_export=lambda: exports.wait(exported) if exported else None)
-
-
-def _refuse_to_strand(ledger: Ledger, run_id: str) -> None:
-    """Our writes shut the earlier version out of a folder, and only it can finish a run that it began."""
-    catalog = ledger.catalog
-    if not isinstance(catalog, FolderCatalog) or not (stored := ledger.stored(run_id)):
-        return
-    run = stored.record
-    if run.space not in catalog.old_runs() or not ledger.keeps_its_version(run):
-        return
-    if run.code_version != str(load_pipeline().CODE_VERSION):
-        how = "Finish it with that version before this one writes to the home again"
-        if not catalog.give_back(run.space):
-            how = "Repeat this once no other run is under way, which lets that version finish it"
-        raise GraphquiltError(
-            f"run {run_id} has saved partitions of code version {run.code_version}. "
-            f"{how}, or give it up with `graphquilt cancel`"
-        )
 
 
 def once_reached(job: Callable[[], T], deadline: float | None = None) -> T:

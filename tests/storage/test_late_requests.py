@@ -5,10 +5,13 @@ from contextlib import suppress
 from itertools import combinations, count
 
 import pytest
+from typer.testing import CliRunner
 
+from graphquilt.cli import app
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError
+from graphquilt.home import Home
 from graphquilt.storage import bucket_catalog
-from graphquilt.storage.bucket import Listed
+from graphquilt.storage.bucket import Bucket, Listed
 from graphquilt.storage.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog import CatalogDamagedError
 from graphquilt.storage.commit_log import Listing, is_copy
@@ -260,13 +263,16 @@ def test_a_writer_whose_last_commits_outlast_an_emptying_does_not_take_over_the_
     assert_holds_and_goes_on(objects, keys)
 
 
-@pytest.mark.xfail(
-    raises=(AssertionError, CatalogDamagedError), strict=True, reason="a known issue in README.md"
-)
-def test_two_late_deletions_do_no_harm_to_a_restored_catalog():
+def test_two_late_deletions_do_no_harm_to_a_restored_catalog(s3_url):
+    """Nor do all later requests together. A plain copy would be harmed, so the command restores it."""
     writes = history(7)
     keys = Client(objects := writes[4][0]).keys()
-    for _, request in writes:
-        if request[0] == "delete":
-            arrive(objects, *request)
-    assert Client(objects).keys() == keys
+    home, backup = Bucket(f"{s3_url}/home"), Bucket(f"{s3_url}/backup")
+    for name, data in objects.items():
+        backup.put(name, data)
+    assert CliRunner().invoke(app, ["restore", backup.url, "--home", home.url]).exit_code == 0
+    for late in (["delete"], ["create", "delete"]):
+        for _, (method, *arguments) in writes:
+            if method in late:
+                getattr(home, method)(*arguments)
+        assert Home(home.url).catalog().scan("").keys() == keys | {"identity"}

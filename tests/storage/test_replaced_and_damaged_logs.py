@@ -2,9 +2,12 @@
 
 import os
 import shutil
+import subprocess
 import threading
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
+from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from typer.testing import CliRunner
@@ -18,9 +21,12 @@ from graphquilt.storage import bucket_catalog
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import CatalogReplacedError
 from graphquilt.storage.commit_log import Listing
+from graphquilt.storage.decisions import Decision
+from graphquilt.storage.formats import seal_sections
 from graphquilt.storage.ownership import catalog_identity
 
 SHORT_LOG = 4
+PRECIOUS = seal_sections("run-1", [b"precious"]).ref
 
 
 class Place:
@@ -210,31 +216,119 @@ def test_what_retention_decided_before_a_restore_is_not_deleted_after_it(place):
     assert blobs.spaces() == {"run-1"}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
-def test_a_sweep_that_is_on_its_way_takes_no_blob_from_a_restored_home(place, monkeypatch):
+def test_a_sweep_that_is_on_its_way_takes_no_blob_from_a_restored_home(place, monkeypatch, tmp_path_factory):
+    """A folder is restored by a plain copy. A bucket needs the command, and its very request comes late."""
     sweep, blobs, saved = decide_to_sweep(place)
-    delete = blobs.sweep
-    monkeypatch.setattr(blobs, "sweep", lambda *given, **more: place.restore(saved) or delete(*given, **more))
-    sweep("run-1", ())
+    if place.location.startswith("s3://"):
+        backup = Place(str(tmp_path_factory.mktemp("backup")))
+        blob = f"blobs/run-1/{PRECIOUS.digest}"
+        for name, content in (saved | {blob: place.files.get(blob)}).items():
+            backup.files.put(name, content)
+        on_their_way = []
+        with monkeypatch.context() as patch:
+            patch.setattr(Bucket, "delete", lambda _, names: on_their_way.extend(names))
+            sweep("run-1", ())
+        assert CliRunner().invoke(app, ["restore", backup.location, "--home", place.location]).exit_code == 0
+        assert on_their_way == [blob]
+        place.files.delete(on_their_way)
+    else:
+        delete = blobs.sweep
+        monkeypatch.setattr(
+            blobs, "sweep", lambda *given, **more: place.restore(saved) or delete(*given, **more)
+        )
+        with pytest.raises(CatalogReplacedError):
+            sweep("run-1", ())
+    assert_has_precious(place)
+
+
+def assert_has_precious(place):
+    blobs = Home(place.location).precious_blobs()
     assert blobs.spaces() == {"run-1"}
+    assert blobs.surely_lost([PRECIOUS], overdue=True) == []
+    assert blobs.read_sections([(PRECIOUS, 0)]) == [b"precious"]
 
 
-def test_no_late_deletion_reaches_a_folder_that_has_taken_the_place_of_the_catalogs(tmp_path, monkeypatch):
+class Paused:
+    """Calls `meanwhile` just before or after the first of these calls on a file that is `wanted`."""
+
+    def __init__(self, monkeypatch, calls, wanted, meanwhile, *, after=False):
+        self.has_woken = False
+
+        def call(real, path, *rest, **options):
+            if self.has_woken or not wanted(Path(path).name):
+                return real(path, *rest, **options)
+            self.has_woken = True
+            if after:
+                real(path, *rest, **options)
+                return meanwhile()
+            meanwhile()
+            return real(path, *rest, **options)
+
+        for name in calls:
+            monkeypatch.setattr(os, name, partial(call, getattr(os, name)))
+
+
+@pytest.mark.parametrize("later_commits", [0, 1, 5 * SHORT_LOG])
+@pytest.mark.parametrize("moment", ["before it touches the blob", "just after", "before it unlinks it"])
+@pytest.mark.parametrize("dies", [False, True])
+def test_a_sweep_may_wake_at_any_step_in_a_folder_that_a_plain_copy_has_restored(
+    tmp_path, monkeypatch, moment, later_commits, dies
+):
+    """After many commits, the log no longer shows whether it is the one that the sweeper read."""
+
+    def restore():
+        shutil.rmtree(home)
+        shutil.copytree(tmp_path / "backup", home)
+        write(place.client(), b"new", later_commits)
+        if dies:
+            monkeypatch.setattr(Decision, "confirm", Mock(side_effect=SystemExit))
+
+    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
+    place = Place(str(home := tmp_path / "home"))
+    sweep, _, saved = decide_to_sweep(place)
+    shutil.copytree(home, tmp_path / "backup")
+    Place(str(tmp_path / "backup")).restore(saved)
+    calls = ["unlink"] if moment == "before it unlinks it" else ["rename", "replace", "unlink"]
+    paused = Paused(
+        monkeypatch,
+        calls,
+        lambda name: name.startswith(PRECIOUS.digest),
+        restore,
+        after=moment == "just after",
+    )
+    with suppress(UnavailableError, SystemExit):
+        sweep("run-1", ())
+    assert paused.has_woken
+    assert_has_precious(place)
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_the_next_sweep_settles_what_a_dead_one_had_set_aside(tmp_path, monkeypatch, is_kept):
+    sweep, _, _ = decide_to_sweep(Place(str(tmp_path)))
+    Paused(monkeypatch, ["rename"], PRECIOUS.digest.__eq__, Mock(side_effect=SystemExit), after=True)
+    with pytest.raises(SystemExit):
+        sweep("run-1", ())
+    sweep("run-1", [PRECIOUS] * is_kept)
+    assert [file.name for file in tmp_path.glob("blobs/run-1/*")] == [PRECIOUS.digest] * is_kept
+
+
+@pytest.mark.parametrize("copy", ["takes the folder's place", "goes into the same folder"])
+def test_no_late_deletion_reaches_a_folder_that_has_taken_the_place_of_the_catalogs(
+    tmp_path, monkeypatch, copy
+):
+    def restore():
+        if copy == "takes the folder's place":
+            shutil.rmtree(tmp_path / "catalog")
+        else:
+            subprocess.run("rm -r catalog/*", shell=True, cwd=tmp_path, check=True)
+        shutil.copytree(tmp_path / "backup", tmp_path / "catalog", dirs_exist_ok=True)
+
     monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
     place = Place(str(tmp_path))
     old = place.client()
     write(old, b"saved", SHORT_LOG + 1)
     saved = place.objects()
     shutil.copytree(tmp_path / "catalog", tmp_path / "backup")
-    unlink = os.unlink
-
-    def restore_first(path, **options):
-        if Path(path).name[0].isdigit():
-            monkeypatch.setattr(os, "unlink", unlink)
-            shutil.rmtree(tmp_path / "catalog")
-            (tmp_path / "backup").rename(tmp_path / "catalog")
-        unlink(path, **options)
-
-    monkeypatch.setattr(os, "unlink", restore_first)
+    paused = Paused(monkeypatch, ["rename", "unlink"], lambda name: name[0].isdigit(), restore)
     write(old, b"later", 2)
-    assert not (tmp_path / "backup").exists() and place.objects() == saved
+    assert paused.has_woken and place.objects() == saved

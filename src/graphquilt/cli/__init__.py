@@ -12,7 +12,7 @@ from typing import Annotated
 
 import typer
 
-from graphquilt.cli import cluster, graphs, reading, runs, tools
+from graphquilt.cli import backups, cluster, graphs, reading, runs, tools
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 
 _BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
@@ -45,7 +45,7 @@ _COMMANDS: dict[str, list[Callable[..., None]]] = {
     "Reading": [reading.export, reading.recommend, reading.similar],
     "Graphs": [graphs.synth, graphs.upload, graphs.graphs],
     "Tools": [tools.demo, tools.plan, tools.evaluate, tools.report],
-    "Operating": [cluster.node, runs.metrics, runs.adopt],
+    "Operating": [cluster.node, runs.metrics, backups.backup, backups.restore, runs.adopt],
 }
 for panel, commands in _COMMANDS.items():
     for command in commands:

@@ -36,7 +36,8 @@ def main() -> None:
     """Serve the process whose socket is our standard input, and kill our children when it closes."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Our parent decides what Ctrl-C means.
     workplace = Workplace.model_validate_json(os.environ.pop(WORKPLACE_VARIABLE))
-    home = Home(workplace.home, is_guest=workplace.invitation is not None)
+    invitation = workplace.invitation
+    home = invitation.open_home() if invitation else Home(workplace.home, generation=workplace.generation)
     if workplace.scratch:
         home.config = Config(scratch=workplace.scratch)
     logs.configure(None if workplace.invitation else home.log_file, node=workplace.name, role="task")

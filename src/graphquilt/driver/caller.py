@@ -74,7 +74,9 @@ class Caller:
         self._say_once = cache(say)
         self._scheduler = scheduler
         self._workers = workers or 0
-        workplace = Workplace(name="local", home=home.location, scratch=home.config.scratch)
+        workplace = Workplace(
+            name="local", home=home.location, generation=home.generation, scratch=home.config.scratch
+        )
         self._processes = None if scheduler else TaskProcesses(workplace)
         self._run_id = run_id
         self.turns = Turns(ledger, run_id)

@@ -52,6 +52,8 @@ class Workplace(Frozen):
 
     name: str
     home: str
+    generation: str = ""
+    """That of the home, if there is no invitation to say so."""
     invitation: Invitation | None = None
     """On someone else's worker, this gives the way to the other workers' stores."""
     store_folder: Path | None = None

@@ -9,9 +9,11 @@ locks/              which nodes run here
 catalog/            the embedded default's catalog
 blobs/              its blobs
 log.jsonl           and its log
+restored/NAME/      the catalog/ and blobs/ that a restore made, and that are used in place of those above
+pointers/           which of those is in use
 
-A bucket holds graphquilt.toml, catalog/ and blobs/. Its log, and the scratch of embedded runs, stay on this
-machine.
+A bucket holds only the settings, the catalog and the blobs. Its log, and the scratch of embedded runs, stay
+on this machine.
 """
 
 import hashlib
@@ -40,12 +42,13 @@ if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
     from graphquilt.storage.bucket import Bucket
     from graphquilt.storage.bucket_catalog import BucketCatalog
+    from graphquilt.storage.commit_log import Files
 
 __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
 
 DATA_DIR_VARIABLE: Final = "GRAPHQUILT_DATA_DIR"
 """How a supervisor tells its children where their node's state is."""
-_SETTINGS: Final = "graphquilt.toml"
+SETTINGS_FILE: Final = "graphquilt.toml"
 _BUCKET_KEEP_HOURS: Final = 24
 
 
@@ -69,9 +72,18 @@ def _local_folder(parent: Path, url: str, *, is_needed: bool = True) -> Path:
 
 class Home:
     def __init__(
-        self, location: str | os.PathLike[str], *, is_reader: bool = False, is_guest: bool = False
+        self,
+        location: str | os.PathLike[str],
+        *,
+        is_reader: bool = False,
+        is_guest: bool = False,
+        generation: str | None = None,
     ) -> None:
-        """A guest runs on someone else's worker, where it must leave nothing."""
+        """A guest runs on someone else's worker, where it must leave nothing.
+
+        A task is told the `generation` that its driver uses.
+        """
+        self._given_generation = generation
         refuse_secrets(os.fspath(location))
         self._is_reader = is_reader
         self._bucket: Bucket | None = None
@@ -102,10 +114,38 @@ class Home:
     @cached_property
     def config(self) -> Config:
         if self._bucket:
-            content = bytes(self._bucket.get(_SETTINGS) or b"")
-            return parse_toml(content, Config, source=f"{self.location}/{_SETTINGS}")
-        file = self.path / _SETTINGS
+            content = bytes(self._bucket.get(SETTINGS_FILE) or b"")
+            return parse_toml(content, Config, source=f"{self.location}/{SETTINGS_FILE}")
+        file = self.path / SETTINGS_FILE
         return read_toml(file, Config) if file.exists() else Config()
+
+    @cached_property
+    def generation(self) -> str:
+        """The one that was in use when we first looked. What was decided in it must never reach the next."""
+        if self._given_generation is not None or self.cluster:
+            return self._given_generation or ""
+        from graphquilt.storage.generations import lineage
+
+        return lineage(self.top())[-1]
+
+    @property
+    def root(self) -> str:
+        """The folder or the prefix that has this generation's catalog and blobs."""
+        from graphquilt.storage.generations import prefix_of
+
+        return f"{self.location}/{prefix_of(self.generation)}".rstrip("/")
+
+    def top(self) -> "Files":
+        """The home's own files, which are above any later generation."""
+        from graphquilt.storage.folder_files import FolderFiles
+
+        return self._bucket or FolderFiles(self.path)
+
+    def files(self) -> "Bucket":
+        """This generation as plain files, whether it is in a bucket or a folder."""
+        from graphquilt.storage.bucket import Bucket
+
+        return self._bucket if self._bucket and not self.generation else Bucket(self.root)
 
     @property
     def keep_hours(self) -> float:
@@ -162,7 +202,7 @@ class Home:
             if not start_over:
                 raise
         if start_over:
-            self._new_log().set_aside()
+            self.new_log().set_aside()
         elif self.precious_blobs().spaces():
             if log := self._existing_log():  # Another process may have begun both since we looked.
                 return log
@@ -172,7 +212,7 @@ class Home:
             )
         elif self._log:
             self._log.exists()  # This raises if we knew a catalog here: its mount may only have gone away.
-        log = self._log = self._new_log()
+        log = self._log = self.new_log()
         if start_over or not self._bucket:
             log.prepare()
             ownership.catalog_identity(log)  # Its first commit creates it.
@@ -191,22 +231,22 @@ class Home:
         return self.catalog()
 
     def _existing_log(self) -> "BucketCatalog | None":
-        log = self._log = self._log or self._new_log()
+        log = self._log = self._log or self.new_log()
         try:
             return log if log.exists() else None
         except CatalogReplacedError:
-            if not (log := self._new_log()).exists():
+            if not (log := self.new_log()).exists():
                 return None
             self._log = log
             return log
 
-    def _new_log(self) -> "BucketCatalog":
+    def new_log(self) -> "BucketCatalog":
         from graphquilt.storage.bucket_catalog import BucketCatalog
         from graphquilt.storage.folder_catalog import FolderCatalog
 
         if self._bucket:
-            return BucketCatalog(self._bucket)
-        return FolderCatalog(self.path, is_reader=self._is_reader)
+            return BucketCatalog(self.files())
+        return FolderCatalog(Path(self.root), is_reader=self._is_reader)
 
     def catalog_through(self, gateways: Sequence[Node]) -> Catalog:
         from graphquilt.storage.etcd import CONFIRM_PATH, EtcdCatalog
@@ -299,20 +339,14 @@ class Home:
         if self._bucket:
             from graphquilt.storage.bucket_blobs import BucketBlobs
 
-            return BucketBlobs(self._bucket, catalog_identity)
+            return BucketBlobs(self.files(), catalog_identity)
         from graphquilt.storage.folder import FolderBlobs
 
-        return FolderBlobs(self.path / "blobs", catalog_identity, has_catalog=self._has_catalog_files)
+        return FolderBlobs(Path(self.root, "blobs"), catalog_identity, has_catalog=self._has_catalog_files)
 
     def _has_catalog_files(self) -> bool:
         """This reads none of them, and counts the SQLite file that version 0.3 kept."""
-        return (self.path / "catalog").is_dir() or (self.path / "catalog.sqlite").exists()
-
-    def files(self) -> "Bucket":
-        """The home as plain files, whether it is a bucket or a folder."""
-        from graphquilt.storage.bucket import Bucket
-
-        return self._bucket or Bucket(str(self.path))
+        return Path(self.root, "catalog").is_dir() or Path(self.root, "catalog.sqlite").exists()
 
     def _with_local_scratch(self, precious: "Blobs", *, for_tasks: bool) -> "Blobs":
         from graphquilt.storage.disk import Disk

@@ -49,6 +49,7 @@ class Invitation(Frozen):
     """It holds a secret, so it must travel only through the engine, and never be stored."""
 
     home: str
+    generation: str
     catalog: str
     """The identity of the home's catalog."""
     scratch: ScratchSettings
@@ -60,6 +61,9 @@ class Invitation(Frozen):
     def name(self) -> str:
         """What all that is ours on the workers is named after. A copy of a home has the same catalog."""
         return f"graphquilt-{self.catalog}-{zlib.crc32(self.home.encode()):08x}"
+
+    def open_home(self) -> Home:
+        return Home(self.home, is_guest=True, generation=self.generation)
 
     def keys(self) -> wire.Keys:
         certificate = self.certificate.encode()
@@ -81,6 +85,7 @@ def invite(home: Home) -> Invitation:
     certificate, key = self_signed()
     return Invitation(
         home=home.location,
+        generation=home.generation,
         catalog=home.catalog_identity(),
         scratch=home.config.scratch,
         certificate=certificate,
@@ -172,7 +177,7 @@ def guest_blobs(
     fence: Mapping[str, int] | None = None,
 ) -> Blobs:
     """`here` is the disk of this task's worker, or None on the driver, whose commits expect its `fence`."""
-    home = Home(invitation.home, is_guest=True)
+    home = invitation.open_home()
     stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=here, uses_relays=True)
     return GuestBlobs(
         home=home.precious_blobs(catalog_identity),
@@ -218,7 +223,7 @@ def _serve() -> None:
     invitation = Invitation.model_validate_json(sys.stdin.readline())
     threading.Thread(target=end_with_parent, daemon=True).start()
     logs.configure(node=name, role="store")
-    home = Home(invitation.home, is_guest=True).precious_blobs(lambda: invitation.catalog)
+    home = invitation.open_home().precious_blobs(lambda: invitation.catalog)
     serve(
         name,
         Path(folder),

@@ -28,6 +28,7 @@ from graphquilt.inputs.files import InputFile, Metadata, Put, SourceFile, copy_f
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.decisions import Decision
 from graphquilt.storage.formats import seal_sections
 from graphquilt.storage.holds import BEGUN, Holds, hold_key, space_key
 
@@ -134,12 +135,13 @@ class StoredGraphs:
         else:  # The same files make the same blobs, so the snapshots that refer to them are mended too.
             files, _ = self._write(entry.files.space, produce)
         # The spaces are listed first. If the key is taken after that, none but its own can ever be needed.
+        decision = Decision(self._catalog)
         attempts = self._unheld_spaces(prefix)
         if (stored := self._catalog.get(key)) is None:
             raise UsageError(f"{url} was removed while it was being stored")
         winner = _Entry.model_validate_json(stored.value)
         self._blobs.put(_confirmation(winner.files.space))
-        self._sweep_known(attempts - {winner.files.space})
+        self._sweep_known(attempts - {winner.files.space}, decision)
         if winner.part != part or _contents(self._files([winner])) != _contents(files):
             raise another
 
@@ -192,11 +194,11 @@ class StoredGraphs:
         spaces = {space for space in self._blobs.spaces() if space.startswith(prefix)}
         return spaces - self._holds.spaces()
 
-    def _sweep_known(self, spaces: set[str]) -> None:
+    def _sweep_known(self, spaces: set[str], decision: Decision) -> None:
         """A space without a note may be a graph that was stored after this catalog's backup was made."""
         notes = self._holds.notes()
         for space in (spaces & notes.keys()) - self.confirmed_later(spaces, notes):
-            self._blobs.sweep(space)
+            self._blobs.sweep(space, decided_by=decision)
 
     def confirmed_later(self, spaces: set[str], notes: Mapping[str, bytes]) -> set[str]:
         """Those that were still being written when this catalog's backup was made, and were then finished.
@@ -269,13 +271,14 @@ class StoredGraphs:
     def remove(self, url: str, require_unused: Callable[[], None] = lambda: None) -> None:
         """Notes come first, so that retention frees what a store that is down, or a crash, leaves behind."""
         require_unused()
+        decision = Decision(self._catalog)
         spaces = self._unheld_spaces(_space_prefix(url))
         parts = self._catalog.scan(_key_prefix(url))
         self._holds.note_freed(
             [_Entry.model_validate_json(part.value).files.space for part in parts.values()]
         )
         self._delete(url, {key: part.revision for key, part in parts.items()}, require_unused)
-        self._sweep_known(spaces)
+        self._sweep_known(spaces, decision)
 
     def _delete(self, url: str, revisions: dict[str, int], require_unused: Callable[[], None]) -> None:
         """Each request expects the parts that we saw, since it may arrive after the name is used again."""

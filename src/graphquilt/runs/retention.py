@@ -24,9 +24,8 @@ from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
-from graphquilt.storage.catalog import value_of
+from graphquilt.storage.decisions import Decision
 from graphquilt.storage.holds import FREED, space_key
-from graphquilt.storage.ownership import IDENTITY_KEY
 
 log = logging.getLogger(__name__)
 
@@ -43,14 +42,8 @@ Sweep: TypeAlias = Callable[[str, Sequence[BlobRef]], None]
 
 def sweeper(ledger: Ledger, blobs: Blobs) -> Sweep:
     """Call this before deciding what to delete. If the catalog is then swapped, nothing is deleted."""
-    decided_by = value_of(ledger.catalog, IDENTITY_KEY).decode()
-
-    def sweep(space: str, keep: Sequence[BlobRef]) -> None:
-        # A restored catalog has the same identity. But a client of its log fails if it knew a later one.
-        ledger.catalog.get(IDENTITY_KEY)
-        blobs.sweep(space, keep, decided_by=decided_by)
-
-    return sweep
+    decision = Decision(ledger.catalog)
+    return lambda space, keep: blobs.sweep(space, keep, decided_by=decision)
 
 
 def clean_up(

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 
 from graphquilt.errors import BlobLostError
 from graphquilt.storage import formats
+from graphquilt.storage.decisions import Decision
 from graphquilt.storage.disk import Copies
 from graphquilt.storage.formats import SCRATCH, BlobRef, Bytes, Sealed, is_scratch
 from graphquilt.storage.readings import Reading, Sections, TableRows, Whole
@@ -72,11 +73,10 @@ class Blobs(Protocol):
     def delete(self, refs: Sequence[BlobRef]) -> None:
         """Delete the copies that can be reached. A later sweep takes the others."""
 
-    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
         """Delete every blob in the space except `keep`. It is safe to repeat, and skips nodes that are down.
 
-        `decided_by` is the identity of the catalog whose records allowed this. If another catalog has taken
-        its place since, nothing is deleted.
+        Nothing is deleted if the catalog that `decided_by` read has been replaced or restored since.
         """
 
     def adopt(self) -> list[str]:

@@ -96,6 +96,9 @@ class Bucket:
             for name in names if len(names) > 1 else ():
                 self.delete([name])
 
+    def make_folder(self, name: str) -> None:
+        """An object store needs none."""
+
     def _upload(self, send: Callable[["ObjectStore"], object], size: int) -> None:
         self._request(send, size, is_upload=True)
 

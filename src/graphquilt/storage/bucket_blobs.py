@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.bucket import Bucket, in_parallel
+from graphquilt.storage.decisions import Decision
 from graphquilt.storage.disk import CORRUPT, MISSING, NOTHING, SOUND, Copies, check_space
 from graphquilt.storage.formats import HEADER, OFFSET
-from graphquilt.storage.ownership import check_same_catalog
 from graphquilt.storage.readings import Reading, Sections, TableRows
 from graphquilt.storage.wire import grouped
 
@@ -46,12 +46,12 @@ class BucketBlobs(Blobs):
     def delete(self, refs: Sequence[BlobRef]) -> None:
         self._bucket.delete([_name(ref) for ref in set(refs)])
 
-    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
         check_space(space)
         folder = f"{FOLDER}/{space}"
         unwanted = self._bucket.list(folder).keys() - {ref.digest for ref in keep}
-        if decided_by is not None:
-            check_same_catalog(decided_by, self._catalog_identity())
+        if decided_by:
+            decided_by.confirm(self._catalog_identity())
         self._bucket.delete([f"{folder}/{digest}" for digest in unwanted])
 
     def spaces(self) -> set[str]:

@@ -14,6 +14,7 @@ from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import ABSENT, RENEWALS, CatalogDamagedError, CatalogReplacedError, Entry
 from graphquilt.storage.commit_log import (
     CHECKPOINT,
+    FENCE,
     FOLDER,
     Commit,
     Delete,
@@ -21,6 +22,7 @@ from graphquilt.storage.commit_log import (
     Listing,
     Names,
     NotWrittenError,
+    ReadOnly,
     State,
     Uptime,
     is_copy,
@@ -100,6 +102,8 @@ class BucketCatalog:
     """In less, others cannot make the two checkpoints after which a commit's names are free again."""
 
     def __init__(self, files: Files) -> None:
+        self.leaps = 0
+        """How often we were too far behind to tell whether the log still held what we had read."""
         self._files = files
         self._lock = _UrgentFirstLock()
         self._queue = Queue()
@@ -127,6 +131,10 @@ class BucketCatalog:
         with self._lock.held():
             self._catch_up()
             return self._state
+
+    def peek(self) -> State:
+        """Like `latest`, but this writes nothing at all."""
+        return BucketCatalog(ReadOnly(self._files)).latest()
 
     def get(self, key: str) -> Entry | None:
         asked = time.monotonic()
@@ -180,6 +188,13 @@ class BucketCatalog:
 
     def prepare(self) -> None:
         """Make ready for a new catalog. A bucket needs nothing."""
+
+    def begin_with(self, state: State) -> None:
+        """Start a log, in a place that has none and has been prepared."""
+        self._require_conditional_writes()
+        data = state.encode()
+        for name in Names.of_checkpoint(state):
+            self._files.create(f"{FOLDER}/{name}", data)
 
     def set_aside(self) -> None:
         """Move a log that cannot be replayed out of the way, so that a new one can begin."""
@@ -329,6 +344,8 @@ class BucketCatalog:
     def _replay(self, known: Mapping[str, bytes], applied: dict[int, Anchor], *, may_mend: bool) -> None:
         began = time.monotonic()
         reading = Reading(self._files, self._each, known, since=self._state.revision)
+        if FENCE in reading.names:
+            raise self._replaced()
         self._queue.note(reading.names, began)
         if self._state.revision == ABSENT or not self._goes_on_in(reading, may_mend=may_mend):
             if self._state.revision != ABSENT:
@@ -418,6 +435,7 @@ class BucketCatalog:
             nonces = [start.nonce, *(step.commit.nonce for step in steps if not step.is_stray)]
             return start.revision + len(steps) == ours.revision and nonces[-1] == ours.nonce
         if _is_void(ours.revision, start.revision) or not (self._anchor and self._anchor.step):
+            self.leaps += 1
             return True
         return reading.commit_with(self._anchor.step.commit.nonce, ours.revision) is not None
 

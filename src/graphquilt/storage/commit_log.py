@@ -21,11 +21,11 @@ import re
 import secrets
 import zlib
 from collections.abc import Callable, Mapping, Sequence
-from typing import TYPE_CHECKING, Final, NamedTuple, Protocol, Self, TypeAlias
+from typing import TYPE_CHECKING, Final, NamedTuple, NoReturn, Protocol, Self, TypeAlias
 
 from pydantic import BaseModel, ConfigDict, Field
 
-from graphquilt.errors import UnavailableError
+from graphquilt.errors import AccessDeniedError, UnavailableError
 from graphquilt.storage.bucket import Listed
 from graphquilt.storage.catalog import ABSENT, Entry
 from graphquilt.storage.ownership import IDENTITY_KEY
@@ -35,6 +35,8 @@ if TYPE_CHECKING:
 
 FOLDER: Final = "catalog"
 CHECKPOINT: Final = ".checkpoint"
+FENCE: Final = "999999999999"
+"""It ends a log for good, when the home is restored. See `generations`. Version 0.4 takes it for damage."""
 _NAME: Final = re.compile(r"([0-9]{12})(_[0-9]{10})?(\.checkpoint)?")
 
 Delete: TypeAlias = Callable[[Sequence[str]], None]
@@ -56,6 +58,34 @@ class Files(Protocol):
     def list(self, folder: str, *, after: str = "") -> dict[str, Listed]: ...
 
     def delete(self, names: Sequence[str]) -> None: ...
+
+    def make_folder(self, name: str) -> None: ...
+
+
+class ReadOnly:
+    """Implements `Files`, for a client that must not even mend what it reads."""
+
+    def __init__(self, files: Files) -> None:
+        self.url = files.url
+        self._files = files
+
+    def get(self, name: str, size: int = 0, options: "GetOptions | None" = None) -> memoryview | None:
+        return self._files.get(name, size, options)
+
+    def list(self, folder: str, *, after: str = "") -> dict[str, Listed]:
+        return self._files.list(folder, after=after)
+
+    def create(self, name: str, data: bytes) -> NoReturn:
+        self._refuse()
+
+    def delete(self, names: Sequence[str]) -> NoReturn:
+        self._refuse()
+
+    def make_folder(self, name: str) -> NoReturn:
+        self._refuse()
+
+    def _refuse(self) -> NoReturn:
+        raise AccessDeniedError(f"{self.url} is only being read")
 
 
 class Document(BaseModel):
@@ -100,7 +130,7 @@ class Commit(Document):
     uptime: Uptime | None = None
     """When it was decided, if the store's clock may be nothing but each writer's wall clock."""
     gives_back: bool = False
-    """Whether the catalog now returns to a folder's old file. Only a checkpoint can follow that."""
+    """Whether version 0.4 ended the log here, to give the catalog back to a folder's old file."""
 
 
 class Term(NamedTuple):
@@ -126,8 +156,6 @@ class State(Document):
     lease_of: dict[str, int] = {}
     uptimes: dict[int, tuple[Uptime, ...]] = {}
     """For each lease, that of its last renewal, and of each other machine's first commit since."""
-    old_runs: Sequence[str] = ()
-    """The spaces of the runs that were unfinished in a folder's old file."""
     is_given_back: bool = False
 
     def is_parent_of(self, commit: Commit) -> bool:
@@ -181,10 +209,7 @@ class State(Document):
 
 
 class Names(NamedTuple):
-    """A copy of revision n is called `n-1`, `_` and a checksum of a nonce, so no other log uses that name.
-
-    Version 0.3 reads every name as a number, and goes by the last checkpoint. It passes over these.
-    """
+    """A copy of revision n is called `n-1`, `_` and a checksum of a nonce, so no other log uses that name."""
 
     original: str
     copy: str

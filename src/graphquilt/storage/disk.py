@@ -37,7 +37,7 @@ _BLOCK_BYTES = 256 << 10
 """Linux may read megabytes ahead in each file of a shuffle, and then evict them before they are wanted."""
 _PARTS_AHEAD = 4
 _LARGE_BYTES = 1 << 20
-_ABANDONED_SECONDS = 600
+ABANDONED_SECONDS = 600
 """Other processes write to the folder too, so a draft must be this old to count as abandoned."""
 _RESERVE_BYTES = 256 << 20
 """Blobs leave this much free, or a fifth of a tiny disk. A catalog that shares the disk must be able to
@@ -281,7 +281,7 @@ class Disk:
                 if path.name not in keep:
                     path.unlink(missing_ok=True)
             (self.root / space).rmdir()
-        self.drop_drafts(older_than=_ABANDONED_SECONDS)
+        self.drop_drafts(older_than=ABANDONED_SECONDS)
 
     def spaces(self) -> set[str]:
         return {path.name for path in self.root.glob("*/") if _SPACE.fullmatch(path.name)}

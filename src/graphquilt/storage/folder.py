@@ -1,16 +1,20 @@
 """The embedded blob store, which is a folder that holds one copy of each blob."""
 
 import functools
+import secrets
 import threading
-from collections.abc import Callable, Collection, Sequence
-from contextlib import nullcontext
+from collections.abc import Callable, Collection, Iterable, Sequence
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
-from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
-from graphquilt.storage.disk import Condition, Copies, Disk
-from graphquilt.storage.ownership import check_same_catalog, no_catalog
+from graphquilt.storage.decisions import Decision
+from graphquilt.storage.disk import ABANDONED_SECONDS, Condition, Copies, Disk, check_space
+from graphquilt.storage.ownership import no_catalog
 from graphquilt.storage.readings import Reading, Sections
+from graphquilt.storage.wire import grouped
 
 
 class FolderBlobs(Blobs):
@@ -50,6 +54,16 @@ class FolderBlobs(Blobs):
         return ref
 
     def read(self, reading: Reading) -> None:
+        errors = self._read(reading)
+        if reading.missing and self._has_catalog:
+            self._find_again(reading.refs[item] for item in reading.missing)
+            errors = self._read(reading)
+        if (reading.missing or not self._has_seen_stamp) and not errors:
+            self._require_home(with_catalog=bool(reading.missing))
+        reading.check_complete(unreached=errors)
+
+    def _read(self, reading: Reading) -> set[str]:
+        """Returns the errors that it met."""
         errors = set()
         # Threads that each read thousands of small sections would spend most of their time passing the GIL.
         with self._turn if isinstance(reading, Sections) else nullcontext():
@@ -58,9 +72,7 @@ class FolderBlobs(Blobs):
                     reading.offer(item, reading.stored_on(self._disk, item))
                 except OSError as error:
                     errors.add(f"{self._disk.root} ({error.strerror})")
-        if (reading.missing or not self._has_seen_stamp) and not errors:
-            self._require_home(with_catalog=bool(reading.missing))
-        reading.check_complete(unreached=errors)
+        return errors
 
     def _require_home(self, *, with_catalog: bool = True) -> None:
         """A machine that lacks the mount sees an empty folder, in which nothing is saved and nothing lost.
@@ -87,12 +99,58 @@ class FolderBlobs(Blobs):
         for ref in refs:
             self._disk.delete(ref.space, ref.digest)
 
-    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
         # A sweep deletes blobs without naming them, so it checks afresh which catalog it is acting for.
         self._catalog_identity.cache_clear()
-        check_same_catalog(decided_by, self._catalog_identity())
-        self._disk.stamp.check(self._catalog_identity())
-        self._disk.sweep(space, {ref.digest for ref in keep})
+        identity = self._catalog_identity()
+        if decided_by:
+            decided_by.confirm(identity)
+        self._disk.stamp.check(identity)
+        digests = {ref.digest for ref in keep}
+        if decided_by and not is_scratch(space):
+            self._sweep_in_two_steps(space, digests, functools.partial(decided_by.confirm, identity))
+        else:
+            self._disk.sweep(space, digests)
+
+    def _sweep_in_two_steps(self, space: str, keep: set[str], confirm: Callable[[], None]) -> None:
+        """The folder may be restored by a plain copy at any moment, however long we have been paused.
+
+        So a blob is first *set aside*, under a name that no other process uses, and only that name is
+        deleted, once the catalog has been seen not to have gone back. If we die, whoever misses it finds it.
+        """
+        check_space(space)
+        folder = self._disk.root / space
+        self._put_back(space, keep)
+        suffix = f".{secrets.token_hex(8)}"
+        set_aside = []
+        for file in _files_in(folder):
+            if file.name not in keep:
+                with suppress(OSError):
+                    set_aside.append(file.rename(file.with_suffix(suffix)))
+        if set_aside:
+            crash_point("after-setting-blobs-aside")
+            try:
+                confirm()
+            except GraphquiltError:
+                self._put_back(space, {file.stem for file in set_aside})
+                raise
+        with suppress(OSError):
+            for file in set_aside:
+                file.unlink(missing_ok=True)
+            folder.rmdir()
+        self._disk.drop_drafts(older_than=ABANDONED_SECONDS)
+
+    def _put_back(self, space: str, digests: Collection[str]) -> None:
+        for file in _files_in(self._disk.root / space):
+            if file.suffix and file.stem in digests:
+                with suppress(OSError):
+                    file.rename(file.with_suffix(""))
+
+    def _find_again(self, refs: Iterable[BlobRef]) -> None:
+        """Put back those of these blobs that a sweep has set aside."""
+        precious = ((ref.space, ref.digest) for ref in refs if not is_scratch(ref.space))
+        for space, digests in grouped(precious).items():
+            self._put_back(space, set(digests))
 
     def adopt(self) -> list[str]:
         self._disk.stamp.claim(self._catalog_identity(), take_over=True)
@@ -119,11 +177,18 @@ class FolderBlobs(Blobs):
         def inspect(ref: BlobRef) -> Condition:
             return self._disk.inspect(ref.space, ref.digest, ref.size, deep=deep)
 
-        found = []
-        for ref in refs:
-            if (condition := inspect(ref)) is Condition.MISSING and self._has_catalog:
+        found = list(map(inspect, refs))
+        missing = [index for index, condition in enumerate(found) if condition is Condition.MISSING]
+        if self._has_catalog:
+            self._find_again(refs[index] for index in missing)
+            for index in missing:
                 self._require_home()
-                condition = inspect(ref)  # The home may have only just come back.
+                found[index] = inspect(refs[index])  # The home may have only just come back.
                 self._require_home()
-            found.append(condition)
         return found
+
+
+def _files_in(folder: Path) -> list[Path]:
+    with suppress(OSError):
+        return list(folder.iterdir())
+    return []

@@ -19,9 +19,9 @@ from graphquilt.storage.durable import sync_folder
 if TYPE_CHECKING:
     from obstore import GetOptions
 
-OLD_BALLAST: Final = "catalog.sqlite-ballast"
-"""That of version 0.3."""
 _DRAFT: Final = ".draft-"
+_TRASH: Final = "trash-"
+"""It is not hidden, so that `rm *` takes it."""
 _DRAFT_SECONDS: Final = 86_400
 _BALLAST_BYTES: Final = 1 << 20
 _DENIALS: Final = (errno.EACCES, errno.EPERM, errno.EROFS)
@@ -83,20 +83,21 @@ class FolderFiles:
 
     @contextmanager
     def deleter(self) -> Iterator[Delete]:
-        """Deletes from the log's present folder, and never from one that has since taken its place."""
+        """Deletes by way of a new folder inside the log's, which a copy that takes the log's place lacks."""
 
         def delete(names: Sequence[str]) -> None:
             with self._errors():
                 for name in names:
                     with suppress(FileNotFoundError):
-                        os.unlink(Path(name).relative_to(FOLDER), dir_fd=folder)
+                        (self._root / name).rename(trash / Path(name).name)
 
+        trash = self._root / FOLDER / f"{_TRASH}{secrets.token_hex(8)}"
         with self._errors():
-            folder = os.open(self._root / FOLDER, os.O_DIRECTORY)
+            trash.mkdir()
         try:
             yield delete
         finally:
-            os.close(folder)
+            shutil.rmtree(trash, ignore_errors=True)
 
     def now(self) -> float:
         """The time by the clock that stamps the files, which on a shared folder is its server's."""
@@ -122,14 +123,17 @@ class FolderFiles:
             sync_folder(self._root)
 
     def tidy(self) -> None:
-        """Remove the drafts of dead writers, and keep files whose space we give up when the disk is full."""
+        """Remove what dead writers have left, and keep files whose space we give up when the disk is full."""
         with suppress(OSError, UnavailableError, AccessDeniedError):
             for draft in (self._root / FOLDER).glob(f"{_DRAFT}*"):
                 if self.now() - draft.stat().st_mtime > _DRAFT_SECONDS:
                     draft.unlink()
+            for trash in (self._root / FOLDER).glob(f"{_TRASH}*"):
+                if self.now() - trash.stat().st_mtime > _DRAFT_SECONDS:
+                    shutil.rmtree(trash, ignore_errors=True)
             free = shutil.disk_usage(self._root).free
             if free < _BALLAST_BYTES:
-                for ballast in (*self._ballasts, self._root / OLD_BALLAST):
+                for ballast in (*self._ballasts, self._root / "catalog.sqlite-ballast"):
                     ballast.unlink(missing_ok=True)
             for ballast in self._ballasts:
                 if free > 4 * _BALLAST_BYTES and not os.path.lexists(ballast):

@@ -93,8 +93,6 @@ class Reading(Listing):
             if not is_stray:
                 head.follow(revision, commit)
             steps.append(Step(revision, pair, commit, is_stray))
-            if commit.gives_back and not is_stray:
-                return steps
             revision += 1
         others = {name for revision, names in later.items() if revision > head.revision for name in names}
         others -= {step.pair.names.copy for step in steps if step.pair.names.original in step.pair.sound}

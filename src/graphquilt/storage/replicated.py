@@ -13,11 +13,12 @@ from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableErro
 from graphquilt.storage import surplus, wire
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.connections import RequestGroup, StoreConnections, Timing
+from graphquilt.storage.decisions import Decision
 from graphquilt.storage.disk import Condition, Copies, Disk, check_space
 from graphquilt.storage.disk_list import ListedDisk
 from graphquilt.storage.fetch import fetch
 from graphquilt.storage.links import HttpRequest
-from graphquilt.storage.ownership import WrongOwnerError, check_same_catalog
+from graphquilt.storage.ownership import WrongOwnerError
 from graphquilt.storage.placement import COPIES, Ring
 from graphquilt.storage.readings import Reading
 from graphquilt.storage.survey import Findings, lost_on_all, read_back, report, survey
@@ -167,12 +168,13 @@ class ReplicatedBlobs(Blobs):
         with suppress(UnavailableError):
             self._tell((node, self._change("/delete", share)) for node, share in wire.shares(pairs))
 
-    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
         check_space(space)
         # A sweep deletes blobs without naming them, so it checks afresh which catalog it is acting for.
         self._catalog_identity.cache_clear()
         request = self._change("/sweep", [space, *{ref.digest for ref in keep}])
-        check_same_catalog(decided_by, request.catalog)
+        if decided_by:
+            decided_by.confirm(request.catalog)
         self._tell((node, request) for node in self._ring.everyone)  # A worker may once have been a store.
 
     def announce_epoch(self) -> None:

@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
+from graphquilt.storage.decisions import Decision
 from graphquilt.storage.disk import Condition, Copies, Disk, Fill
 from graphquilt.storage.formats import CACHED
 from graphquilt.storage.readings import Reading
@@ -69,7 +70,7 @@ class SplitBlobs(Blobs):
         self._home.delete([ref for ref in refs if not is_scratch(ref.space)])
         self._scratch.delete([_cached(ref) for ref in refs])
 
-    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: str | None = None) -> None:
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
         if is_scratch(space):
             self._scratch.sweep(space, keep)
         else:

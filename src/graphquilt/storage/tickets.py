@@ -18,7 +18,7 @@ from graphquilt.errors import AccessDeniedError, UnavailableError
 from graphquilt.storage.commit_log import FOLDER, Files
 
 _NAME: Final = re.compile(r"999999999999_(\d{9})_(\d{12})_(\d{2})")
-"""It sorts after every commit. Version 0.3 reads all names as numbers, and Python allows `_` in those."""
+"""It sorts after every commit."""
 _ROUNDS_PER_TICKET: Final = 4
 _LONGEST_TICKET_SECONDS: Final = 30
 _GRACE_SECONDS: Final = 1.0

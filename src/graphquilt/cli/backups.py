@@ -1,0 +1,46 @@
+"""`graphquilt backup` and `graphquilt restore`, for a folder or a bucket."""
+
+from typing import TYPE_CHECKING, Annotated
+
+from typer import Argument, Option, echo
+
+from graphquilt.cli.options import HomeOption
+from graphquilt.home import Home
+
+if TYPE_CHECKING:
+    from graphquilt.runs.backups import Copied
+
+# Saves what is left of a damaged home or backup; nothing was measured. Off, because the runs that lack a blob
+# cannot be read in full. Give it when there is no whole copy. See journal/restoring-under-new-names.md.
+AllowMissing = Annotated[bool, Option("--allow-missing", help="Do without blobs that are lost or damaged.")]
+
+
+def backup(
+    place: Annotated[str, Argument(help="A new folder or s3:// prefix.")],
+    home: HomeOption,
+    allow_missing: AllowMissing = False,
+) -> None:
+    """Copy a folder or a bucket as it is at one moment, and check each blob. Runs may go on meanwhile."""
+    from graphquilt.runs import backups
+
+    target = Home(place)
+    _announce(backups.back_up(home, target, allow_missing=allow_missing), f"Backed up to {target.location}")
+
+
+def restore(
+    backup: Annotated[str, Argument(help="What `backup` wrote, or a plain copy of a home.")],
+    home: HomeOption,
+    allow_missing: AllowMissing = False,
+) -> None:
+    """Take a folder or a bucket back to a backup. What it has now is kept, and is no longer used."""
+    from graphquilt.runs import backups
+
+    _announce(backups.restore(Home(backup), home, allow_missing=allow_missing), f"Restored {home.location}")
+    echo(f"It now uses {Home(home.location).root}. Any other catalog/ and blobs/ in the home may be deleted.")
+
+
+def _announce(copied: "Copied", what: str) -> None:
+    current = f"run {copied.current} is current" if copied.current else "no run is current"
+    echo(f"{what}: {copied.blobs:,} blob(s), and {current}.")
+    if copied.missing:
+        echo(f"warning: {copied.missing:,} blob(s) are missing; `graphquilt verify` names them", err=True)

@@ -1,0 +1,161 @@
+"""Copies a folder or a bucket into a backup, and a backup into a new generation of a home.
+
+Both read the catalog as of one moment, copy and check the blobs, and write the catalog last. Neither changes
+its source, nor anything that the target had. The copy has a new identity, and no leases.
+"""
+
+import hashlib
+import secrets
+from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import compress
+from typing import Final, NamedTuple, cast
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.home import SETTINGS_FILE, Home
+from graphquilt.runs.copies import Inventory
+from graphquilt.runs.ledger import Ledger
+from graphquilt.storage import bucket_blobs, generations
+from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed, is_scratch
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.catalog import ABSENT, Catalog, CatalogDamagedError, Entry
+from graphquilt.storage.commit_log import State
+from graphquilt.storage.ownership import IDENTITY_KEY
+
+_BLOBS_AT_ONCE: Final = 8
+_DIGEST_LENGTH: Final = 64
+
+
+class Copied(NamedTuple):
+    current: str | None
+    """The ID of the copy's current run."""
+    blobs: int
+    missing: int
+    """How many blobs the copy needs and lacks."""
+
+
+class _Moment:
+    """As much of a `Catalog` as reading needs."""
+
+    def __init__(self, state: State) -> None:
+        self._entries = state.entries
+
+    def get(self, key: str) -> Entry | None:
+        return self._entries.get(key)
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        return {key: entry for key, entry in self._entries.items() if key.startswith(prefix)}
+
+
+def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
+    """The backup is itself a home. Runs and readers may go on meanwhile."""
+    _require_no_cluster(home, backup)
+    if backup.exists():
+        raise UsageError(f"{backup.location} holds a home, or the start of a backup: choose a new place")
+    return _copy(home, backup, allow_missing=allow_missing)
+
+
+def restore(backup: Home, home: Home, *, allow_missing: bool = False) -> Copied:
+    """Until its last write, the home is as it was. What it had before stays where it is."""
+    _require_no_cluster(backup, home)
+    earlier = generations.lineage(home.top())
+    last = Home(home.location, generation=earlier[-1])
+    new = Home(home.location, generation=generations.new_name())
+    copied = _copy(backup, new, allow_missing=allow_missing)
+    last.new_log().prepare()
+    crash_point("restore-before-switch")
+    if not generations.switch(home.top(), earlier, new.generation):
+        raise GraphquiltError(f"another restore of {home.location} was first, so this one did nothing")
+    return copied
+
+
+def _require_no_cluster(*homes: Home) -> None:
+    for home in homes:
+        if home.cluster:
+            raise UsageError(f"{home.location} is a cluster's: see `graphquilt cluster backup` and `restore`")
+
+
+def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
+    state = _fresh_start(_read_catalog(source))
+    identity = state.entries[IDENTITY_KEY].value.decode()
+    ledger = Ledger(cast(Catalog, _Moment(state)))
+    blobs = source.precious_blobs()
+    done_without = {digest for run in ledger.runs() for digest in run.spec.lost}
+    needed = {_name(ref) for ref in Inventory(ledger, blobs).refs() if ref.digest not in done_without}
+    files = _precious_files(source.files(), blobs)
+    if not allow_missing:
+        _require_all(source, needed - files.keys(), "lacks")
+
+    log = target.new_log()
+    log.prepare()
+    copies = target.precious_blobs(lambda: identity)
+    with ThreadPoolExecutor(_BLOBS_AT_ONCE) as pool:
+        copy = partial(_copy_blob, source.files(), copies)
+        sound = set(compress(files, pool.map(copy, files.values())))
+    if needed - sound and not allow_missing:
+        for space in copies.spaces():
+            copies.sweep(space)
+        _require_all(source, needed - sound, "has lost or damaged")
+    if (settings := source.top().get(SETTINGS_FILE)) is not None:
+        target.top().create(SETTINGS_FILE, bytes(settings))
+    log.begin_with(state)
+    current = ledger.current()
+    return Copied(current.id if current else None, blobs=len(sound), missing=len(needed - sound))
+
+
+def _read_catalog(home: Home) -> State:
+    try:
+        state = home.new_log().peek()
+    except CatalogDamagedError as error:
+        what, _, _ = str(error).rpartition(": ")  # The advice is for a home.
+        raise UsageError(f"{what}, so nothing was copied") from error
+    if state.revision == ABSENT:
+        raise UsageError(f"{home.location} has no catalog, so it is no home and no whole backup of one")
+    return state
+
+
+def _fresh_start(state: State) -> State:
+    """Whoever held a lease, or acts for the old identity, has no part in the copy."""
+    revision = state.revision + 1
+    entries = {key: entry for key, entry in state.entries.items() if key not in state.lease_of}
+    entries[IDENTITY_KEY] = Entry(secrets.token_hex(8).encode(), revision)
+    nonce = secrets.token_hex(8)
+    return State(revision=revision, nonce=nonce, log=nonce, entries=entries)
+
+
+def _precious_files(files: Bucket, blobs: Blobs) -> dict[str, tuple[str, BlobRef]]:
+    """The file of each blob, by the blob's name. One that the catalog does not know may be a last copy."""
+    found = {}
+    for space in blobs.spaces():
+        if not is_scratch(space) and not space.startswith(DIRECTIONS):
+            folder = f"{bucket_blobs.FOLDER}/{space}"
+            for name, listed in files.list(folder).items():
+                ref = BlobRef(space, name[:_DIGEST_LENGTH], listed.size, salt=0, count=0, width=0)
+                found[_name(ref)] = (f"{folder}/{name}", ref)
+    return found
+
+
+def _copy_blob(source: Bucket, target: Blobs, file: tuple[str, BlobRef]) -> bool:
+    """Returns whether it was sound."""
+    path, ref = file
+    data = source.get(path, ref.size)
+    if data is None or hashlib.sha256(data).hexdigest() != ref.digest:
+        return False
+    target.put(Sealed(ref, data))
+    crash_point("while-copying-a-home")
+    return True
+
+
+def _require_all(source: Home, missing: Collection[str], how: str) -> None:
+    if missing:
+        raise UsageError(
+            f"{source.location} {how} {len(missing):,} blob(s) that its catalog names, "
+            f"such as {min(missing)}, so nothing was copied. If a run was just removing them, repeat this. "
+            "`--allow-missing` does without them"
+        )
+
+
+def _name(ref: BlobRef) -> str:
+    return f"{ref.space}/{ref.digest}"

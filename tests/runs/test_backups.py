@@ -1,0 +1,253 @@
+"""Folders and buckets of version 0.4 come through whole, and are backed up and restored.
+
+Commit 6f955a3 made the fixture. In `folder` and in `bucket` it uploaded orders.csv as store://orders,
+published `first` from that and `second` from later.csv, and was killed just before it published `killed`.
+It exported `second` to `export-folder` and `export-bucket`.
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from typer.testing import CliRunner
+
+import graphquilt
+from graphquilt.cli import app
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.home import Home
+from graphquilt.published.scan import vectors_of
+from graphquilt.runs import backups
+from graphquilt.runs.ledger import Ledger
+from graphquilt.storage import generations
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.catalog import CatalogReplacedError
+from graphquilt.storage.object_stores import locate
+from support.services import flip_byte
+
+
+@pytest.fixture
+def old(tmp_path):
+    with tarfile.open(Path(__file__).parents[1] / "fixtures/homes-0.4.tar.xz") as archive:
+        archive.extractall(tmp_path / "old", filter="data")
+    return tmp_path / "old"
+
+
+@pytest.fixture(params=["folder", "bucket"])
+def kind(request):
+    return request.param
+
+
+@pytest.fixture
+def places(kind, request, tmp_path):
+    """Where new homes and backups go."""
+    return request.getfixturevalue("s3_url") if kind == "bucket" else str(tmp_path)
+
+
+@pytest.fixture
+def home(kind, old, places):
+    for name, content in contents(str(old / kind)).items():
+        Bucket(places).put(f"home/{name}", content)
+    return f"{places}/home"
+
+
+def contents(place):
+    store, prefix = locate(place)
+    paths = [each["path"] for each in store.list(prefix or None).collect()]
+    return {path.removeprefix(prefix).lstrip("/"): bytes(store.get(path).bytes()) for path in paths}
+
+
+def command(home, *words):
+    result = CliRunner().invoke(app, [*map(str, words), "--home", str(home)], catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.output
+
+
+def ledger(home):
+    return Ledger(Home(home).catalog())
+
+
+def assert_is_as_0_4_left_it(home, export):
+    assert [run.id for run in ledger(home).runs()] == ["first", "second", "killed"]
+    assert [run.id for run in ledger(home).queue()] == ["killed"]
+    assert ledger(home).keeps_its_version(killed := ledger(home).run("killed")) and not killed.spec.nodes
+    assert "store://orders" in command(home, "graphs")
+    command(home, "verify")
+    then = pq.read_table(export).combine_chunks().to_batches()[0]
+    with graphquilt.open(home) as run:
+        now = [
+            run.vectors(kind, [id_])[0]
+            for kind, id_ in zip(*map(then.to_pydict().get, ["type", "id"]), strict=True)
+        ]
+    assert run.id == "second" and np.array_equal(now, vectors_of(then))
+
+
+def test_a_home_of_0_4_is_opened_continued_rolled_back_and_restored(home, kind, old, places):
+    export = old / f"export-{kind}"
+    third_night = (
+        "run",
+        old / "later.csv",
+        "--run-id=third",
+        "--csv-ids=string",
+        "--partitions=1",
+        "--workers=1",
+    )
+    assert_is_as_0_4_left_it(home, export)
+    command(home, "backup", f"{places}/backup")
+    command(home, "cancel", "killed")
+    command(home, *third_night)
+    assert ledger(home).run("third").continues == "second" and not ledger(home).queue()
+    command(home, "rollback")
+    command(home, "rollback")
+    assert ledger(home).current().id == "first"
+    command(home, "verify")
+
+    assert "run second is current" in command(home, "restore", f"{places}/backup")
+    assert_is_as_0_4_left_it(home, export)
+    command(home, "cancel", "killed")
+    command(home, *third_night)
+    assert ledger(home).current().continues == "second"
+    command(home, "verify")
+
+
+def test_a_plain_copy_of_either_kind_is_restored_into_either_and_is_not_changed(kind, old, places):
+    other = "bucket" if kind == "folder" else "folder"
+    (old / other / "graphquilt.toml").write_text("keep_runs = 9\n")
+    before = contents(str(old / other))
+    command(f"{places}/new", "restore", old / other)
+    assert_is_as_0_4_left_it(f"{places}/new", old / f"export-{other}")
+    assert Home(f"{places}/new").config.keep_runs == 9
+    assert contents(str(old / other)) == before
+
+
+def test_a_restored_home_is_backed_up_and_restored_again_and_needs_no_earlier_generation(
+    home, kind, old, places
+):
+    for turn in range(3):
+        command(home, "backup", f"{places}/backup-{turn}")
+        command(home, "restore", f"{places}/backup-{turn}")
+    needed = ("pointers/", generations.prefix_of(Home(home).generation))
+    Bucket(home).delete([name for name in contents(home) if not name.startswith(needed)])
+    assert_is_as_0_4_left_it(home, old / f"export-{kind}")
+
+
+def test_the_loss_of_the_pointer_does_not_bring_the_last_generation_back(home, kind, old):
+    command(home, "restore", old / kind)
+    generation = Home(home).generation
+    Bucket(home).delete([name for name in contents(home) if name.startswith("pointers/")])
+    assert Home(home).generation == generation != generations.FIRST
+
+
+def test_a_process_from_before_a_restore_confirms_nothing_and_reaches_nothing_new(home, kind, old):
+    earlier = Home(home)
+    catalog = earlier.catalog()
+    catalog.grant(5)
+    command(home, "restore", old / kind)
+    with pytest.raises(UnavailableError, match="restored"):
+        catalog.commit(expect={}, put={"late": b"1"})
+    with pytest.raises(CatalogReplacedError):
+        earlier.catalog()
+    blobs = earlier.precious_blobs()
+    for space in blobs.spaces():
+        blobs.sweep(space)
+    assert_is_as_0_4_left_it(home, old / f"export-{kind}")
+
+
+def test_of_two_restores_that_race_only_one_counts(home, kind, old):
+    def restore_too(name):
+        if name == "restore-before-switch":
+            monkeypatch.undo()
+            command(home, "restore", old / kind)
+            ledger(home).catalog.commit(expect={}, put={"confirmed": b"1"})
+
+    with pytest.MonkeyPatch.context() as monkeypatch, pytest.raises(GraphquiltError, match="another restore"):
+        monkeypatch.setattr(backups, "crash_point", restore_too)
+        command(home, "restore", old / kind)
+    assert ledger(home).catalog.get("confirmed")
+
+
+def be_killed(point, *words):
+    environment = os.environ | {"GRAPHQUILT_CRASH_AT": point}
+    done = subprocess.run([sys.executable, "-m", "graphquilt", *map(str, words)], env=environment)
+    assert done.returncode == -signal.SIGKILL
+
+
+@pytest.mark.parametrize("point", ["while-copying-a-home:5", "restore-before-switch", "restore-after-switch"])
+def test_a_restore_that_is_killed_has_done_all_or_nothing_and_can_be_repeated(home, kind, old, point):
+    command(home, "rollback")
+    before = contents(home)
+    be_killed(point, "restore", old / kind, "--home", home)
+    assert contents(home).items() >= before.items()
+    assert ledger(home).current().id == ("second" if point == "restore-after-switch" else "first")
+    command(home, "verify")
+    command(home, "restore", old / kind)
+    assert_is_as_0_4_left_it(home, old / f"export-{kind}")
+
+
+def test_a_backup_that_was_killed_is_refused(home, places):
+    be_killed("while-copying-a-home:5", "backup", f"{places}/backup", "--home", home)
+    with pytest.raises(UsageError, match="no whole backup"):
+        command(home, "restore", f"{places}/backup")
+    with pytest.raises(UsageError, match="choose a new place"):
+        command(home, "backup", f"{places}/backup")
+
+
+def spoil(backup, how):
+    manifest = Ledger(Home(backup).catalog()).run("first").manifest
+    blob = backup / "blobs" / manifest.space / manifest.digest
+    match how:
+        case "no such folder":
+            shutil.rmtree(backup)
+        case "no catalog" | "no blobs":
+            shutil.rmtree(backup / how.removeprefix("no "))
+        case "a gap in the log":
+            for file in [backup / "catalog/000000000009", *backup.glob("catalog/000000000008_*")]:
+                file.unlink()
+        case "a blob is missing":
+            blob.unlink()
+        case "a blob is cut short":
+            os.truncate(blob, manifest.size // 2)
+        case "a flipped bit":
+            flip_byte(blob, 40)
+
+
+@pytest.mark.parametrize(
+    ("how", "reason"),
+    [
+        ("no such folder", "has no catalog"),
+        ("no catalog", "has no catalog"),
+        ("no blobs", r"lacks \d+ blob"),
+        ("a gap in the log", "000000000009 is gone, so nothing was copied"),
+        ("a blob is missing", "lacks 1 blob"),
+        ("a blob is cut short", "damaged 1 blob"),
+        ("a flipped bit", "damaged 1 blob"),
+    ],
+)
+def test_a_bad_backup_is_refused_with_the_reason_and_changes_nothing(home, old, how, reason):
+    def lasting():
+        return {name: data for name, data in contents(home).items() if "blobs/run" in name or "/0" in name}
+
+    spoil(old / "folder", how)
+    before = lasting()
+    with pytest.raises(UsageError, match=reason):
+        command(home, "restore", old / "folder")
+    assert lasting() == before and Home(home).generation == generations.FIRST
+
+
+def test_what_is_left_of_a_backup_is_restored_on_request(home, old):
+    spoil(old / "folder", "a flipped bit")
+    assert "1 blob(s) are missing" in command(home, "restore", old / "folder", "--allow-missing")
+    command(home, "verify", "--run=second")
+
+
+def test_a_home_whose_catalog_is_damaged_is_restored(old, tmp_path):
+    command(old / "folder", "backup", tmp_path / "backup")
+    spoil(old / "folder", "a gap in the log")
+    command(old / "folder", "restore", tmp_path / "backup")
+    assert_is_as_0_4_left_it(old / "folder", old / "export-folder")
