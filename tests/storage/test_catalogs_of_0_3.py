@@ -32,6 +32,8 @@ from graphquilt.storage.folder_catalog import FolderCatalog
 from graphquilt.storage.folder_files import FolderFiles
 from graphquilt.storage.ownership import Stamp, WrongOwnerError
 
+SETTINGS = '[input]\ncsv_ids = "string"\n'
+
 
 @pytest.fixture
 def home(tmp_path, monkeypatch):
@@ -130,6 +132,7 @@ def test_a_look_leaves_the_catalog_to_the_old_version_and_the_first_write_moves_
 
 
 def as_0_4_left_it(home, how):
+    (home / "graphquilt.toml").write_text(SETTINGS)
     for file in home.glob("catalog.sqlite*"):
         file.unlink()
     with tarfile.open(Path(__file__).parents[1] / "fixtures/homes-0.4.tar.xz") as archive:
@@ -142,7 +145,7 @@ def test_a_move_that_version_0_4_left_open_is_finished(home, how):
     as_0_4_left_it(home, how)
     keys = {"by-0.4", "by-0.3"} if how == "given-back" else {"by-0.4"}
     assert Home(home).catalog().scan("by-").keys() == keys
-    with graphquilt.embed(home / "later.csv", home, csv_ids="string", progress=False) as new:
+    with graphquilt.embed(home / "later.csv", home, progress=False) as new:
         assert Ledger(Home(home).catalog()).run(new.id).continues == "old"
     assert Home(home).catalog().scan("by-").keys() == keys
     assert b"The catalog is in catalog/" in (home / "catalog.sqlite").read_bytes()
@@ -201,9 +204,10 @@ def test_the_old_version_keeps_nobody_out_if_it_is_paused_in_a_write(home, old_c
 
 
 def test_a_folder_of_0_3_is_restored_and_left_as_it_is(home, tmp_path):
+    (home / "graphquilt.toml").write_text(SETTINGS)
     assert CliRunner().invoke(app, ["restore", str(home), "--home", str(tmp_path / "new")]).exit_code == 0
     assert old_version_can_write(home)
-    with graphquilt.embed(home / "later.csv", tmp_path / "new", csv_ids="string", progress=False) as new:
+    with graphquilt.embed(home / "later.csv", tmp_path / "new", progress=False) as new:
         assert Ledger(Home(tmp_path / "new").catalog()).run(new.id).continues == "old"
 
 
