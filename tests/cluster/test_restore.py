@@ -2,7 +2,9 @@
 
 import gzip
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
@@ -12,8 +14,10 @@ from graphquilt.cluster.backup import back_up
 from graphquilt.cluster.health import cluster_status
 from graphquilt.cluster.restore import found, restore
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
+from graphquilt.home import Port
 from graphquilt.runs.patience import patiently
 from graphquilt.storage.ownership import Epoch
+from support.services import flip_in_place
 from tests.cluster.epochs import (
     answers_nothing,
     assert_whole,
@@ -24,6 +28,7 @@ from tests.cluster.epochs import (
     folder_of,
     go_on,
     kept_by,
+    move,
     put_back,
     start,
 )
@@ -177,6 +182,52 @@ def test_a_restore_keeps_a_commit_after_which_every_member_was_killed_at_once(ca
     start(catalog, *members)
     restore(catalog.home)
     assert_whole(catalog, {"early", "the last"})
+
+
+@pytest.mark.parametrize("damaged", [b"runs/early", b"identity"])
+def test_a_restore_does_not_go_on_from_a_folder_that_has_rotted(
+    catalog: LocalCluster, damaged: bytes
+) -> None:
+    members = catalog.names("catalog")
+    commit(catalog, "late")
+
+    def databases(name: str) -> list[Path]:
+        return [each for each in folder_of(catalog, name).rglob("db") if b"runs/late" in each.read_bytes()]
+
+    eventually(lambda: all(map(databases, members)))
+    catalog.kill(*members)
+    for database in databases(members[0]):
+        flip_in_place(database, damaged)
+    move(catalog, *members)
+    start(catalog, *members)
+    go_on(catalog)
+    assert_whole(catalog, {"early", "late"})
+
+
+def test_folders_are_read_whose_logs_were_cut_or_that_came_as_a_whole(catalog: LocalCluster) -> None:
+    first, *_, last = members = catalog.names("catalog")
+    node, tls = catalog.description.node(first), catalog.home.credentials.client_context()
+
+    def lengthen_the_log(_: int) -> None:
+        with closing(HTTPSConnection(node.host, node.port_of(Port.CATALOG), context=tls)) as connection:
+            for _ in range(50):
+                connection.request("POST", "/v3/kv/deleterange", '{"key": "AA=="}')
+                connection.getresponse().read()
+
+    catalog.kill(last)
+    catalog.wipe(last)
+    with ThreadPoolExecutor(64) as pool:
+        while not all(any(folder_of(catalog, name).rglob("*.snap")) for name in members[:-1]):
+            list(pool.map(lengthen_the_log, range(64)))
+    catalog.start(last)
+    assert_whole(catalog, {"early"})
+    commit(catalog, "late")
+    catalog.kill(*members)
+    move(catalog, *members)
+    start(catalog, *members)
+    restore(catalog.home)
+    assert_whole(catalog, {"early", "late"})
+    assert all("early" in kept_by(catalog, name) for name in members)
 
 
 def test_a_disk_that_was_passed_over_gives_way_to_one_that_still_runs_and_has_yet_to_note_it(

@@ -11,6 +11,8 @@ from itertools import groupby
 from pathlib import Path
 from typing import Final, Literal, NamedTuple, Self
 
+from pydantic import ValidationError, model_validator
+
 from graphquilt.cluster import reports
 from graphquilt.cluster.membership.etcd import Admin, etcd_alone
 from graphquilt.cluster.membership.member_disk import MemberDisk
@@ -58,8 +60,12 @@ class Backup(Frozen):
                 if name.startswith(b"holds/") or not (lease or name.startswith(_OF_THE_MEMBERS)):
                     keys.append(Key(int(pair["mod_revision"]), pair["key"], pair.get("value", ""), lease))
             if not page.get("more"):
-                return cls(revision=revision, keys=tuple(sorted(keys)))
+                break
             request["key"] = b64encode(name + b"\0").decode()
+        try:
+            return cls(revision=revision, keys=tuple(sorted(keys)))
+        except ValidationError as error:
+            raise UnavailableError(f"{member.node.name}'s copy of the catalog is damaged") from error
 
     @classmethod
     def of_folder(cls, home: Home, node: Node, folder: Path, *, scratch: Path | None = None) -> Self:
@@ -85,6 +91,11 @@ class Backup(Frozen):
         except OSError as error:
             raise UsageError(f"cannot read {file}: {error.strerror}") from error
 
+    @model_validator(mode="after")
+    def _is_legible(self) -> Self:
+        _ = self.epoch, self.head
+        return self
+
     @property
     def epoch(self) -> Epoch:
         return Epoch.parse(self.get(IDENTITY_KEY).decode())
@@ -94,7 +105,11 @@ class Backup(Frozen):
         return Head.parse(self.get(HEAD_KEY))
 
     def get(self, name: str) -> bytes:
-        return next((b64decode(key.value) for key in self.keys if key.name == _text(name)), b"")
+        wanted = _text(name)
+        return next((b64decode(key.value) for key in self.keys if key.name == wanted), b"")
+
+    def unleased(self) -> tuple[Key, ...]:
+        return tuple(key for key in self.keys if not key.lease)
 
     def values(self, *prefixes: str) -> dict[bytes, str]:
         wanted = tuple(prefix.encode() for prefix in prefixes)

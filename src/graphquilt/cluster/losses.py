@@ -1,7 +1,7 @@
 """Which copy of the catalog a restore goes on from, and whether that may drop a confirmed commit."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Mapping
 from typing import Final
 
 from graphquilt.cluster.backup import Backup
@@ -14,17 +14,22 @@ from graphquilt.storage.ownership import Epoch
 _TOLD_TO_USERS: Final = ("runs/", "receipts/", "graphs/", "current")
 
 
-def best_of(folders: Iterable[Backup], answers: Mapping[str, NodeReport]) -> Backup | None:
+def best_of(folders: Collection[Backup], answers: Mapping[str, NodeReport]) -> Backup | None:
     """The latest of the catalog that most folders hold. Of equally late ones, that which most have alike."""
-    alike = Counter(folders)
-    holders = Counter(backup.epoch.catalog for backup in alike.elements())
+    holders = Counter(backup.epoch.catalog for backup in folders)
+    alike = Counter(backup.unleased() for backup in folders)
 
     def rank(backup: Backup) -> tuple[object, ...]:
         has_all = backup.head.includes(highest_head(_marks_of(backup.epoch, answers)))
-        same = sum(count for each, count in alike.items() if _are_alike(each, backup))
-        return holders[backup.epoch.catalog], backup.epoch, has_all, *_progress(backup), same, backup.revision
+        return (
+            holders[backup.epoch.catalog],
+            backup.epoch,
+            has_all,
+            _progress(backup),
+            alike[backup.unleased()],
+        )
 
-    return max(alike, key=rank, default=None)
+    return max(folders, key=rank, default=None)
 
 
 def possible_loss(

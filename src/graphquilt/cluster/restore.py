@@ -41,6 +41,7 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
     present = _taking_part(home, answers, needed=len(members) // 2 + 1)
     with _halted(home, present) as steps:
         folders = steps.read()
+        answers |= reports.ask(home, home.require_cluster().nodes)  # No more marks are made now.
         if not (chosen := given or best_of(folders.values(), answers)):
             raise UsageError("no member that answers has a catalog that can be read: name a backup")
         if not accept_loss and (doubt := possible_loss(chosen, folders, answers, home.require_cluster())):
