@@ -10,8 +10,9 @@ from graphquilt.method import handles, tuning
 from graphquilt.method.bias import TEMPERATURE, TEMPERATURES
 from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.facts import Holdout
-from graphquilt.pipeline.index.holdout import Unseen, fits
-from graphquilt.published.format import Manifest, read_degrees
+from graphquilt.pipeline.index.holdout import fits
+from graphquilt.published.format import Manifest, published_vectors, read_degrees
+from graphquilt.published.index import TypeIndex
 from support.inprocess import Run, prepare, run
 from support.shapes import communities, edge_table, pairs, star, write_graph
 from tests.pipeline.embedding import embed, keys_of
@@ -96,6 +97,17 @@ def trained_pairs(done: Run):
     return found
 
 
+def loose_nodes(done: Run):
+    name = names(done)
+    ties = (done.output("route", split, "ties") for split in range(done.spec.snapshot.splits))
+    return {name[number] for some in ties for number in handles.numbers(some.tails).tolist()}
+
+
+def vectors_by_key(done: Run):
+    published = done.published()
+    return dict(zip(keys_of(published), published.vectors, strict=True))
+
+
 def holdout(done: Run) -> Holdout:
     return Holdout.model_validate(done.facts("write_manifest", "holdout")[0])
 
@@ -111,12 +123,27 @@ class Nights:
         self.manifest = done.manifest
         return done
 
-    def forge(self, unseen):
-        """Change what the last night says that it trained on."""
+    def forge(self, **fields):
+        """Change the last night's manifest."""
         blobs = self.runs[-1].blobs
-        record = unseen.write(blobs, "run")
-        forged = Manifest.read(blobs, self.manifest).model_copy(update={"unseen": record})
-        self.manifest = forged.write(blobs, "run")
+        self.manifest = Manifest.read(blobs, self.manifest).model_copy(update=fields).write(blobs, "run")
+
+    def as_of_version(self, version, exceptions):
+        """Up to 0.4, a run listed the tickets that it had to train on, and then its threshold."""
+        blobs = self.runs[-1].blobs
+        words = [*exceptions, Manifest.read(blobs, self.manifest).unseen_below]
+        record = blobs.put_sections("run", [np.array(words)])
+        self.forge(unseen_below=None, unseen=record, spare_unseen=words[:1001] if version == "0.4" else ())
+
+    def without_the_record(self, *tables, **settings) -> Run:
+        graph = write_graph(self.folder / "after the loss", *tables)
+        settings = {"holdout_share": 0.1, "partitions": 2} | settings
+        spec, blobs = prepare(graph, self.folder / "blobs", self.manifest, **settings)
+        lost = Manifest.read(blobs, self.manifest).unseen
+        blobs.delete([lost])
+        self.runs.append(done := run(spec.model_copy(update={"lost": (lost.digest,)}), blobs))
+        self.manifest = done.manifest
+        return done
 
 
 @pytest.fixture
@@ -126,14 +153,15 @@ def nights(tmp_path, monkeypatch):
     return Nights(tmp_path)
 
 
-def test_a_pair_is_held_out_whole_and_no_node_loses_all_its_edges(tmp_path):
+def test_a_pair_is_held_out_whole_and_only_nodes_that_are_trained_are_tested(tmp_path):
     done = embed(tmp_path, *tangle(), shards=4, until=EARLY, holdout_share=0.2, holdout_edges=100_000)
     edges, asked, trained = rows_of(tangle()), held_out_edges(done), trained_pairs(done)
     held = pairs_of(asked)
     assert 0.15 < len(held) / len(pairs_of(edges)) < 0.3
     assert not held & trained
     assert asked == {edge for edge in edges if frozenset(edge[::2]) in held}
-    assert set().union(*trained) == set().union(*pairs_of(edges))
+    assert set().union(*held) <= set().union(*trained)
+    assert set().union(*trained) | loose_nodes(done) == set().union(*pairs_of(edges))
 
 
 def test_the_degrees_that_training_sees_do_not_count_held_out_edges(tmp_path):
@@ -265,7 +293,7 @@ def test_noise_scores_no_better_than_popularity_fresh_or_after_many_nights(night
 def test_noise_would_score_far_better_on_edges_that_last_night_trained_on(nights):
     """So the test above is able to see a leak."""
     nights.next(table(noise()), holdout_share=0)
-    nights.forge(Unseen(2**63 - 1, np.empty(0, np.int64)))
+    nights.forge(unseen_below=2**63 - 1)
     found = holdout(nights.next(table(noise()), holdout_share=0.15, holdout_edges=100_000))
     assert found.recall > found.popular_recall + 4 * found.standard_error
 
@@ -282,36 +310,46 @@ def test_no_night_is_asked_about_a_pair_that_an_earlier_night_trained_on(nights)
     assert scored_edges(done) == scored_edges(nights.runs[-2])
 
 
-@pytest.mark.parametrize("spare_exceptions", [20, 1000])
-def test_scores_go_on_and_leak_nothing_when_the_record_of_unseen_pairs_is_lost(
-    nights, monkeypatch, spare_exceptions
-):
-    monkeypatch.setattr("graphquilt.pipeline.index.holdout._SPARE_EXCEPTIONS", spare_exceptions)
+@pytest.mark.parametrize(
+    "spare_exceptions", [None, 20, 1500], ids=["today", "0.4", "0.4 with many exceptions"]
+)
+def test_scores_go_on_and_leak_nothing_when_the_record_of_unseen_pairs_is_lost(nights, spare_exceptions):
     edges = noise(edges=12_000)
     settings = {"holdout_share": 0.3, "effort": 0.1}
     first = nights.next(table(edges[:, :3000]), **settings)
-    graph = write_graph(nights.folder / "grown", table(edges))
-    spec, blobs = prepare(graph, nights.folder / "blobs", first.manifest, partitions=2, **settings)
-    lost = Manifest.read(blobs, first.manifest).unseen
-    blobs.delete([lost])
-    second = run(spec.model_copy(update={"lost": (lost.digest,)}), blobs)
-    nights.manifest = second.manifest
+    if spare_exceptions:
+        nights.as_of_version("0.4", np.linspace(1, 0.4 * 2**63, spare_exceptions).astype(np.int64).tolist())
+    second = nights.without_the_record(table(edges), **settings)
+    assert second.spec.continues
     for done in (second, nights.next(table(edges), **settings)):
         assert len(scored_edges(done)) > 20
         assert not pairs_of(scored_edges(done)) & trained_pairs(first)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing else says what it trained on")
-def test_scores_go_on_when_a_run_of_0_3_loses_its_record_of_unseen_pairs(nights, monkeypatch):
+@pytest.mark.parametrize("last_share", [0.1, 0])
+def test_scores_go_on_when_a_run_of_0_3_loses_its_record_of_unseen_pairs(nights, last_share):
+    """Nothing then says what its vectors remember, so they only serve to turn new ones onto."""
+    edges = table(noise(edges=6000)), table(communities(2000), "knows", "member", "member")
+    first = nights.next(*edges, holdout_share=last_share)
+    nights.as_of_version("0.3", [])
+    second = nights.without_the_record(*edges)
+    found = holdout(second).by_relation["chose"]
+    assert found.edges > 100
+    assert found.recall < found.popular_recall + 2 * found.standard_error
+    assert second.facts("write_manifest", "drift")[0] < 0.7
+
+
+@pytest.mark.parametrize("version", ["0.3", "0.4"])
+def test_a_night_takes_only_the_threshold_from_an_earlier_versions_record(nights, version):
     edges = table(noise(edges=6000))
-    with monkeypatch.context() as old:
-        old.setattr(Unseen, "spare_of", lambda *_: Manifest.model_fields["spare_unseen"].default)
-        first = nights.next(edges)
-    graph = write_graph(nights.folder / "again", edges)
-    spec, blobs = prepare(graph, nights.folder / "blobs", first.manifest, partitions=2, holdout_share=0.1)
-    lost = Manifest.read(blobs, first.manifest).unseen
-    blobs.delete([lost])
-    assert holdout(run(spec.model_copy(update={"lost": (lost.digest,)}), blobs)).edges > 0
+    first = nights.next(edges, holdout_share=0.05)
+    nights.as_of_version(version, [5, 17])
+    second = nights.next(edges)
+    assert second.spec.continues
+    assert 100 < len(scored_edges(second)) < holdout(second).seen_before * 2
+    assert not pairs_of(scored_edges(second)) & trained_pairs(first)
+    before, after = first.published().manifest, second.published().manifest
+    assert (after.unseen.digest, after.spare_unseen) == (before.unseen.digest, ())
 
 
 def test_after_a_night_that_held_nothing_out_there_is_no_score_until_a_fresh_run(nights):
@@ -331,3 +369,59 @@ def test_a_graph_with_no_edge_to_spare_says_so(tmp_path):
     found = holdout(embed(tmp_path, edge_table(*star(500)), holdout_share=0.5))
     assert (found.edges, found.held_out) == (0, 0)
     assert "spare" in found.note
+
+
+@pytest.mark.parametrize("continuation", [None, "full", "incremental"])
+def test_a_node_whose_only_edges_are_reserved_lies_at_its_neighbour(tmp_path, continuation):
+    crowd = table(communities(4000), "knows", "member", "member")
+    leaves = table([np.arange(200), np.arange(200) * 7], "follows", "visitor", "member")
+    couples = table(pairs(30), "knows", "hermit", "hermit")
+    settings = {"partitions": 4, "shards": 2, "holdout_share": 0.2, "holdout_edges": 100_000}
+    before = ()
+    if continuation:
+        first = run(*prepare(write_graph(tmp_path / "first", crowd), tmp_path / "blobs", **settings))
+        before = first.manifest, continuation
+    graph = write_graph(tmp_path / "graph", crowd, leaves, couples)
+    done = run(*prepare(graph, tmp_path / "blobs", *before, **settings))
+    assert done.spec.is_incremental == (continuation == "incremental")
+    loose, vectors = loose_nodes(done), vectors_by_key(done)
+    tied = [(source, target) for source, _, target in rows_of([leaves, couples]) if source in loose]
+    assert Counter(kind for (kind, _), _ in tied) >= Counter(visitor=30, hermit=3)
+    assert not {frozenset(pair) for pair in tied} & trained_pairs(done)
+    assert min(vectors[source] @ vectors[target] for source, target in tied) > 0.99
+
+    manifest = done.published().manifest
+    visitors = next(kind for kind in manifest.types if kind.name == "visitor")
+    [cells] = TypeIndex(done.blobs, manifest, visitors, None).everything()
+    assert np.array_equal(published_vectors(cells.codes), [vectors["visitor", each] for each in cells.ids])
+
+
+@pytest.mark.parametrize("continuation", ["full", "incremental"])
+def test_a_node_that_was_folded_in_forgets_that_once_it_is_trained(tmp_path, continuation):
+    """Each visitor's first edge says nothing of the second, so only a leak could find the first one again."""
+    crowd = table(communities(20_000), "knows", "member", "member")
+    targets = np.random.default_rng(0).integers(0, 20_000, (2, 1500))
+    first, second = (table([np.arange(1500), each], "follows", "visitor", "member") for each in targets)
+    settings = {"partitions": 4, "holdout_share": 0.2, "holdout_edges": 100_000, "effort": 0.3}
+    before = run(*prepare(write_graph(tmp_path / "1", crowd, first), tmp_path / "blobs", **settings))
+    graph = write_graph(tmp_path / "2", crowd, first, second)
+    done = run(*prepare(graph, tmp_path / "blobs", before.manifest, continuation, **settings))
+    assert done.spec.continuation == continuation
+    vectors = vectors_by_key(done)
+    trained = [each for kind, each in loose_nodes(before) - loose_nodes(done) if kind == "visitor"]
+    assert len(trained) > 200
+    reserved, unrelated = (
+        np.mean([vectors["visitor", each] @ vectors["member", some[each]] for each in trained])
+        for some in (targets[0], np.roll(targets[0], 1))
+    )
+    assert reserved < unrelated + 0.03
+
+
+def test_a_graph_whose_every_pair_is_reserved_is_published(tmp_path):
+    for target in range(1, 20):
+        done = embed(tmp_path / str(target), table([[0], [target]]), holdout_share=0.5)
+        if loose_nodes(done):
+            one, other = done.published().vectors
+            assert one @ other > 0.99
+            return
+    pytest.fail("no pair was reserved")

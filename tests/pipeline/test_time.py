@@ -1,6 +1,5 @@
 """With a `time` column, the bias follows recent sales, and a query follows its source's latest edges."""
 
-import tracemalloc
 from itertools import pairwise
 
 import numpy as np
@@ -11,15 +10,22 @@ from graphquilt.kernels.linalg import unit
 from graphquilt.method.recency import DAY
 from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.facts import Census
-from graphquilt.pipeline.index import seen
-from graphquilt.pipeline.index.holdout import Unseen
 from graphquilt.published.format import Manifest, published_vectors, read_degrees
 from graphquilt.published.scan import BiasFormula
 from graphquilt.runs.checks import Figures, lag
-from support.inprocess import prepare
-from support.shapes import edge_table, write_graph
+from support.shapes import edge_table
 from tests.pipeline.embedding import embed, keys_of
-from tests.pipeline.test_holdout import Nights, holdout, named, names, pairs_of, table, trained_pairs
+from tests.pipeline.test_holdout import (
+    Nights,
+    holdout,
+    loose_nodes,
+    named,
+    names,
+    pairs_of,
+    rows_of,
+    table,
+    trained_pairs,
+)
 
 SHOPPERS, PRODUCTS = 2000, 1000
 
@@ -192,7 +198,7 @@ def test_no_night_has_trained_on_the_newest_edges_that_are_scored(tmp_path):
         assert len(tested) > 20
         assert not pairs_of(tested) & trained
         assert {day_of[s, t] for s, relation, t in tested if relation == "chose"} == {day}
-        assert set().union(*trained) == set(names(done).values())
+        assert set().union(*trained) | loose_nodes(done) == set(names(done).values())
     again = holdout(nights.next(dated(events))).newest
     assert (again.edges, again.recall) == (0, None)
 
@@ -204,175 +210,113 @@ def last_rows(events):
 
 
 def newest_pairs(done):
-    return {(s[1], t[1]) for s, _, t in named(done, done.output("set_newest_exam", 0, "edges"))}
+    """Those that are scored."""
+    asked = done.output("set_newest_exam", 0, "edges")
+    rivals = [done.output("rank_targets-2", shard) for shard in range(len(done.results["number"]))]
+    return pairs_of(named(done, asked.where(~np.any([each.repeated for each in rivals], axis=0))))
 
 
-def pairs_in(events):
-    return set(zip(*events[:2].tolist(), strict=True))
-
-
-def repeats_among_the_newest(folder, rows, window):
-    """How many of the pairs that score four nights were in the night before, and how many in any earlier."""
+def trained_among_the_newest(folder, rows, window, **settings):
+    """How many of the pairs that score four nights were trained on by that night or an earlier one."""
     nights, events = Nights(folder), log(days=10, size=20_000)
-    last, had, of_the_last, of_any = set(), set(), 0, 0
+    trained, leaks = set(), 0
     for day in (6, 7, 8, 9):
         known = rows(events[:, (events[2] <= day) & (events[2] > day - window)])
-        tested = newest_pairs(nights.next(dated(known), holdout_share=0.01, shards=1 + day % 2))
-        assert len(tested) > 100
-        of_the_last += len(tested & last)
-        of_any += len(tested & had)
-        last = pairs_in(known)
-        had |= last
-    return of_the_last, of_any
+        done = nights.next(dated(known), holdout_share=0.01, shards=1 + day % 2, **settings)
+        trained |= trained_pairs(done)
+        assert len(newest_pairs(done)) > 100
+        leaks += len(newest_pairs(done) & trained)
+    return leaks
 
 
 def test_a_pair_is_not_among_the_newest_though_its_table_keeps_only_its_last_event(tmp_path):
-    assert repeats_among_the_newest(tmp_path, last_rows, window=99) == (0, 0)
+    assert not trained_among_the_newest(tmp_path, last_rows, window=99)
 
 
 @pytest.mark.parametrize(
-    ("rows", "watched_rows"),
-    [(np.copy, None), (last_rows, None), (last_rows, 6000)],
+    ("rows", "holdout_edges"),
+    [(np.copy, 3000), (last_rows, 3000), (last_rows, 100)],
     ids=["every event", "last events", "in a large graph"],
 )
-def test_a_pair_that_last_night_had_is_not_among_the_newest_though_a_window_has_dropped_its_row(
-    tmp_path, monkeypatch, rows, watched_rows
-):
-    if watched_rows:
-        monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", watched_rows)
-    of_the_last, _ = repeats_among_the_newest(tmp_path, rows, window=6)
-    assert not of_the_last
+def test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest(tmp_path, rows, holdout_edges):
+    """Unless it is reserved. The same goes for one that last night had, whose row the window has dropped."""
+    assert not trained_among_the_newest(tmp_path, rows, window=6, holdout_edges=holdout_edges)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pair that left may have been erased")
-@pytest.mark.parametrize(("rows", "watched_rows"), [(np.copy, None), (last_rows, None), (last_rows, 6000)])
-def test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest(
-    tmp_path, monkeypatch, rows, watched_rows
-):
-    if watched_rows:
-        monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", watched_rows)
-    _, of_any = repeats_among_the_newest(tmp_path, rows, window=6)
-    assert not of_any
+def handed_on(done):
+    """All that a run keeps besides its nodes and their vectors."""
+    manifest = done.published().manifest
+    assert set(manifest.refs) - {*manifest.cells, manifest.directory} == {
+        manifest.unseen,
+        *(ref for shard in manifest.shards for _, ref in shard),
+    }
+    signatures = [shard.signatures.digest for shard in manifest.shards]
+    return manifest.unseen.digest, manifest.spare_unseen, manifest.unseen_below, signatures
 
 
 @pytest.mark.parametrize("end", [0, 1], ids=["sources", "targets"])
 @pytest.mark.parametrize("last_erased_day", [9, 5], ids=["all their edges", "their older edges"])
-def test_erased_pairs_leave_the_record_of_pairs(tmp_path, end, last_erased_day):
+def test_erased_pairs_leave_no_record(tmp_path, end, last_erased_day):
     events = log(days=10, size=5000)
     kept = dated(events[:, (events[end] % 3 > 0) | (events[2] > last_erased_day)])
     nights = Nights(tmp_path / "erased")
     nights.next(dated(events))
-    erased, never_had = (
-        Unseen.read(done.blobs, done.published().manifest.unseen)
-        for done in (nights.next(kept), Nights(tmp_path / "never had").next(kept))
-    )
-    assert np.array_equal(erased.seen.entries, never_had.seen.entries)
+    assert handed_on(nights.next(kept)) == handed_on(Nights(tmp_path / "never had").next(kept))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would be scored if it returned")
 def test_an_erased_pair_that_was_sampled_and_had_to_be_trained_on_leaves_no_ticket(tmp_path):
     nights, edges, loners = Nights(tmp_path), table(log(size=5000)[:2]), np.arange(10_000, 10_300)
     nights.next(edges, table([loners, loners]))
-    erased, never_had = (
-        Unseen.read(done.blobs, done.published().manifest.unseen)
-        for done in (nights.next(edges), Nights(tmp_path / "never had").next(edges))
-    )
-    assert np.array_equal(erased.exceptions, never_had.exceptions)
-
-
-@pytest.mark.parametrize("gone", [0, 900], ids=["a growing log", "a window"])
-def test_the_record_of_pairs_stays_small_from_night_to_night(tmp_path, monkeypatch, gone):
-    """Each night adds 1,000 entries. As in a run, it records only those of the nodes that it watches."""
-    monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", 1000)
-    spec = prepare(write_graph(tmp_path / "graph", dated(log(size=1000))), tmp_path / "blobs")[0]
-    rng, record = np.random.default_rng(0), seen.Seen.nothing()
-    sources, targets = rng.integers(0, 2**62, (2, 30_000))
-    entries, lots = seen.entries(sources, targets), seen.lots(sources)
-    for night in range(30):
-        tonight = slice(gone * night, 1000 * (night + 1))
-        watched = record.watched_tonight(spec)
-        record = record.after_tonight(spec, seen.Entries(entries[tonight][lots[tonight] < watched]), watched)
-        assert len(record.entries) <= 2000
-        assert record.may_include(entries[tonight]).all()
-        assert not record.may_include(seen.entries(*rng.integers(0, 2**62, (2, 1000)))).all()
-    assert record.watched < seen.LOTS
-
-
-def test_the_record_of_pairs_stays_small_if_the_watched_nodes_have_many(tmp_path, monkeypatch):
-    monkeypatch.setattr("graphquilt.pipeline.index.seen._WATCHED_ROWS", 1000)
-    spec = prepare(write_graph(tmp_path / "graph", dated(log(size=1000))), tmp_path / "blobs")[0]
-    rng = np.random.default_rng(0)
-    had = seen.entries(*rng.integers(0, 2**62, (2, 30_000)))
-    record = seen.Seen.nothing().after_tonight(spec, seen.Entries(had), seen.LOTS)
-    assert len(record.entries) <= 2000
-    assert record.may_include(had).all()
-    assert not record.may_include(seen.entries(*rng.integers(0, 2**62, (2, 1000)))).all()
-
-
-def test_making_the_record_of_pairs_takes_little_more_than_twice_its_size(tmp_path):
-    spec = prepare(write_graph(tmp_path / "graph", dated(log(size=1000))), tmp_path / "blobs")[0]
-    entries = np.random.default_rng(0).integers(0, 2**63, 200_000)
-    before = seen.Seen(seen.LOTS, np.sort(entries))
-    tracemalloc.start()
-    try:
-        before.after_tonight(spec, seen.Entries(entries), seen.LOTS)
-        _, peak = tracemalloc.get_traced_memory()
-    finally:
-        tracemalloc.stop()
-    assert peak < 2.5 * entries.nbytes
+    assert handed_on(nights.next(edges)) == handed_on(Nights(tmp_path / "never had").next(edges))
 
 
 def test_a_friendship_that_is_renewed_from_its_other_end_is_not_among_the_newest(tmp_path):
     nights, events = Nights(tmp_path), last_rows(log(days=10, size=10_000))
-    nights.next(dated(events, "knows", "shopper", "shopper"))
+    first = nights.next(dated(events, "knows", "shopper", "shopper"))
     events[:, ::5] = [events[1, ::5].copy(), events[0, ::5].copy(), np.full_like(events[2, ::5], 10)]
-    assert holdout(nights.next(dated(events, "knows", "shopper", "shopper"))).newest.edges == 0
+    tested = newest_pairs(nights.next(dated(events, "knows", "shopper", "shopper")))
+    assert tested
+    assert not tested & trained_pairs(first)
 
 
 @pytest.mark.parametrize("reverse", [False, True], ids=["the same way", "the other way"])
 def test_a_pair_that_is_renewed_in_another_relation_is_not_among_the_newest(tmp_path, reverse):
     nights, events = Nights(tmp_path), last_rows(log(days=10, size=10_000))
-    nights.next(dated(events, "viewed"))
+    first = nights.next(dated(events, "viewed"))
     is_renewed = np.arange(events.shape[1]) % 5 == 0
     events[2, is_renewed] = 10
     renewed = events[:, is_renewed]
     new = dated(renewed[[1, 0, 2]], "sold_to", "product", "shopper") if reverse else dated(renewed, "bought")
-    assert holdout(nights.next(dated(events[:, ~is_renewed], "viewed"), new)).newest.edges == 0
+    tested = newest_pairs(nights.next(dated(events[:, ~is_renewed], "viewed"), new))
+    assert tested
+    assert not tested & trained_pairs(first)
 
 
 @pytest.mark.parametrize("continued", [False, True], ids=["fresh", "continued"])
 @pytest.mark.parametrize("twin", ["an older view", "an undated reverse"])
 def test_a_pair_that_tonight_trains_on_in_another_relation_is_not_among_the_newest(tmp_path, twin, continued):
     nights, events = Nights(tmp_path), last_rows(log(days=10, size=20_000))
+    share = 0.1 if continued else 0.01
     if continued:
-        nights.next(dated(events[:, events[2] < 9]), holdout_share=0.01)
+        nights.next(dated(events[:, events[2] < 9]), holdout_share=share)
     twins = events[:, (events[2] == 9) & (events[1] % 2 == 0)] - np.array([[0], [0], [5]])
     if twin == "an older view":
         other = dated(twins, "viewed")
     else:
         other = table(twins[[1, 0]], "sold_to", "product", "shopper")
-    done = nights.next(dated(events), other, holdout_share=0.01)
-    tested = named(done, done.output("set_newest_exam", 0, "edges"))
+    done = nights.next(dated(events), other, holdout_share=share)
+    tested = newest_pairs(done)
     assert len(tested) > 100
-    assert not pairs_of(tested) & trained_pairs(done)
+    assert not tested & trained_pairs(done)
+    assert not tested & pairs_of(rows_of([other]))
 
 
-def test_a_hubs_pairs_are_not_remembered_and_it_is_not_tested(tmp_path, monkeypatch):
-    monkeypatch.setattr("graphquilt.pipeline.index.seen._HUB", 1)
+def test_a_continued_night_trains_on_all_its_newest_edges_that_are_not_reserved(tmp_path):
     nights, events = Nights(tmp_path), log(days=10, size=20_000)
-    before = events[:, events[2] < 9]
-    done = nights.next(dated(before))
-    assert len(Unseen.read(done.blobs, done.published().manifest.unseen).seen.entries) <= SHOPPERS + PRODUCTS
-    assert not newest_pairs(nights.next(dated(last_rows(events))))
-
-
-def test_after_a_night_that_kept_no_record_of_its_pairs_the_newest_edges_go_unscored_once(tmp_path):
-    """As after version 0.3."""
-    nights, events = Nights(tmp_path), log(days=10, size=20_000)
-    nights.next(dated(events[:, events[2] <= 7]))
-    nights.forge(Unseen(0, np.empty(0, np.int64)))
-    assert holdout(nights.next(dated(events[:, events[2] <= 8]))).newest.edges == 0
-    assert holdout(nights.next(dated(events))).newest.edges > 100
+    nights.next(dated(events[:, events[2] < 9]), holdout_share=0.002)
+    trained = trained_pairs(nights.next(dated(events), holdout_share=0.002))
+    newest = pairs_of(rows_of([table(events[:2, events[2] == 9])]))
+    assert 0.97 < len(newest & trained) / len(newest) < 1
 
 
 def test_a_night_with_a_wrong_date_does_not_end_the_scoring_of_the_newest_edges(tmp_path):
@@ -398,13 +342,17 @@ def test_a_few_wrong_dates_change_no_bias_and_leave_no_night_unscored(tmp_path, 
     assert holdout(nights.next(dated(np.hstack([events, wrong])))).newest.edges > 20
 
 
-def test_the_newest_edges_do_not_give_themselves_away(tmp_path):
+@pytest.mark.parametrize("continued", [False, True], ids=["fresh", "continued"])
+def test_the_newest_edges_do_not_give_themselves_away(tmp_path, continued):
     """On the last day, everyone fills a basket from one random aisle, with products that never sold well."""
     rng = np.random.default_rng(0)
     shoppers = np.arange(SHOPPERS).repeat(4)
     products = rng.integers(0, 20, SHOPPERS).repeat(4) * 50 + rng.integers(45, 50, len(shoppers))
     baskets = np.stack([shoppers, products, np.full(len(shoppers), 39)])
-    found = holdout(embed(tmp_path, dated(np.hstack([log(days=39), baskets])), partitions=2)).newest
+    nights, share = Nights(tmp_path), 0.01 if continued else 0.002
+    if continued:
+        nights.next(dated(log(days=39)), holdout_share=share)
+    found = holdout(nights.next(dated(np.hstack([log(days=39), baskets])), holdout_share=share)).newest
     assert found.edges > 500
     assert found.recall < 0.05
     assert found.popular_recall < 0.01

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
+from graphquilt.kernels.columns import F32, I8, I32, I64, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import inverse, paired
 from graphquilt.kernels.linalg import aligned, inverse_length, multiply_into, scratch, set_scaled
@@ -31,10 +31,6 @@ class Exclusions(NamedTuple):
     """The list lists[i] excludes the candidate rows[i]. Repeats do no harm."""
     target_rows: I32
     """Each query also excludes its own target, which is -1 if it is not among these candidates."""
-
-    def has_target(self) -> Mask:
-        """Whether each query's list names its target."""
-        return np.isin(paired(self.list_of_query, self.target_rows), paired(self.lists, self.rows))
 
 
 def count_better(

@@ -68,6 +68,12 @@ def damping(handles: I64) -> F32:
     return _DAMPING.take(grades(handles))
 
 
+def confidence(handles: I64) -> F32:
+    """The factor by which the node's base bias is scaled, which rises to 1 with its degree."""
+    counts = degrees(handles)
+    return counts / (counts + tuning.DEGREE_OF_HALF_CONFIDENCE)
+
+
 def mass(handles: I64) -> F32:
     """How much the node counts as a negative."""
     return MASSES.take(grades(handles))

@@ -42,8 +42,7 @@ def moor(model: Model, base_bias: F32, nodes: I64, arcs: Arcs, owners: I32, seed
 
     # A hub has only a sample of its arcs, so each arc is also followed backwards.
     both_ways = arcs.joined(Arcs.of(arcs.heads, tails, arcs.weights, len(nodes)))
-    degrees = handles.degrees(nodes)
-    confidence = degrees / (degrees + tuning.DEGREE_OF_HALF_CONFIDENCE)
+    confidence = handles.confidence(nodes)
     damping = handles.damping(nodes)
     latest = np.flatnonzero(is_placed).astype(np.int32)
     while len(latest):

@@ -29,7 +29,8 @@ _LANE_BITS = 31
 """The least of n hashes is about 2^bits / n, so a lane must have more bits than a hub's degree has."""
 _DROPPED_BITS = 20
 """Of a float's 23 bits of fraction. Eight steps for each of a lane's 31 octaves then fit in a byte."""
-_NO_EDGES = 255
+NO_EDGES = 255
+"""Every lane of a node that training saw no edge of."""
 _GROWTH = 1 / 8
 """A degree that moves by more than this share is a change, whatever the signature says."""
 _BITS_WITHOUT_WEIGHTS = (1 << 24) - 1
@@ -75,7 +76,7 @@ def sign(ends: I32, hashes: I64, seeds: I64, relations: I32, weights: F32, nodes
 @kernel("u1[:, ::1](u1[:, ::1], i4[::1], i8)")
 def merge(parts: U8, node_of_part: I32, nodes: int) -> U8:
     """Each node's signature, from those of parts of its edges."""
-    signatures = np.full((nodes, LANES), _NO_EDGES, np.uint8)
+    signatures = np.full((nodes, LANES), NO_EDGES, np.uint8)
     words = parts.ravel().view(np.uint32)
     merged = signatures.ravel().view(np.uint32)
     for part, node in enumerate(node_of_part):
@@ -117,6 +118,10 @@ def _sum_edges(ends: I32, sources: I64, targets: I64, seeds: I64, weights: I64, 
 def have_other_edges(checksums_before: I64, checksums: I64) -> Mask:
     """Whether each node has gained or lost any edge. Its weights do not count."""
     return np.asarray((checksums_before ^ checksums) & _BITS_WITHOUT_WEIGHTS != 0)
+
+
+def are_untrained(signatures: U8) -> Mask:
+    return np.asarray(signatures[:, 0] == NO_EDGES)
 
 
 def agreeing_lanes(before: U8, after: U8) -> I64:

@@ -56,7 +56,7 @@ class History(Columns):
     settled: Mask
     """Whether it had several edges last night."""
     was_idle: Mask
-    """Whether it was listed without edges last night, so that its vector was random."""
+    """Whether it had no edges last night, or only reserved ones, so that training made nothing of it."""
     stale: Mask
     """Whether it is trained tonight, as every node is unless the run is incremental.
 
@@ -165,7 +165,8 @@ def compare_with_last_run(
     stale = np.ones(len(keys), np.bool_)
     if task.spec.is_incremental:
         stale = touched.copy()
-        stale[_controls(task, np.flatnonzero(~touched & (degrees > 0)))] = True
+        is_untrained = signatures.are_untrained(signed.signatures)
+        stale[_controls(task, np.flatnonzero(~touched & ~is_untrained))] = True
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
         nodes=len(keys),
@@ -230,8 +231,8 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
             signed, *summed = task.blobs.read_sections(sections)
             found.base_bias[known] = base_bias[rows]
             found.degrees[known] = degrees.of()[rows]
-            found.was_idle[known] = found.degrees[known] == 0
             found.signatures[known] = np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)[rows]
+            found.was_idle[known] = signatures.are_untrained(found.signatures[known])
             if summed:
                 found.checksums[known] = np.frombuffer(summed[0], np.int64)[rows]
             else:

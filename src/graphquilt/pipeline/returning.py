@@ -30,7 +30,7 @@ def are_returning(history: History, has_edges: Mask) -> Mask:
 
 
 def can_drift(history: History, has_edges: Mask) -> Mask:
-    """A node that gets its first edges leaves a random vector, which is no drift."""
+    """A node that is trained for the first time leaves a makeshift vector, which is no drift."""
     return np.asarray(are_returning(history, has_edges) & ~history.was_idle)
 
 
@@ -39,7 +39,7 @@ def sample_by_type(task: Task, history: History, has_edges: Mask, types: I32) ->
     ranks = np.flatnonzero(can_drift(history, has_edges))
     types = types[ranks]
     samples = [_evenly(ranks[types == code], _OF_A_TYPE) for code in np.unique(types)]
-    return _with_codes(task, history, np.concatenate([ranks[:0], *samples]))
+    return with_codes(task, history, np.concatenate([ranks[:0], *samples]))
 
 
 def sample_of_all(task: Task, history: History, has_edges: Mask) -> Returning:
@@ -48,14 +48,14 @@ def sample_of_all(task: Task, history: History, has_edges: Mask) -> Returning:
     if not task.spec.is_turned:
         ranks = ranks[:0]
     share = -(-tuning.NODES_TO_TURN_BACK_BY // layout(task.spec).shards)
-    return _with_codes(task, history, _evenly(ranks, share))
+    return with_codes(task, history, _evenly(ranks, share))
 
 
 def _evenly(ranks: I64, most: int) -> I64:
     return ranks[:: len(ranks) // most + 1]
 
 
-def _with_codes(task: Task, history: History, ranks: I64) -> Returning:
+def with_codes(task: Task, history: History, ranks: I64) -> Returning:
     return Returning(
         numbers=ranks * layout(task.spec).shards + task.index,
         codes=last_codes(task, history.shards[ranks], history.rows[ranks]),

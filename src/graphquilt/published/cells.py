@@ -1,7 +1,7 @@
 """The format of a run's search index.
 
-Shards scatter nodes by hash, which suits a lookup. The index holds every node a second time, among the nodes
-that are like it. Each partition has a blob, with a section for each of its cells (see `method.cells`).
+Shards scatter nodes by hash, which suits a lookup. The index holds each node with edges a second time, among
+those that are like it. Each partition has a blob, with a section for each of its cells (see `method.cells`).
 The *directory* describes all the cells, and has a section for each type.
 """
 

@@ -66,8 +66,9 @@ class Outline(Frozen):
     partition_count: int
     night: int
     training_temperature: float = TEMPERATURE
+    unseen_below: int | None = None
     unseen: BlobRef
-    spare_unseen: tuple[int, ...] = (0,)
+    spare_unseen: tuple[int, ...] = ()
     latest: int = UNDATED
     ranking: Ranking = Ranking(temperature=TEMPERATURE)
 
@@ -89,10 +90,12 @@ class Manifest(Frozen):
     cells: tuple[BlobRef, ...] = ()
     directory: BlobRef | None = None
     """These two are the search index: see `published.cells`. A run of version 0.2 has none."""
+    unseen_below: int | None = None
+    """Which pairs the next night may be scored on: see `reserve.Reserve`. Versions up to 0.4 lack this."""
     unseen: BlobRef
-    """Which edges the next night may be scored on: see `holdout.Unseen`."""
-    spare_unseen: tuple[int, ...] = (0,)
-    """Enough of that to go on if it is lost. The default, for a run of 0.3, allows no edge."""
+    """The last word of its first section is the same threshold. Readers of 0.4 open no run without it."""
+    spare_unseen: tuple[int, ...] = ()
+    """Only version 0.4 wrote this. Its last number is no higher than that threshold."""
     latest: int = UNDATED
     """The edges after this time will be the next night's newest: see `holdout.Period`."""
     statistics: dict[str, JsonValue] = Field(default_factory=dict)

@@ -54,8 +54,8 @@ def link(task: Task, pairs: Shuffle[Cooccurrences], own: Nodes, history: History
         ranks=seen.ranks, others=seen.other_handles, counts=seen.counts, landmarks=size.landmarks
     )
     returning = slice(size.landmarks if task.spec.continues else 0)
-    # A landmark that has lost its edges must not get them back from its place in the frame.
-    rows = np.where(history.shrunken, np.int32(NEW), history.rows)
+    # A landmark must not get the edges that it has lost, or reserved ones, from its place in the frame.
+    rows = np.where(history.shrunken | history.was_idle, np.int32(NEW), history.rows)
     last_night = last_codes(task, history.shards[returning], rows[returning])
     return Linked(
         links=Lookup.write(task, Links(links)),

@@ -5,17 +5,18 @@ import numpy as np
 from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import I8, I32, I64, U8
-from graphquilt.kernels.grouping import bounds_of, group, renumber
+from graphquilt.kernels.columns import I8, I32, I64, U8, Mask
+from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles, mooring
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import Model, in_blocks
-from graphquilt.pipeline.common import Addresses, Embedding, Owners, locate, look_up
+from graphquilt.pipeline.common import Addresses, CoarseVectors, Embedding, Owners, locate, look_up
 from graphquilt.pipeline.cut.assignment import Members, in_order_of_owner
 from graphquilt.pipeline.history import NEW, History
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.publish.folding import Placed, Ties, folded
 
 
 class Whereabouts(Addresses):
@@ -92,17 +93,40 @@ def _table_of(codes: U8) -> I8:
     return table
 
 
-class Moored(Embedding):
-    ranks: I32
-
-
 @step("stitch", per="run")
 def moor(
+    task: Task,
+    adrift: Members,
+    ties: Ties,
+    vectors: Lookup[Embedding],
+    addresses: Lookup[Whereabouts],
+    last_night: Lookup[CoarseVectors],
+) -> Shuffle[Placed]:
+    """Put the nodes that are adrift among their neighbours, then the loose ones, and send each home."""
+    moored = _moored(task, adrift, vectors, addresses)
+    kept = fixed_point.as_codes(fixed_point.from_coarse(look_up(last_night, ties.heads).codes))
+    heads = Embedding(kept, np.zeros(len(kept), np.float32))
+    numbers = handles.numbers(ties.heads)
+    rows = look_up(addresses, ties.heads).rows
+    stale = rows != NEW
+    _assign(heads, stale, vectors.gather(locate(numbers[stale], len(vectors.parts))[0], rows[stale]))
+    is_moored = np.isin(numbers, moored.numbers)
+    _assign(heads, is_moored, moored.take(np.searchsorted(moored.numbers, numbers[is_moored])))
+    both = zip(vars(moored).values(), vars(folded(task, ties, heads)).values(), strict=True)
+    return Placed(*map(np.concatenate, both)).to_shards(task)
+
+
+def _assign(nodes: Embedding, some: Mask, theirs: Embedding) -> None:
+    nodes.codes[some] = theirs.codes
+    nodes.base_bias[some] = theirs.base_bias
+
+
+def _moored(
     task: Task, adrift: Members, vectors: Lookup[Embedding], addresses: Lookup[Whereabouts]
-) -> Shuffle[Moored]:
-    """Put the nodes that are adrift among their neighbours, and send each to its shard."""
+) -> Placed:
+    """In order of number."""
     nodes, heads = renumber(adrift.handles, adrift.head_handles)
-    shards, ranks = locate(handles.numbers(nodes), len(vectors.parts))
+    shards, _ = locate(handles.numbers(nodes), len(vectors.parts))
     found = look_up(addresses, nodes)
     trained = vectors.gather(shards, found.rows)
     table = _table_of(trained.codes)
@@ -115,6 +139,5 @@ def moor(
         owners=found.partitions,
         seed=derive(task.spec.settings.seed, "mooring"),
     )
-    order, bounds = group(shards[moved], len(vectors.parts))
-    moved = moved[order]
-    return Shuffle(Moored(fixed_point.as_codes(table[moved]), base_bias[moved], ranks[moved]), bounds)
+    moved = moved[np.argsort(nodes[moved])]
+    return Placed(fixed_point.as_codes(table[moved]), base_bias[moved], handles.numbers(nodes[moved]))

@@ -37,9 +37,10 @@ from graphquilt.pipeline.facts import PartitionFacts, StitchFacts
 from graphquilt.pipeline.graph_sample import GraphSample
 from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.imprints import Sample
-from graphquilt.pipeline.incremental.adrift import Moored, Whereabouts
+from graphquilt.pipeline.incremental.adrift import Whereabouts
 from graphquilt.pipeline.incremental.stale_cut import Load
 from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.shards import Published, publish_shard
 from graphquilt.pipeline.returning import Returning
 from graphquilt.pipeline.train.attempts import Aligned, Attempt, train_until_passed
@@ -200,7 +201,7 @@ def publish(
     labels: Labels,
     addresses: Lookup[Whereabouts],
     refreshed: Lookup[Embedding],
-    moored: Shuffle[Moored],
+    moored: Shuffle[Placed],
 ) -> Published:
     """Publish the shard's touched nodes with their new vectors, and the others with last night's."""
     at = addresses.read()
@@ -209,7 +210,6 @@ def publish(
     trained = refreshed.read().take(at.rows[history.touched])
     codes[history.touched] = trained.codes
     biases[history.touched] = trained.base_bias
-    codes[moored.rows.ranks] = moored.rows.codes
-    biases[moored.rows.ranks] = moored.rows.base_bias
+    moored.rows.write_into(task, Embedding(codes, biases))
     nodes = NodeRows(keys, at.partitions, codes, biases, degrees)
     return publish_shard(task, nodes, signed, imprints, history, returning, labels)

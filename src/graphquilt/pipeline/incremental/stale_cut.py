@@ -60,11 +60,15 @@ class CarriedOver(Outputs):
 def carry_over(task: Task, own: Nodes, history: History, size: ShardSize) -> CarriedOver:
     """Lay out last night's vectors, which are tonight's frame, by tonight's node numbers."""
     codes = last_codes(task, history.shards, history.rows)
+    coarse = quantization.coarsen_codes(codes)
+    # Such a vector is random, or would tell its new neighbours of a reserved edge.
+    makeshift = history.was_idle & history.touched
+    coarse[makeshift] = quantization.coarsen_codes(np.zeros_like(codes[makeshift]))
     owners = LastOwners(
         history.partitions, history.displaced.astype(np.int32), history.was_idle.astype(np.int32)
     )
     return CarriedOver(
-        vectors=Lookup.write(task, CoarseVectors(quantization.coarsen_codes(codes))),
+        vectors=Lookup.write(task, CoarseVectors(coarse)),
         published=Vectors(codes),
         owners=Lookup.write(task, owners),
         offered=offer(task, own, size),

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Replan, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns
+from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.grouping import bounds_of, inverse, take
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.kernels.randomness import derive, hashes
@@ -22,11 +22,11 @@ from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_l
 from graphquilt.pipeline.facts import Census, Survivors
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
-from graphquilt.pipeline.index.holdout import spared_edges
 from graphquilt.pipeline.index.parse import LabelCodes, Labels, SplitKeys
+from graphquilt.pipeline.index.reserve import unseen_last_night
 from graphquilt.pipeline.index.route import Replies, RoutedArcs
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.returning import Returning, sample_by_type, sample_of_all
+from graphquilt.pipeline.returning import Returning, can_drift, sample_by_type, sample_of_all, with_codes
 from graphquilt.pipeline.survivors import Survey
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, number_rows
 from graphquilt.settings import Frozen
@@ -58,6 +58,8 @@ class Numbered(Outputs):
     last_imprints: Imprints
     for_drift: Returning
     for_turning: Returning
+    for_forecast: Returning
+    """The drawn nodes, as they were before their newest edges. It is empty in a fresh run."""
     replies: Shuffle[Replies]
     """For each split, the handle of each key that it sent."""
     counts: NodeCounts
@@ -75,10 +77,10 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     keys, _, node_of_key = keys.distinct_by(hash_ranges(_rank_hashes(keys), groups), groups)
     by_relation, sampled_imprints = _add_up(task, sent, labels, codes, keys, node_of_key)
     degrees = by_relation.of()
-    sampled = np.flatnonzero(sent.rows.sampled_degrees)
-    ends = node_of_key[sampled].repeat(sent.rows.sampled_degrees[sampled])
-    spared = spared_edges(degrees, np.bincount(ends, minlength=len(keys)))
-    # Training must learn nothing of a held-out edge, even from a handle's grade or the choice of landmarks.
+    sparing = np.flatnonzero(sent.rows.reserved_degrees)
+    spared = np.zeros_like(degrees)
+    np.add.at(spared, node_of_key[sparing], sent.rows.reserved_degrees[sparing])
+    # Training must learn nothing of a reserved edge, even from a handle's grade or the choice of landmarks.
     degrees -= spared
 
     # The landmarks get the first ranks, and the other nodes follow in a random order.
@@ -93,6 +95,8 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     signed = Signed(signatures.merge(sent.rows.signatures, node_of_key, len(keys)), checksums).take(order)
     by_relation = by_relation.take(order)
     has_edges = by_relation.relation_counts > 0
+    is_trained = degrees[order] > 0
+    signed.signatures[~is_trained] = signatures.NO_EDGES
     survey = Survey(by_relation, labels.relations_with_edges, _surveyed(labels))
     history, changes = compare_with_last_run(
         task, keys, labels.types, degrees=(degrees + spared)[order], signed=signed, survey=survey
@@ -101,11 +105,19 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
     # Each split is told about its keys in the order in which it sent them.
     ranks = take(inverse(order), node_of_key)
     established = np.zeros(len(keys), np.bool_)
+    drawn = np.zeros(len(keys), np.bool_)
     if task.spec.snapshot.has_times:
-        established[ranks[ages_of(sent.rows.first_times, labels.period.now) >= labels.period.cutoff]] = True
+        is_older = ages_of(sent.rows.first_times, labels.period.now) >= labels.period.cutoff
+        established = _in_any_split(is_older, ranks, len(keys))
+        drawn = labels.period.draws(np.arange(len(keys)) * shards + task.index)
+        if task.spec.continues:
+            drawn &= _in_any_split(sent.rows.has_new_test_edge, ranks, len(keys))
+            drawn &= can_drift(history, is_trained)
     replies = Replies(
         local_handles=take(local, ranks),
-        can_spare=take(spared[order] > 0, ranks),
+        loose=take(has_edges & ~is_trained, ranks),
+        sampled=take(_in_any_split(sent.rows.is_sampled, ranks, len(keys)) & is_trained, ranks),
+        drawn=take(drawn, ranks),
         established=take(established, ranks),
         stale=take(history.stale, ranks),
     )
@@ -118,11 +130,18 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         imprints=sampled_imprints,
         last_imprints=Imprints.from_bytes(survey.last_imprints),
         for_drift=sample_by_type(task, history, has_edges, keys.types),
-        for_turning=sample_of_all(task, history, has_edges),
+        for_turning=sample_of_all(task, history, is_trained),
+        for_forecast=with_codes(task, history, np.flatnonzero(drawn & task.spec.continues)),
         replies=Shuffle(replies, sent.bounds),
         counts=_count(keys.types, by_relation, labels, changes, survey),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
     )
+
+
+def _in_any_split(flags: Mask, ranks: I32, nodes: int) -> Mask:
+    found = np.zeros(nodes, np.bool_)
+    found[ranks[flags]] = True
+    return found
 
 
 def _rank_hashes(keys: Keys) -> I64:
@@ -198,6 +217,9 @@ def census(
         tasks = f"{needed.shards:,} shard(s) and {needed.partitions:,} partition(s)"
         tasks += f", and a frame in {needed.pieces:,} piece(s)," if needed.pieces > 1 else ""
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
+    if task.spec.continues and unseen_last_night(task) is None:
+        afresh = task.spec.model_copy(update={"continuation": "none", "turned": True})
+        return Replan(afresh, "the record of what last night's vectors were trained on is lost")
     if task.spec.is_incremental and (reason := _reason_for_a_full_night(task, counts.changes)):
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
     return Census(

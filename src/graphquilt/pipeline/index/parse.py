@@ -24,12 +24,12 @@ from graphquilt.pipeline import imprints
 from graphquilt.pipeline.facts import DistinctEdges, Log
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints, sum_rows
-from graphquilt.pipeline.index.holdout import EdgeSample, Period, Unseen, sample_edges
+from graphquilt.pipeline.index.holdout import Period
 from graphquilt.pipeline.index.logs import SplitLog, merge_logs, split_logs
+from graphquilt.pipeline.index.reserve import Reserve, ReservedEdges
 from graphquilt.pipeline.index.stray_times import Marks
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen, InputColumn
-from graphquilt.storage.blobs import BlobRef
 
 MOST_TYPES = 1024
 MOST_RELATIONS = 4096
@@ -73,10 +73,13 @@ class SplitKeys(Keys):
     relations: Annotated[I32, RaggedBy("relation_counts")]
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
     imprints: Annotated[I64, RaggedBy("relation_counts")]
-    sampled_degrees: I64
-    """How many of those edges are in the `EdgeSample` that may be held out."""
+    reserved_degrees: I64
+    is_sampled: Mask
+    """Whether it has an edge in the random sample."""
+    has_new_test_edge: Mask
+    """Whether it is the source of a reserved edge that is later than last night's."""
     first_times: I64
-    """The time of the earliest edge that is not in that sample."""
+    """The time of the earliest edge that is not reserved."""
     signatures: Signatures
     checksums: I64
 
@@ -99,7 +102,7 @@ class Parsed(Outputs):
     labels: SplitLabels
     keys: Shuffle[SplitKeys]
     edges: SplitEdges
-    sample: EdgeSample
+    reserved: ReservedEdges
 
 
 @step("index", per="split")
@@ -144,13 +147,17 @@ def parse(task: Task) -> Parsed:
         given = given[useful]
     weights, lifts = lifted(given)
     del given
-    sample = sample_edges(task.spec, hashes)
+    reserve = Reserve.of(task)
+    reserved = reserve.among(hashes)
+    sampled = reserved.edge_rows[reserved.tickets < reserve.sampled]
+    newer = sampled[:0]
 
     first_times = np.zeros(len(keys), np.int64)
     if task.spec.snapshot.has_times:
         times = times[useful]
-        sampled_times = times[sample.edge_rows]
-        first_times = _first_times(pairs, times, sample, len(keys))
+        sampled_times = times[sampled]
+        newer = reserved.edge_rows[times[reserved.edge_rows] > reserve.last_time]
+        first_times = _first_times(pairs, times, reserved, len(keys))
         key_hashes = keys.hashes(type_names)
 
     # An edge that the settings weigh differently from last night counts as another edge.
@@ -163,7 +170,9 @@ def parse(task: Task) -> Parsed:
         **vars(keys.without_hashes()),
         **vars(degrees),
         imprints=imprints.of_edges(degrees, pairs, hashes, relations, relation_names),
-        sampled_degrees=np.bincount(pairs[:, sample.edge_rows].ravel(), minlength=len(keys)),
+        reserved_degrees=np.bincount(pairs[:, reserved.edge_rows].ravel(), minlength=len(keys)),
+        is_sampled=np.bincount(pairs[:, sampled].ravel(), minlength=len(keys)) > 0,
+        has_new_test_edge=np.bincount(pairs[0, newer], minlength=len(keys)) > 0,
         first_times=first_times,
         signatures=sign(
             ends=pairs,
@@ -206,7 +215,7 @@ def parse(task: Task) -> Parsed:
             times=times,
             keys=key_hashes,
         ),
-        sample=sample,
+        reserved=reserved,
     )
 
 
@@ -235,11 +244,11 @@ def _tables(split: Sequence[CheckedRows], useful: Mask) -> list[tuple[str, int]]
     return stops
 
 
-def _first_times(pairs: I32, times: I64, sample: EdgeSample, keys: int) -> I64:
+def _first_times(pairs: I32, times: I64, reserved: ReservedEdges, keys: int) -> I64:
     never = -UNDATED
     first_times = np.full(keys, never)
     times = times.copy()
-    times[sample.edge_rows] = never
+    times[reserved.edge_rows] = never
     for ends in pairs:
         np.minimum.at(first_times, ends, times)
     return first_times
@@ -256,6 +265,7 @@ class Labels(Frozen):
     tables: list[Tally]
     dated_relations: list[str]
     """Those that have edges with times."""
+    reserve: Reserve
     period: Period
     logs: dict[str, Log]
 
@@ -279,8 +289,6 @@ class Listed(Outputs):
     labels: Labels
     codes: LabelCodes
     night: Night
-    unseen: BlobRef
-    """The record of `Unseen`, as last night left it."""
 
 
 @step("index", per="run")
@@ -297,12 +305,12 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     all_dated = sum(sum(split.marks.rows) for split in splits) == sum(sums.count for sums in edges.values())
     logs = [log for split in splits for log in split.logs]
     dated = [] if all_dated else [fingerprint for log in logs for fingerprint, _ in log.sample]
-    unseen = Unseen.before_tonight(task)
+    reserve = Reserve.of(task)
     period = Period.of(
         task,
         marks=[split.marks for split in splits],
         sampled_times=[time for split in splits for time in split.sampled_times],
-        before=unseen.seen,
+        reserve=reserve,
     )
     labels = Labels(
         types={use.name: use.textual for use in types},
@@ -311,6 +319,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         checksum=f"{sum(split.sum_of_rows for split in splits) % 2**64:016x}",
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
+        reserve=reserve,
         period=period,
         logs=merge_logs(logs, believed_until=period.end),
     )
@@ -321,7 +330,7 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     codes = LabelCodes(
         type_counts=type_counts, types=type_codes, relation_counts=relation_counts, relations=relation_codes
     )
-    return Listed(labels, codes, Night.of(task), unseen.write(task.blobs, task.space))
+    return Listed(labels, codes, Night.of(task))
 
 
 def codes_in(names: Iterable[str], names_by_split: list[list[str]]) -> tuple[I64, I32]:

@@ -5,25 +5,29 @@ import numpy as np
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import take
+from graphquilt.kernels.grouping import distinct, paired, take
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles
 from graphquilt.method.arcs import sample_hubs
-from graphquilt.method.recency import ages_of
+from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.method.weights import Tempering, literal
-from graphquilt.pipeline.index.holdout import Edges, EdgeSample, SplitGraph, TestEdges, hold_out
+from graphquilt.pipeline.index.holdout import Edges, SplitGraph, TestEdges
 from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, codes_in
-from graphquilt.pipeline.index.seen import Entries
+from graphquilt.pipeline.index.reserve import ReservedEdges
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.publish.folding import Ties
 
 
 class Replies(Columns):
     local_handles: I64
     """Handles that have the rank in place of the number, since the split knows which shard replied."""
-    can_spare: Mask
-    """Whether the node has sampled edges that may be held out."""
+    loose: Mask
+    sampled: Mask
+    """Whether the node has an edge in the random sample, and is not loose."""
+    drawn: Mask
+    """Whether it is asked about its newest edges."""
     established: Mask
-    """Whether the node has an edge that is older than the newest ones."""
+    """Whether the node has an edge that is older than the newest ones, and is not reserved."""
     stale: Mask
     """Whether the node is trained tonight, and so needs its arcs."""
 
@@ -40,35 +44,38 @@ class Routed(Outputs):
     arcs: Shuffle[RoutedArcs]
     sampled: TestEdges
     known: Shuffle[Edges]
-    entries: Entries
+    ties: Ties
 
 
 @step("index", per="split")
 def route(
     task: Task,
     edges: SplitEdges,
-    sample: EdgeSample,
+    reserved: ReservedEdges,
     replies: Shuffle[Replies],
     own: SplitLabels,
     labels: Labels,
 ) -> Routed:
-    """Set the held-out edges aside, and send each other edge to the shard of each end that is stale.
+    """Set the reserved edges aside, and send each other edge to the shard of each end that is stale.
 
     A hub gets only a sample of its arcs.
     """
     shards = layout(task.spec).shards
     graph = split_graph(edges, replies, own, labels)
-    held_out = hold_out(graph, sample, replies.rows.can_spare)
-    sampled = graph.test_edges(sample.edge_rows, sample.tickets, held_out)
-    trained = ~held_out
-    known = graph.known(tested=replies.rows.can_spare, seen=trained, shards=shards)
-    entries = Entries(np.empty(0, np.int64))
+    sample = reserved.where(reserved.tickets < labels.reserve.sampled)
+    sample = sample.where(graph.both_ends(replies.rows.sampled)[sample.edge_rows])
+    times = np.full(len(sample.edge_rows), UNDATED)
+    trained = ~_among(graph, reserved)
     if task.spec.snapshot.has_times:
-        entries = graph.entries(labels.period.watches(graph), among=np.ones_like(trained))
-        ages = ages_of(labels.period.believed(edges.times), labels.period.now)
-        trained &= ~labels.period.holds_out(graph, ages, replies.rows.established)
+        times = labels.period.believed(edges.times[sample.edge_rows])
+        if not task.spec.continues:
+            ages = ages_of(labels.period.believed(edges.times), labels.period.now)
+            trained &= ~hidden_newest(task, graph, reserved, ages, replies.rows, labels)
+    sampled = graph.test_edges(sample.edge_rows, sample.tickets, times)
+    known = graph.known(tested=replies.rows.sampled, seen=~_among(graph, sample), shards=shards)
 
     weights = _final_weights(task, labels, graph.relations, edges)
+    ties = _ties(graph, reserved, weights, replies.rows)
     tails, relations, weights = _arcs(
         graph.sources, graph.targets, graph.relations, weights, trained, replies.rows.stale
     )
@@ -81,7 +88,45 @@ def route(
         take(graph.nodes, tails), relations, weights, shard_bits
     )
     arcs = RoutedArcs(tail_ranks=ranks, head_handles=heads, relations=relations, weights=weights)
-    return Routed(Shuffle.by(arcs, receivers, shards), sampled, known, entries)
+    return Routed(Shuffle.by(arcs, receivers, shards), sampled, known, ties)
+
+
+def hidden_newest(
+    task: Task, graph: SplitGraph, reserved: ReservedEdges, ages: I32, replies: Replies, labels: Labels
+) -> Mask:
+    """The newest edges of the drawn nodes that no night trains on, up to and including tonight.
+
+    Those of a drawn target are among them, since one may be the reverse of a test edge.
+    """
+    hidden = (ages < labels.period.cutoff) & graph.both_ends(replies.established)
+    hidden &= take(replies.drawn, graph.sources) | take(replies.drawn, graph.targets)
+    if task.spec.continues:
+        hidden &= _among(graph, reserved.where(reserved.tickets < labels.reserve.unseen))
+    return hidden
+
+
+def _among(graph: SplitGraph, some: ReservedEdges) -> Mask:
+    chosen = np.zeros(len(graph.sources), np.bool_)
+    chosen[some.edge_rows] = True
+    return chosen
+
+
+def _ties(graph: SplitGraph, reserved: ReservedEdges, weights: F32, replies: Replies) -> Ties:
+    """The distinct arcs of the loose nodes that get a new vector tonight."""
+    rows = np.tile(reserved.edge_rows, 2)
+    tails = np.append(graph.sources[reserved.edge_rows], graph.targets[reserved.edge_rows])
+    heads = np.roll(tails, len(reserved.edge_rows))
+    arcs = np.flatnonzero(replies.loose[tails] & replies.stale[tails])
+    firsts, repeats = distinct(paired(tails[arcs].astype(np.int64), heads[arcs]))
+    sums = np.bincount(repeats, weights[rows[arcs]]).clip(max=np.finfo(np.float32).max)
+    arcs = arcs[firsts]
+    return Ties(
+        tails=graph.nodes[tails[arcs]],
+        heads=graph.nodes[heads[arcs]],
+        weights=sums.astype(np.float32),
+        tickets=np.tile(reserved.tickets, 2)[arcs],
+        head_is_loose=replies.loose[heads[arcs]],
+    )
 
 
 def split_graph(edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, labels: Labels) -> SplitGraph:
@@ -94,7 +139,6 @@ def split_graph(edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, 
         sources=edges.sources,
         relations=take(codes, edges.relations),
         targets=edges.targets,
-        keys=edges.keys,
     )
 
 

@@ -15,10 +15,10 @@ from graphquilt.method import handles, recency
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
-from graphquilt.pipeline.index.holdout import Edges, NewestEdges
+from graphquilt.pipeline.index.holdout import Edges, TestEdges
 from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, with_relation
-from graphquilt.pipeline.index.route import Replies, split_graph
-from graphquilt.pipeline.index.seen import Entries
+from graphquilt.pipeline.index.reserve import ReservedEdges
+from graphquilt.pipeline.index.route import Replies, hidden_newest, split_graph
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.shards import Listing
 from graphquilt.published.format import published_rows, published_vectors, write_degrees
@@ -48,16 +48,19 @@ class LatestEdges(Columns):
 class Dated(Outputs):
     counts: Shuffle[EdgeCounts]
     latest: Shuffle[LatestEdges]
-    newest: NewestEdges
-    """The drawn sources' edges that are held out."""
-    older: Entries
-    """The drawn nodes' pairs that have any other edge, which training may see."""
+    newest: TestEdges
+    """The drawn sources' newest edges that no night has trained on."""
     known: Shuffle[Edges]
 
 
 @step("index", per="split")
 def date_edges(
-    task: Task, edges: SplitEdges, replies: Shuffle[Replies], own: SplitLabels, labels: Labels
+    task: Task,
+    edges: SplitEdges,
+    reserved: ReservedEdges,
+    replies: Shuffle[Replies],
+    own: SplitLabels,
+    labels: Labels,
 ) -> Dated:
     """Tell each node's shard how old its edges are. A hub's are counted here, so they swamp nobody."""
     shards = layout(task.spec).shards
@@ -86,15 +89,13 @@ def date_edges(
     sources = graph.sources[in_view]
     latest = LatestEdges(rank_of[sources], ages[in_view], targets=numbers[graph.targets[in_view]])
 
-    drawn = period.drawn(graph)
-    held_out = period.holds_out(graph, ages, replies.rows.established)
-    newest = np.flatnonzero(held_out & drawn[graph.sources])
+    hidden = hidden_newest(task, graph, reserved, ages, replies.rows, labels)
+    newest = np.flatnonzero(hidden & replies.rows.drawn[graph.sources])
     return Dated(
         counts=Shuffle.by(counts, shard_of[ends[firsts]], shards),
         latest=Shuffle.by(latest, shard_of[sources], shards),
-        newest=graph.newest_edges(newest, period.tickets(numbers[graph.sources[newest]]), held_out),
-        older=graph.entries(drawn, among=~held_out),
-        known=graph.known(tested=drawn, seen=~held_out, shards=shards),
+        newest=graph.test_edges(newest, period.tickets(numbers[graph.sources[newest]]), times[newest]),
+        known=graph.known(tested=replies.rows.drawn, seen=~hidden, shards=shards, from_any_type=True),
     )
 
 

@@ -1,12 +1,14 @@
 """The run fits its bias and scores itself: how often is a test edge's target among its source's 20 best?
 
-An *exam* ranks the target of each test edge in several ways at once. Every node of the target's type
-competes, except the source and the targets that it already has by that relation. No task holds them all: each
-shard counts its nodes that beat the target, and the counts are added up. A third of the test edges then
-choose one of the rankings, and the others give its score.
+An *exam* ranks the target of each test edge in several ways at once. Every node of the target's type that
+has edges competes, except the source and the targets that it already has by that relation. No task holds them
+all: each shard counts its nodes that beat the target, and the counts are added up. No test edge is scored by
+a ranking that it helped to choose.
 
 The random sample of `holdout` makes one exam, which chooses the temperatures. If edges have times, the newest
 ones make a second, which chooses the half-life. It sees popularity and queries as they were before them.
+A continued night has trained on the rest of a test edge's basket, so there a query starts from last night's
+vector.
 """
 
 import math
@@ -16,9 +18,9 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Kept, Lookup, Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import F32, F64, I32, I64, U8, Columns, Mask, Width
-from graphquilt.kernels.grouping import inverse
+from graphquilt.kernels.grouping import inverse, paired
 from graphquilt.kernels.linalg import row_dots
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, hashes
@@ -27,14 +29,14 @@ from graphquilt.method import recency, tuning
 from graphquilt.method.bias import HALF_LIVES, TEMPERATURES, Ranking, choose, usual_temperature
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
-from graphquilt.pipeline.facts import Forecast, Holdout, Recall, largest_that_fit
-from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.holdout import Edges, NewestEdges, TestEdges, Unseen, fits
+from graphquilt.pipeline.facts import DayHits, Forecast, Holdout, Recall, largest_that_fit
+from graphquilt.pipeline.history import History, Night
+from graphquilt.pipeline.index.holdout import Edges, TestEdges, fits
 from graphquilt.pipeline.index.parse import Labels
-from graphquilt.pipeline.index.seen import Entries, Seen
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.recent import EdgeCounts, LatestEdges, make_queries
 from graphquilt.pipeline.publish.shards import Listing
+from graphquilt.pipeline.returning import Returning, can_drift
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.format import published_vectors
 from graphquilt.settings import Frozen
@@ -50,6 +52,9 @@ _MOST_RELATIONS = 32
 """Each relation has biases of its own, and so costs a pass over the nodes. The largest ones are tested."""
 _NEWEST_OF_A_SOURCE = 32
 """A source with more is asked about roughly so many. Otherwise a robot would fill the exam."""
+_DAYS_AT_EACH_END = 16
+"""Hits are counted for each of a relation's first and last days, and together for those in between."""
+_FOLDS = 3
 _DEGREE_BANDS = {"1-3": 1, "4-15": 4, "16-63": 16, "64-255": 64, "256-4095": 256, "4096+": 4096}
 
 
@@ -71,20 +76,14 @@ class RandomExam(Outputs):
     edges: TestEdges
     held_out: EdgeCounts
     """Published degrees count these, and the exam must not."""
-    unseen: Kept[BlobRef]
     size: SampleSize
 
 
 @step("index", per="run")
-def set_random_exam(
-    task: Task, sampled: TestEdges, entries: Entries, labels: Labels, unseen_before: BlobRef
-) -> RandomExam:
+def set_random_exam(_: Task, sampled: TestEdges, labels: Labels) -> RandomExam:
     """Choose the held-out edges that no earlier night has seen. The fit can do with the others too."""
-    sampled = sampled.merged()
-    before = Unseen.read(task.blobs, unseen_before)
-    unseen = before.after_tonight(task.spec, sampled, entries, labels.period.watched)
-    held_out = sampled.where(sampled.held_out)
-    usable = unseen.includes(held_out.tickets) | fits(held_out.tickets)
+    held_out = sampled.merged()
+    usable = (held_out.tickets < labels.reserve.unseen) | fits(held_out.tickets)
     edges = held_out.where(usable & _is_tested(held_out, labels))
 
     # Best sellers are lifted only where the fit has enough edges to see whether that does harm.
@@ -105,7 +104,6 @@ def set_random_exam(
             ages=np.full(2 * len(usable), recency.NEVER, np.int32),
             counts=np.tile(held_out.repeats, 2),
         ),
-        unseen=unseen.write(task.blobs, task.space),
         size=SampleSize(held_out=int(held_out.repeats.sum()), seen_before=int((~usable).sum())),
     )
 
@@ -113,27 +111,18 @@ def set_random_exam(
 class NewestExam(Outputs):
     exam: Exam
     edges: TestEdges
-    repeated: Edges
-    """Those whose pair may have been trained on, last night or tonight. Their targets are known."""
 
 
 @step("publish", per="run")
-def set_newest_exam(
-    task: Task, newest: NewestEdges, older: Entries, ranking: Ranking, labels: Labels, unseen_before: BlobRef
-) -> NewestExam:
+def set_newest_exam(task: Task, newest: TestEdges, ranking: Ranking, labels: Labels) -> NewestExam:
     """Choose some distinct edges of each drawn source, and try each half-life at the fitted temperatures."""
     newest = newest.where(_is_tested(newest, labels)).merged()
-    is_repeated = Unseen.read(task.blobs, unseen_before).seen.may_include(newest.entries)
-    is_repeated |= Seen.only(older).may_include(newest.entries)
-    repeated = newest.where(is_repeated)
-    newest = newest.where(~is_repeated)
     _, rows, sizes = np.unique(newest.sources, return_inverse=True, return_counts=True)
     lots = hashes(derive("test edges"), newest.targets ^ newest.tickets) % sizes[rows]
     rankings = [ranking.following_time(labels.dated_relations, days) for days in HALF_LIVES]
     return NewestExam(
         exam=Exam(rankings=rankings, cutoff=labels.period.cutoff),
         edges=newest.where(lots < _NEWEST_OF_A_SOURCE),
-        repeated=repeated,
     )
 
 
@@ -202,6 +191,8 @@ class Ends(Columns):
     types: I32
     partitions: I32
     degrees: I64
+    returning: Mask
+    """As in `DayHits`."""
     biases: Annotated[F32, _COLUMNS]
     codes: Codes8
     queries: Codes8
@@ -217,8 +208,10 @@ def describe_ends(
     vectors: BlobRef,
     degrees: Degrees,
     counts: EdgeCounts,
+    history: History,
     latest: LatestEdges | None = None,
     shared: Lookup[CoarseVectors] | None = None,
+    last_night: Returning | None = None,
 ) -> Ends:
     """Describe the ends that lie in this shard. Without `latest`, a query is the vector."""
     shard = _Shard(task, exam, labels, listing, degrees, counts)
@@ -228,7 +221,11 @@ def describe_ends(
     nodes, rows = np.unique(ranks, return_inverse=True)
 
     codes = listing.read_codes(task.blobs, vectors, nodes)
-    queries = make_queries(codes, nodes, latest, shared, exam.cutoff) if latest and shared else codes
+    queries = codes.copy()
+    if latest and shared and last_night:
+        found = shard.find(last_night.numbers, among=nodes)
+        queries[found[found >= 0]] = last_night.codes[found >= 0]
+        queries = make_queries(queries, nodes, latest, shared, exam.cutoff)
     relations = np.tile(edges.relations, 2)[slots]
     biases = np.empty((len(slots), _COLUMNS.values), np.float32)
     for relation in np.unique(relations):
@@ -239,6 +236,7 @@ def describe_ends(
         types=listing.types[ranks],
         partitions=listing.partitions[ranks],
         degrees=degrees.take(ranks).of(),
+        returning=can_drift(history, degrees.relation_counts > 0)[ranks] | (task.spec.previous is None),
         biases=biases,
         codes=codes[rows],
         queries=queries[rows],
@@ -249,6 +247,7 @@ class Questions(Edges):
     """The test edges, with all that is needed to rank their targets and to judge the result."""
 
     tickets: I64
+    times: I64
     queries: Codes8
     cosines: F32
     scores: Annotated[F32, _COLUMNS]
@@ -257,6 +256,7 @@ class Questions(Edges):
     source_degrees: I64
     target_degrees: I64
     across: Mask
+    returning: Mask
 
 
 @step("publish", per="run")
@@ -271,6 +271,7 @@ def pose_questions(_: Task, edges: TestEdges, ends: Ends) -> Questions:
         relations=edges.relations,
         targets=edges.targets,
         tickets=edges.tickets,
+        times=edges.times,
         queries=sources.queries,
         cosines=cosines,
         scores=cosines[:, None] * _COSINE_WEIGHTS + targets.biases,
@@ -278,6 +279,7 @@ def pose_questions(_: Task, edges: TestEdges, ends: Ends) -> Questions:
         source_degrees=sources.degrees,
         target_degrees=targets.degrees,
         across=sources.partitions != targets.partitions,
+        returning=sources.returning & targets.returning,
     )
 
 
@@ -287,7 +289,7 @@ class Rivals(Columns):
     better: Annotated[U8, _COLUMNS]
     """How many of its nodes beat the target."""
     repeated: Mask
-    """Whether the source already had the target, which it would then never be offered."""
+    """Whether any known edge joins the source and the target, so that the pair is not new."""
 
 
 @step("publish", per="shard")
@@ -301,23 +303,19 @@ def rank_targets(
     vectors: BlobRef,
     degrees: Degrees,
     counts: EdgeCounts,
-    repeated: Edges | None = None,
 ) -> Rivals:
     """Count the shard's nodes that beat each target. The vectors of other types, often most, are not read."""
     shard = _Shard(task, exam, labels, listing, degrees, counts)
-    found = Rivals(np.zeros_like(questions.scores, np.uint8), np.zeros_like(questions.across))
-    all_known = [known.rows, repeated] if repeated else [known.rows]
-    for kind in np.intersect1d(questions.target_types, listing.types):
-        ranks = np.flatnonzero(listing.types == kind).astype(np.int32)
+    found = Rivals(np.zeros_like(questions.scores, np.uint8), _are_joined(questions, known.rows))
+    offered = degrees.relation_counts > 0
+    for kind in np.intersect1d(questions.target_types, listing.types[offered]):
+        ranks = np.flatnonzero((listing.types == kind) & offered).astype(np.int32)
         codes = listing.read_codes(task.blobs, vectors, ranks)
         of_kind = questions.target_types == kind
         for relation in np.unique(questions.relations[of_kind]):
             some = of_kind & (questions.relations == relation)
             asked = questions.where(some)
-            excluded = _exclusions(
-                shard, ranks, asked, [each.where(each.relations == relation) for each in all_known]
-            )
-            found.repeated[some] = excluded.has_target()
+            excluded = _exclusions(shard, ranks, asked, known.rows.where(known.rows.relations == relation))
             found.better[some] = count_better(
                 queries=published_vectors(asked.queries),
                 target_scores=asked.scores,
@@ -330,12 +328,19 @@ def rank_targets(
     return found
 
 
-def _exclusions(shard: _Shard, ranks: I32, asked: Edges, known: Sequence[Edges]) -> Exclusions:
+def _are_joined(asked: Edges, known: Edges) -> Mask:
+    """Whether each of the first edges has the source and the target of a known one."""
+    known = known.where(np.isin(known.targets, asked.targets))
+    _, sources = np.unique(np.append(asked.sources, known.sources), return_inverse=True)
+    _, targets = np.unique(np.append(asked.targets, known.targets), return_inverse=True)
+    pairs = paired(sources, targets)
+    return np.isin(pairs[: len(asked.sources)], pairs[len(asked.sources) :])
+
+
+def _exclusions(shard: _Shard, ranks: I32, asked: Edges, known: Edges) -> Exclusions:
     """A source is offered neither itself nor its known targets. All these edges have one relation."""
-    _, lists = np.unique(
-        np.concatenate([asked.sources, *(each.sources for each in known)]), return_inverse=True
-    )
-    rows = shard.find(np.concatenate([asked.sources, *(each.targets for each in known)]), among=ranks)
+    _, lists = np.unique(np.append(asked.sources, known.sources), return_inverse=True)
+    rows = shard.find(np.append(asked.sources, known.targets), among=ranks)
     return Exclusions(
         list_of_query=lists[: len(asked.sources)],
         lists=lists[rows >= 0],
@@ -349,9 +354,7 @@ class _Answers:
 
     def __init__(self, task: Task, questions: Questions, rivals: Rivals) -> None:
         shards = layout(task.spec).shards
-        fair = ~rivals.repeated.reshape(shards, -1).any(axis=0)
-        self.fitting = fair & fits(questions.tickets)
-        self.scored = fair & ~self.fitting
+        self.fair: Mask = rivals.repeated.reshape(shards, -1).sum(axis=0) == 0
         self.better = rivals.better.reshape(shards, -1, _COLUMNS.values).sum(axis=0)
         self.tickets = questions.tickets
         # Recall is a mean over sources, so the edges of one source, relation and type of target share a vote.
@@ -366,11 +369,14 @@ class _Answers:
         credits = (1 - self.better[some, first:-1] / _DEEPEST).clip(min=0)
         return first + choose(credits * self._votes(some)[:, None], self.voters[some], usual - first)
 
-    def recall(self, some: Mask, columns: I64) -> Recall:
+    def hits(self, columns: I64) -> Mask:
         """Each question is judged by its own column."""
+        return np.asarray(self.better[np.arange(len(columns)), columns] < TOP)
+
+    def recall(self, some: Mask, columns: I64) -> Recall:
         if not some.any():
             return Recall(edges=0)
-        hits = self.better[some, columns[some]] < TOP
+        hits = self.hits(columns)[some]
         weights = self._votes(some) / math.fsum(self._votes(some))
         recall = math.fsum(weights[hits])
         # Tickets were drawn independently, but the edges of one ticket tend to have one answer.
@@ -383,10 +389,12 @@ class _Answers:
             standard_error=round(math.sqrt(math.fsum(errors * errors)), 5),
         )
 
-    def recall_by(self, names: Sequence[str], groups: I32 | I64 | Mask, columns: I64) -> dict[str, Recall]:
+    def recall_by(
+        self, some: Mask, columns: I64, names: Sequence[str], groups: I32 | I64 | Mask
+    ) -> dict[str, Recall]:
         recalls = {
-            names[group]: self.recall(self.scored & (groups == group), columns)
-            for group in np.unique(groups[self.scored]).tolist()
+            names[group]: self.recall(some & (groups == group), columns)
+            for group in np.unique(groups[some]).tolist()
         }
         return largest_that_fit(recalls, {name: recall.edges for name, recall in recalls.items()})
 
@@ -409,6 +417,8 @@ def score(
 ) -> Scored:
     """Fit a temperature for each relation, and one for all together. Then score the relations' own."""
     answers = _Answers(task, questions, rivals)
+    fitting = answers.fair & fits(questions.tickets)
+    scored = answers.fair & ~fitting
 
     def fit(some: Mask) -> int:
         # The sample may only make the bias warmer. Sources that copy one another give a held-out edge away to
@@ -421,33 +431,56 @@ def score(
     temperatures = {}
     for code in np.unique(questions.relations):
         its = questions.relations == code
-        column = fit(answers.fitting & its)
+        column = fit(fitting & its)
         columns[its] = column
         temperatures[names[code]] = TEMPERATURES[column]
-    ranking = exam.rankings[fit(answers.fitting)].model_copy(update={"temperature_by_relation": temperatures})
+    ranking = exam.rankings[fit(fitting)].model_copy(update={"temperature_by_relation": temperatures})
 
     bands = list(_DEGREE_BANDS)
     limits = list(_DEGREE_BANDS.values())[1:]
     holdout = Holdout(
-        **answers.recall(answers.scored, columns).model_dump(),
+        **answers.recall(scored, columns).model_dump(),
         **size.model_dump(),
-        note=None if answers.scored.any() else _why_unscored(task, size),
+        note=None if scored.any() else _why_unscored(task, size),
         temperatures=largest_that_fit(temperatures, {name: labels.relations[name].count for name in names}),
-        by_relation=answers.recall_by(names, questions.relations, columns),
-        by_source_degree=answers.recall_by(bands, np.digitize(questions.source_degrees, limits), columns),
-        by_target_degree=answers.recall_by(bands, np.digitize(questions.target_degrees, limits), columns),
-        by_seam=answers.recall_by(["within", "across"], questions.across, columns),
+        by_relation=answers.recall_by(scored, columns, names, questions.relations),
+        by_source_degree=answers.recall_by(
+            scored, columns, bands, np.digitize(questions.source_degrees, limits)
+        ),
+        by_target_degree=answers.recall_by(
+            scored, columns, bands, np.digitize(questions.target_degrees, limits)
+        ),
+        by_seam=answers.recall_by(scored, columns, ["within", "across"], questions.across),
+        by_day=_by_day(questions.where(scored), answers.hits(columns)[scored], names),
+        rows=task.spec.snapshot.edge_rows,
     )
     return Scored(ranking, holdout)
+
+
+def _by_day(questions: Questions, hits: Mask, names: Sequence[str]) -> dict[str, list[DayHits]]:
+    undated = recency.UNDATED // recency.DAY
+    counts = {}
+    for code in np.unique(questions.relations):
+        its = questions.relations == code
+        days = questions.times[its] // recency.DAY
+        dated = np.unique(days[days != undated])
+        firsts = np.unique([undated, *dated[: _DAYS_AT_EACH_END + 1], *dated[-_DAYS_AT_EACH_END:]])
+        rows = np.searchsorted(firsts, days, side="right") - 1
+        kinds = (its, hits, questions.returning, questions.returning & hits)
+        sums = np.stack([np.bincount(rows[kind[its]], minlength=len(firsts)) for kind in kinds], axis=1)
+        counts[names[code]] = [
+            DayHits(None if day == undated else day, *row)
+            for day, row in zip(firsts.tolist(), sums.tolist(), strict=True)
+            if row[0]
+        ]
+    return largest_that_fit(counts, {name: sum(day.edges for day in days) for name, days in counts.items()})
 
 
 def _why_unscored(task: Task, size: SampleSize) -> str:
     if not task.spec.settings.holdout_share:
         return "the setting holdout_share is 0"
     if size.seen_before:
-        return (
-            "an earlier night may have trained on the held-out edges; a run with --fresh starts a new record"
-        )
+        return "an earlier night may have trained on the held-out edges; a run with --fresh can be scored"
     return "the graph is too small to spare any edges"
 
 
@@ -467,13 +500,17 @@ def score_newest(
     """
     answers = _Answers(task, questions, rivals)
     # Last night's code may have had other half-lives to choose among.
-    nearest = min(HALF_LIVES, key=lambda days: abs(days - night.half_life_days))
-    column = answers.best_column(answers.fitting, usual=HALF_LIVES.index(nearest))
-    columns = np.full_like(questions.tickets, column)
+    usual = HALF_LIVES.index(min(HALF_LIVES, key=lambda days: abs(days - night.half_life_days)))
+    column = answers.best_column(answers.fair, usual)
+    # There are few of these edges, so all are scored: each third by the half-life that the others choose.
+    folds = questions.tickets % _FOLDS
+    chosen = [answers.best_column(answers.fair & (folds != fold), usual) for fold in range(_FOLDS)]
+    columns = np.array(chosen)[folds]
+    scored = answers.fair
     newest = Forecast(
-        **answers.recall(answers.scored, columns).model_dump(),
-        days=round(recency.SECONDS[exam.cutoff] / recency.DAY, 3) if answers.scored.any() else None,
+        **answers.recall(scored, columns).model_dump(),
+        days=round(recency.SECONDS[exam.cutoff] / recency.DAY, 3) if scored.any() else None,
         half_life_days=HALF_LIVES[column],
-        by_relation=answers.recall_by(labels.relations_with_edges, questions.relations, columns),
+        by_relation=answers.recall_by(scored, columns, labels.relations_with_edges, questions.relations),
     )
     return Scored(exam.rankings[column], holdout.model_copy(update={"newest": newest}))

@@ -7,7 +7,7 @@ from collections.abc import Collection, Sequence
 import numpy as np
 from pydantic import Field
 
-from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Replan, Task, step
+from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Replan, Shuffle, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, U8, Columns
@@ -20,9 +20,9 @@ from graphquilt.pipeline.common import Addresses, Embedding, Signed, Vectors, lo
 from graphquilt.pipeline.facts import Census, Holdout, Moved, PartitionFacts, RunFacts, fitting_names
 from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.imprints import Sample
-from graphquilt.pipeline.index.holdout import Unseen
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.inspection import ProbeCounts
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.returning import Returning, can_drift
@@ -99,11 +99,13 @@ def publish(
     labels: Labels,
     addresses: Lookup[Addresses],
     finished: Lookup[Embedding],
+    folded: Shuffle[Placed],
     turn: Turn | None,
 ) -> Published:
     """Gather the vectors of the shard's nodes, check them, and write them in the published format."""
     at = addresses.read()
     gathered = finished.gather(at.partitions, at.rows)
+    folded.rows.write_into(task, gathered)
     codes = turn.applied(gathered.codes, degrees.relation_counts > 0) if turn else gathered.codes
     nodes = NodeRows(keys, at.partitions, codes, gathered.base_bias, degrees)
     return publish_shard(task, nodes, signed, imprints, history, returning, labels)
@@ -185,7 +187,6 @@ def write_manifest(
     trained: PartitionFacts,
     census: Census,
     holdout: Holdout,
-    unseen: BlobRef,
     labels: Labels,
     statistics: Frozen,
     inspected: ProbeCounts,
@@ -223,8 +224,8 @@ def write_manifest(
         cells=tuple(cells),
         directory=listed,
         training_temperature=agreed_temperature(night, proposals),
-        unseen=unseen,
-        spare_unseen=Unseen.spare_of(task.blobs, unseen),
+        unseen_below=labels.reserve.unseen,
+        unseen=task.blobs.put_sections(task.space, [np.array([labels.reserve.unseen])]),
         latest=labels.period.latest,
         statistics={
             "cut": statistics.model_dump(mode="json"),
