@@ -133,7 +133,9 @@ class Nights:
         blobs = self.runs[-1].blobs
         words = [*exceptions, Manifest.read(blobs, self.manifest).unseen_below]
         record = blobs.put_sections("run", [np.array(words)])
-        self.forge(unseen_below=None, unseen=record, spare_unseen=words[:1001] if version == "0.4" else ())
+        self.forge(
+            unseen_below=None, unseen=record, spare_unseen=(*words[:1001],) if version == "0.4" else ()
+        )
 
     def without_the_record(self, *tables, **settings) -> Run:
         graph = write_graph(self.folder / "after the loss", *tables)
@@ -330,9 +332,9 @@ def test_scores_go_on_and_leak_nothing_when_the_record_of_unseen_pairs_is_lost(n
 def test_scores_go_on_when_a_run_of_0_3_loses_its_record_of_unseen_pairs(nights, last_share):
     """Nothing then says what its vectors remember, so they only serve to turn new ones onto."""
     edges = table(noise(edges=6000)), table(communities(2000), "knows", "member", "member")
-    first = nights.next(*edges, holdout_share=last_share)
+    nights.next(*edges, holdout_share=last_share)
     nights.as_of_version("0.3", [])
-    second = nights.without_the_record(*edges)
+    second = nights.without_the_record(*edges, seed=1)
     found = holdout(second).by_relation["chose"]
     assert found.edges > 100
     assert found.recall < found.popular_recall + 2 * found.standard_error

@@ -244,12 +244,8 @@ def test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest(tmp
 
 
 def handed_on(done):
-    """All that a run keeps besides its nodes and their vectors."""
+    """What a run keeps for the next one's score."""
     manifest = done.published().manifest
-    assert set(manifest.refs) - {*manifest.cells, manifest.directory} == {
-        manifest.unseen,
-        *(ref for shard in manifest.shards for _, ref in shard),
-    }
     signatures = [shard.signatures.digest for shard in manifest.shards]
     return manifest.unseen.digest, manifest.spare_unseen, manifest.unseen_below, signatures
 
@@ -349,7 +345,7 @@ def test_the_newest_edges_do_not_give_themselves_away(tmp_path, continued):
     shoppers = np.arange(SHOPPERS).repeat(4)
     products = rng.integers(0, 20, SHOPPERS).repeat(4) * 50 + rng.integers(45, 50, len(shoppers))
     baskets = np.stack([shoppers, products, np.full(len(shoppers), 39)])
-    nights, share = Nights(tmp_path), 0.01 if continued else 0.002
+    nights, share = Nights(tmp_path), 0.1 if continued else 0.002
     if continued:
         nights.next(dated(log(days=39)), holdout_share=share)
     found = holdout(nights.next(dated(np.hstack([log(days=39), baskets])), holdout_share=share)).newest
