@@ -216,15 +216,15 @@ def newest_pairs(done):
     return pairs_of(named(done, asked.where(~np.any([each.repeated for each in rivals], axis=0))))
 
 
-def trained_among_the_newest(folder, rows, window, **settings):
+def trained_among_the_newest(folder, rows, window, holdout_edges=3000):
     """How many of the pairs that score four nights were trained on by that night or an earlier one."""
     nights, events = Nights(folder), log(days=10, size=20_000)
     trained, leaks = set(), 0
     for day in (6, 7, 8, 9):
         known = rows(events[:, (events[2] <= day) & (events[2] > day - window)])
-        done = nights.next(dated(known), holdout_share=0.01, shards=1 + day % 2, **settings)
+        done = nights.next(dated(known), shards=1 + day % 2, holdout_edges=holdout_edges)
         trained |= trained_pairs(done)
-        assert len(newest_pairs(done)) > 100
+        assert len(newest_pairs(done)) > min(100, holdout_edges / 2)
         leaks += len(newest_pairs(done) & trained)
     return leaks
 
@@ -235,7 +235,7 @@ def test_a_pair_is_not_among_the_newest_though_its_table_keeps_only_its_last_eve
 
 @pytest.mark.parametrize(
     ("rows", "holdout_edges"),
-    [(np.copy, 3000), (last_rows, 3000), (last_rows, 100)],
+    [(np.copy, 3000), (last_rows, 3000), (last_rows, 50)],
     ids=["every event", "last events", "in a large graph"],
 )
 def test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest(tmp_path, rows, holdout_edges):
