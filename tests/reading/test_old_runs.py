@@ -53,3 +53,15 @@ def test_the_next_run_continues_it(run, home, incremental):
         assert new.id != "old"
         # Vectors in two unrelated spaces would have cosines near zero.
         assert (new.vectors("shopper", SHOPPERS) * run.vectors("shopper", SHOPPERS)).sum(1).mean() > 0.5
+
+
+def test_the_next_run_keeps_its_space_though_its_record_of_unseen_pairs_is_lost(run, home):
+    lost = run.manifest.unseen
+    before = run.vectors("shopper", SHOPPERS)
+    [file] = home.rglob(f"{lost.space}/{lost.digest}")
+    file.unlink()
+    graphquilt.embed(home / "orders.csv", home, partitions=1, seed=5, progress=False).close()
+    with graphquilt.open(home) as new:
+        assert new.id != "old"
+        assert new.manifest.unseen_below > 0
+        assert (new.vectors("shopper", SHOPPERS) * before).sum(1).mean() > 0.5

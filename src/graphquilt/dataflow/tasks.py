@@ -16,7 +16,7 @@ from graphquilt.settings import Frozen, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 Stage: TypeAlias = Literal["snapshot", "index", "frame", "cut", "pack", "train", "align", "stitch", "publish"]
-Continuation: TypeAlias = Literal["incremental", "full", "none"]
+Continuation: TypeAlias = Literal["incremental", "full", "space", "none"]
 
 PARTITION_STEP: Final = "train"
 """The name of the saved step, by which its receipts are found where no plan is at hand."""
@@ -35,7 +35,10 @@ class RunSpec(Frozen):
     previous: BlobRef | None = None
     """The manifest of the published run that this one continues."""
     continuation: Annotated[Continuation, BeforeValidator(_as_named_today)] = "full"
-    """How the previous run is built on. A step revises this if the graph has changed much, or is another."""
+    """How the previous run is built on. A step revises this if the graph has changed much, or is another.
+
+    With "space" the run is trained from nothing, and takes over only the previous run's orientation.
+    """
     turned: bool = False
     """Whether a run that does not continue the previous one is turned onto it, by one rigid rotation."""
     lost: tuple[str, ...] = ()
@@ -48,12 +51,12 @@ class RunSpec(Frozen):
     @property
     def continues(self) -> bool:
         """Whether training starts from the previous run's vectors."""
-        return self.previous is not None and self.continuation != "none"
+        return self.previous is not None and self.continuation in ("incremental", "full")
 
     @property
     def is_turned(self) -> bool:
         """Whether the trained vectors are rotated onto the previous run's."""
-        return self.previous is not None and (self.turned or self.continuation == "full")
+        return self.previous is not None and (self.turned or self.continuation in ("full", "space"))
 
     def can_use(self, *refs: BlobRef | None) -> bool:
         """Whether the previous run has all these blobs, and none of them is lost."""

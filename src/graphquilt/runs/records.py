@@ -300,8 +300,8 @@ class RunRecord(Frozen):
 
     @property
     def builds_on(self) -> str | None:
-        """The ID of the run whose vectors this one really starts from."""
-        return self.continues if self.spec.continues else None
+        """The ID of the run whose vectors this one really starts from, or whose space it is to keep."""
+        return self.continues if self.spec.previous and self.spec.continuation != "none" else None
 
     @property
     def lineage(self) -> str:

@@ -218,7 +218,7 @@ def census(
         tasks += f", and a frame in {needed.pieces:,} piece(s)," if needed.pieces > 1 else ""
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
     if task.spec.continues and unseen_last_night(task) is None:
-        afresh = task.spec.model_copy(update={"continuation": "none", "turned": True})
+        afresh = task.spec.model_copy(update={"continuation": "space"})
         return Replan(afresh, "the record of what last night's vectors were trained on is lost")
     if task.spec.is_incremental and (reason := _reason_for_a_full_night(task, counts.changes)):
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
