@@ -60,7 +60,8 @@ def test_the_next_run_keeps_its_space_though_its_record_of_unseen_pairs_is_lost(
     before = run.vectors("shopper", SHOPPERS)
     [file] = home.rglob(f"{lost.space}/{lost.digest}")
     file.unlink()
-    graphquilt.embed(home / "orders.csv", home, partitions=1, seed=5, progress=False).close()
+    orders = graphquilt.Table(home / "orders.csv", csv_ids="string")
+    graphquilt.embed(orders, home, partitions=1, seed=5, progress=False).close()
     with graphquilt.open(home) as new:
         assert new.id != "old"
         assert new.manifest.unseen_below > 0
