@@ -1,4 +1,4 @@
-"""The check of recall, on whole nights. In each sound scene the run's own score falls by far over the limit."""
+"""The check of recall, on whole nights. In every scene the run's own score falls by more than the limit."""
 
 import numpy as np
 import pytest
