@@ -15,7 +15,6 @@ from graphquilt.pipeline.index.holdout import Edges, SplitGraph, TestEdges
 from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, codes_in
 from graphquilt.pipeline.index.reserve import ReservedEdges
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.publish.folding import Ties
 
 
 class Replies(Columns):
@@ -38,6 +37,16 @@ class RoutedArcs(Columns):
     relations: I32
     """Twice the relation's code, plus 1 if the arc runs from the edge's target to its source."""
     weights: Weights
+
+
+class Ties(Columns):
+    """The arcs of the loose nodes. Their ends are handles."""
+
+    tails: I64
+    heads: I64
+    weights: Weights
+    tickets: I64
+    head_is_loose: Mask
 
 
 class Routed(Outputs):

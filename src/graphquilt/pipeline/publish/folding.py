@@ -8,22 +8,13 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, Shuffle, Task, step
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import I64, Columns, Mask, Weights
+from graphquilt.kernels.columns import I64
 from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import handles
 from graphquilt.pipeline.common import Addresses, Embedding, locate, look_up
+from graphquilt.pipeline.index.route import Ties
 from graphquilt.pipeline.layout import layout
-
-
-class Ties(Columns):
-    """The arcs of the loose nodes. Their ends are handles."""
-
-    tails: I64
-    heads: I64
-    weights: Weights
-    tickets: I64
-    head_is_loose: Mask
 
 
 class Placed(Embedding):
