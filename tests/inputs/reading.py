@@ -35,7 +35,7 @@ def write(path: Path, content: pa.Table | bytes | str, **options: Any) -> Path:
 
 def upload(folder: Path, url: str) -> None:
     store, prefix = locate(url)
-    for path in folder.rglob("*"):
+    for path in sorted(folder.rglob("*"), key=lambda path: path.lstat().st_mtime_ns):
         if path.is_file():
             store.put(f"{prefix}/{path.relative_to(folder)}", path)
 

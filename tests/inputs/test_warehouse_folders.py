@@ -32,6 +32,8 @@ def test_only_what_databricks_has_committed_and_not_replaced_is_read(graph, read
     write(graph / "day=1/part-00000-tid-3-0a1b2c3d-1-0.c000.snappy.parquet", edges(1, first=30))
     databricks_write(graph / "day=1", 4)
     write(graph / "day=2" / databricks_write(graph / "day=2", 5, is_committed=False), b"")
+    write(graph / "_started_7", b"")
+    write(graph / "day=3/part-00000-tid-7-0a1b2c3d-1-1.c000.snappy.parquet", edges(1, first=7))
     write(graph / "day=3/by-hand.parquet", edges(1, first=6))
     assert sources(read_graph()) == [3, 4, 6]
 
@@ -68,7 +70,7 @@ def test_half_a_commit_is_refused(graph, read, gone, written, complaint):
 def redshift_unload(folder, names, prefix=""):
     entries = []
     for name, number in names.items():
-        size = write(folder / name, edges(1, first=number)).stat().st_size
+        size = write(folder / name, b"" if number is None else edges(1, first=number)).stat().st_size
         entries.append({"url": f"s3://elsewhere/unload/{name}", "meta": {"content_length": size}})
     write(folder / f"{prefix}manifest", json.dumps({"entries": entries}, indent=1))
 
@@ -77,7 +79,13 @@ def redshift_unload(folder, names, prefix=""):
 def test_parts_that_a_longer_unload_of_redshift_has_left_are_not_read(graph, read_graph, folder, prefix):
     redshift_unload(graph, {f"{folder}{prefix}000{n}_part_00.parquet": n for n in range(3)}, prefix)
     redshift_unload(graph, {f"{folder}{prefix}000{n}_part_00.parquet": 10 + n for n in range(2)}, prefix)
+    os.utime(graph / f"{folder}{prefix}0002_part_00.parquet", (0, 0))
     assert sources(read_graph()) == [10, 11]
+
+
+def test_a_manifest_vouches_for_a_part_of_no_bytes(graph, read):
+    redshift_unload(graph, {"0000_part_00.parquet": 1, "0001_part_00.parquet": None})
+    assert sources(read(graph)) == [1]
 
 
 def test_several_unloads_may_share_a_folder(graph, read):
@@ -116,6 +124,7 @@ def test_parts_that_a_longer_write_of_dask_has_left_are_not_read(graph, read_gra
         footers[-1].set_file_path(f"part.{number}.parquet")
     pq.write_metadata(edges().schema, graph / "_common_metadata")
     pq.write_metadata(edges().schema, graph / "_metadata", metadata_collector=footers[:2])
+    os.utime(graph / "part.2.parquet", (0, 0))
     assert sources(read_graph()) == [0, 1]
 
 

@@ -44,6 +44,7 @@ def committed(source: str, files: Mapping[str, SourceFile], names: Iterable[str]
     """Those of the `names` that count. `files` has them and the markers, by their paths in the folder."""
     manifests = list(filter(None, (_manifest(source, name, files) for name in files)))
     left_out = {manifest.name for manifest in manifests} | _uncommitted(source, files)
+    left_out.update(name for manifest in manifests for name, size in manifest.sizes.items() if size == 0)
     left_out.update(name for name, file in files.items() if _is_athenas_manifest(file))
     return _listed(source, files, [name for name in names if name not in left_out], manifests)
 
@@ -54,29 +55,40 @@ def _uncommitted(source: str, files: Mapping[str, SourceFile]) -> set[str]:
     That lists the files which the write has added, and those which it has replaced. Both markers are removed
     in time, but only after the files that they rule out.
     """
-    folders: dict[str, dict[str, set[str]]] = {"started": defaultdict(set), "committed": defaultdict(set)}
-    markers = []
+    started = defaultdict[str, set[str]](set)
+    finished = defaultdict[str, set[str]](set)
+    markers = {}
     for name in files:
-        if marker := _MARKER.fullmatch(posixpath.basename(name)):
-            folders[marker[1]][marker[2]].add(posixpath.dirname(name))
-            markers += [name] if marker[1] == "committed" else []
+        if not (marker := _MARKER.fullmatch(posixpath.basename(name))):
+            continue
+        if marker[1] == "started":
+            started[marker[2]].add(posixpath.dirname(name))
+        else:
+            markers[name] = marker[2]
+    added: dict[str, str] = {}
+    removed = set()
     commits = in_parallel(lambda name: _commit(source, name, files[name]), markers)
-    removed = {name for commit in commits for name in commit.removed}
-    added = {name: marker for marker, commit in zip(markers, commits, strict=True) for name in commit.added}
-    for name in added.keys() - removed - files.keys():
-        raise _missing(source, added[name], name)
-    for name in files.keys() - added.keys() - removed:
+    for (name, transaction), commit in zip(markers.items(), commits, strict=True):
+        finished[transaction].update(map(posixpath.dirname, [name, *commit.added]))
+        added |= dict.fromkeys(commit.added, name)
+        removed.update(commit.removed)
+    if missing := added.keys() - removed - files.keys():
+        raise _missing(source, added[min(missing)], min(missing))
+    for name in sorted(files.keys() - added.keys() - removed):
         folder, base = posixpath.split(name)
         if not (found := _TRANSACTION.search(base)):
             continue
-        started, finished = (folders[state][found[1]] for state in ("started", "committed"))
-        if finished and folder in started - finished:
+        transaction = found[1]
+        if not finished[transaction]:
+            if started[transaction].intersection(folders_above(name)):
+                removed.add(name)
+        elif folder in finished[transaction]:  # Another attempt at its task was committed.
+            removed.add(name)
+        elif folder in started[transaction]:
             raise BadInputError(
                 f"{source}/{name}: its writer has not finished, since it has committed only its other "
                 "partitions. Wait, or write the table again"
             )
-        if folder in started or folder in finished:
-            removed.add(name)
     return removed
 
 

@@ -49,15 +49,14 @@ class Spellings(NamedTuple):
             return cls(_residues(integers))
         ids = pa.chunked_array([ids.unique()])
         integers = values.integers_in(values.utf8_or_null(ids), padded=False)
-        is_word = pc.invert(pc.or_(integers.is_valid(), pc.match_substring_regex(ids, _NO_WORD)))
-        if len(words := ids.filter(is_word)) > _MOST_WORDS:
+        others = ids.filter(integers.is_null())
+        words = others.filter(pc.invert(pc.match_substring_regex(others, _NO_WORD)))
+        if len(words) > _MOST_WORDS:
             return cls(words=None)
         is_ordinary = pc.equal(integers.cast(pa.large_string()).cast(ids.type), ids).fill_null(False)
-        odd = pc.min(ids.filter(pc.invert(pc.or_(is_word, is_ordinary)))).as_py()
-        is_mangled = pc.and_(integers.is_null(), pc.match_substring_regex(ids, _MANGLED))
-        return cls(
-            _residues(pc.if_else(is_mangled, 0, integers).drop_null()), frozenset(words.to_pylist()), odd
-        )
+        odd = pc.min(ids.filter(pc.invert(pc.or_(is_ordinary, pc.is_in(ids, words))))).as_py()
+        has_mangled = bool(pc.any(pc.match_substring_regex(others, _MANGLED)).as_py())
+        return cls(_residues(integers.drop_null()) | has_mangled, frozenset(words.to_pylist()), odd)
 
     def joined(self, other: "Spellings") -> "Spellings":
         if self.words is None or other.words is None or len(self.words | other.words) > _MOST_WORDS:
@@ -85,7 +84,7 @@ def ordinary_integers(ids: pa.ChunkedArray) -> pa.ChunkedArray | None:
 def _residues(integers: pa.ChunkedArray) -> int:
     is_met = np.zeros(_RESIDUES, bool)
     is_met[integers.to_numpy() % _RESIDUES] = True
-    return int.from_bytes(np.packbits(is_met).tobytes())
+    return int.from_bytes(np.packbits(is_met, bitorder="little").tobytes(), "little")
 
 
 def add_block(found: dict[str, Spellings], ids: pa.ChunkedArray, types: pa.ChunkedArray | None) -> None:

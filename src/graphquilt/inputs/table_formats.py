@@ -34,6 +34,8 @@ from graphquilt.storage.object_stores import is_object_url, refusal, without_rep
 # journal/bug-x1-iceberg-runs-code.md.
 TRUSTED_VARIABLE = "GRAPHQUILT_TABLE_FOLDERS"
 """Folders or URLs, with commas between them, in which a table's files may lie besides its own folder."""
+_DELTA_OPTIONS = {"allow_http": "true", "timeout": "7d", "read_timeout": "30s"}
+"""A long log may take any time to arrive, while it does arrive."""
 _DELTA_MAPPING = "delta.columnMapping.mode"
 _DELTA_ID = "delta.columnMapping.id"
 _DELTA_NAME = "delta.columnMapping.physicalName"
@@ -79,7 +81,7 @@ def delta_files(folder: str, holds: FileKind, version: int | None) -> list[Sourc
     with _our_errors(folder, "Delta"):
         from deltalake import DeltaTable
 
-        table = DeltaTable(root, version=version, storage_options={"allow_http": "true"})
+        table = DeltaTable(root, version=version, storage_options=_DELTA_OPTIONS)
         deleted = dict(_deletion_vectors(table, root))
         actions = pa.table(table.get_add_actions())
     fields = table.schema().fields

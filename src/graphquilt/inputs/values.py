@@ -93,11 +93,13 @@ def integers_in(text: pa.ChunkedArray, *, padded: bool) -> pa.ChunkedArray:
     plain = matching(text, f"^{integer}$")
     if plain.null_count == text.null_count:
         return cast_or_null(plain, pa.int64())
-    whole = rf"^\s*({integer})(\.0*)?\s*$"
-    digits = pc.replace_substring_regex(matching(text, whole), pattern=whole, replacement=r"\1")
+    whole = pc.ascii_trim_whitespace(matching(text, rf"^\s*{integer}(\.0*)?\s*$"))
+    digits = pc.list_element(pc.split_pattern(whole, "."), 0)
     integers = cast_or_null(digits, pa.int64())
     is_long = pc.greater_equal(pc.abs(integers), _EXACT_IN_A_FLOAT)
     integers = pc.if_else(pc.and_(is_long, pc.match_substring(text, ".")), None, integers)
+    if integers.null_count == text.null_count:
+        return integers
     return pc.coalesce(integers, _integers_with_exponents(text))
 
 
