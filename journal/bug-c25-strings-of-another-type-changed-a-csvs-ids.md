@@ -14,7 +14,9 @@
 
 **Found later,** by a tester who tried to break the fix. The names went into the snapshot's listing, which workers of 0.3 then could not read. They now stay in the client: `test_a_listing_has_only_the_fields_that_workers_of_0_3_can_read`.
 
-## What is still open
+## What was still open
+
+[The rule was later replaced](integers-among-text.md), which closed these.
 
 That tester also showed two cases that the fix leaves. Strings in any table whose types are in a column make all ids in text strings. And so do any strings, for ids in the folders' names of a Parquet table whose types are in a column.
 
