@@ -147,13 +147,16 @@ def test_a_night_whose_dates_leap_into_the_future_is_held_and_holds_no_other(nig
     assert "its edges end 364 days in the future" in nights.ledger.run("n2").reason
 
 
-@pytest.mark.parametrize("days", [(-400, 0), (0, 20, 40), (365, 366)], ids=["resumed", "made up", "bookings"])
-def test_dates_may_leap_to_the_present_or_run_ahead_by_small_steps(nights, days):
-    """The first night of bookings is the same as one with the wrong year, so it takes a `promote`."""
-    assert (night(nights, "first", end=TODAY + days[0]) == "held") == (days[0] > 0)
-    nights.ledger.promote("first")
-    for day in days[1:]:
-        assert night(nights, f"n{day}", end=TODAY + day) == "published"
+@pytest.mark.parametrize(
+    ("days", "held"),
+    [((-400, 0, 1), []), ((0, 20, 40), [20, 40]), ((365, 366, 367), [365])],
+    ids=["resumed", "made up", "bookings"],
+)
+def test_times_may_leap_to_the_present_or_run_ahead_by_small_steps(nights, days, held):
+    """A leap beyond the clock is the same as wrong times, so it takes a `promote`."""
+    for day in days:
+        assert (night(nights, f"n{day}", end=TODAY + day) == "held") == (day in held)
+        nights.ledger.promote(f"n{day}")
 
 
 @pytest.mark.parametrize("ends", [(10, 400, 11), (10, 400, 401, 402, 14), (10, 19, 12)], ids=str)
@@ -382,6 +385,25 @@ def test_a_night_that_failed_may_be_finished_as_a_backfill(nights):
     night(nights, "n6", date=6)
     assert night(nights, "n5", date=5, backfill=True) == "held"
     assert (nights.ledger.run("n5").exit_code, nights.ledger.run("n5").builds_on) == (0, "n4")
+
+
+def test_a_night_that_came_too_late_becomes_a_backfill_if_it_is_repeated_as_one_but_no_wreck_does(nights):
+    night(nights, "n3", date=3)
+    nights.complete(nights.submit("wreck", date=on(4)), HALF)
+    night(nights, "n6", date=6)
+    assert night(nights, "missed", date=5) == "held"
+    missed, wreck = (nights.submit(run_id, backfill=True) for run_id in ("missed", "wreck"))
+    assert (missed.exit_code, missed.is_deliverable, missed.builds_on) == (0, True, "n3")
+    assert (wreck.exit_code, wreck.is_deliverable) == (3, False)
+    assert nights.current == "n6"
+
+
+def test_a_night_that_has_read_past_its_date_does_not_become_a_backfill(nights):
+    night(nights, "n6", date=6, end=6.5)
+    log = dated_log(nights.folder, [4, 5])
+    assert nights.complete(submit(nights, "missed", log, date=on(4)), ending(FULL, 5.5)) == "held"
+    with pytest.raises(UsageError, match="not begun as a backfill"):
+        submit(nights, "missed", log, backfill=True)
 
 
 def test_a_run_id_stays_with_its_date_and_its_window(nights):

@@ -20,8 +20,8 @@ _SAME_END: Final = HOUR
 """A night that is corrected may lose its last few edges."""
 _AROUND_A_DATE: Final = DAY
 """A date may be meant in any time zone, and may name the day that is read or the day of reading."""
-_AHEAD_OF_THE_CLOCK: Final = 31 * DAY
-"""Made-up nights may run ahead of the clock, and the clock itself may be wrong."""
+_AHEAD_OF_THE_CLOCK: Final = 2 * DAY
+"""Local times may have been taken for UTC, and a log that is known to run ahead goes on by a day a night."""
 _AS_A_BACKFILL: Final = "if it is a backfill, give --backfill"
 
 
@@ -96,9 +96,18 @@ def reason_to_hold(run: RunRecord, current: RunRecord | None, concerns: Sequence
     return None if run.terms.promote else "not made current, as --no-promote asked"
 
 
+def as_backfill(run: RunRecord) -> RecordChanges | None:
+    """How a run that was held for being too early becomes a backfill. It has continued no later run."""
+    if run.state != "held" or not any(concern.endswith(_AS_A_BACKFILL) for concern in run.concerns):
+        return None
+    terms = run.terms.model_copy(update={"backfill": True, "promote": False})
+    reason = reason_to_hold(run.changed(terms=terms), None, ())
+    return {"terms": terms, "concerns": (), "reason": reason, "exit_code": 0}
+
+
 def carried_on(run: RunRecord, current: RunRecord | None) -> RecordChanges:
     """What a complete run takes over from the current one, so that the next needs to look at no other."""
-    if current is None or run.terms.fresh:
+    if current is None or run.terms.fresh or run.terms.backfill:
         return {}
     date = current.date or current.last_date
     return {"last_date": str(date) if date else None, "silent_since": _silent_since(run.census, current)}

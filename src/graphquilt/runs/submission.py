@@ -254,7 +254,7 @@ class Submitter:
         self._refuse_spent_id(request.run_id)
         self._ledger.holds.note_begun(space)
         make_room(self._ledger, self._blobs)
-        terms = self._terms(request)
+        terms = self._terms(request, settings)
         snapshot = self._snapshot(self._input(request, terms), space)
         continuation: Continuation = "incremental" if request.incremental else "full"
         spec = RunSpec(snapshot=snapshot, settings=settings, continuation=continuation)
@@ -270,7 +270,7 @@ class Submitter:
             terms=terms,
         )
 
-    def _terms(self, request: Submission) -> RunOptions:
+    def _terms(self, request: Submission, settings: RunSettings) -> RunOptions:
         terms = RunOptions(
             fresh=request.fresh,
             promote=request.promote and not request.backfill,
@@ -282,7 +282,8 @@ class Submitter:
             flags=tuple(request.overrides),
         )
         date = request.date or date_of_id(request.run_id)
-        until = find_end(self._input(request, terms), terms, date, self._blobs, self._ledger.catalog)
+        given = self._input(request, terms)
+        until = find_end(given, terms, date, settings.as_of, self._blobs, self._ledger.catalog)
         return terms.model_copy(update={"until": until})
 
     def _input(self, request: Submission, terms: RunOptions) -> Input:
@@ -356,6 +357,9 @@ class Submitter:
             terms = _amended(stored.record.terms, request, self._config.checks)
             if self._ledger.reopen(stored, terms, _export_entry(stored.record, request)):
                 return self._ledger.run(request.run_id)
+        while request.backfill and (changes := promotion.as_backfill(stored.record)):
+            self._ledger.change(stored, expect={}, **changes)
+            stored = self._ledger.find(request.run_id)
         return stored.record
 
     def _with_whole_snapshot(self, record: RunRecord, source: Input) -> RunRecord:
@@ -425,15 +429,23 @@ def _amended(terms: RunOptions, request: Submission, checks: CheckSettings) -> R
 
 
 def _check_dates(request: Submission, record: RunRecord) -> None:
-    """A night that failed may be finished as a backfill, if it has been kept from all that is later."""
+    """A night that failed or came too late may become a backfill, if it has read nothing after its date."""
     if request.date and request.date != record.date:
         raise UsageError(f"run {record.id} has the date {record.date}, not {request.date}: use a new run ID")
     if request.window and request.window != record.terms.window:
         raise UsageError(f"run {record.id} has another window: use a new run ID")
-    if request.backfill and not record.terms.backfill and record.is_resumable:
-        snapshot = record.spec.snapshot
-        if not record.date or (snapshot.has_times and (snapshot.until or math.inf) > record.date.end):
-            raise UsageError(f"run {record.id} was not begun as a backfill: use a new run ID")
+    is_open = record.is_resumable or promotion.as_backfill(record)
+    if request.backfill and is_open and not record.terms.backfill and not _ends_in_time(record):
+        raise UsageError(f"run {record.id} was not begun as a backfill: use a new run ID")
+
+
+def _ends_in_time(run: RunRecord) -> bool:
+    snapshot = run.spec.snapshot
+    if not run.date:
+        return snapshot.has_times
+    if not snapshot.has_times or (snapshot.until or math.inf) <= run.date.end:
+        return True
+    return bool(run.census and not run.census.stray_times and (run.newest_edge or 0) < run.date.end)
 
 
 def _check_settings(request: Submission, settings: RunSettings, in_file: set[str], record: RunRecord) -> None:

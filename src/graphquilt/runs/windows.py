@@ -1,6 +1,7 @@
 """Applies a run's `--window` and `--backfill` to its input, as bounds on the times of its edges."""
 
 from dataclasses import replace
+from datetime import datetime
 from typing import NamedTuple
 
 from graphquilt.inputs.snapshot import has_times, read_rows
@@ -18,7 +19,7 @@ class Input(NamedTuple):
 
 
 def find_end(
-    given: Input, terms: RunOptions, date: Date | None, blobs: Blobs, catalog: Catalog
+    given: Input, terms: RunOptions, date: Date | None, as_of: datetime | None, blobs: Blobs, catalog: Catalog
 ) -> int | None:
     """The time before which the run keeps its edges, if its terms set one.
 
@@ -30,18 +31,18 @@ def find_end(
         return date.end
     if given.settings.until:
         return int(given.settings.until.timestamp())
-    return _newest_edge(given, blobs, catalog) + 1
+    return _newest_edge(given, as_of, blobs, catalog) + 1
 
 
-def _newest_edge(given: Input, blobs: Blobs, catalog: Catalog) -> int:
-    """This reads the whole input, in this process. It is 0 if no edge has a time."""
+def _newest_edge(given: Input, as_of: datetime | None, blobs: Blobs, catalog: Catalog) -> int:
+    """This reads the whole input, in this process. It is 0 if no edge has a time after 1970."""
     import numpy as np
 
     from graphquilt.pipeline.index.stray_times import Marks, end_of_log  # It loads the compiler.
 
     columns = (rows.columns for rows in read_rows(*given, blobs, catalog))
     marks = [Marks.of(np.asarray(each["time"]).astype(np.int64)) for each in columns if "time" in each]
-    return end_of_log(marks).time if any(each.times for each in marks) else 0
+    return max(end_of_log(marks, trusted_until=int(as_of.timestamp()) if as_of else 0).time, 0)
 
 
 def bounded(given: Input, terms: RunOptions) -> Input:
