@@ -17,5 +17,7 @@
 A third tester found that a plain `rollback` then skipped such kept runs, and saw that a rollback to an old run which was promoted late would reject runs from before that.
 The second is mended: `test_a_rollback_to_an_old_run_that_was_promoted_late_rejects_only_what_followed_that`.
 
-**Still open.** We let a plain `rollback` go to a kept run that the list lacks. A fourth tester showed that it then went to runs which 0.3 had rolled back, since 0.3 marks none.
-That is worse than to skip a good run, so it was undone (`test_a_plain_rollback_never_goes_to_a_run_that_0_3_left_unmarked`). `test_a_plain_rollback_goes_to_a_kept_run_that_was_current_long_ago` is expected to fail.
+**A wrong fix.** We let a plain `rollback` go to a kept run that the list lacks. A fourth tester showed that it then went to runs which 0.3 had rolled back, since 0.3 marks none.
+That is worse than to skip a good run, so it was undone (`test_a_plain_rollback_never_goes_to_a_run_that_0_3_left_unmarked`). 
+
+**Mended since.** [A kept run never leaves the list](a-night-has-a-date.md#a-long-rollback): `test_a_plain_rollback_goes_to_a_kept_run_that_was_current_long_ago`.

@@ -1,4 +1,4 @@
-# r4b: a stamp in the footer makes rejected rows new (open)
+# r4b: a stamp in the footer made rejected rows new
 
 **Who found it.** A reviewer of the fix for [r4](bug-r4-rejected-input-returned-under-another-name.md).
 
@@ -12,4 +12,6 @@ sends a rolled-back night's very rows again under a stamp of its own, and its ru
 
 **Why no fix meets both.** The recorder's files and the job's differ in nothing but the key's name. Whoever decides that the recorder is wrong can apply that commit again.
 
-**The test.** `test_rejected_rows_are_known_though_their_writer_stamps_each_file` is expected to fail.
+**The test.** `test_rejected_rows_are_known_though_their_writer_stamps_each_file`.
+
+**Mended since.** The recorder was judged wrong, and [input is now known by its rows alone](a-night-has-a-date.md).

@@ -19,7 +19,7 @@ import pytest
 import graphquilt
 
 ROOT = Path(__file__).parents[1]
-PAGES = ("README.md", "docs/tutorial.md", "docs/recommendation.md", "docs/fraud.md")
+PAGES = ("README.md", "docs/tutorial.md", "docs/recommendation.md", "docs/fraud.md", "docs/dated-lake.md")
 EXAMPLE = re.compile(
     r"^```(?P<language>python|sh)\n(?P<code>.*?)^```\n(?:\n```text\n(?P<output>.*?)^```\n)?",
     re.DOTALL | re.MULTILINE,
@@ -115,6 +115,12 @@ def test_the_guide_to_recommendations_has_the_scores_that_it_shows(tmp_path):
 
 def test_the_guide_to_fraud_has_the_scores_that_it_shows(tmp_path):
     check("docs/fraud.md", tmp_path, tolerance=0.1)
+
+
+def test_the_guide_to_a_dated_lake_exports_every_night(tmp_path):
+    printed = check("docs/dated-lake.md", tmp_path, tolerance=0)
+    assert printed == outputs((ROOT / "docs/dated-lake.md").read_text())
+    assert len(list(tmp_path.glob("exports/*/_SUCCESS"))) == 6
 
 
 def test_the_demo_scores_a_run_and_keeps_its_report(tmp_path, monkeypatch):
