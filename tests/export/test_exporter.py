@@ -510,11 +510,11 @@ def test_a_rollback_fails_while_a_mark_is_on_its_way_to_a_store_that_will_not_co
     def refuse(*_):
         raise GenericError("Server returned non-2xx status code: 501 Not Implemented")
 
-    def write(place, name, chunks, write=places.Bucket.write):
+    def write(place, name, *rest, write=places.Bucket.write):
         if name == "_SUCCESS":
             with pytest.raises(GraphquiltError, match="may yet be marked"):
                 rollback(Home(fleet.home), "mon")
-        write(place, name, chunks)
+        write(place, name, *rest)
 
     monkeypatch.setattr(S3Store, "copy", refuse)
     monkeypatch.setattr(places.Bucket, "write", write)
