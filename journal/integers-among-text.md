@@ -24,6 +24,8 @@ Known spellings of null, and numbers that may have been rounded, count as no wor
 - At first every exponent was a bad row, and a column that had only those was strings. Files rewritten as spreadsheets save them showed that
   this changed the ids in silence, as did `1,579`. Such numbers now count as a sign of integers. An exponent is read if all the digits are
   there, as from NumPy, or if it has no plus sign, as from Java. Excel and awk round, and write one.
+- One file with types in a column, integer products and string terms had given strings for both. It now gave integer products, so the homes kept from
+  earlier versions held their next night, on the very same file. In such a graph, a type that the current run has as strings now stays so.
 
 **Types in a Parquet column.** Workers could list each type's kind before parsing, but that is a barrier in every run for a rare case.
 Instead the client reads that one column, only if some text would otherwise be integers, and only in row groups whose statistics allow

@@ -8,7 +8,9 @@ import pytest
 from graphquilt import Table
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import text
-from tests.inputs.reading import write
+from graphquilt.inputs.snapshot import take_snapshot
+from graphquilt.settings import InputSettings
+from tests.inputs.reading import all_rows, write
 
 PAIRS = [(number, number + 1) for number in range(200)]
 LINES = "src,dst\n" + "".join(f"{src},{dst}\n" for src, dst in PAIRS)
@@ -131,3 +133,10 @@ def test_strings_reach_the_ids_in_a_folders_name_only_by_its_types(graph, pairs_
     write(graph / "dst=2" / name, row.to_csv(index=False) if name == "a.csv" else pa.table(row))
     terms = Table(pa.table({"src": ["a"], "dst": ["b"]}), src_type="term", relation="on", dst_type=other)
     assert pairs_of([graph, terms]) == [(1, expected), ("a", "b")]
+
+
+@pytest.mark.parametrize(("published", "expected"), [(set(), 1), ({"term"}, 1), ({"shopper", "term"}, "1")])
+def test_a_home_keeps_the_strings_that_types_in_a_column_once_gave_it(graph, blobs, published, expected):
+    file = write(graph / "a.csv", TYPED + "shopper,1,searched,term,tea\n")
+    snapshot = take_snapshot(file, blobs, "run", InputSettings(), published_strings=lambda: published)
+    assert all_rows(blobs, snapshot) == [("shopper", expected, "term", "tea", "searched")]

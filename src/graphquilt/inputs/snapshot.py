@@ -96,13 +96,19 @@ def _without_garbage_collection() -> Iterator[None]:
 
 @_without_garbage_collection()
 def take_snapshot(
-    graph: Graph, blobs: Blobs, space: str, settings: InputSettings, catalog: Catalog | None = None
+    graph: Graph,
+    blobs: Blobs,
+    space: str,
+    settings: InputSettings,
+    catalog: Catalog | None = None,
+    published_strings: Callable[[], set[str]] = set,
 ) -> Snapshot:
     """Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
 
-    The values themselves are checked later, by `read_split`.
+    The values themselves are checked later, by `read_split`. `published_strings` lists the types whose ids
+    the home's readers know as strings.
     """
-    files = _inspect(graph, settings, blobs, catalog)
+    files = _inspect(graph, settings, blobs, catalog, published_strings)
     pinned = _pin(files, partial(blobs.put_sections, space))
     splits = [
         Split(excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges))
@@ -169,7 +175,11 @@ def snapshot_blobs(blobs: Blobs, snapshot: Snapshot) -> list[BlobRef]:
 
 
 def _inspect(
-    graph: Graph, settings: InputSettings, blobs: Blobs | None, catalog: Catalog | None
+    graph: Graph,
+    settings: InputSettings,
+    blobs: Blobs | None,
+    catalog: Catalog | None,
+    published_strings: Callable[[], set[str]] = set,
 ) -> list[_BoundFile]:
     """List the files that have rows to read, in order, from only their listings, footers and headers."""
     described = tables_of(graph, settings)
@@ -199,7 +209,7 @@ def _inspect(
         else:
             raise UsageError(f"{where} can be read only by itself, and with the home that stores it")
         tables.append(_FoundTable(name, where, own_settings, files, table.version))
-    return _with_kinds_of_ids(_apply_windows(_bind(tables)))
+    return _with_kinds_of_ids(_apply_windows(_bind(tables)), published_strings)
 
 
 def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
@@ -238,8 +248,14 @@ def _deleted(file: SourceFile, metadata: Metadata) -> dict[int, Deleted]:
         return file.deleted.by_block([block.rows for block in metadata.blocks])
 
 
-def _with_kinds_of_ids(files: list[_BoundFile]) -> list[_BoundFile]:
-    """Settle, for each column of ids that are text, whether they are integers."""
+def _with_kinds_of_ids(
+    files: list[_BoundFile], published_strings: Callable[[], set[str]]
+) -> list[_BoundFile]:
+    """Settle, for each column of ids that are text, whether they are integers.
+
+    Up to version 0.4, strings made all such ids strings if there were types in a column. A home that has
+    published them so keeps them so, since integers would be other nodes to its readers.
+    """
     kinds: dict[tuple[int, InputColumn], str] = {}
     undecided = []
     with_strings = []
@@ -258,6 +274,8 @@ def _with_kinds_of_ids(files: list[_BoundFile]) -> list[_BoundFile]:
     verdicts = id_kinds.are_integers(columns)
     if any(verdicts):  # Only then is it worth reading the types of Parquet files.
         string_types = in_parallel(lambda end: _types_of(*end), with_strings)
+        if (with_strings or not all(verdicts)) and any(map(_has_types_in_a_column, files)):
+            string_types.append(published_strings())
         verdicts = id_kinds.are_integers(columns, set[str]().union(*string_types))
     for end, are_integers in zip(undecided, verdicts, strict=True):
         kinds[end] = "integer" if are_integers else "string"
@@ -266,6 +284,10 @@ def _with_kinds_of_ids(files: list[_BoundFile]) -> list[_BoundFile]:
         if (field := (file := settled[index]).binding[ids]).kind != kind:
             settled[index] = file._replace(binding=file.binding | {ids: field._replace(kind=kind)})
     return settled
+
+
+def _has_types_in_a_column(file: _BoundFile) -> bool:
+    return any(file.binding[label].stored_as for label in schema.ENDS[file.source.holds].values())
 
 
 def _text_ids(file: _BoundFile, ids: InputColumn) -> id_kinds.TextIds:

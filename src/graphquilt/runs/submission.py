@@ -23,6 +23,7 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
 from graphquilt.inputs.tables import Graph, canonical, name_of
 from graphquilt.published.export.options import ExportOptions
+from graphquilt.published.format import Manifest
 from graphquilt.runs import promotion, undated
 from graphquilt.runs.dates import Date, date_of_id
 from graphquilt.runs.exporting.records import ExportRecord, require_relation
@@ -289,9 +290,20 @@ class Submitter:
     def _input(self, request: Submission, terms: RunOptions) -> Input:
         return bounded(Input(request.source, self._config.input), terms)
 
+    def _published_strings(self) -> set[str]:
+        """The types whose ids are strings in the current run."""
+        if (current := self._ledger.current()) and current.manifest:
+            with suppress(BlobLostError):
+                return {
+                    kind.name for kind in Manifest.read(self._blobs, current.manifest).types if kind.textual
+                }
+        return set()
+
     def _snapshot(self, source: Input, space: str) -> Snapshot:
         """This may take hours, in which stores may be replaced. So the copies are counted at the end."""
-        snapshot = take_snapshot(source.graph, self._blobs, space, source.settings, self._ledger.catalog)
+        snapshot = take_snapshot(
+            source.graph, self._blobs, space, source.settings, self._ledger.catalog, self._published_strings
+        )
         try:
             lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])
         except BlobLostError:
