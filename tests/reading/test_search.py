@@ -251,8 +251,9 @@ def test_row_numbers_that_happen_to_be_ids_are_not_taken_for_the_sources(run, so
 
 def test_the_command_excludes_only_edges_of_the_right_types_however_an_id_is_padded(run, tmp_path):
     rows = ["product,007,product,05", "product,7,seller,6", "term,7,product,8", "product,7.0,product,9.0"]
+    rows.append("product,7.000000e+00,product, 10")
     (tmp_path / "edges.csv").write_text("\n".join(["src_type,src,dst_type,dst", *rows]))
-    (tmp_path / "stock.txt").write_text("5\n6\n8\n9\n")
+    (tmp_path / "stock.txt").write_text("5\n6\n8\n9\n10\n")
     command = ["recommend", "product", "7", "--among=product", f"--home={tmp_path}", "--json"]
     command += [f"--exclude-edges={tmp_path}/edges.csv", f"--only={tmp_path}/stock.txt"]
     assert {row["id"] for row in json.loads(CliRunner().invoke(app, command).stdout)} == {6, 8}

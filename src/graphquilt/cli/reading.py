@@ -171,8 +171,10 @@ def _as_text(kind: "NodeType", ids: "pa.ChunkedArray") -> "pa.ChunkedArray":
     import pyarrow as pa
     import pyarrow.compute as pc
 
+    from graphquilt.inputs.values import integers_in
+
     texts = ids.cast(pa.large_string())
-    return texts if kind.textual else pc.replace_substring_regex(texts, r"^(-?)0*(\d+)(\.0)?$", r"\1\2")
+    return texts if kind.textual else pc.coalesce(integers_in(texts, padded=True).cast(texts.type), texts)
 
 
 def _parsed(kind: "NodeType", texts: Sequence[str]) -> list[int | str]:
