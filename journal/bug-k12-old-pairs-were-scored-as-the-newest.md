@@ -30,3 +30,5 @@ where they stay between 150 and 180. That ends the second score and the fit of t
 
 **How much it matters.** In that window up to a fifth of the test edges had returned. In a window of pure noise in which all of them had, after one night's absence, three seeds scored .012, .016 and .010.
 With new pairs they scored .010, .012 and .019, and the standard errors were .004 to .008.
+
+**Since then,** [reserved pairs](reserved-pairs.md) have replaced the record, and closed what was open here.

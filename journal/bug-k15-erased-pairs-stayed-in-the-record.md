@@ -20,3 +20,5 @@ Whatever recognises a returning pair also answers a guess. `test_an_erased_pair_
 
 The argument in [k12](bug-k12-old-pairs-were-scored-as-the-newest.md) holds here too: without a trace, no sampled pair can be scored unless none is ever trained on. A node whose only edge is sampled would then get a random vector, which is worse.
 Lowering the threshold to a ticket that leaves would keep that ticket, and soon leave no sample.
+
+**Since then,** [reserved pairs](reserved-pairs.md) have replaced the record, and closed what was open here.

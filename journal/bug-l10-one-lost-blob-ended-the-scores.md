@@ -16,3 +16,5 @@ If the manifest is lost too, the night is fresh anyway.
 **Open.** If the run that loses its record was made by 0.3, the scores still end until a fresh run, as `holdout.note` says. The exceptions may come from any night since the last fresh one, and are kept nowhere else.
 Assuming that there are none would score pairs that were trained on, and a fresh run that nobody asked for would leave the old space. So no fix is possible.
 `test_scores_go_on_when_a_run_of_0_3_loses_its_record_of_unseen_pairs` is expected to fail.
+
+**Since then,** [reserved pairs](reserved-pairs.md) have replaced the record, and closed what was open here.

@@ -348,7 +348,9 @@ def test_the_newest_edges_do_not_give_themselves_away(tmp_path, continued):
     nights, share = Nights(tmp_path), 0.1 if continued else 0.002
     if continued:
         nights.next(dated(log(days=39)), holdout_share=share)
-    found = holdout(nights.next(dated(np.hstack([log(days=39), baskets])), holdout_share=share)).newest
+    done = nights.next(dated(np.hstack([log(days=39), baskets])), holdout_share=share)
+    found = holdout(done).newest
+    assert done.output("pose_questions-2", 0).cosines.mean() < 0.06
     assert found.edges > 500
     assert found.recall < 0.05
     assert found.popular_recall < 0.01
