@@ -1,4 +1,4 @@
-"""Which nights the checks hold: sound ones, wrecked ones, and the sound night after a wreck was promoted.
+"""Which nights the checks hold: sound ones, and ones that are wrecked in several ways.
 
     python -m benchmarks holds GRAPH
 
@@ -19,15 +19,15 @@ from support.nights import WRECKS, figures
 
 
 def _row(name: str, chain: list[Run]) -> dict[str, object]:
-    """Judge the last night of the chain, as if all the others had been current in turn."""
-    *earlier, last_night, tonight = map(figures, chain)
+    """Judge the last night of the chain, as if the one before it were current."""
+    last_night, tonight = map(figures, chain[-2:])
     return {
         "night": name,
         "drift": tonight.drift,
         "worst_type": max(tonight.drift_by_type.values(), default=None),
         "recall": tonight.holdout and tonight.holdout.recall,
         "popular": tonight.holdout and tonight.holdout.popular_recall,
-        "held": "; ".join(concerns(tonight, last_night, CheckSettings(), earlier)),
+        "held": "; ".join(concerns(tonight, last_night, CheckSettings())),
     }
 
 
@@ -48,6 +48,5 @@ def main() -> None:
         sound = extended(extended([], 0), 1)
         rows = [_row("sound", sound), _row("sound, 10 nights on", extended(sound, 11))]
         for wreck in WRECKS:
-            wrecked = extended(sound, 2, wreck)
-            rows += [_row(wreck, wrecked), _row("... the night after", extended(wrecked, 3))]
+            rows.append(_row(wreck, extended(sound, 2, wreck)))
     print_table(rows)

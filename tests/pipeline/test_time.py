@@ -1,18 +1,13 @@
 """With a `time` column, the bias follows recent sales, and a query follows its source's latest edges."""
 
-from itertools import pairwise
-
 import numpy as np
 import pytest
 
 from graphquilt.dataflow import Lookup
 from graphquilt.kernels.linalg import unit
-from graphquilt.method.recency import DAY
 from graphquilt.pipeline.common import Vectors
-from graphquilt.pipeline.facts import Census
 from graphquilt.published.format import Manifest, published_vectors, read_degrees
 from graphquilt.published.scan import BiasFormula
-from graphquilt.runs.checks import Figures, lag
 from support.shapes import edge_table
 from tests.pipeline.embedding import embed, keys_of
 from tests.pipeline.test_holdout import (
@@ -367,18 +362,3 @@ def test_odd_times_still_give_finite_biases(tmp_path, days):
     events = log(size=3000)
     events[2] = np.resize(days, 3000)
     assert np.isfinite(Read(embed(tmp_path, dated(events)), "product").popularity).all()
-
-
-def test_a_log_that_dwindles_is_never_taken_for_an_older_night(tmp_path):
-    """Its last rows are not believed, and exactly where they begin differs from night to night."""
-    random = np.random.default_rng(0)
-    seconds = 1_700_000_000 + random.exponential(3 * DAY, 100_000).astype(np.int64)
-    edges = random.integers(1000, size=(2, len(seconds)))
-    nights = []
-    for day in range(19, 27):
-        known = seconds < 1_700_000_000 + day * DAY
-        table = edge_table(*edges[:, known], time=seconds[known].astype("datetime64[s]"))
-        done = embed(tmp_path / str(day), table, until="census")
-        nights.append(Figures(0, Census(**done.results["census"][0].facts)))
-    assert any(tonight.census.end < last.census.end - 3600 for last, tonight in pairwise(nights))
-    assert not any(lag(tonight, last) for last, tonight in pairwise(nights))

@@ -1,11 +1,11 @@
-"""The checks, on real runs: a wreck is held, and the sound night after it is not, even if it was promoted."""
+"""The checks, on real runs: a wreck is held, whatever came before it, and the sound night after it is not."""
 
 import re
-from dataclasses import replace
 from functools import partial
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
@@ -16,6 +16,7 @@ from graphquilt.tools.synth import Recipe, write_graph
 from support.inprocess import prepare, run
 from support.nights import WRECKS, figures, permuted, rekeyed, shuffled
 from support.shapes import edge_table, node_table
+from tests.runs.chain import Chain
 
 CONCERNS = {
     "every target is 0": "nodes of type 'product' with edges of relation 'bought' fell",
@@ -34,9 +35,9 @@ CONCERNS = {
 def run_night(tmp_path_factory):
     blobs = tmp_path_factory.mktemp("blobs")
 
-    def run_night(night, last=None, wreck=None, idle_products=0):
+    def run_night(night, last=None, wreck=None, idle_products=0, times=False):
         graph = tmp_path_factory.mktemp("night") / "graph"
-        write_graph(str(graph), Recipe(edges=50_000, night=night))
+        write_graph(str(graph), Recipe(edges=50_000, night=night, times=times))
         if idle_products:
             pq.write_table(node_table(range(idle_products), "product"), graph / "nodes/idle.parquet")
         for file in graph.glob("edges/*.parquet") if wreck else ():
@@ -51,23 +52,31 @@ def monday(run_night):
     return run_night(0)
 
 
-def judge(tonight, last_night, *earlier):
-    return "; ".join(
-        concerns(figures(tonight), figures(last_night), CheckSettings(), [*map(figures, earlier)])
-    )
+def judge(tonight, last_night, **limits):
+    return "; ".join(concerns(figures(tonight), figures(last_night), CheckSettings(**limits)))
 
 
 @pytest.mark.parametrize(("wreck", "concern"), CONCERNS.items())
 def test_a_wreck_is_held_and_does_not_hold_the_next_night(run_night, monday, wreck, concern):
-    tuesday = run_night(1, monday, wreck)
-    assert re.search(concern, judge(tuesday, monday))
-    assert not judge(run_night(2, tuesday), tuesday, monday)
+    assert re.search(concern, judge(run_night(1, monday, wreck), monday))
+    assert not judge(run_night(2, monday), monday)
+
+
+@pytest.mark.parametrize("every", [1, 2, 20])
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_after_a_promoted_change_of_ids_a_night_with_the_retired_ones_is_held(tmp_path, is_dated, every):
+    orders = shop_rows(12_000, "bought", is_dated=is_dated)
+    migrated = rekeyed(orders, every)
+    chain = Chain(tmp_path)
+    assert chain.held([orders[:11_000]], [orders[:11_200]], [migrated[:11_400]]) == [False, False, True]
+    chain.promote()
+    assert chain.held([orders[:11_500]], [migrated[:11_600]], [orders[:11_800]]) == [True, False, True]
 
 
 def test_earlier_sound_nights_do_not_excuse_permuted_ids(run_night, monday):
     tuesday = run_night(1, monday)
     assert not judge(tuesday, monday)
-    assert judge(run_night(2, tuesday, "targets permuted"), tuesday, monday)
+    assert judge(run_night(2, tuesday, "targets permuted"), tuesday)
 
 
 def test_products_that_nobody_buys_do_not_hide_permuted_ids(run_night):
@@ -105,8 +114,8 @@ def test_survivors_are_counted_once_however_the_shards_change(tmp_path):
     assert len(shards) == 3
 
 
-@pytest.mark.parametrize(("first_searcher", "is_held"), [(200, False), (1000, True)])
-def test_other_shoppers_may_search_tonight_if_they_are_known(tmp_path, first_searcher, is_held):
+@pytest.mark.parametrize("first_searcher", [200, 1000], ids=["known", "unknown"])
+def test_other_shoppers_may_search_tonight_only_if_that_is_declared(tmp_path, first_searcher):
     def night(first, last=None):
         edges = pa.table(
             {
@@ -121,7 +130,9 @@ def test_other_shoppers_may_search_tonight_if_they_are_known(tmp_path, first_sea
         return run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last and last.manifest))
 
     monday = night(0)
-    assert ("have their ids changed" in judge(night(first_searcher, monday), monday)) == is_held
+    tuesday = night(first_searcher, monday)
+    assert "have their ids changed" in judge(tuesday, monday)
+    assert not judge(tuesday, monday, max_turnover={"searched": 1})
 
 
 @pytest.mark.parametrize(
@@ -131,16 +142,22 @@ def test_a_night_in_which_only_some_ids_are_wrong_is_held(run_night, monday, mon
     monkeypatch.setitem(WRECKS, "small", wreck)
     tuesday = run_night(1, monday, "small")
     assert "the very edges of relation" in judge(tuesday, monday)
-    assert not judge(run_night(2, tuesday), tuesday, monday)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
 @pytest.mark.parametrize(
-    "wreck", [partial(rekeyed, every=100), partial(shuffled, share=0.05)], ids=["few ids", "single rows"]
+    ("wreck", "times"),
+    [
+        (partial(rekeyed, every=100), False),
+        (partial(rekeyed, every=100), True),
+        (partial(shuffled, share=0.05), True),
+    ],
+    ids=["few ids", "few dated ids", "single dated rows"],
 )
-def test_a_wreck_that_is_like_an_ordinary_change_is_held(run_night, monday, monkeypatch, wreck):
+def test_a_wreck_that_is_like_an_ordinary_change_is_held(run_night, monkeypatch, wreck, times):
     monkeypatch.setitem(WRECKS, "tiny", wreck)
-    assert judge(run_night(1, monday, "tiny"), monday)
+    monday = run_night(0, times=times)
+    assert "another id" in judge(run_night(1, monday, "tiny", times=times), monday)
+    assert not judge(run_night(1, monday, times=times), monday)
 
 
 def test_imprints_are_compared_however_the_shards_change(tmp_path):
@@ -181,46 +198,34 @@ def test_wrong_ids_that_belong_to_other_nodes_are_held(tmp_path, wreck):
     assert judge(night(wreck(bought), monday), monday)
 
 
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
-
-
-@pytest.mark.parametrize("searches", [600, pytest.param(36, marks=KNOWN_ISSUE)])
-def test_a_small_relations_wreck_excuses_no_other(tmp_path, searches):
-    wrecks = [False, False, True, False, True]
-    held = held_for_searches(tmp_path, searches, wrecks)
-    assert (held[:3], held[4]) == (wrecks[:3], True)
-
-
-@KNOWN_ISSUE
-def test_a_small_relations_wreck_holds_no_sound_night(tmp_path):
-    assert not held_for_searches(tmp_path, 600, [False, False, True, False])[-1]
-
-
-def held_for_searches(tmp_path, searches, wrecks):
+@pytest.mark.parametrize("searches", [600, 36])
+def test_a_small_relations_wreck_holds_no_sound_night_and_excuses_no_other(tmp_path, searches):
     random = np.random.default_rng(0)
     buyers, searchers = np.arange(30_000) // 30, 5000 + np.arange(searches) // (1 + searches // 200)
     items, terms = buyers % 10 * 40 + random.integers(0, 40, 30_000), random.integers(0, 30, searches)
-    nights = []
 
-    def night(*, is_wrecked):
+    def night(number, *, is_wrecked):
         wrong = 5000 * is_wrecked * (searchers % 9 < 4)
-        edges = [
-            edge_table(buyers, items, src_type="shopper", relation="bought", dst_type="item")[len(nights) :],
+        return [
+            edge_table(buyers, items, src_type="shopper", relation="bought", dst_type="item")[number:],
             edge_table(searchers + wrong, terms, src_type="shopper", relation="searched", dst_type="term"),
         ]
-        pq.write_table(pa.concat_tables(edges), tmp_path / "edges.parquet")
-        last = nights[-1].manifest if nights else None
-        nights.append(run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last)))
-        return len(nights) > 1 and bool(judge(nights[-1], nights[-2], *nights[:-2]))
 
-    return [night(is_wrecked=each) for each in wrecks]
+    chain = Chain(tmp_path)
+    wrecks = [False, False, True, False, True]
+    assert chain.held(*(night(number, is_wrecked=each) for number, each in enumerate(wrecks))) == wrecks
+    # To promote it says that its ids are right, so the way back is a change like any other.
+    for number, is_wrecked in [(5, False), (6, True)]:
+        chain.promote()
+        assert chain.night(*night(number, is_wrecked=is_wrecked))
 
 
-@KNOWN_ISSUE
-def test_the_permuted_ids_of_a_type_with_few_of_the_edges_hold_no_sound_night(tmp_path):
+def test_the_permuted_ids_of_a_type_with_few_of_the_edges_hold_no_sound_night_unless_promoted(tmp_path):
     monday = sales(tmp_path, purchases=30_000)
     tuesday = sales(tmp_path, monday, purchases=30_000, sellers=50)
-    assert not judge(sales(tmp_path, tuesday, purchases=30_000), tuesday, monday)
+    assert judge(tuesday, monday)
+    assert not judge(sales(tmp_path, monday, purchases=30_000), monday)
+    assert judge(sales(tmp_path, tuesday, purchases=30_000), tuesday)
 
 
 def sales(folder, last=None, *, purchases=12_000, lacks=False, sellers=0, items=0):
@@ -241,34 +246,26 @@ def sales(folder, last=None, *, purchases=12_000, lacks=False, sellers=0, items=
 def test_the_return_of_one_relations_rows_excuses_no_wrong_ids_in_another(tmp_path):
     monday = sales(tmp_path)
     tuesday = sales(tmp_path, monday, lacks=True)
-    assert not judge(sales(tmp_path, tuesday), tuesday, monday)
-    assert "'seller' drifted" in judge(sales(tmp_path, tuesday, sellers=50), tuesday, monday)
+    assert not judge(sales(tmp_path, tuesday), tuesday)
+    assert "'seller' drifted" in judge(sales(tmp_path, tuesday, sellers=50), tuesday)
 
 
-@KNOWN_ISSUE
 def test_the_return_of_a_relations_rows_excuses_no_wrong_ids_in_it(tmp_path):
     monday = sales(tmp_path)
     tuesday = sales(tmp_path, monday, lacks=True)
-    assert judge(sales(tmp_path, tuesday, items=40), tuesday, monday)
+    assert judge(sales(tmp_path, tuesday, items=40), tuesday)
 
 
-@pytest.mark.parametrize(
-    ("is_dated", "lost"),
-    [(True, "any"), (True, "newest"), pytest.param(False, "any", marks=KNOWN_ISSUE)],
-)
-def test_a_log_that_grows_may_lose_many_rows_only_if_they_are_its_newest(tmp_path, is_dated, lost):
+@pytest.mark.parametrize(("is_dated", "lost"), [(True, "any"), (True, "newest"), (False, "any")])
+def test_a_log_that_grows_may_not_lose_many_rows(tmp_path, is_dated, lost):
     random = np.random.default_rng(0)
     buyers, rows = random.integers(0, 300, 6000), np.arange(6000)
     items = buyers % 10 * 40 + random.integers(0, 40, 6000)
     times = {"time": pa.array(1_700_000_000 + 86_400 * rows // 250, pa.timestamp("s"))} if is_dated else {}
     edges = edge_table(buyers, items, src_type="shopper", dst_type="item", **times)
     tonight = random.random(6000) < 0.7 if lost == "any" else (rows < 4200) | (rows >= 5900)
-    nights = []
-    for kept in (rows < 4500, rows < 4750, rows < 5250, rows < 5750, tonight):
-        pq.write_table(edges.filter(kept), tmp_path / "edges.parquet")
-        last = nights[-1].manifest if nights else None
-        nights.append(run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last)))
-    assert bool(judge(nights[-1], nights[-2], *nights[:-2])) == (lost == "any")
+    nights = (rows < 4500, rows < 4750, rows < 5250, rows < 5750, tonight)
+    assert "fell by" in judge_the_last(tmp_path, ([edges.filter(kept)] for kept in nights))
 
 
 def shop_rows(count, relation, source="shopper", *, is_dated=True, a_day=250, nodes=300):
@@ -280,22 +277,18 @@ def shop_rows(count, relation, source="shopper", *, is_dated=True, a_day=250, no
     return edge_table(sources, items, src_type=source, relation=relation, dst_type="item", **times)
 
 
-def judge_the_last(folder, tables_by_night):
-    nights = []
+def judge_the_last(folder, tables_by_night, **limits):
+    """Each of the others is current in turn."""
+    chain = Chain(folder, **limits)
     for tables in tables_by_night:
-        for at, table in enumerate(tables):
-            pq.write_table(table, folder / f"{at}.parquet")
-        graph = folder / "graph.toml"
-        graph.write_text("".join(f'[[table]]\nsource = "{at}.parquet"\n' for at in range(len(tables))))
-        nights.append(run(*prepare(graph, folder / "blobs", nights[-1].manifest if nights else None)))
-    known = [figures(nights[0])]
-    for night in map(figures, nights[1:]):
-        known.append(replace(night, slid=night.census.slides_from(known[-1].census)))
-    return "; ".join(concerns(known[-1], known[-2], CheckSettings(), known[:-2]))
+        found = chain.night(*tables)
+        chain.promote()
+    return found
 
 
 @pytest.mark.parametrize("flood", ["without times", "doubled rows", "a window with an old row"])
-def test_a_flood_that_came_by_small_steps_may_end_beside_a_log_that_grows(tmp_path, flood):
+def test_the_end_of_a_flood_that_came_by_small_steps_needs_one_promotion(tmp_path, flood):
+    """It is also the failure of a feed that had begun by small steps."""
     orders = shop_rows(20_000, "bought")
     views = shop_rows(9000, "viewed", is_dated=flood != "without times", a_day=120)
 
@@ -306,7 +299,9 @@ def test_a_flood_that_came_by_small_steps_may_end_beside_a_log_that_grows(tmp_pa
         first = 0 if flood == "without times" else 1000 * (day - 60)
         return [log, pa.concat_tables([views[:1], views[first : first + 1000 + extra]])]
 
-    assert not judge_the_last(tmp_path, map(tables, range(60, 66), [0, 0, 0, 170, 350, 0]))
+    nights = list(map(tables, range(60, 67), [0, 0, 0, 170, 350, 0, 0]))
+    assert "fell by" in judge_the_last(tmp_path, nights[:-1])
+    assert not judge_the_last(tmp_path, nights, max_turnover={"viewed": 1})
 
 
 def test_a_window_beside_a_log_that_grows_excuses_no_loss_in_that_log(tmp_path):
@@ -317,7 +312,7 @@ def test_a_window_beside_a_log_that_grows_excuses_no_loss_in_that_log(tmp_path):
     assert "edges of relation 'bought' fell" in judge_the_last(tmp_path, nights)
 
 
-@pytest.mark.parametrize("tables", [1, pytest.param(10, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("tables", [1, 10])
 def test_a_log_that_grows_may_not_lose_many_rows_though_its_edges_recur(tmp_path, tables):
     orders = shop_rows(6000, "bought", nodes=20)
     logs = [orders[: 250 * day] for day in range(20, 24)]
@@ -326,25 +321,29 @@ def test_a_log_that_grows_may_not_lose_many_rows_though_its_edges_recur(tmp_path
     assert "edges of relation 'bought' fell" in judge_the_last(tmp_path, nights)
 
 
-def test_a_log_that_has_grown_may_be_trimmed_though_it_keeps_a_very_old_row(tmp_path):
+@pytest.mark.parametrize(("first", "is_held"), [(3500, False), (4250, True)])
+def test_a_log_that_keeps_a_very_old_row_may_be_trimmed_by_a_fifth(tmp_path, first, is_held):
+    """A larger trim is also the loss of its oldest files."""
     orders = shop_rows(9000, "bought")
-    windows = [*(orders[2500 : 250 * day] for day in range(30, 34)), orders[4250 : 250 * 34]]
-    assert not judge_the_last(tmp_path, ([pa.concat_tables([orders[:1], each])] for each in windows))
+    windows = [*(orders[2500 : 250 * day] for day in range(30, 34)), orders[first : 250 * 34]]
+    nights = ([pa.concat_tables([orders[:1], each])] for each in windows)
+    assert bool(judge_the_last(tmp_path, nights)) == is_held
 
 
 @pytest.mark.parametrize("rows", [1750, 500], ids=["four tables", "twelve"])
-def test_so_may_one_that_has_a_table_for_each_period(tmp_path, rows):
+@pytest.mark.parametrize(("first", "is_held"), [(3500, False), (4250, True)])
+def test_so_may_one_that_has_a_table_for_each_period(tmp_path, rows, first, is_held):
     orders = shop_rows(9000, "bought")
 
     def tables(first, stop):
         oldest, *others = (orders[at : min(at + rows, stop)] for at in range(first, stop, rows))
         return [pa.concat_tables([orders[:1], oldest]), *others]
 
-    nights = [*(tables(2500, 250 * day) for day in range(30, 34)), tables(4250, 250 * 34)]
-    assert not judge_the_last(tmp_path, nights)
+    nights = [*(tables(2500, 250 * day) for day in range(30, 34)), tables(first, 250 * 34)]
+    assert bool(judge_the_last(tmp_path, nights)) == is_held
 
 
-def test_the_neighbours_of_a_wrecks_nodes_may_drift_back_though_their_window_has_moved_far(tmp_path):
+def test_a_held_wreck_does_not_hold_a_night_whose_window_has_moved_far(tmp_path):
     orders = shop_rows(30_000, "bought", a_day=430, nodes=1000)
     views = shop_rows(21_000, "viewed", "visitor", a_day=300)
     items = np.random.default_rng(0).permutation(400)[orders["dst"].to_numpy()]
@@ -353,10 +352,9 @@ def test_the_neighbours_of_a_wrecks_nodes_may_drift_back_though_their_window_has
         [(wreck if day == 63 else orders)[: 430 * day], views[300 * (day - 7) : 300 * day]]
         for day in (61, 62, 63, 66)
     ]
-    assert not judge_the_last(tmp_path, nights)
+    assert Chain(tmp_path).held(*nights) == [False, False, True, False]
 
 
-@KNOWN_ISSUE
 def test_the_return_of_a_relations_rows_excuses_no_drift_in_it(tmp_path):
     orders = shop_rows(12_000, "bought", is_dated=False)
     items = orders["dst"].to_numpy()
@@ -379,7 +377,8 @@ def test_searches_that_are_given_to_other_known_shoppers_are_held(tmp_path):
         return run(*prepare(tmp_path / "edges.parquet", tmp_path / "blobs", last and last.manifest))
 
     monday = night(0)
-    assert "type 'shopper' have the very edges of relation 'searched'" in judge(night(200, monday), monday)
+    found = judge(night(200, monday), monday, max_turnover={"searched": 1})
+    assert "type 'shopper' have the very edges of relation 'searched'" in found
 
 
 def test_guests_whose_baskets_are_alike_by_chance_hold_no_night_among_members_who_stay(tmp_path):
@@ -395,3 +394,14 @@ def test_guests_whose_baskets_are_alike_by_chance_hold_no_night_among_members_wh
 
     monday = night(1)
     assert not judge(night(2, monday), monday)
+
+
+@pytest.mark.parametrize("relation", ["bought", "follows"])
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_a_new_market_or_relation_holds_nothing(tmp_path, is_dated, relation):
+    home = shop_rows(12_000, "bought", is_dated=is_dated)
+    abroad = shop_rows(24_000, relation, is_dated=is_dated, a_day=500, nodes=2000)
+    for end in ("src", "dst"):
+        abroad = abroad.set_column(abroad.column_names.index(end), end, pc.add(abroad[end], 10**6))
+    chain = Chain(tmp_path)
+    assert [chain.night(home[:11_750]), chain.night(home, abroad)] == ["", ""]

@@ -282,14 +282,25 @@ def test_a_night_whose_recall_falls_is_held_and_the_current_runs_recall_is_a_met
     ]
 
 
-def test_bad_nights_that_became_current_do_not_hold_the_good_one_after_them(nights):
+def test_a_rollback_undoes_bad_nights_that_became_current(nights):
     flooded = FULL.model_copy(update={"nodes": {"shopper": 300}})
     nights.complete(nights.submit("mon"), holdout=scored(0.2))
     for run_id in ("tue", "wed", "thu"):
         assert nights.complete(nights.submit(run_id), flooded, holdout=scored(0.5)) == "published"
-        nights.clean_up(keep=1)
     assert nights.complete(nights.submit("half"), HALF, holdout=scored(0.2)) == "held"
-    assert nights.complete(nights.submit("fri"), holdout=scored(0.2)) == "published"
+    assert nights.complete(nights.submit("fri"), holdout=scored(0.2)) == "held"
+    nights.ledger.roll_back("mon")
+    assert nights.complete(nights.submit("sat"), holdout=scored(0.2)) == "published"
+
+
+def test_a_run_under_way_does_not_undo_the_promotion_of_a_change(nights):
+    nights.publish("mon")
+    assert nights.complete(nights.submit("tue"), HALF) == "held"
+    wed = nights.submit("wed")
+    nights.report(wed, "census", FULL.model_dump())
+    nights.ledger.promote("tue")
+    assert nights.complete(wed) == "held"
+    assert "promoted meanwhile" in nights.ledger.run("wed").reason
 
 
 def test_a_night_of_over_a_week_ago_excuses_nothing(nights):
@@ -474,7 +485,8 @@ def test_the_refreshes_of_a_promoted_wreck_do_not_excuse_the_same_wreck(nights, 
 
 
 @pytest.mark.parametrize("refreshes", [1, 9])
-def test_the_refreshes_of_a_bad_night_do_not_hold_the_good_one_after_it(nights, refreshes):
+def test_the_end_of_a_relation_needs_one_promotion_however_many_refreshes_it_had(nights, refreshes):
     junk = FULL.model_copy(update={"edges": {**FULL.edges, "debug": 300}})
-    days = [FULL, FULL, junk, FULL]
-    assert {day_of(nights, f"n{day}", census, refreshes) for day, census in enumerate(days)} == {"published"}
+    days = [FULL, FULL, junk, FULL, FULL]
+    states = [day_of(nights, f"n{day}", census, refreshes) for day, census in enumerate(days)]
+    assert states == ["published"] * 3 + ["held", "published"]

@@ -1,21 +1,29 @@
 """One dated table beside today's others: a table of scenes, each in many kinds of home and of log.
 
-They skip the files and the catalog, which `test_known_input.py` has, so that hundreds take a few seconds.
+They are judged by their rows alone, with no counts of nodes and no training, so that hundreds take a minute.
 """
 
-from dataclasses import dataclass
+import tempfile
+from dataclasses import dataclass, replace
+from functools import partial
 from itertools import pairwise
-from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 
-from graphquilt.kernels.randomness import hashes
+from graphquilt import Table
+from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.method.recency import DAY
 from graphquilt.pipeline.facts import Census
-from graphquilt.pipeline.index.logs import merge_logs, split_logs
-from graphquilt.runs.checks import Figures, stale_logs, stale_tables
-from graphquilt.runs.ledger import NIGHTS_REMEMBERED
+from graphquilt.pipeline.index import row_sample
+from graphquilt.pipeline.index.parse import list_labels
+from graphquilt.runs.checks import Figures, concerns
+from graphquilt.settings import CheckSettings, InputSettings, RunSettings
+from graphquilt.storage.folder import FolderBlobs
+from support.inprocess import Run
+from support.shapes import edge_table
 
 DAY_0 = 19_600 * DAY
 YEAR_2099 = 47_000 * DAY
@@ -39,8 +47,18 @@ class Feed:
     def later(self, days):
         return Feed(self.edges, self.times + round(days * DAY))
 
+    def table(self, relation):
+        times = self.times.astype("datetime64[s]")
+        return edge_table(self.edges, self.edges, dst_type="item", relation=relation, time=times)
+
     def __add__(self, other):
         return Feed(np.append(self.edges, other.edges), np.append(self.times, other.times))
+
+
+def labels_that_end(end, *inputs):
+    listed = list_labels.function(*inputs)
+    period = listed.labels.period.model_copy(update={"end": end})
+    return replace(listed, labels=listed.labels.model_copy(update={"period": period}))
 
 
 class Shop:
@@ -59,6 +77,10 @@ class Shop:
             (0, 0), (0, 0), (0, 1), (0, 9000), (YEAR_2099, 12), (YEAR_2099, 9000)
         )
         self.clicks = self.rows(2000, 70, 100)
+        self.believed = iter(())
+        """Until when each run believes dates. By default only the placeholders are strays."""
+        self.states = []
+        """The places of the tables that are declared to be states."""
 
     def pick(self, *choices):
         return choices[self.random.integers(len(choices))]
@@ -79,33 +101,41 @@ class Shop:
         """What a table has that is loaded once a day."""
         return log.between(int(day) - self.window, int(day))
 
-    def figures(self, now, tables, *, is_refresh, believed=YEAR_2099):
+    def compared(self, now, tables, blobs, last_sample=None):
+        """A run as far as "compare_rows". Only a part of a log's rows is sampled, as in a large one."""
         undated = Feed(np.arange(self.placeholders) % 100, np.full(self.placeholders, self.placeholder))
         named = [("clicked", self.clicks.between(0, now)), ("bought", tables[0] + undated)]
         named += [("bought", table) for table in tables[1:]]
-        spec = SimpleNamespace(snapshot=SimpleNamespace(edge_rows=200_000))
-        logs = []
-        for number, (relation, table) in enumerate(named):
-            for split in range(self.splits):
-                times = table.times[split :: self.splits]
-                ends = np.tile(hashes(0, table.edges[split :: self.splits].copy()), (2, 1))
-                codes = np.zeros(len(times), np.int32)
-                logs += split_logs(spec, ends, codes, [relation], times, [(str(number), len(times))])
-        end = max(int(table.times[table.times < believed].max()) for _, table in named)
-        census = Census(nodes={}, edges={}, end=end, lenient_end=end, logs=merge_logs(logs, end))
-        return Figures(0, census, is_refresh=is_refresh)
+        graph = [
+            Table(feed.table(relation), kind="state" if place - 1 in self.states else "log")
+            for place, (relation, feed) in enumerate(named)
+            if len(feed.times)
+        ]
+        believed = next(self.believed, YEAR_2099)
+        end = max(int(feed.times[feed.times < believed].max(initial=0)) for _, feed in named)
+        with (
+            patch("graphquilt.inputs.splits.split_rows", lambda rows: rows // self.splits + 1),
+            patch.object(row_sample, "_ROWS_OF_A_RELATION", 2000),
+            patch.object(row_sample, "_last_blob", lambda _: last_sample),
+        ):
+            snapshot = take_snapshot(graph, blobs, "input", InputSettings())
+            done = Run(RunSpec(snapshot=snapshot, settings=RunSettings()), blobs)
+            for step in ("parse", "list_labels", "sample_rows", "compare_rows"):
+                work = partial(labels_that_end, end) if step == "list_labels" else None
+                done.results[step] = [done.perform(step, at, work) for at in range(done.steps[step].tasks)]
+        return done
 
     def holds(self, usual, tonight):
-        """Whether tonight's tables are held, after runs that had the `usual` ones for their time."""
+        """Whether tonight's tables are held, after a run that had the `usual` ones for its time."""
         last = TODAY + 0.99 - self.random.random() / self.runs_a_day * 0.9
-        times = last - np.arange(self.runs)[::-1] / self.runs_a_day
-        nights = [
-            self.figures(now, usual(now), is_refresh=self.refreshes and at > 0)
-            for at, now in enumerate(times)
-            if at >= self.runs - NIGHTS_REMEMBERED or (at == 0 and self.refreshes)
-        ]
-        ours = self.figures(last + 1 / self.runs_a_day, tonight, is_refresh=self.refreshes)
-        return bool([*stale_logs(ours, nights), *stale_tables(ours, nights)])
+        with tempfile.TemporaryDirectory() as folder:
+            blobs = FolderBlobs(folder)
+            sample = self.compared(last, usual(last), blobs).results["compare_rows"][0].blobs["sample"]
+            done = self.compared(last + 1 / self.runs_a_day, tonight, blobs, sample)
+            overlaps = done.output("compare_rows", 0, "findings").overlaps
+        counts = Census(nodes={}, edges={"clicked": 1, "bought": 1})
+        ours = counts.model_copy(update={"overlaps": overlaps})
+        return bool(concerns(Figures(1, ours), Figures(1, counts), CheckSettings()))
 
 
 def a_daily_table_is_backfilled(shop):
@@ -473,7 +503,6 @@ OUTDATED = [
 ]
 SOUND = [
     a_feed_with_a_table_for_each_week_goes_on,
-    a_sale_ends_beside_a_feed_that_comes_late,
     the_tables_of_some_days_are_joined_or_dropped,
     the_live_table_takes_most_of_a_short_archive,
     the_only_table_is_split_while_a_larger_one_is_added,
@@ -482,16 +511,12 @@ SOUND = [
     another_is_added_to_the_only_table,
     a_feed_with_a_table_for_each_day_goes_on,
     the_logs_go_on,
-    a_sale_ends,
-    a_sale_ends_in_a_table_that_gains_a_row_now_and_then,
     the_live_table_takes_rows_from_the_archive,
     open_orders_are_shipped_and_none_is_taken,
     a_short_live_table_goes_on_beside_its_archive,
     a_table_is_split,
     two_tables_are_joined,
     an_old_table_is_added,
-    a_nights_wrong_dates_end,
-    the_zone_of_a_table_is_corrected,
 ]
 
 
@@ -503,6 +528,28 @@ def test_an_outdated_table_is_held(scene):
 @pytest.mark.parametrize("scene", SOUND)
 def test_a_sound_night_is_not_held(scene):
     assert [seed for seed in range(VARIATIONS) if scene(Shop(seed))] == []
+
+
+@pytest.mark.parametrize(
+    ("scene", "offers"),
+    [
+        (a_sale_ends, 0),
+        (a_sale_ends_in_a_table_that_gains_a_row_now_and_then, 0),
+        (a_sale_ends_beside_a_feed_that_comes_late, 2),
+    ],
+)
+def test_a_sale_may_end_only_in_a_table_that_is_declared_a_state(scene, offers):
+    """Without its newest batch, the table is also an old copy of itself."""
+    for seed in range(VARIATIONS):
+        declared = Shop(seed)
+        declared.states = [offers]
+        assert (scene(Shop(seed)), scene(declared)) == (True, False), seed
+
+
+@pytest.mark.parametrize("scene", [a_nights_wrong_dates_end, the_zone_of_a_table_is_corrected])
+def test_a_table_whose_rows_all_get_earlier_dates_needs_a_promotion(scene):
+    """The night on which they got the later ones looks the same, but for the sign."""
+    assert [seed for seed in range(VARIATIONS) if not scene(Shop(seed))] == []
 
 
 def test_a_row_that_two_tables_share_by_chance_makes_neither_an_old_copy():
@@ -517,7 +564,6 @@ def test_a_second_table_does_not_excuse_a_backfill_of_the_first_whose_edges_recu
     assert the_only_table_is_backfilled_while_another_is_added(Shop(0), recurring=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 @pytest.mark.parametrize("had_another", [False, True])
 @pytest.mark.parametrize(("window", "age"), [(3, 10), (1000, 0.1)], ids=["no row in common", "few rows lost"])
 def test_a_backfill_that_the_sample_does_not_show_is_held_while_a_table_is_added(window, age, had_another):
@@ -530,7 +576,6 @@ def test_a_backfill_that_the_sample_does_not_show_is_held_while_a_table_is_added
     assert shop.holds(lambda now: [web.between(int(now) - window, int(now)), *others], tonight)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 def test_a_live_table_that_has_just_left_its_archive_is_held_after_a_missed_night():
     shop = Shop(0)
     shop.runs, shop.runs_a_day = 5, 1
@@ -550,11 +595,8 @@ def test_a_night_may_believe_fewer_of_a_live_tables_orders_that_are_dated_ahead(
     log.edges %= 2000
     ahead.edges %= 2000
 
-    def figures(today, believed):
-        tables = [log.between(today - 30, today - 3), log.between(today - 3, today) + ahead]
-        return shop.figures(today, tables, is_refresh=False, believed=DAY_0 + believed * DAY)
+    def tables(today):
+        return [log.between(today - 30, today - 3), log.between(today - 3, today) + ahead]
 
-    last_night, tonight = figures(TODAY, TODAY + 15), figures(TODAY + 1, TODAY + 10)
-    strays = {"first_stray": tonight.census.end + 1, "lenient_end": int(ahead.times.max())}
-    tonight = Figures(0, tonight.census.model_copy(update=strays))
-    assert [*stale_logs(tonight, [last_night]), *stale_tables(tonight, [last_night])] == []
+    shop.believed = (DAY_0 + (TODAY + days) * DAY for days in (15, 10))
+    assert not shop.holds(lambda _: tables(TODAY), tables(TODAY + 1))

@@ -12,7 +12,7 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs import parquet, text, values
 from graphquilt.inputs.files import ReadRange
 from graphquilt.inputs.schema import ENDS, as_bad_input, how_to_name
-from graphquilt.inputs.splits import Excerpt, Snapshot, Split
+from graphquilt.inputs.splits import Declared, Excerpt, Snapshot, Split
 from graphquilt.settings import IGNORED, Frozen, InputColumn
 from graphquilt.storage.blobs import Blobs
 
@@ -32,6 +32,7 @@ class Tally(Frozen):
     """What was wrong with one of the skipped rows."""
     had_edges: bool = False
     """Whether any rows were edges, be they bad or outside the window."""
+    declared: Declared = Declared()
 
     def describe(self) -> str:
         return f"{self.skipped:,} of the {self.rows:,} rows of {self.table}, such as {self.example}"
@@ -123,6 +124,7 @@ def _choose_rows(
         limit=excerpt.settings.max_bad_rows,
         example=example,
         had_edges=excerpt.file.holds == "edges",
+        declared=excerpt.declared,
     )
 
 

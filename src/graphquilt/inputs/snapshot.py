@@ -32,7 +32,7 @@ from graphquilt.inputs.files import (
     span_of,
 )
 from graphquilt.inputs.rows import CheckedRows, checked_rows, read_excerpt
-from graphquilt.inputs.splits import Excerpt, RowRange, Snapshot, Split, divide
+from graphquilt.inputs.splits import Declared, Excerpt, RowRange, Snapshot, Split, divide
 from graphquilt.inputs.table_formats import memory_file
 from graphquilt.inputs.tables import Graph, canonical, location, tables_of
 from graphquilt.settings import InputColumn, InputSettings
@@ -51,7 +51,8 @@ class _FoundTable:
     location: str
     settings: InputSettings
     files: list[SourceFile]
-    asked_version: int | None = None
+    asked_version: int | None
+    declared: Declared
 
     @property
     def versions(self) -> list[int]:
@@ -208,7 +209,8 @@ def _inspect(
             name = where
         else:
             raise UsageError(f"{where} can be read only by itself, and with the home that stores it")
-        tables.append(_FoundTable(name, where, own_settings, files, table.version))
+        declared = Declared(name=table.name or "", is_state=table.kind == "state")
+        tables.append(_FoundTable(name, where, own_settings, files, table.version, declared))
     return _with_kinds_of_ids(_apply_windows(_bind(tables)), published_strings)
 
 
@@ -396,6 +398,8 @@ def _fingerprint(files: Sequence[_BoundFile], pinned: Sequence[InputFile]) -> st
     facts: list[object] = [(file.name, file.size, file.checksum) for file in pinned]
     for table, count in Counter(file.table for file in files).items():
         facts.append([count, table.versions, table.settings.model_dump(mode="json")])
+        if declared := table.declared.model_dump(exclude_defaults=True):
+            facts.append(declared)
     facts += _renamed_columns(files)
     facts += sorted(
         {repr(each) for file in files if file.source.names for each in file.source.names.defaults}
@@ -444,6 +448,7 @@ def _excerpt(file: _BoundFile, pinned: InputFile, rows: RowRange) -> Excerpt:
     start, stop = span_of(rows.blocks)
     return Excerpt(
         table=file.table.name,
+        declared=file.table.declared,
         settings=file.table.settings,
         file=pinned.within(start, stop, metadata.tail_bytes),
         binding=file.binding,

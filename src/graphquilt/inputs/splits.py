@@ -48,6 +48,13 @@ class Snapshot(Frozen):
     """No table keeps an edge with a time before the first, or from the second on. Both count from 1970."""
 
 
+class Declared(Frozen):
+    """What a table's description tells the checks."""
+
+    name: str = ""
+    is_state: bool = False
+
+
 class Excerpt(Frozen):
     """Consecutive rows of one file, with all that is needed to read them."""
 
@@ -64,6 +71,7 @@ class Excerpt(Frozen):
     delimiter: str = ""
     header: tuple[str, ...] = ()
     """Only text has these two."""
+    declared: Declared = Declared()
     deleted: dict[int, Deleted] = Field(default_factory=dict)
     """For those of the blocks that have such rows."""
 

@@ -30,6 +30,7 @@ Bound: TypeAlias = Annotated[str | date | None, SkipValidation]
 """Text, a date or a datetime. It is left to `InputSettings`, since pydantic would drop a midnight's zone."""
 
 
+_LONGEST_NAME = 60
 _SAME_SCHEMES = {"s3a": "s3", "abfss": "abfs"}
 
 
@@ -56,6 +57,9 @@ class Table:
 
     Attributes:
         source: A file, a folder, a URL, or a pandas, Polars or Arrow table.
+        name: What the checks know the table by, however the list of tables changes.
+        kind: A "log" only gains rows, until they expire. The rows of a "state", such as offers, may go or get
+            another time, and the checks treat them as if they had none.
         src: The column of the sources' ids.
         dst: The column of the targets' ids.
         weight: The column of weights. With "", a column named `weight` is ignored.
@@ -77,6 +81,8 @@ class Table:
 
     source: Any
     _: KW_ONLY
+    name: str | None = None
+    kind: Literal["log", "state"] = "log"
     src: str | None = None
     dst: str | None = None
     weight: str | None = None
@@ -100,6 +106,12 @@ class Table:
         return self.id is not None or self.type is not None
 
     def __post_init__(self) -> None:
+        if self.kind not in ("log", "state"):
+            raise UsageError(f'expected the kind of a table to be "log" or "state", found {self.kind!r}')
+        if self.name is not None and not (isinstance(self.name, str) and 0 < len(self.name) <= _LONGEST_NAME):
+            raise UsageError(
+                f"expected a table's name of 1 to {_LONGEST_NAME} characters, found {self.name!r}"
+            )
         if self.lists_nodes and (self.src or self.dst or self.src_type or self.relation or self.dst_type):
             raise UsageError(
                 "a table lists either nodes (id, type) or edges (src, dst and the rest), not both"
@@ -148,6 +160,9 @@ def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputS
         return [(Table(graph), settings)]
     if not tables:
         raise UsageError("expected at least one table, found an empty list")
+    for name, count in Counter(table.name for table in tables).items():
+        if name and count > 1:
+            raise UsageError(f"{count} tables have the name {name!r}")
     described = [(table, _amended(settings, table)) for table in tables]
     readings = Counter(
         (canonical(where), table.version, repr(own)) for table, own in described if (where := location(table))
@@ -171,7 +186,7 @@ def _read_tables(path: Path) -> list[Table]:
 def _amended(settings: InputSettings, table: Table) -> InputSettings:
     chosen = settings.model_dump()
     for key, value in vars(table).items():
-        if value is None or key in ("source", "version"):
+        if value is None or key in ("source", "name", "kind", "version"):
             continue
         if key not in get_args(InputColumn):
             chosen[key] = value

@@ -3,7 +3,6 @@
 import hashlib
 import math
 from collections.abc import Mapping
-from itertools import pairwise
 from typing import NamedTuple, Self, TypeVar
 
 from pydantic import Field
@@ -21,9 +20,8 @@ _LARGEST_LISTING_BYTES = 64 << 10
 _SHORT_NAME_BYTES = 32
 _HASH_DIGITS = 12
 _CUT = "…"
-_DAY = 86_400
-_MOST_EDGES = 0.75
-"""A window of a week keeps about this share of its sketch from one day to the next."""
+FEWEST_NODES = 6
+"""Fewer may be erased, merged or given another id on any sound night."""
 
 
 def short_name(name: str) -> str:
@@ -89,10 +87,6 @@ class DistinctEdges(Frozen):
     """A MinHash, in hexadecimal. Two nights' bytes agree as often as an edge of either is an edge of both."""
     long_sketch: str = ""
     """Another, which shows smaller changes. Version 0.3 had only the first."""
-    dated_sketch: str = ""
-    """One as long, of only the edges that have times. It is empty if all of them do, or none."""
-    relation_sketches: dict[str, str] = Field(default_factory=dict)
-    """A short one for each of the largest relations, by its `short_name`, if there are several."""
 
     def error(self, relation: str) -> float:
         """The standard error of a relation's count. An empty sample is no surer than a sample of one."""
@@ -101,54 +95,60 @@ class DistinctEdges(Frozen):
 
 
 class Log(Frozen):
-    """The edges of one relation that have times, which are in seconds since the epoch."""
+    """The edges of one relation that have times."""
 
-    rows: int
-    start: int
     end: int
-    """Several are dated this late, so a later night does not end sooner because it has lost one or two."""
-    lenient_end: int
-    """None is dated later and believed."""
-    sketch: str
-    """Like the `long_sketch` of `DistinctEdges`."""
-    days: list[int] = Field(default_factory=list)
-    """The last few on which it has rows, since the epoch."""
-    newest_bins: list[int] = Field(default_factory=list)
-    """The few bytes of the sketch whose edges first came latest."""
+    """The time of the latest whose date is believed, in seconds since the epoch."""
     tables: "list[Log]" = Field(default_factory=list)
-    """The same for each of the relation's tables, if it has a few. They have no names, since paths change."""
-    sample: list[int] = Field(default_factory=list)
-    """Hashes of the edges and times of some rows, the oldest first. It is empty unless this is one table."""
+    """The same for each of the relation's tables, if it has a few."""
 
-    @property
-    def gaps(self) -> list[int]:
-        """From each of its `days` to the next."""
-        return [later - earlier for earlier, later in pairwise(self.days)]
 
-    def has_newest_of(self, other: "Log") -> bool:
-        """Whether it has most of the other's newest edges, whatever their dates."""
-        return 2 * self._newest_of(other) > len(other.newest_bins)
+class LostRows(Frozen):
+    """Of the newest rows that the continued run sampled in one table, those that no table has any more."""
 
-    def has_most_of(self, other: "Log") -> bool:
-        """Whether they share most of their edges, whatever their dates."""
-        pairs = zip(bytes.fromhex(self.sketch), bytes.fromhex(other.sketch), strict=True)
-        same = [ours == theirs for ours, theirs in pairs if theirs]
-        return 2 * sum(same) > len(same)
+    table: str
+    newest: int
+    gone: int
+    least_share: float
+    """The lowest rate of loss that could cost so many by chance."""
 
-    def goes_on_from(self, other: "Log") -> bool:
-        """Whether it has those and most of the rest, and its own newest edges are not the other's.
 
-        Where edges recur, any other stretch of the log has some of each by chance.
-        """
-        pairs = zip(bytes.fromhex(self.sketch), bytes.fromhex(other.sketch), strict=True)
-        same = [ours == theirs for ours, theirs in pairs if theirs]
-        is_new = bool(self.newest_bins) and not other._newest_of(self)
-        return is_new and self.has_newest_of(other) and sum(same) > _MOST_EDGES * len(same)
+class Rewritten(Frozen):
+    """Of some rows of the continued run, those that now have another id at one end."""
 
-    def _newest_of(self, other: "Log") -> int:
-        ours = bytes.fromhex(self.sketch)
-        theirs = bytes.fromhex(other.sketch)
-        return sum(ours[place] == theirs[place] for place in other.newest_bins)
+    sampled: int
+    rows: int
+    nodes: int
+    """About how many ids have been replaced in them."""
+
+
+class CommonDays(Frozen):
+    """Estimates of a relation's rows. Those from `before` are the continued run's, less the `expired`."""
+
+    expired: int
+    rows_before: int
+    rows: int
+    """Tonight's, less those that are newer than any from before."""
+    distinct_before: int
+    distinct: int
+    at_hubs_before: float
+    """As a share of the rows."""
+    expired_nodes: dict[str, float]
+    """By the `short_name` of their type, the share of the relation's nodes that had no other rows."""
+
+
+class Overlap(Frozen):
+    """What has become of the dated rows that a relation had in the continued run."""
+
+    days: int
+    """By how many its end has moved on, and at least one."""
+    lost: LostRows | None
+    """The worst loss of any table."""
+    gone_back: str | None
+    """A table that now ends before it began."""
+    rewritten: Rewritten
+    common: CommonDays | None
+    """This is None if the runs have no day in common."""
 
 
 class Survivors(Frozen):
@@ -158,8 +158,6 @@ class Survivors(Frozen):
     weight_before: int
     weight: int
     """A node weighs as much as it had edges, up to a limit. So neither passers-by nor hubs decide."""
-    joined: int = 0
-    """How many nodes have such edges only tonight, but had several others then. Their ids cannot be new."""
 
     @property
     def share(self) -> float:
@@ -215,7 +213,8 @@ class Census(Facts):
     first_stray: int = 0
     """No edge between the two is dated earlier."""
     logs: dict[str, Log] = Field(default_factory=dict)
-    """For the largest few relations that have times, by their `short_name`."""
+    overlaps: dict[str, Overlap] = Field(default_factory=dict)
+    """Both are for the largest relations that have times, by their `short_name`."""
     checksum: str = ""
     """A hash of the rows that were read. It does not depend on their order, or on the files that had them."""
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)
@@ -233,26 +232,6 @@ class Census(Facts):
                 f"skipped the dates of about {self.stray_times:,} edge(s), long after all the others"
             )
         return lines
-
-    def may_reach(self, other: "Census") -> bool:
-        """Whether the other may be an earlier night that only believed more of these very rows."""
-        if self.end is None or other.end is None or self.lenient_end is None or self.first_stray > other.end:
-            return False
-        if not self.first_stray:  # It is not known where they begin, if there are any.
-            return True
-        silent = range(self.end // _DAY + 1, self.first_stray // _DAY)
-        return all(
-            (self.logs[name].has_newest_of(log) or not log.newest_bins)
-            and (log.start, log.rows) <= (self.logs[name].start, self.logs[name].rows)
-            and not any(day in silent for day in log.days)
-            for name, log in other.logs.items()
-            if name in self.logs and log.lenient_end > self.end
-        )
-
-    def slides_from(self, before: "Census | None") -> list[str]:
-        """The `logs` whose oldest edges have gone since then, as when a window moves."""
-        logs = before.logs if before else {}
-        return [name for name, log in self.logs.items() if name in logs and log.start > logs[name].start]
 
     def fitting(self) -> Self:
         """This census if it is small enough for the catalog, and otherwise a shorter one."""
@@ -376,7 +355,3 @@ class RunFacts(Facts):
     """Likewise: the last full night before it, if it and the refreshes between them all follow on."""
     is_refresh: bool = False
     """Likewise: whether it was incremental."""
-    slid: list[str] = Field(default_factory=list)
-    """Likewise: the relations in which its census `slides_from` that of the run that it replaced."""
-    taken: float = 0
-    """Likewise: when its snapshot was."""

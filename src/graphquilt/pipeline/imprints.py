@@ -1,16 +1,16 @@
 """Finding the nodes that have exactly the neighbours which another id had last night.
 
-A node's *imprint* in a relation is the sum of the hashes of its neighbours there. Its own id has no part in
-that. However many edges come and go, an imprint hardly ever passes to another node, unless ids are replaced
-or swapped. Each shard keeps its lowest imprints, so one that is sampled on one night is on the next too.
+A node's *imprint* in a relation is the sum of the eight lowest hashes of its neighbours there. Its own id has
+no part in that, and most nights' changes leave it alone. An imprint hardly ever passes to another node,
+unless ids are replaced or swapped. Each shard keeps its lowest, so one night samples the same as the next.
 """
 
 from collections.abc import Sequence
-from typing import Final, Self
+from typing import Annotated, Final, Self
 
 import numpy as np
 
-from graphquilt.kernels.columns import I32, I64, Columns
+from graphquilt.kernels.columns import I32, I64, Columns, RaggedBy
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of, take
 from graphquilt.kernels.keys import Keys
@@ -18,29 +18,53 @@ from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.facts import Renamed
 
-_FEWEST_EDGES: Final = 2
+_NEIGHBOURS: Final = 8
+"""With fewer, the nodes of a dense community share their imprints. With more, few outlast a night."""
+_NONE: Final = 2**63 - 1
 _SAMPLED: Final = 4096
 """For each relation and type, over all the shards."""
 _FEWEST_IN_A_SHARD: Final = 4
 _SEVERAL: Final = -1
 
 
-def of_edges(degrees: Degrees, ends: I32, key_hashes: I64, relations: I32, names: Sequence[str]) -> I64:
-    """An imprint for each entry of `degrees`, which counts these edges. They are given as to `sign`."""
+class Lowest(Columns):
+    """For each entry of some `Degrees`, its neighbours' lowest hashes: one for each edge, up to eight."""
+
+    lowest_counts: I64
+    lowest: Annotated[I64, RaggedBy("lowest_counts")]
+    """Where edges repeat each other, the last few may be `_NONE`."""
+
+
+def lowest_of_edges(
+    degrees: Degrees, ends: I32, key_hashes: I64, relations: I32, names: Sequence[str]
+) -> Lowest:
+    """`degrees` counts these edges, which are given as to `sign`."""
     seeds = np.array([[derive(name, side) for name in names] for side in range(2)], np.int64)
-    sums = np.zeros(len(degrees.relations), np.int64)
     bounds = bounds_of(degrees.relation_counts)
+    places = _places(degrees)
+    lowest = np.full(places[-1], _NONE)
     for side in range(2):
         parts = hashes(0, take(seeds[side], relations) ^ key_hashes[1 - side])
-        _add(sums, bounds, degrees.relations, ends[side], relations, parts)
-    return sums
+        _keep_lowest(lowest, places, bounds, degrees.relations, ends[side], relations, parts)
+    return Lowest(np.diff(places[bounds]), lowest)
 
 
-def merge(degrees: Degrees, parts: I64, nodes: I32, relations: I32) -> I64:
-    """The same, from the imprints of parts of the nodes' edges."""
-    sums = np.zeros(len(degrees.relations), np.int64)
-    _add(sums, bounds_of(degrees.relation_counts), degrees.relations, nodes, relations, parts)
-    return sums
+def merge(degrees: Degrees, lowest: I64, nodes: I32, relations: I32, edge_counts: I64) -> I64:
+    """The imprint of each entry, from the `lowest` of some parts of it. With one neighbour it is `_NONE`."""
+    places = _places(degrees)
+    merged = np.full(places[-1], _NONE)
+    counts = np.minimum(edge_counts, _NEIGHBOURS)
+    bounds = bounds_of(degrees.relation_counts)
+    _keep_lowest(
+        merged, places, bounds, degrees.relations, nodes.repeat(counts), relations.repeat(counts), lowest
+    )
+    is_known = merged != _NONE
+    neighbours, sums = (np.diff(bounds_of(each)[places]) for each in (is_known, merged * is_known))
+    return np.where(neighbours > 1, sums, _NONE)
+
+
+def _places(degrees: Degrees) -> I64:
+    return bounds_of(np.minimum(degrees.edge_counts, _NEIGHBOURS))
 
 
 @inline
@@ -54,11 +78,18 @@ def _search(values: I32, first: int, last: int, wanted: int) -> int:
     return first
 
 
-@kernel("void(i8[::1], i8[::1], i4[::1], i4[:], i4[::1], i8[::1])")
-def _add(sums: I64, bounds: I64, listed: I32, nodes: I32, relations: I32, parts: I64) -> None:
-    wrapping = sums.view(np.uint64)
+@kernel("void(i8[::1], i8[::1], i8[::1], i4[::1], i4[:], i4[::1], i8[::1])")
+def _keep_lowest(
+    lowest: I64, places: I64, bounds: I64, listed: I32, nodes: I32, relations: I32, parts: I64
+) -> None:
+    """Each entry's stretch of `lowest` stays in ascending order, and gets no value twice."""
     for at, node in enumerate(nodes):
-        wrapping[_search(listed, bounds[node], bounds[node + 1], relations[at])] += np.uint64(parts[at])
+        entry = _search(listed, bounds[node], bounds[node + 1], relations[at])
+        part = parts[at]
+        for place in range(places[entry], places[entry + 1]):
+            if lowest[place] == part:
+                break
+            lowest[place], part = min(lowest[place], part), max(lowest[place], part)
 
 
 class Imprints(Columns):
@@ -91,9 +122,7 @@ class Sample(Imprints):
         cls, imprints: I64, degrees: Degrees, keys: Keys, types: Sequence[str], surveyed: I64, shards: int
     ) -> Self:
         """`surveyed` has the codes of the relations to sample."""
-        entries = np.flatnonzero(
-            (degrees.edge_counts >= _FEWEST_EDGES) & np.isin(degrees.relations, surveyed)
-        )
+        entries = np.flatnonzero((imprints != _NONE) & np.isin(degrees.relations, surveyed))
         nodes = np.searchsorted(bounds_of(degrees.relation_counts), entries, side="right") - 1
         seeds = np.array([derive(name) for name in types], np.int64)
         values = hashes(0, imprints[entries] ^ seeds[keys.types[nodes]])

@@ -3,7 +3,6 @@
 If a join takes its ids from the wrong column, this falls, and every other count stays as it was.
 """
 
-from collections import Counter
 from collections.abc import Sequence
 from typing import Final
 
@@ -27,7 +26,6 @@ class Survey:
         self._last_types: list[str] = []
         self._last_relations: list[str] = []
         self._sums: dict[tuple[str, str], I64] = {}
-        self._joined: Counter[tuple[str, str]] = Counter()
         self.last_imprints: list[memoryview] = []
         """The samples of those of last night's shards that this one is the first to read."""
         self._relations_of = np.zeros(len(degrees.relation_counts), np.int64)
@@ -63,30 +61,12 @@ class Survey:
             if self._last_relations[relation] in self._surveyed:
                 key = (self._last_relations[relation], self._last_types[kind])
                 self._sums[key] = self._sums.get(key, 0) + sums[:, pair]
-        self._joined.update(self._count_joined(types, degrees, tonight))
-
-    def _count_joined(self, types: I32, degrees: Degrees, tonight: I64) -> dict[tuple[str, str], int]:
-        """By relation and type, how many nodes had several edges last night, but none of that relation."""
-        nodes = _nodes_of_entries(degrees)
-        last_night = np.zeros(len(types), np.int64)
-        np.add.at(last_night, nodes, self._bits(self._last_relations)[degrees.relations])
-        had_several = np.bincount(nodes, degrees.edge_counts, len(types)) >= SEVERAL_EDGES
-        gained = tonight & ~last_night
-        rows = np.flatnonzero(had_several & (gained != 0))
-        found: dict[tuple[str, str], int] = {}
-        for place, relation in enumerate(self._surveyed):
-            by_type = np.bincount(types[rows[gained[rows] & (1 << place) != 0]])
-            found |= {
-                (relation, self._last_types[kind]): int(by_type[kind]) for kind in np.flatnonzero(by_type)
-            }
-        return found
 
     def counts(self) -> dict[str, dict[str, Survivors]]:
         """By relation and by type."""
         found: dict[str, dict[str, Survivors]] = {}
         for (relation, kind), (nodes, before, weight) in sorted(self._sums.items()):
-            joined = self._joined[relation, kind]
-            survivors = Survivors(nodes_before=nodes, weight_before=before, weight=weight, joined=joined)
+            survivors = Survivors(nodes_before=nodes, weight_before=before, weight=weight)
             found.setdefault(relation, {})[kind] = survivors
         return found
 

@@ -65,6 +65,7 @@ class Outline(Frozen):
     shard_count: int
     partition_count: int
     night: int
+    row_sample: BlobRef | None = None
     training_temperature: float = TEMPERATURE
     unseen_below: int | None = None
     unseen: BlobRef
@@ -87,6 +88,8 @@ class Manifest(Frozen):
     """How many runs there have been since the last fresh one."""
     training_temperature: float = TEMPERATURE
     """That of the last round of training, and so of the next night's first."""
+    row_sample: BlobRef | None = None
+    """By which the next night is checked. A run whose edges have no times has none, nor has 0.4."""
     cells: tuple[BlobRef, ...] = ()
     directory: BlobRef | None = None
     """These two are the search index: see `published.cells`. A run of version 0.2 has none."""

@@ -14,15 +14,20 @@ def check_fit(ledger: Ledger, run: RunRecord, census: Census) -> None:
     settings = run.spec.settings
     if settings.as_of and not run.spec.snapshot.has_times:
         raise BadInputError("as_of is set, but the graph's edges have no times")
-    unknown = _lacking(census, settings.relation_weights)
+    _check_relations("relation_weights", settings.relation_weights, ledger, census)
+    _check_relations("max_turnover", run.terms.checks.max_turnover, ledger, census)
+    Exports(ledger).check_relation(run, census.edges)
+
+
+def _check_relations(setting: str, named: Iterable[str], ledger: Ledger, census: Census) -> None:
+    unknown = _lacking(census, named)
     # If earlier nights had the relation, its feed has failed, and that is for the checks to judge.
     for night in ledger.nights().values() if unknown else ():
         unknown = _lacking(night.census, unknown) if night.census else unknown
     if unknown:
         raise BadInputError(
-            f"relation_weights names {min(unknown)!r}, which the graph lacks; it has {list(census.edges)}"
+            f"{setting} names {min(unknown)!r}, which the graph lacks; it has {list(census.edges)}"
         )
-    Exports(ledger).check_relation(run, census.edges)
 
 
 def _lacking(census: Census, relations: Iterable[str]) -> list[str]:

@@ -89,7 +89,6 @@ SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
 """The current run and a week before it, however many refreshes came between the full nights."""
 _KEYS_PER_COMMIT: Final = 500
-_SLIDES_REMEMBERED: Final = 3
 """Runs that moved a window. They may be refreshes."""
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
@@ -165,16 +164,6 @@ def _replaced_key(run: RunRecord) -> str:
 
 def _queued_id(key: str) -> str:
     return key.removeprefix(queue_key("")).removesuffix(_SAVED)
-
-
-def _last_slides(succession: list[str], nights: dict[str, RunFacts]) -> list[str]:
-    """The last few runs that moved the window of each relation that the latest night has."""
-    known = [each for each in succession if each in nights]
-    census = nights[known[-1]].census if known else None
-    kept = []
-    for relation in census.logs if census else ():
-        kept += [each for each in known if relation in nights[each].slid][-_SLIDES_REMEMBERED:]
-    return kept
 
 
 def _rollback_key(current: int) -> str:
@@ -436,23 +425,17 @@ class Ledger:
                 follows = None if record.concerns else record.builds_on
                 continued = nights.get(follows or "")
                 last_night = continued.follows_night if continued and continued.is_refresh else follows
-                census = record.facts.census
-                before = current.facts.census if current and current.facts else None
-                slid = census.slides_from(before) if census else []
                 if known := nights.get(record.id):  # After a rollback, what it continued may be forgotten.
                     last_night = known.follows_night
-                    slid = known.slid
                 update = {
                     "follows": follows,
                     "follows_night": last_night,
                     "is_refresh": record.spec.is_incremental,
-                    "slid": slid,
-                    "taken": record.snapshot_cost.ended,
                 }
                 night = nights[record.id] = record.facts.model_copy(update=update)
                 put[_night_key(record.id)] = night.model_dump_json().encode()
             full = [each for each in succession if each in nights and not nights[each].is_refresh]
-            older = full[-NIGHTS_REMEMBERED:] + _last_slides(succession, nights)
+            older = full[-NIGHTS_REMEMBERED:]
             remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:] + older))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
             listed = {*succession[-SUCCESSION_LENGTH:], *older}

@@ -220,16 +220,9 @@ def census(ledger: Ledger, run: RunRecord) -> Census | None:
 
 
 def _content_concerns(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterator[str]:
-    tonight, last_night = comparison(ledger, run, current)
-    if remembered := ledger.nights().get(current.id):
-        last_night = replace(last_night, slid=remembered.slid)
-    earlier = _earlier_nights(ledger, current)
-    if run.facts and current.facts and not run.marks() & current.marks():
-        for name, lag in checks.stale_logs(tonight, [*earlier, last_night]):
-            yield f"its newest edge of relation {name!r} is older than that of run {current.id}, by {lag}"
-        for name, lag in checks.stale_tables(tonight, [*earlier, last_night]):
-            yield f"one of its tables of relation {name!r} ends before that of run {current.id}, by {lag}"
-    yield from checks.concerns(tonight, last_night, run.terms.checks, earlier)
+    if current.concerns and run.continues != current.id and not new_start(ledger, run):
+        yield f"run {current.id} was promoted meanwhile, and its rows were not compared with that run's"
+    yield from checks.concerns(*comparison(ledger, run, current), run.terms.checks)
 
 
 def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks.Figures, checks.Figures]:
@@ -237,18 +230,14 @@ def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks
     unrelated = _why_unrelated(run, other)
     if unrelated and run.state == "running" and not run.facts and new_start(ledger, run):
         unrelated = None
-    ours = replace(_figures(ledger, run), unrelated=unrelated, shares_lineage=run.shares_lineage_with(other))
+    ours = replace(_figures(ledger, run), unrelated=unrelated)
     return ours, _figures(ledger, other)
 
 
 def _figures(ledger: Ledger, run: RunRecord) -> checks.Figures:
     rows = run.spec.snapshot.edge_rows
     figures = checks.Figures.of(run.facts) if run.facts else checks.Figures(rows, census(ledger, run))
-    return replace(figures, edge_rows=rows, is_refresh=run.spec.is_incremental, taken=run.snapshot_cost.ended)
-
-
-def _earlier_nights(ledger: Ledger, current: RunRecord) -> list[checks.Figures]:
-    return [checks.Figures.of(facts) for run_id, facts in ledger.nights().items() if run_id != current.id]
+    return replace(figures, edge_rows=rows)
 
 
 def _why_unrelated(run: RunRecord, other: RunRecord) -> str | None:

@@ -22,6 +22,7 @@ from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_l
 from graphquilt.pipeline.facts import Census, Survivors
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
+from graphquilt.pipeline.index.overlap import Findings, beyond_hubs
 from graphquilt.pipeline.index.parse import LabelCodes, Labels, SplitKeys
 from graphquilt.pipeline.index.reserve import unseen_last_night
 from graphquilt.pipeline.index.route import Replies, RoutedArcs
@@ -164,7 +165,7 @@ def _add_up(
     relations = _recode(sent.rows.relations, entry_bounds, codes.relations, codes.relation_counts)
     nodes = node_of_key.repeat(counts)
     degrees = Degrees.count(nodes[None], relations, sent.rows.edge_counts, len(keys))
-    sums = imprints.merge(degrees, sent.rows.imprints, nodes, relations)
+    sums = imprints.merge(degrees, sent.rows.lowest, nodes, relations, sent.rows.edge_counts)
     surveyed = np.array([labels.relations_with_edges.index(name) for name in _surveyed(labels)], np.int64)
     return degrees, Sample.of_shard(
         sums, degrees, keys, list(labels.types), surveyed, layout(task.spec).shards
@@ -189,8 +190,7 @@ def _count(types: I32, degrees: Degrees, labels: Labels, changes: Changes, surve
         entries = np.flatnonzero(degrees.relations == relations.index(name))
         counts = np.bincount(type_of_entry[entries]).tolist()
         connected[name] = {kind: count for kind, count in zip(labels.types, counts, strict=False) if count}
-        excess = degrees.edge_counts[entries] - labels.relations[name].count // 100
-        at_hubs[name] = int(excess.clip(min=0).sum())
+        at_hubs[name] = beyond_hubs(degrees.edge_counts[entries], labels.relations[name].count)
     by_type_code = np.bincount(types, minlength=len(labels.types)).tolist()
     return NodeCounts(
         by_type_code=by_type_code,
@@ -203,7 +203,12 @@ def _count(types: I32, degrees: Degrees, labels: Labels, changes: Changes, surve
 
 @step("index", per="run")
 def census(
-    task: Task, labels: Labels, counts: NodeCounts, tonight: Sample, last_night: Imprints
+    task: Task,
+    labels: Labels,
+    counts: NodeCounts,
+    tonight: Sample,
+    last_night: Imprints,
+    dated: Findings | None,
 ) -> Census | Replan:
     """Report the size of the graph, so that the driver knows early if tonight's looks wrong.
 
@@ -233,7 +238,8 @@ def census(
         end=None if labels.period.end == UNDATED else labels.period.end,
         lenient_end=labels.period.lenient_end if labels.period.lenient_end > labels.period.end else None,
         first_stray=labels.period.first_stray,
-        logs=labels.logs,
+        logs=dated.logs if dated else {},
+        overlaps=dated.overlaps if dated else {},
         checksum=labels.checksum,
         survivors=counts.survivors,
         renamed=tonight.compare(last_night, labels.relations_with_edges, list(labels.types)),

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
 from typing import Annotated, Any
 
 import numpy as np
@@ -21,11 +22,10 @@ from graphquilt.method.recency import UNDATED
 from graphquilt.method.signatures import Signatures, checksums, sign
 from graphquilt.method.weights import Moments, lifted, moments
 from graphquilt.pipeline import imprints
-from graphquilt.pipeline.facts import DistinctEdges, Log
+from graphquilt.pipeline.facts import DistinctEdges
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct, sample_fingerprints, sum_rows
 from graphquilt.pipeline.index.holdout import Period
-from graphquilt.pipeline.index.logs import SplitLog, merge_logs, split_logs
 from graphquilt.pipeline.index.reserve import Reserve, ReservedEdges
 from graphquilt.pipeline.index.stray_times import Marks
 from graphquilt.pipeline.layout import layout
@@ -58,7 +58,8 @@ class SplitLabels(Frozen):
     types: list[TypeUse]
     relations: dict[str, Moments]
     fingerprints: Fingerprints
-    logs: list[SplitLog]
+    stretches: list[tuple[str, int]]
+    """The table of each stretch of its edges, and how many that has."""
     sum_of_rows: int
     tables: list[Tally]
     dated_relations: list[str]
@@ -72,7 +73,9 @@ class SplitKeys(Keys):
     relation_counts: I64
     relations: Annotated[I32, RaggedBy("relation_counts")]
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
-    imprints: Annotated[I64, RaggedBy("relation_counts")]
+    lowest_counts: I64
+    lowest: Annotated[I64, RaggedBy("lowest_counts")]
+    """See `imprints.lowest_of_edges`."""
     reserved_degrees: I64
     is_sampled: Mask
     """Whether it has an edge in the random sample."""
@@ -95,7 +98,8 @@ class SplitEdges(Columns):
     """See `method.weights`."""
     times: I64
     keys: I64
-    """A hash of each of the `SplitKeys`. This and `times` are empty if the graph has no times."""
+    types: I32
+    """A hash of each of the `SplitKeys`, and its type. These and `times` are empty if the graph has none."""
 
 
 class Parsed(Outputs):
@@ -169,7 +173,7 @@ def parse(task: Task) -> Parsed:
     sent = SplitKeys(
         **vars(keys.without_hashes()),
         **vars(degrees),
-        imprints=imprints.of_edges(degrees, pairs, hashes, relations, relation_names),
+        **vars(imprints.lowest_of_edges(degrees, pairs, hashes, relations, relation_names)),
         reserved_degrees=np.bincount(pairs[:, reserved.edge_rows].ravel(), minlength=len(keys)),
         is_sampled=np.bincount(pairs[:, sampled].ravel(), minlength=len(keys)) > 0,
         has_new_test_edge=np.bincount(pairs[0, newer], minlength=len(keys)) > 0,
@@ -198,7 +202,7 @@ def parse(task: Task) -> Parsed:
             types=types,
             relations=dict(zip(relation_names, sums, strict=True)),
             fingerprints=sample_fingerprints(task.spec, hashes, relations, relation_names),
-            logs=split_logs(task.spec, hashes, relations, relation_names, times, _tables(split, useful)),
+            stretches=list(_stretches(split, useful)),
             sum_of_rows=sum_of_rows,
             tables=by_table(rows.tally for rows in split),
             dated_relations=_relation_names(each for each in edges if "time" in each),
@@ -214,6 +218,7 @@ def parse(task: Task) -> Parsed:
             lifts=lifts,
             times=times,
             keys=key_hashes,
+            types=keys.types[: len(key_hashes)],
         ),
         reserved=reserved,
     )
@@ -228,20 +233,12 @@ def _concatenated(parts: list[Any], dtype: type) -> NDArray[Any]:
     return np.concatenate(parts or [[]], dtype=dtype, casting="unsafe")
 
 
-def _tables(split: Sequence[CheckedRows], useful: Mask) -> list[tuple[str, int]]:
-    """Each table of the split, and where its edges stop among the `useful` ones."""
-    stops: list[tuple[str, int]] = []
-    row = 0
-    kept = 0
-    for rows in split:
-        if "relation" in rows.columns:
-            count = len(rows.columns["relation"])
-            kept += int(np.count_nonzero(useful[row : row + count]))
-            row += count
-            if stops and stops[-1][0] == rows.tally.table:
-                stops.pop()
-            stops.append((rows.tally.table, kept))
-    return stops
+def _stretches(split: Sequence[CheckedRows], useful: Mask) -> Iterator[tuple[str, int]]:
+    first = 0
+    for table, parts in groupby((rows.tally for rows in split), key=lambda tally: tally.table):
+        stop = first + sum(tally.edges for tally in parts)
+        yield table, int(np.count_nonzero(useful[first:stop]))
+        first = stop
 
 
 def _first_times(pairs: I32, times: I64, reserved: ReservedEdges, keys: int) -> I64:
@@ -267,7 +264,6 @@ class Labels(Frozen):
     """Those that have edges with times."""
     reserve: Reserve
     period: Period
-    logs: dict[str, Log]
 
     @property
     def relations_with_edges(self) -> list[str]:
@@ -302,9 +298,6 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
         for name, sums in split.relations.items():
             edges[name] += sums
     _check_count("relations", len(edges), MOST_RELATIONS)
-    all_dated = sum(sum(split.marks.rows) for split in splits) == sum(sums.count for sums in edges.values())
-    logs = [log for split in splits for log in split.logs]
-    dated = [] if all_dated else [fingerprint for log in logs for fingerprint, _ in log.sample]
     reserve = Reserve.of(task)
     period = Period.of(
         task,
@@ -315,13 +308,12 @@ def list_labels(task: Task, splits: Sequence[SplitLabels]) -> Listed:
     labels = Labels(
         types={use.name: use.textual for use in types},
         relations=dict(sorted(edges.items())),
-        distinct=count_distinct(task.spec, [split.fingerprints for split in splits], dated),
+        distinct=count_distinct(task.spec, [split.fingerprints for split in splits]),
         checksum=f"{sum(split.sum_of_rows for split in splits) % 2**64:016x}",
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
         reserve=reserve,
         period=period,
-        logs=merge_logs(logs, believed_until=period.end),
     )
     type_counts, type_codes = codes_in(labels.types, [[use.name for use in split.types] for split in splits])
     relation_counts, relation_codes = codes_in(

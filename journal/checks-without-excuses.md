@@ -1,0 +1,3 @@
+# Checks without excuses
+
+The figures follow with the measurements.

@@ -1,0 +1,232 @@
+"""What has become of the rows that the last run sampled. `runs.checks` sets the limits to these figures.
+
+Rows *expire* when a window moves past them. Those are the oldest of a table, and they span no more days than
+have passed. Any other row that is gone has been lost.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Final, Self
+
+import numpy as np
+
+from graphquilt.dataflow import Kept, Outputs, Task, step
+from graphquilt.kernels.columns import I64, Mask
+from graphquilt.kernels.grouping import bounds_of
+from graphquilt.method.recency import DAY, UNDATED
+from graphquilt.pipeline.facts import FEWEST_NODES, CommonDays, Log, LostRows, Overlap, Rewritten, short_name
+from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.index.row_sample import FEWEST_NEWEST, Events, LastSeen, Rows, RowSample, Scope
+from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef
+
+_GONE_FOR_EACH_KEPT: Final = 2
+"""A window that has passed may leave some rows behind, such as those that came late."""
+_STANDARD_ERRORS: Final = 3
+_MOST_TYPES: Final = 8
+_MOST_TABLES: Final = 16
+
+
+class Findings(Frozen):
+    """Both are as in the `Census`."""
+
+    logs: dict[str, Log]
+    overlaps: dict[str, Overlap]
+
+
+class Compared(Outputs):
+    sample: Kept[BlobRef]
+    findings: Findings
+
+
+@step("index", per="run")
+def compare_rows(task: Task, rows: Rows, events: Events, nodes: LastSeen, labels: Labels) -> Compared:
+    """Look for the last run's sample among tonight's rows, and keep tonight's for the next run."""
+    scope = Scope.of(labels)
+    rows = rows.merged()
+    is_extreme = rows.extremes([scope.newest] * len(scope.tables))
+    is_kept = is_extreme | (rows.hashes <= scope.limits[rows.relations])
+    sample = RowSample(scope, rows.hashes[is_extreme], rows.where(is_kept), events.merged(), nodes.merged())
+    last = RowSample.of_last_run(task)
+    logs = {}
+    overlaps = {}
+    for name in scope.relations:
+        ours = _Relation.of(sample, name)
+        if ours.tables:
+            logs[short_name(name)] = ours.log()
+        if last and name in last.scope.relations and (theirs := _Relation.of(last, name)).tables:
+            overlaps[short_name(name)] = _overlap(ours, theirs, rows.hashes)
+    return Compared(sample.write(task), Findings(logs=logs, overlaps=overlaps))
+
+
+@dataclass(frozen=True)
+class _Relation:
+    """One relation's part of a sample."""
+
+    sample: RowSample
+    limit: int
+    rows: Rows
+    """In order of time."""
+    events: Events
+    nodes: LastSeen
+    tables: dict[int, I64]
+    """The places of each table's dated rows."""
+
+    @classmethod
+    def of(cls, sample: RowSample, name: str) -> Self:
+        code = list(sample.scope.relations).index(name)
+        rows = sample.rows.where(sample.rows.relations == code)
+        rows = rows.take(np.argsort(rows.times, kind="stable"))
+        return cls(
+            sample=sample,
+            limit=sample.scope.relations[name],
+            rows=rows,
+            events=sample.events.where(sample.events.relations == code),
+            nodes=sample.nodes.where(sample.nodes.relations == code),
+            tables={int(rows.tables[places[0]]): places for places in rows.by_table()},
+        )
+
+    @property
+    def end(self) -> int:
+        return int(self.rows.times.max(initial=0))
+
+    def times(self, table: int) -> I64:
+        return self.rows.times[self.tables[table]]
+
+    def log(self) -> Log:
+        tables = [Log(end=self.times(table)[-1]) for table in self.tables]
+        return Log(end=self.end, tables=tables if 1 < len(tables) <= _MOST_TABLES else [])
+
+    def middles(self) -> Iterator[int]:
+        """For each table, a time before which it has half of its rows at most."""
+        for places in self.tables.values():
+            sampled = places[self.rows.hashes[places] <= self.limit]
+            yield int(self.rows.times[sampled[len(sampled) // 2] if len(sampled) else places[0]])
+
+
+def _overlap(ours: _Relation, theirs: _Relation, found: I64) -> Overlap:
+    """`found` has the hash of each of their rows that is still there, if it was sought or is sampled."""
+    is_sampled = theirs.rows.hashes <= min(ours.limit, theirs.limit)
+    is_known = is_sampled | np.isin(theirs.rows.hashes, theirs.sample.sought)
+    is_gone = ~np.isin(theirs.rows.hashes, found)
+    latest_middle = max(ours.middles(), default=0)
+    is_passed = np.zeros(len(is_gone), np.bool_)
+    losses: list[LostRows] = []
+    gone_back = []
+    for table, places in theirs.tables.items():
+        successor = _successor(table, theirs.sample.scope, ours.sample.scope)
+        if successor in ours.sample.scope.states:
+            continue
+        if successor in ours.tables and ours.times(successor)[-1] < theirs.times(table)[0]:
+            gone_back.append(ours.sample.scope.title(successor))
+        known = places[is_known[places]]
+        passed = _passed(theirs.rows.times[known], is_gone[known], before=latest_middle)
+        is_passed[known[:passed]] = True
+        newer_half = known[(passed + len(known)) // 2 :][::-1]
+        losses += _losses(theirs.sample.scope.title(table), theirs.rows.take(newer_half), is_gone[newer_half])
+
+    days = max(round((ours.end - theirs.end) / DAY), 1)
+    since, until = _busiest_stretch(theirs.rows.where(is_passed & is_sampled), days * DAY)
+    is_expired = is_passed & (theirs.rows.times >= since) & (theirs.rows.times < until)
+    staying = theirs.rows.where(is_sampled & ~is_expired)
+    has_common_days = bool((staying.times != UNDATED).any()) and bool(ours.tables)
+    return Overlap(
+        days=days,
+        lost=max(losses, key=lambda loss: loss.least_share, default=None),
+        gone_back=gone_back[0] if gone_back else None,
+        rewritten=_rewritten(ours.events, theirs.events),
+        common=_common_days(ours, theirs, staying, range(since, until)) if has_common_days else None,
+    )
+
+
+def _successor(table: int, theirs: Scope, ours: Scope) -> int | None:
+    """Paths change, so a table is known by its name, or else by its place among as many as before."""
+    name = theirs.tables[table]
+    if name and name in ours.tables:
+        return ours.tables.index(name)
+    return table if len(ours.tables) == len(theirs.tables) else None
+
+
+def _passed(times: I64, is_gone: Mask, before: int) -> int:
+    """How many of a table's oldest rows a window has passed. It must have gone on to later ones."""
+    ends = np.flatnonzero(np.diff(times, append=-1)) + 1
+    scores = np.where(is_gone, 1, -_GONE_FOR_EACH_KEPT).cumsum()[ends - 1]
+    if not len(scores) or scores.max() <= 0:
+        return 0
+    passed = int(ends[scores.argmax()])
+    return passed if times[passed - 1] < before else 0
+
+
+def _losses(table: str, newest_first: Rows, is_gone: Mask) -> Iterator[LostRows]:
+    """For the newest 8, 16, 32... rows, if several of them are gone.
+
+    One erased person may have had most of them. So the loss is also reckoned in nodes, at each end that has
+    several, and the least of the three shares counts.
+    """
+    columns = [newest_first.hashes]
+    columns += [end for end in (newest_first.sources, newest_first.targets) if _count(end) >= FEWEST_NODES]
+    count = FEWEST_NEWEST
+    while is_gone.any():
+        gone = is_gone[:count]
+        lost = np.array([_count(column[:count][gone]) for column in columns])
+        if lost.min() >= FEWEST_NODES:
+            least = (np.sqrt(lost + _STANDARD_ERRORS**2 / 4) - _STANDARD_ERRORS / 2) ** 2
+            shares = least / [_count(column[:count]) for column in columns]
+            yield LostRows(table=table, newest=len(gone), gone=gone.sum(), least_share=shares.min())
+        if count >= len(is_gone):
+            break
+        count *= 2
+
+
+def _count(values: I64) -> int:
+    return len(np.unique(values))
+
+
+def _busiest_stretch(rows: Rows, seconds: int) -> tuple[int, int]:
+    """The bounds of the stretch of that length which has most of the rows."""
+    if not len(rows.times):
+        return 0, 0
+    running = bounds_of(rows.counts)
+    since = int(
+        rows.times[(running[np.searchsorted(rows.times, rows.times + seconds)] - running[:-1]).argmax()]
+    )
+    return since, since + seconds
+
+
+def _rewritten(ours: Events, theirs: Events) -> Rewritten:
+    """An event that has gained or lost rows proves nothing: one may be cancelled, and another come late."""
+    _, now, then = np.intersect1d(ours.hashes, theirs.hashes, assume_unique=True, return_indices=True)
+    changes = (ours.others[now] - theirs.others[then])[ours.counts[now] == theirs.counts[then]]
+    changes = changes[changes != 0]
+    # A row is in an event at each of its ends, and one id that replaces another always changes a sum alike.
+    return Rewritten(sampled=theirs.counts[then].sum() // 2, rows=len(changes), nodes=_count(changes))
+
+
+def _common_days(ours: _Relation, theirs: _Relation, staying: Rows, expired: range) -> CommonDays:
+    limit = min(ours.limit, theirs.limit)
+    scale = 2**63 / limit
+    tonight = ours.rows.where(ours.rows.hashes <= limit)
+    _, nodes = np.unique(np.concatenate([staying.sources, staying.targets]), return_inverse=True)
+    degrees = np.bincount(nodes, np.tile(staying.counts, 2))
+    has_expired = (theirs.nodes.times >= expired.start) & (theirs.nodes.times < expired.stop)
+    by_type = np.bincount(theirs.nodes.types)
+    expired_by_type = np.bincount(theirs.nodes.types[has_expired])
+    commonest = np.argsort(-expired_by_type, kind="stable")[:_MOST_TYPES]
+    return CommonDays(
+        expired=round(scale * (theirs.rows.counts[theirs.rows.hashes <= limit].sum() - staying.counts.sum())),
+        rows_before=round(scale * staying.counts.sum()),
+        rows=round(scale * tonight.counts[tonight.times <= theirs.end].sum()),
+        distinct_before=round(scale * len(staying.counts)),
+        distinct=round(scale * len(tonight.counts)),
+        at_hubs_before=beyond_hubs(degrees.astype(np.int64), staying.counts.sum()) / staying.counts.sum(),
+        expired_nodes={
+            short_name(theirs.sample.scope.types[kind]): expired_by_type[kind] / by_type[kind]
+            for kind in commonest
+            if expired_by_type[kind]
+        },
+    )
+
+
+def beyond_hubs(degrees: I64, edges: int) -> int:
+    """The sum of the edges that each node has beyond 1% of all."""
+    return int((degrees - edges // 100).clip(min=0).sum())

@@ -1,0 +1,38 @@
+"""Real runs in this process, each of which is checked against the last that passed or was promoted."""
+
+from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.inputs.snapshot import take_snapshot
+from graphquilt.runs.checks import concerns
+from graphquilt.settings import CheckSettings, InputSettings, RunSettings
+from graphquilt.storage.folder import FolderBlobs
+from support.inprocess import run
+from support.nights import figures
+
+
+class Chain:
+    def __init__(self, folder, **limits):
+        self.blobs = FolderBlobs(folder / "blobs")
+        self.limits = CheckSettings(**limits)
+        self.current = self.latest = None
+
+    def night(self, *tables, continuation="full", lost=(), **settings):
+        """Run the tables, which are given as to `embed`. Returns why the run is held, or an empty string."""
+        spec = RunSpec(
+            snapshot=take_snapshot(tables, self.blobs, "input", InputSettings()),
+            settings=RunSettings(**settings),
+            previous=self.current and self.current.manifest,
+            continuation=continuation,
+            lost=lost,
+        )
+        self.latest = run(spec, self.blobs)
+        found = concerns(figures(self.latest), figures(self.current), self.limits) if self.current else []
+        if not found:
+            self.promote()
+        return "; ".join(found)
+
+    def promote(self):
+        self.current = self.latest
+
+    def held(self, *nights):
+        """For each night, which is a list of tables, whether it is held."""
+        return [bool(self.night(*tables)) for tables in nights]
