@@ -13,7 +13,10 @@ from graphquilt.inputs.files import bucket_errors
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.stored import Part, StoredGraphs, _confirmation
 from graphquilt.settings import InputSettings
+from graphquilt.storage.catalog import value_of
+from graphquilt.storage.folder import FolderBlobs
 from graphquilt.storage.object_stores import locate
+from graphquilt.storage.ownership import IDENTITY_KEY
 from graphquilt.tools.synth import Recipe, store_part, write_graph
 from graphquilt.tools.synth import edges as synth_edges
 from tests.inputs.reading import all_rows, edges, rows_by_split, write
@@ -26,6 +29,12 @@ pytestmark = pytest.mark.usefixtures("small_splits")
 def catalog(tmp_path):
     with closing(Home(tmp_path / "catalog").catalog()) as catalog:
         yield catalog
+
+
+@pytest.fixture
+def blobs(tmp_path, catalog):
+    """Only its own catalog may have a folder swept."""
+    return FolderBlobs(tmp_path / "blobs", lambda: value_of(catalog, IDENTITY_KEY).decode())
 
 
 @pytest.fixture
