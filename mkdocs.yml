@@ -16,7 +16,7 @@ nav:
       - Fraud: fraud.md
   - Use: [input.md, reading.md, export.md, using-an-export.md, scoring.md]
   - Operate: [deploying.md, dated-lake.md, bucket.md, backups.md, runs.md, production.md, runbook.md, security.md]
-  - Understand: [how-it-works.md, quality.md, Promises: promises.md, limits.md]
+  - Understand: [how-it-works.md, catalog.md, quality.md, Promises: promises.md, limits.md]
   - Reference: [api.md, settings.md, glossary.md]
 
 # These are for contributors, who read them beside the source.

@@ -60,6 +60,7 @@ tests:
       - {series: 'up{job="graphquilt", instance="m2"}', values: 1x20 0x20}
       - {series: 'graphquilt_ready{job="graphquilt", role="catalog"}', values: 1x20 0x20}
       - {series: 'etcd_network_active_peers{job="graphquilt", role="catalog", Remote="a"}', values: 1x40}
+      - {series: 'etcd_network_active_peers{job="graphquilt", role="catalog", Remote="c"}', values: 1x40}
       - {series: 'etcd_network_active_peers{job="graphquilt", role="catalog", Remote="b"}', values: 1x20 0x20}
       - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="graphquilt", role="catalog"}', values: 70x20 90x20}
       - {series: 'etcd_server_quota_backend_bytes{job="graphquilt", role="catalog"}', values: 100x40}

@@ -80,7 +80,7 @@ groups:
         annotations:
           summary: The catalog on {{ $labels.instance }} is not ready, so one more fault may stop the cluster.
       - alert: GraphquiltCatalogMemberIsCutOff
-        expr: sum by (job, instance) (etcd_network_active_peers{role="catalog"}) < 2 # 4, with five members.
+        expr: sum by (job, instance) (etcd_network_active_peers{role="catalog"}) < 3 # The members, less one.
         for: 10m
         labels: {severity: critical}
         annotations:

@@ -1,97 +1,53 @@
 """The catalog's members, when a copy rots, a disk goes back in time, or a voter is missing."""
 
-import shutil
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
+from unittest.mock import Mock
 
-import psutil
 import pytest
 
-from graphquilt.cluster import local, reports, restore
+from graphquilt.cluster import reports, restore
 from graphquilt.cluster.health import cluster_status
+from graphquilt.cluster.marks import highest_head
 from graphquilt.cluster.membership import checkup
 from graphquilt.cluster.membership.etcd import Admin
-from graphquilt.errors import UnavailableError
-from graphquilt.home import Home, Port
-from graphquilt.home.setup import create_cluster
+from graphquilt.errors import OutcomeUnknownError, UnavailableError
+from graphquilt.home import Port
 from graphquilt.runs.patience import patiently
 from graphquilt.storage import etcd
-from graphquilt.storage.durable import read_checked
+from graphquilt.storage.head import HEAD_KEY, Head
 from support.services import flip_in_place
-from tests.cluster.test_membership import (
+from tests.cluster.members import (
     MEMBERS,
     A,
     B,
     C,
+    D,
+    answer,
     assert_whole,
+    await_listeners,
     await_reason,
     connect,
     crash_during_rejoin,
     disk_of,
+    etcd_of,
+    four,
     identities,
+    identity_of,
     keys,
+    leader_of,
+    members,
+    roll_back,
+    slot_of,
+    take_snapshot,
+    three,
     write,
 )
 from tests.local_cluster import LocalCluster, eventually
 
-
-@pytest.fixture
-def members(idle_cluster: LocalCluster) -> LocalCluster:
-    """With the stores, which are their witnesses."""
-    idle_cluster.start(*MEMBERS, *idle_cluster.names("store"))
-    idle_cluster.wait_until_ready(*MEMBERS)
-    await_listeners(idle_cluster, *MEMBERS, *idle_cluster.names("store"))
-    return idle_cluster
-
-
-@pytest.fixture
-def three(tmp_path: Path):
-    """Three machines that have no witnesses but each other."""
-    nodes = local._describe(workers=0, stores=0)
-    for node in nodes:
-        node["roles"] += ["store"] if node["name"] in MEMBERS else ["worker"]
-    create_cluster(Home(tmp_path / "three"), nodes)
-    cluster = LocalCluster(tmp_path / "three", workers=2, stores=3)
-    try:
-        cluster.start(*MEMBERS)
-        cluster.wait_until_ready(*MEMBERS)
-        await_listeners(cluster, *MEMBERS)
-        yield cluster
-    finally:
-        cluster.down()
-        shutil.rmtree(cluster.home.path / "nodes")
-
-
-def await_listeners(cluster: LocalCluster, *names: str) -> None:
-    """Until each member among these has recorded that the others, and only they, listen."""
-    disks = {name: disk_of(cluster, name) for name in names if name in MEMBERS}
-    eventually(
-        lambda: all(disk.listeners(disk.slot()) == set(names) - {name} for name, disk in disks.items())
-    )
-
-
-def slot_of(cluster: LocalCluster, name: str) -> Path:
-    disk = disk_of(cluster, name)
-    return disk.folder / disk.slot()
-
-
-def roll_back(slot: Path, snapshot: Path) -> None:
-    """As on a block device, the seal keeps its change time."""
-    shutil.rmtree(slot)
-    shutil.copytree(snapshot, slot)
-
-
-def admin(cluster: LocalCluster, name: str, http) -> Admin:
-    return Admin(http, cluster.description.node(name))
-
-
-def leader_of(cluster: LocalCluster) -> str:
-    with reports.client(cluster.home, 60) as http:
-        while True:
-            for name in MEMBERS:
-                if admin(cluster, name, http).status().is_leader:
-                    return name
+__all__ = ["four", "members", "three"]
 
 
 def rot(cluster: LocalCluster, name: str, key: str) -> None:
@@ -111,17 +67,21 @@ def test_a_member_whose_copy_has_rotted_replaces_it(members: LocalCluster) -> No
     assert_whole(members, {"kept"})
 
 
-def test_the_leaders_rot_does_not_spread_to_a_member_that_rejoins(members: LocalCluster) -> None:
+@pytest.mark.parametrize(("layout", "disk"), [("members", "intact"), ("four", "intact"), ("four", "empty")])
+def test_the_leaders_rot_does_not_spread_to_a_member_that_rejoins(request, layout: str, disk: str) -> None:
     """A long log is dropped, so that a new member is sent the leader's database."""
-    write(members, "kept", through=A)
-    leader = leader_of(members)
+    cluster = request.getfixturevalue(layout)
+    write(cluster, "kept", through=A)
+    leader = leader_of(cluster)
     follower = next(name for name in MEMBERS if name != leader)
-    shorten_the_log(members, leader)
-    members.kill(follower)
-    rot(members, leader, "kept")
-    members.start(follower)
-    members.wait_until_ready(follower)
-    assert keys(members, follower) == {"kept"}
+    shorten_the_log(cluster, leader)
+    cluster.kill(follower)
+    if disk == "empty":
+        cluster.wipe(follower)
+    rot(cluster, leader, "kept")
+    cluster.start(follower)
+    cluster.wait_until_ready(follower)
+    assert keys(cluster, follower) == {"kept"}
 
 
 def shorten_the_log(cluster: LocalCluster, name: str) -> None:
@@ -145,7 +105,7 @@ def test_a_new_catalog_commits_nothing_until_every_member_votes(
     idle_cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     cluster = idle_cluster
-    cluster.start(A, B, *cluster.names("store"))
+    cluster.start(A, B, D, *cluster.names("store"))
     crash_during_rejoin(cluster, C, "member-added", tmp_path)
     await_reason(cluster, A, f"{C} to join the new catalog")
     monkeypatch.setattr(etcd, "_FORMING_SECONDS", 0)
@@ -160,10 +120,8 @@ def test_a_new_catalog_commits_nothing_until_every_member_votes(
 
 def test_a_current_disk_that_lost_its_seal_votes_before_an_old_copy(members: LocalCluster) -> None:
     members.back_up(A)
-    taken_at = disk_of(members, A).count(slot_of(members, A).name).heartbeats
     members.kill(B)
     write(members, "known to A and C alone", through=C)
-    eventually(lambda: members.report(C).witnessed(A, disk_of(members, A).epoch()) > taken_at + 1)
     members.kill(A, C)
     members.restore(A)
     (disk_of(members, C).folder / "witness").chmod(0o400)
@@ -174,28 +132,45 @@ def test_a_current_disk_that_lost_its_seal_votes_before_an_old_copy(members: Loc
     assert_whole(members, {"known to A and C alone"})
 
 
-def test_a_snapshot_of_a_stopped_machine_does_not_vote_and_no_last_copy_is_deleted(
-    three: LocalCluster, tmp_path: Path
-) -> None:
+def go_on_without_c_and_roll_a_back(three: LocalCluster) -> None:
+    """To a snapshot from when all were stopped."""
     three.kill(*MEMBERS)
-    shutil.copytree(slot_of(three, A), tmp_path / "snapshot")
-    three.start(A, B)
-    await_reason(three, A, "may be an old copy")
-    await_reason(three, B, "may be an old copy")
-    restore.restore(three.home, accept_loss=True)
+    take_snapshot(three, A)
+    three.start(*MEMBERS)
+    three.wait_until_ready(*MEMBERS)
+    three.kill(C)
     write(three, "known to A and B alone", through=B)
+    await_listeners(three, A, B)
     three.kill(A, B)
-    roll_back(slot_of(three, A), tmp_path / "snapshot")
+    roll_back(three, A)
     three.start(A, C)
     for name in (A, C):
-        await_reason(three, name, f"{B}, since its own disk may be an old copy")
+        await_reason(three, name, B)
 
+
+def test_a_snapshot_of_a_stopped_machine_does_not_vote_and_no_last_copy_is_deleted(
+    three: LocalCluster,
+) -> None:
+    go_on_without_c_and_roll_a_back(three)
+    assert not etcd_of(three, A) + etcd_of(three, C)
     restore.restore(three.home, accept_loss=True)
     three.start(B)
     eventually(lambda: any(f"without {B}'s disk" in each for each in cluster_status(three.home).warnings))
     three.restart(B)
     kept = [path for folder in three.report(B).catalog_set_aside for path in Path(folder).rglob("*.wal")]
     assert any(b"known to A and B alone" in path.read_bytes() for path in kept)
+
+
+def test_two_machines_of_three_wait_after_a_power_cut_and_say_what_for(three: LocalCluster) -> None:
+    """They cannot tell this from the scene in which one of them is a snapshot. See docs/limits.md."""
+    write(three, "kept", through=A)
+    await_listeners(three, *MEMBERS)
+    three.kill(*MEMBERS)
+    three.start(A, C)
+    for name in (A, C):
+        await_reason(three, name, f"may be an old copy; `graphquilt cluster restore` goes on without {B}")
+    restore.restore(three.home, accept_loss=True)
+    assert answer(three) == {"kept"}
 
 
 @pytest.mark.parametrize("ending", ["it returns", "the operator resumes"])
@@ -207,10 +182,9 @@ def test_a_member_whose_only_listener_is_lost_confirms_nothing_with_one_that_ret
     await_listeners(three, A, B)
     three.kill(B)
     three.resume(C)
-    write(three, "a quorum", through=A)
     with closing(three.home.catalog()) as catalog, pytest.raises(UnavailableError):
         catalog.commit(expect={}, put={"runs/one": b"{}"})
-    await_reason(three, A, f"{B}, since")
+    await_reason(three, A, B)
 
     if ending == "it returns":
         three.start(B)
@@ -223,43 +197,28 @@ def test_a_member_whose_only_listener_is_lost_confirms_nothing_with_one_that_ret
 
 
 def test_a_snapshot_of_a_stopped_machine_loses_nothing_when_the_late_member_boots(
-    three: LocalCluster, tmp_path: Path
+    three: LocalCluster,
 ) -> None:
     """Nobody steps in after the disk has gone back."""
-    three.kill(*MEMBERS)
-    shutil.copytree(slot_of(three, A), tmp_path / "snapshot")
-    three.start(A, B)
-    eventually(lambda: three.report(A) and three.report(B))
-    restore.restore(three.home, accept_loss=True)
-    with closing(three.home.catalog()) as catalog:
-        assert patiently(lambda: catalog.commit(expect={}, put={"runs/two": b"{}"}), 120)
-    await_listeners(three, A, B)
-    three.kill(A, B)
-    roll_back(slot_of(three, A), tmp_path / "snapshot")
-    three.start(A, C)
-    eventually(lambda: three.report(A) and three.report(C))
+    go_on_without_c_and_roll_a_back(three)
     with pytest.raises(UnavailableError):
         keys(three, A, patience=25)
-
     three.start(B)
-    three.wait_until_ready(*MEMBERS)
-    for name in MEMBERS:
-        with connect(three, name) as catalog:
-            assert catalog.get("runs/two")
+    assert_whole(three, {"known to A and B alone"})
 
 
 def test_a_snapshot_from_the_moment_of_anothers_death_does_not_vote_with_that_one(
-    three: LocalCluster, tmp_path: Path
+    three: LocalCluster,
 ) -> None:
     """Their disks are in step, just as after a power cut. That is why no pair may go on after one."""
     three.pause(A)
     three.kill(B)
-    shutil.copytree(slot_of(three, A), tmp_path / "snapshot")
+    take_snapshot(three, A)
     three.resume(A)
     with closing(three.home.catalog()) as catalog:
         assert patiently(lambda: catalog.commit(expect={}, put={"runs/two": b"{}"}), 120)
     three.kill(A, C)
-    roll_back(slot_of(three, A), tmp_path / "snapshot")
+    roll_back(three, A)
     three.start(A, B)
     for name in (A, B):
         await_reason(three, name, f"{C}, since its own disk may be an old copy")
@@ -271,54 +230,83 @@ def test_a_snapshot_from_the_moment_of_anothers_death_does_not_vote_with_that_on
 
 
 def test_a_snapshot_from_just_before_a_commit_is_known_to_be_old(members: LocalCluster) -> None:
-    """Each of many commits leaves a later count with the witnesses, which no timer could do."""
+    """Each of many commits leaves a later mark with the witnesses, which no timer could do."""
     members.kill(C)
     write(members, "a quorum", through=A)
-    disk = disk_of(members, A)
     with closing(members.home.catalog()) as catalog:
         for _ in range(10):
-            snapshot = disk.count(disk.slot()).heartbeats
+            snapshot = disk_of(members, A).own_mark().mark
             assert catalog.commit(expect={}, put={"runs/one": b"{}"})
             answers = reports.ask(members.home, members.description.having("store")).values()
-            assert sum(report.witnessed(A, disk.epoch()) > snapshot for report in answers) >= 2
+            marks = [mark for report in answers for mark in report.marks if mark.member == A]
+            assert sum(not snapshot.follows(mark) for mark in marks) >= 2
+            assert highest_head(marks) == Head.parse(catalog.get(HEAD_KEY).value)
 
 
-def test_nothing_lasting_is_committed_that_too_few_witnesses_would_know_of(members: LocalCluster) -> None:
+def test_nothing_is_committed_that_too_few_witnesses_would_know_of(members: LocalCluster) -> None:
     members.kill(C, *members.names("store"))
-    write(members, "a quorum", through=A)
     with closing(members.home.catalog()) as catalog:
         with pytest.raises(UnavailableError):
             catalog.commit(expect={}, put={"runs/one": b"{}"})
-        assert catalog.get("runs/one") is None
+        await_reason(members, A, "its witnesses to hear")
+        members.start(*members.names("store"))
+        assert patiently(lambda: catalog.get("runs/one"), 120) is None
 
 
-def test_a_client_that_reaches_only_the_catalogs_port_has_its_commits_witnessed_too(
-    members: LocalCluster,
+def test_writers_that_race_through_every_gateway_each_commit_once(four: LocalCluster) -> None:
+    def count(name: str) -> list[int]:
+        won = []
+        with connect(four, name) as catalog:
+            while len(won) < 15:
+                entry = catalog.get("test/count")
+                value = int(entry.value) + 1
+                put = {"test/count": b"%d" % value, f"won/{value}": name.encode()}
+                try:
+                    catalog.commit(expect={}, put={f"test/{name}": b""})
+                    if catalog.commit(expect={"test/count": entry.revision}, put=put):
+                        won.append(value)
+                except OutcomeUnknownError:
+                    if (winner := catalog.get(f"won/{value}")) and winner.value == name.encode():
+                        won.append(value)
+        return won
+
+    with closing(four.home.catalog()) as catalog, ThreadPoolExecutor(4) as pool:
+        catalog.commit(expect={}, put={"test/count": b"0"})
+        won = [value for each in pool.map(count, (A, B, C, D)) for value in each]
+        assert (sorted(won), catalog.get("test/count").value) == (list(range(1, 61)), b"60")
+
+
+def test_a_member_whose_etcd_falls_behind_its_mark_answers_nothing_and_is_replaced(
+    four: LocalCluster,
 ) -> None:
-    members.kill(C)
-    write(members, "a quorum", through=A)
-    disk = disk_of(members, A)
-    confirmed = slot_of(members, A) / "confirmed"
-    urls = [members.description.node(name).url(Port.CATALOG) for name in MEMBERS]
-    tls = members.home.credentials.client_context()
-    with socket.socket() as closed:
-        closed.bind(("127.0.0.1", 0))
-        nowhere = [f"https://127.0.0.1:{closed.getsockname()[1]}/{name}" for name in MEMBERS]
-        with closing(etcd.EtcdCatalog(urls, tls, patience=5, supervisors=nowhere)) as catalog:
-            snapshot = disk.count(disk.slot()).heartbeats
-            assert patiently(lambda: catalog.commit(expect={}, put={"runs/one": b"{}"}), 60)
-            assert int(read_checked(confirmed)) > snapshot
+    """Its mark stays while its data goes back, as if a resumed leader had overwritten that."""
+    write(four, "kept", through=A)
+    before = identity_of(four, B)
+    four.kill(B)
+    disk = disk_of(four, B)
+    own = disk.own_mark()
+    disk.record(own._replace(mark=own.mark._replace(head=Head(own.mark.head.number + 3, "lost"))))
+    four.start(B)
+    eventually(disk.folders_set_aside)
+    assert_whole(four, {"kept"})
+    assert identity_of(four, B).id != before.id
 
-            members.kill(*members.names("store"))
-            with pytest.raises(UnavailableError):
-                catalog.commit(expect={}, put={"runs/two": b"{}"})
-            assert catalog.get("runs/two") is None
+
+def test_a_revision_of_an_earlier_epoch_meets_no_expectation(four: LocalCluster) -> None:
+    with closing(four.home.catalog()) as catalog:
+        before = catalog.commit(expect={}, put={"test/key": b""})
+        restore.restore(four.home)
+        after = patiently(lambda: catalog.commit(expect={}, put={"test/key": b""}), 120)
+        assert after > before
+        assert catalog.get("test/key").revision == after
+        same_in_etcd = after - (1 << 40)
+        assert catalog.commit(expect={"test/key": same_in_etcd}, put={"test/key": b"late"}) is None
+        assert catalog.commit(expect={"test/missing": before}, put={"test/key": b"late"}) is None
 
 
 def test_two_machines_of_three_outlive_restarts_without_an_operator(three: LocalCluster) -> None:
     write(three, "kept", through=A)
-    children = psutil.Process(three.pgid(A)).children()
-    (its_etcd,) = (child for child in children if child.name() == "etcd")
+    (its_etcd,) = etcd_of(three, A)
     three.kill(C)
     its_etcd.kill()
     write(three, "after its etcd", through=A)
@@ -331,24 +319,29 @@ def test_two_machines_of_three_outlive_restarts_without_an_operator(three: Local
 def test_members_that_outlived_the_stores_resume_without_one_of_them(members: LocalCluster) -> None:
     write(members, "kept", through=A)
     members.kill(*members.names("store"))
-    await_listeners(members, *MEMBERS)
+    write(members, "without the stores", through=A)
     members.kill(*MEMBERS)
     members.start(A, B, *members.names("store"))
     members.wait_until_ready(A, B)
-    assert keys(members, B) == {"kept"}
+    assert keys(members, B) == {"kept", "without the stores"}
 
 
 @pytest.mark.parametrize("step", ["member-removed", "member-sealed"])
 def test_losing_a_disk_while_there_are_two_voters_loses_nothing(
     members: LocalCluster, tmp_path: Path, step: str
 ) -> None:
+    """Two disks of three are gone, so this takes a restore."""
     members.kill(C)
+    members.wipe(C)
     crash_during_rejoin(members, C, step, tmp_path)
     assert len([each for each in identities(members, A) if not each.is_learner]) == 2
     write(members, "the last", through=B)
     members.kill(A, B)
     members.wipe(B)
     members.start(*MEMBERS)
+    await_reason(members, B, "cluster restore")
+    eventually(lambda: all(map(members.report, MEMBERS)))
+    restore.restore(members.home, accept_loss=True)
     assert_whole(members, {"the last"})
 
 
@@ -359,7 +352,8 @@ def test_a_leader_through_which_no_commit_passes_says_so_and_stands_down(
         raise UnavailableError("its packets were too large")
 
     def check(name: str) -> checkup.Checkup:
-        fresh = checkup.Checkup(members.home, members.description.node(name), disk_of(members, name), http)
+        node, answers = members.description.node(name), Mock()
+        fresh = checkup.Checkup(members.home, node, disk_of(members, name), http, answers)
         assert fresh.look() is None
         return fresh
 

@@ -16,7 +16,7 @@ def test_a_leader_does_not_stand_down_because_no_name_resolves(monkeypatch: pyte
     home = MagicMock()
     home.require_cluster().having.return_value = members
     with httpx.Client(trust_env=False) as http:
-        checkup = Checkup(home, members[0], MagicMock(), http)
+        checkup = Checkup(home, members[0], MagicMock(), http, MagicMock())
         checkup._me = MagicMock()
         checkup.voters = list("abc")
         assert not checkup._leads_in_vain()

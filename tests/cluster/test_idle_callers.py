@@ -15,7 +15,7 @@ from graphquilt.cluster import reports
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.home import Port
 from graphquilt.storage import wire
-from tests.cluster.test_membership import A, assert_whole, disk_of, members, write
+from tests.cluster.members import A, assert_whole, disk_of, members, write
 from tests.local_cluster import LocalCluster, eventually
 
 __all__ = ["members"]

@@ -1,9 +1,9 @@
-"""What a member reads from etcd's files, which also hold whatever clients have sent."""
+"""What a member learns from its witnesses as it starts."""
 
 import pytest
 
 from graphquilt.cluster import reports
-from tests.cluster.test_membership import MEMBERS, A, B, disk_of, members
+from tests.cluster.members import MEMBERS, A, B, members
 from tests.local_cluster import LocalCluster, eventually
 
 __all__ = ["members"]
@@ -18,11 +18,10 @@ def test_nobody_answers_at_a_host_that_cannot_exist(idle_cluster: LocalCluster, 
 def test_a_member_that_has_rejoined_is_ready_only_once_its_witnesses_could_vouch_for_it(
     members: LocalCluster,
 ) -> None:
-    disk = disk_of(members, A)
     members.kill(A)
+    members.wipe(A)
     members.start(A)
     eventually(lambda: (report := members.report(A)) and not report.waiting)
     members.kill(*MEMBERS)
-    assert disk.listeners(disk.slot())
     members.start(A, B)
     members.wait_until_ready(A, B)

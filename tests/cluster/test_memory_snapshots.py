@@ -1,120 +1,212 @@
-"""A catalog machine that is resumed from a snapshot with its memory.
+"""A catalog machine that is resumed from a snapshot with its memory."""
 
-A paused node is such a snapshot. What the machine did after it was taken is done by a copy, on other ports.
-"""
-
-import shutil
+import json
+from base64 import b64encode
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
-import psutil
 import pytest
 
-from graphquilt.cluster import reports
-from graphquilt.cluster.membership.etcd import Admin, running_etcd
-from graphquilt.cluster.membership.member_disk import MemberDisk
-from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Heartbeats
+from graphquilt.cluster import reports, restore
+from graphquilt.cluster.marks import Mark
+from graphquilt.cluster.membership.etcd import Peer, running_etcd
+from graphquilt.cluster.membership.member_disk import SLOTS
+from graphquilt.cluster.membership.witnesses import MARK_PATH
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Port
-from tests.cluster.test_catalog_safety import leader_of, members, three
-from tests.cluster.test_membership import (
+from graphquilt.storage.head import Head
+from tests.cluster.members import (
+    MEMBERS,
     A,
     B,
     C,
-    KnownIssueError,
+    D,
+    admin,
+    answer,
     assert_whole,
     await_reason,
     disk_of,
-    identities,
+    etcd_of,
+    four,
     keys,
+    leader_of,
+    make_leader,
+    members,
+    roll_back,
+    take_snapshot,
     write,
 )
+from tests.cluster.resuming import Relay, resumable
 from tests.local_cluster import LocalCluster, eventually
 
-__all__ = ["members", "three"]
-FIRST = "a quorum"
-KEY = "known to A and B alone"
+__all__ = ["four", "members"]
+KEY = "confirmed after the snapshot"
 
 
-def etcd_of(cluster: LocalCluster, name: str) -> list[psutil.Process]:
-    return [child for child in psutil.Process(cluster.pgid(name)).children() if child.name() == "etcd"]
+@pytest.fixture
+def relay(tmp_path: Path) -> Iterator[Relay]:
+    """To three members, with stores apart from them."""
+    with resumable(tmp_path, 3, has_stores=True) as relay:
+        yield relay
 
 
-def make_leader(cluster: LocalCluster, name: str) -> None:
-    (its,) = (identity for identity in identities(cluster, name) if identity.node == name)
-    with reports.client(cluster.home, 60) as http:
-        while (leader := leader_of(cluster)) != name:
-            url = cluster.description.node(leader).url(Port.CATALOG)
-            http.post(f"{url}/v3/maintenance/transfer-leadership", json={"targetID": its.id})
+def wake_together_without_b(relay: Relay, lagging: str) -> None:
+    """Only the copy of A, and those that neither lag nor are A, know of the commit."""
+    cluster = relay.cluster
+    make_leader(cluster, A)  # If B led, the commit would wait for the lagging one in its socket.
+    cluster.pause(lagging)
+    with relay.later_life():
+        write(cluster, KEY, through=B)
+    cluster.kill(B)
+    cluster.resume(A)
+    cluster.resume(lagging)
 
 
-def commit_after_the_snapshot(cluster: LocalCluster, folder: Path) -> None:
-    """B's etcd cannot call the copy of A, but the copy calls B, which is enough."""
-    shutil.copytree(disk_of(cluster, A).folder, folder)
-    disk = MemberDisk(folder, cluster.description.node(A).address)
-    slot = disk.slot()
-    copy = cluster.description.node(A).model_copy(
-        update={"port": cluster.description.node("coordinator-0").port}
-    )
-    its_etcd = running_etcd(cluster.home, copy, folder, slot=slot, peers={})
-    with its_etcd, reports.client(cluster.home, 2) as http:
-        node = cluster.description.node(A)
-        heartbeats = Heartbeats(cluster.description, node, disk, slot, http, went_back=bool)
-        with heartbeats.beating(Admin(http, copy)):
-            # Until the copy has taken part in a commit, B may be writing to the paused A's socket.
-            write(cluster, FIRST, through=B)
-            write(cluster, KEY, through=B)
-            eventually(lambda: C not in disk.listeners(slot) | disk.former_listeners(slot))
-            heartbeats.confirm()
-            counted = disk.count(slot).heartbeats
-            eventually(
-                lambda: (report := cluster.report(B)) and report.witnessed(A, disk.epoch()) > counted + 1
-            )
+def test_a_member_of_four_that_wakes_together_with_one_that_lags_answers_nothing_stale(
+    tmp_path: Path,
+) -> None:
+    with resumable(tmp_path, 4, has_stores=False) as relay:
+        cluster = relay.cluster
+        wake_together_without_b(relay, lagging=D)
+        assert answer(cluster) in (None, {KEY})
+        await_reason(cluster, A, "its own disk is an old copy")
+        cluster.start(B)
+        assert_whole(cluster, {KEY})
+
+
+def test_three_members_with_stores_apart_answer_nothing_stale_either(relay: Relay) -> None:
+    cluster = relay.cluster
+    wake_together_without_b(relay, lagging=C)
+    assert answer(cluster) is None
+    await_reason(cluster, A, "its own disk is an old copy")
+    cluster.start(B)
+    eventually(lambda: cluster.report(B))
+    restore.restore(cluster.home)
+    assert_whole(cluster, {KEY})
+
+
+def test_on_three_machines_a_member_that_wakes_with_one_that_lags_is_found_out_by_no_witness(
+    tmp_path: Path,
+) -> None:
+    """Only B knows. To the others, it is as if B had just died, and so they go on. See docs/limits.md."""
+    with resumable(tmp_path, 3, has_stores=False) as relay:
+        wake_together_without_b(relay, lagging=C)
+        assert keys(relay.cluster, A) == keys(relay.cluster, C) == set()
 
 
 @pytest.mark.parametrize("lagging", ["restarted", "woken"])
 def test_a_member_that_is_resumed_with_its_memory_forms_no_quorum_with_one_that_lags(
-    members: LocalCluster, tmp_path: Path, lagging: str
+    relay: Relay, lagging: str
 ) -> None:
-    members.kill(C) if lagging == "restarted" else members.pause(C)
-    members.pause(A)
-    commit_after_the_snapshot(members, tmp_path / "later")
-    members.kill(B)
-    members.start(C) if lagging == "restarted" else members.resume(C)
-    await_reason(members, C, f"no answer from {A}, {B}")
-    assert not etcd_of(members, C)
+    cluster = relay.cluster
+    cluster.kill(C) if lagging == "restarted" else cluster.pause(C)
+    with relay.later_life():
+        write(cluster, KEY, through=B)
+    cluster.kill(B)
+    cluster.start(C) if lagging == "restarted" else cluster.resume(C)
+    await_reason(cluster, C, f"no answer from {A}, {B}")
+    assert not etcd_of(cluster, C)
 
-    members.resume(A)
-    await_reason(members, A, f"{B}, since its own disk is an old copy")
-    await_reason(members, C, "a quorum")
-    assert not etcd_of(members, A) + etcd_of(members, C)
+    cluster.resume(A)
+    await_reason(cluster, A, f"{B}, since its own disk is an old copy")
+    await_reason(cluster, C, "a quorum")
+    assert not etcd_of(cluster, A) + etcd_of(cluster, C)
 
-    members.start(B)
-    assert_whole(members, {FIRST, KEY})
-
-
-def test_a_member_that_is_resumed_with_its_memory_stops_its_etcd(
-    members: LocalCluster, tmp_path: Path
-) -> None:
-    """Nor does it take on the count that its witnesses tell it, which would make its old disk look new."""
-    members.kill(C)
-    members.pause(A)
-    commit_after_the_snapshot(members, tmp_path / "later")
-    members.kill(B)
-    members.resume(A)
-    eventually(lambda: (report := members.report(A)) and report.catalog_disk_is_old, 60)
-    await_reason(members, A, f"{B}, {C}, since its own disk is an old copy")
-    assert not etcd_of(members, A)
-
-    members.start(B, C)
-    assert_whole(members, {FIRST, KEY})
+    cluster.start(B)
+    assert_whole(cluster, {KEY})
 
 
-def test_no_etcd_is_left_waiting_for_an_old_member_to_find(members: LocalCluster, tmp_path: Path) -> None:
+def test_a_member_that_is_resumed_with_its_memory_stops_its_etcd(relay: Relay) -> None:
+    cluster = relay.cluster
+    cluster.kill(C)
+    with relay.later_life():
+        write(cluster, KEY, through=B)
+    cluster.kill(B)
+    cluster.resume(A)
+    await_reason(cluster, A, f"{B}, {C}, since its own disk is an old copy")
+    assert not etcd_of(cluster, A)
+
+    cluster.start(B, C)
+    assert_whole(cluster, {KEY})
+
+
+def test_a_resumed_leader_that_splits_the_members_two_against_two_loses_nothing(four: LocalCluster) -> None:
+    """A leads the same term twice, so Raft notices nothing. Two lives from one set of disks stand in for it.
+
+    Its supervisor wakes late, as if its next mark were far off.
+    """
+
+    def term() -> int:
+        with admin(four, A) as etcd:
+            return int(etcd.call("maintenance/status")["raftTerm"])
+
+    def lead_term(wanted: int) -> None:
+        while term() < wanted - 1:
+            make_leader(four, C if leader_of(four) == B else B)
+        make_leader(four, A)
+        assert term() == wanted
+
+    def has_in_its_etcd(name: str, key: str) -> bool:
+        with admin(four, name) as etcd, suppress(UnavailableError):
+            return "kvs" in etcd.call("kv/range", key=b64encode(key.encode()).decode(), serializable=True)
+        return False
+
+    def hears_peers(name: str) -> bool:
+        url = four.description.node(name).url(SLOTS[disk_of(four, name).slot()])
+        with reports.client(four.home, 60) as http, suppress(UnavailableError):
+            return bool(Peer(http, url).identities())
+        return False
+
+    shared_term = term() + 10
+    four.kill(A, B, C, D)
+    for name in (A, B, C, D):
+        take_snapshot(four, name)
+    four.start(A, B, C)
+    four.wait_until_ready(A, B, C)
+    lead_term(shared_term)
+    write(four, KEY, through=A)
+    with admin(four, A) as etcd:
+        for _ in range(200):
+            etcd.probe()
+    four.kill(A, B, C)
+    for name in (B, C):
+        take_snapshot(four, name, "later")
+
+    for name in (A, B, C, D):
+        roll_back(four, name)
+    four.start(A, B, C, D)
+    four.wait_until_ready(A, B, C, D)
+    lead_term(shared_term)
+    (of_a,), (of_d,) = etcd_of(four, A), etcd_of(four, D)
+    four.pause(A)
+    of_d.suspend()
+    four.kill(B, C)
+    for name in (B, C):
+        roll_back(four, name, "later")
+    four.start(B, C)
+    eventually(lambda: hears_peers(B) and hears_peers(C))
+    for process in (of_d, *of_a.parent().children()):
+        process.resume()
+    with admin(four, A) as etcd:
+        for _ in range(300):
+            with suppress(UnavailableError):
+                etcd.put("fork")
+    eventually(lambda: has_in_its_etcd(D, "fork"))
+    assert [has_in_its_etcd(name, f"test/{KEY}") for name in (A, B, C, D)] == [False, True, True, False]
+
+    four.resume(A)
+    assert answer(four) is None
+    await_reason(four, B, "cluster restore")
+    restore.restore(four.home)
+    assert_whole(four, {KEY})
+
+
+def test_no_etcd_is_left_waiting_for_an_old_member_to_find(members: LocalCluster) -> None:
     """Its etcd is started from the snapshot, past its supervisor."""
-    disk = disk_of(members, A)
-    slot = disk.slot()
+    slot = disk_of(members, A).slot()
     members.pause(A)
-    shutil.copytree(disk.folder, tmp_path / "snapshot")
+    take_snapshot(members, A)
     members.resume(A)
     members.kill(C)
     write(members, KEY, through=B)
@@ -122,55 +214,37 @@ def test_no_etcd_is_left_waiting_for_an_old_member_to_find(members: LocalCluster
     members.wipe(A)
     members.start(A, C)
     await_reason(members, A, f"no answer from {B}")
-    eventually(lambda: (report := members.report(C)) and report.waiting == {"catalog": "a quorum"})
-    node = members.description.node(A)
+    await_reason(members, C, "a quorum")
     members.kill(A)
-    with (
-        running_etcd(members.home, node, tmp_path / "snapshot", slot=slot, peers={}),
-        pytest.raises(UnavailableError),
-    ):
-        keys(members, C, patience=10)
+    snapshot = members.home.data_dir(f"snapshot-of-{A}") / "catalog"
+    with running_etcd(members.home, members.description.node(A), snapshot, slot=slot, peers={}):
+        with pytest.raises(UnavailableError):
+            keys(members, C, patience=10)
+        assert not etcd_of(members, C)
 
     members.start(A, B)
     assert_whole(members, {KEY})
 
 
+def tell_the_stores_of_another_cluster(cluster: LocalCluster) -> None:
+    with reports.client(cluster.home, 60) as http:
+        for store in cluster.description.having("store"):
+            for name in MEMBERS:
+                mark = json.dumps(Mark(name, "another-1-ff", Head(10**6, "ff"), 10**6))
+                url = f"{store.url(Port.SUPERVISOR)}{MARK_PATH}/{store.name}"
+                http.post(url, content=mark).raise_for_status()
+
+
 def test_a_second_cluster_with_the_same_keys_and_witnesses_stops_no_member(members: LocalCluster) -> None:
-    running = [etcd_of(members, name) for name in (A, B, C)]
-    url = f"{members.description.node('store-0').url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/store-0"
-    with reports.client(members.home, 60) as http:
-        for name in (A, B, C):
-            heartbeat = Heartbeat(member=name, count=10**6, epoch="another")
-            http.post(url, content=heartbeat.model_dump_json()).raise_for_status()
-    epoch = disk_of(members, A).epoch()
-    heard = members.report("store-0").witnessed(A, epoch)
-    eventually(lambda: members.report("store-0").witnessed(A, epoch) > heard + 1)
-    assert [etcd_of(members, name) for name in (A, B, C)] == running
+    running = [etcd_of(members, name) for name in MEMBERS]
+    tell_the_stores_of_another_cluster(members)
+    for name in MEMBERS:
+        write(members, name, through=name)
+    assert [etcd_of(members, name) for name in MEMBERS] == running
 
 
 def test_a_second_cluster_with_the_same_witnesses_condemns_no_disk_at_a_start(members: LocalCluster) -> None:
     members.kill(A, B, C)
-    with reports.client(members.home, 60) as http:
-        for store in members.description.having("store"):
-            url = f"{store.url(Port.SUPERVISOR)}{HEARTBEAT_PATH}/{store.name}"
-            for name in (A, B, C):
-                heartbeat = Heartbeat(member=name, count=10**6, epoch="another")
-                http.post(url, content=heartbeat.model_dump_json()).raise_for_status()
+    tell_the_stores_of_another_cluster(members)
     members.start(A, B)
     members.wait_until_ready(A, B)
-
-
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue in README.md")
-def test_a_member_that_wakes_together_with_one_that_lags_is_found_out_by_no_witness(
-    three: LocalCluster, tmp_path: Path
-) -> None:
-    """Only B knows. To the others, it is as if B had just died."""
-    make_leader(three, A)  # If B led, the commit would wait for C in its socket.
-    three.pause(C)
-    three.pause(A)
-    commit_after_the_snapshot(three, tmp_path / "later")
-    three.kill(B)
-    three.resume(A)
-    three.resume(C)
-    if KEY not in keys(three, C):
-        raise KnownIssueError("a confirmed commit is gone")

@@ -1,26 +1,29 @@
 """Two members rejoin at once, so the list of identities changes between any two calls to the leader."""
 
-from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
 
 from graphquilt.cluster import reports
 from graphquilt.cluster.membership.etcd import Identity
-from graphquilt.cluster.membership.member import Member
+from graphquilt.cluster.membership.joining import Joining
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.errors import UnavailableError
-from tests.cluster.test_membership import A, B
+from tests.cluster.members import A, B, disk_of
 from tests.local_cluster import LocalCluster
 
 
 @pytest.fixture
-def member(idle_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch):
+def leader():
+    return Mock()
+
+
+@pytest.fixture
+def joining(idle_cluster: LocalCluster, leader, monkeypatch: pytest.MonkeyPatch):
     monkeypatch.setattr(reports, "ask", lambda *_: {})
-    member = Member(idle_cluster.home, idle_cluster.description.node(A), idle_cluster.home.data_dir(A))
-    member._etcd = Mock(side_effect=AssertionError("it started etcd"))
-    with closing(member._http):
-        yield member
+    return Joining(
+        idle_cluster.home, idle_cluster.description.node(A), disk_of(idle_cluster, A), Mock(), leader
+    )
 
 
 def identity(cluster: LocalCluster, name: str, slot: str, *, is_learner: bool) -> Identity:
@@ -29,23 +32,24 @@ def identity(cluster: LocalCluster, name: str, slot: str, *, is_learner: bool) -
 
 
 @pytest.mark.parametrize("is_promoted", [False, True])
-def test_a_learner_that_was_promoted_meanwhile_is_not_removed(idle_cluster, member, is_promoted) -> None:
-    leader = Mock()
+def test_a_learner_that_was_promoted_meanwhile_is_not_removed(
+    idle_cluster, joining, leader, is_promoted
+) -> None:
     leader.identities.side_effect = [
         [identity(idle_cluster, B, "a", is_learner=True)],
         [identity(idle_cluster, B, "a", is_learner=not is_promoted)],
     ]
-    assert member._learner_place_is_free(leader)
+    assert joining.prepare([]) is None
     assert leader.remove.called is not is_promoted
 
 
 @pytest.mark.parametrize("race", ["an earlier request is granted late", "another takes its place"])
-def test_a_member_that_loses_a_race_for_the_learners_place_starts_again(idle_cluster, member, race) -> None:
-    leader = Mock()
-    listed = leader.identities.return_value = [identity(idle_cluster, A, "a", is_learner=False)]
-    if race == "another takes its place":
-        leader.add_learner.return_value = [*listed, identity(idle_cluster, B, "b", is_learner=True)]
-    else:
-        listed.append(identity(idle_cluster, A, "b", is_learner=True))
+def test_a_member_that_loses_a_race_for_the_learners_place_starts_again(
+    idle_cluster, joining, leader, race
+) -> None:
+    leader.identities.return_value = []
+    listed = leader.add_learner.return_value = [identity(idle_cluster, B, "b", is_learner=True)]
+    if race == "an earlier request is granted late":
+        listed[:] = [identity(idle_cluster, A, slot, is_learner=True) for slot in SLOTS]
     with pytest.raises(UnavailableError):
-        member._rejoin(leader, "c-1-a")
+        joining.take_place("a")

@@ -24,6 +24,7 @@ from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
 from graphquilt.home.setup import create_reader
 from graphquilt.storage import handshakes, wire
+from graphquilt.storage.etcd_members import Members
 from graphquilt.storage.handshakes import HANDSHAKE_SECONDS
 from support.services import eventually
 from tests.local_cluster import LocalCluster
@@ -148,8 +149,9 @@ def holds(*keys: bytes, value: bytes = b"1") -> dict:
 def test_readers_can_take_only_so_many_holds(cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     with closing(cluster.home.catalog()) as catalog:
         monkeypatch.setattr(gateway, "MAX_HOLDS", len(catalog.scan("holds/")) + 2)
-    door = gateway.Gateway(cluster.home, cluster.description.node("catalog-0"))
-    with closing(door._http):
+    url = cluster.description.node("catalog-0").url(Port.SUPERVISOR)
+    with closing(Members([url], cluster.home.credentials.client_context(), patience=60)) as member:
+        door = gateway.Gateway(member.call)
         _, granted = door.forward("/v3/lease/grant", b'{"TTL": 3600, "ID": 7}')
         requests = (json.dumps(holds(b"holds/run-%d/7" % number)).encode() for number in range(3))
         statuses = [door.forward("/v3/kv/txn", request)[0] for request in requests]
@@ -175,8 +177,9 @@ def test_the_gateway_passes_on_nothing_that_it_does_not_understand(
         ("/v3/kv/put", write[0]["request_put"]),
         ("/v3/kv/range/../put", write[0]["request_put"]),
         ("/v3/kv/txn", {"compare": [], "success": [], "failure": write}),
+        ("/v3/kv/txn", {"compare": [], "success": []}),
         ("/v3/kv/txn", {"compare": [], "success": [{"requestPut": write[0]["request_put"]}]}),
-        ("/heartbeat/catalog-0", {"member": "catalog-1", "count": 10**9}),
+        ("/mark/catalog-0", ["catalog-1", "epoch", [10**9, ""], 0]),
         ("/restore/halt/catalog-0", {"token": "x"}),
         ("/restore/read/catalog-0", {"token": "x"}),
         ("/v3/kv/txn", holds(b"holds/x\xff/7")),

@@ -43,7 +43,7 @@ def test_up_restarts_only_what_is_down_and_down_leaves_nothing(tmp_path: Path) -
     try:
         assert graphquilt(home, "cluster", "up", "--workers", "2", "--stores", "2").returncode == 0
         before = status(home)
-        assert len(before) == 3 + 2 + 2 + 2
+        assert len(before) == 4 + 2 + 2 + 2
         assert all(node["ready"] and Path(node["data_dir"]).is_dir() for node in before.values())
         assert [node["roles"] for node in before.values() if node["leader"]] == [["coordinator"]]
         for node in before.values():

@@ -60,7 +60,7 @@ def test_a_thousand_machines_take_a_few_lines(tmp_path: Path, hosts: str) -> Non
 @pytest.mark.parametrize(
     ("entries", "message"),
     [
-        ({"m[0-1]": "catalog coordinator store worker"}, "3 or 5 catalog nodes, found 2"),
+        ({"m[0-1]": "catalog coordinator store worker"}, "3 to 6 catalog nodes, found 2"),
         ({"m[0-2]": "catalog coordinator worker", "s": "store"}, "at least 2 store nodes"),
         ({"m[0-2]": "catalog coordinator store", "m2": "worker"}, "m2 is described 2 times"),
         ({"m[0-2]": "catalog coordinator store wroker"}, "found 'wroker'"),

@@ -138,8 +138,8 @@ def test_a_homes_next_client_does_not_begin_with_a_member_that_is_down(
     """Each sweep opens one, so `cancel` would wait for a silent member once for each of the run's spaces."""
     home = Home(tmp_path / "home")
     home.credentials = Mock(is_node=True)
-    monkeypatch.setattr(home, "etcd_behind", lambda _: (etcd.urls, authority.client()))
-    monkeypatch.setattr(home, "require_cluster", lambda: Mock(key_prefix="", having=lambda _: []))
+    monkeypatch.setattr(home, "external_etcd", lambda: (etcd.urls, authority.client()))
+    monkeypatch.setattr(home, "require_cluster", lambda: Mock(key_prefix=""))
     etcd.members[0].kill()
     catalog.get("ready")
     with closing(home.catalog_through([])) as first:

@@ -30,7 +30,7 @@ def init(
     home: FolderOption,
     stores: Annotated[str, Option(help="The hosts that keep data.")],
     workers: Annotated[str, Option(help="The hosts that compute.")],
-    catalog: Annotated[str, Option(help="Three or five hosts, such as 'm[0-2]' or 'a,b,c'.")] = "",
+    catalog: Annotated[str, Option(help="Four hosts, such as 'm[0-3]', or three to six.")] = "",
     etcd: Annotated[str, Option(help="In place of --catalog, the URLs of your own etcd.")] = "",
     etcd_prefix: Annotated[str, Option(help="For this cluster's keys alone, such as 'vectors/'.")] = "",
     coordinators: Annotated[str | None, Option(help="By default, the catalog's hosts.")] = None,

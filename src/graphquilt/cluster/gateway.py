@@ -1,7 +1,7 @@
-"""The gateway through which readers use the catalog. It allows only the few etcd calls that reading needs.
+"""The gateway through which the catalog is used. It allows readers only the few calls that reading needs.
 
-Readers never reach etcd itself, because etcd's permissions do not look inside a nested transaction. Each
-request is parsed strictly here and then written out again, so etcd sees nothing that we did not understand.
+Readers never reach etcd itself, because etcd's permissions do not look inside a nested transaction. Each of
+their requests is parsed strictly and then written out again, so etcd sees nothing that we did not understand.
 What readers can add to etcd is limited in size, number and rate, to far below its quota.
 """
 
@@ -10,21 +10,20 @@ import re
 import secrets
 import threading
 import time
+from collections.abc import Callable
 from http import HTTPStatus
 from typing import Annotated, Final, Literal, Self
 
-import httpx
 from pydantic import AfterValidator, Base64Bytes, Field, ValidationError, ValidationInfo, model_validator
 
-from graphquilt.errors import UnavailableError
-from graphquilt.home import Home, Node
+from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
+from graphquilt.home import Home
 from graphquilt.settings import Frozen
 from graphquilt.storage.etcd import key_span
-from graphquilt.storage.etcd_members import NEEDS_LEADER, Json, Members
+from graphquilt.storage.etcd_members import UNKNOWN, Json, LeaseEndedError, Members
 
 _LAST_READER_LEASE: Final = 2**32
 """The IDs that etcd picks for nodes' leases are far larger, so a reader cannot name one of those."""
-_TIMEOUT_SECONDS: Final = 10
 _PATIENCE_SECONDS: Final = 3
 _LONGEST_LEASE_SECONDS: Final = 600
 _LARGEST_PAGE: Final = 5000
@@ -33,6 +32,10 @@ _WRITES_PER_SECOND: Final = 500
 MAX_HOLDS: Final = 50_000
 
 _HOLD_KEY: Final = re.compile(rb"holds/[A-Za-z0-9][A-Za-z0-9._-]{0,127}/([0-9]+)")
+
+
+class _TooManyHoldsError(Exception):
+    pass
 
 
 def _require_prefix(key: bytes, info: ValidationInfo) -> bytes:
@@ -88,7 +91,7 @@ class _Operation(Frozen):
 
 class _Transaction(Frozen):
     compare: list[_Comparison] = Field(max_length=8)
-    success: list[_Operation] = Field(max_length=1)
+    success: list[_Operation] = Field(min_length=1, max_length=1)
 
 
 _ALLOWED: Final[dict[str, type[Frozen]]] = {
@@ -101,63 +104,61 @@ _ALLOWED: Final[dict[str, type[Frozen]]] = {
 
 
 class Gateway:
-    """Forwards to this node's etcd member, or to any of an external etcd's.
+    """Passes a call on to `answer`, which takes its route and request, and raises as `Members` does.
 
     Its errors use etcd's phrases, which the client recognises.
     """
 
-    def __init__(self, home: Home, node: Node) -> None:
-        self._prefix = home.require_cluster().key_prefix
-        self._members, tls = home.etcd_behind([node])
-        self._member = 0
-        self._http = httpx.Client(verify=tls, timeout=_TIMEOUT_SECONDS, trust_env=False, headers=NEEDS_LEADER)
+    def __init__(self, answer: Callable[[str, Json], Json], prefix: str = "") -> None:
+        self._answer = answer
+        self._prefix = prefix
         self._turn = threading.Lock()
-        # A reader compares our own members itself, but cannot choose among those of an external etcd.
-        self._external = (
-            Members(self._members, tls, patience=_PATIENCE_SECONDS) if home.require_cluster().etcd else None
-        )
 
-    def forward(self, path: str, body: bytes) -> tuple[int, bytes]:
+    def forward(self, path: str, body: bytes, *, is_from_node: bool = False) -> tuple[int, bytes]:
+        if is_from_node and path not in _ALLOWED:
+            return HTTPStatus.NOT_FOUND, b"no such call"
+        try:
+            request = json.loads(body) if is_from_node else self._admit(path, body)
+            return HTTPStatus.OK, json.dumps(self._answer(path.removeprefix("/v3/"), request)).encode()
+        except _TooManyHoldsError:
+            return HTTPStatus.TOO_MANY_REQUESTS, b"too many requests: readers have too many runs open"
+        except AccessDeniedError as error:
+            return HTTPStatus.FORBIDDEN, f"permission denied: {error}".encode()
+        except LeaseEndedError:
+            return HTTPStatus.NOT_FOUND, b"lease not found"
+        except OutcomeUnknownError as error:
+            return HTTPStatus.GATEWAY_TIMEOUT, f"{UNKNOWN}: {error}".encode()
+        except UnavailableError as error:
+            return HTTPStatus.SERVICE_UNAVAILABLE, f"no leader: {error}".encode()
+        except (UsageError, ValueError) as error:
+            return HTTPStatus.BAD_REQUEST, str(error).encode()
+
+    def _admit(self, path: str, body: bytes) -> Json:
+        """A reader's request, once it is its turn."""
         try:
             request = _ALLOWED[path].model_validate_json(body, extra="forbid", context=self._prefix.encode())
         except (KeyError, ValidationError):
-            return HTTPStatus.FORBIDDEN, b"permission denied: a reader may only read, and hold a run"
+            raise AccessDeniedError("a reader may only read, and hold a run") from None
         if not isinstance(request, _Range):
             with self._turn:
                 time.sleep(1 / _WRITES_PER_SECOND)
-        try:
-            if answer := self._compared(path, request):
-                return HTTPStatus.OK, json.dumps(answer).encode()
-        except UnavailableError as error:
-            return HTTPStatus.SERVICE_UNAVAILABLE, f"no leader: {error}".encode()
-        # Until this member has answered, requests go to the next. So a reader's retry avoids a paused one.
-        member = self._member
-        self._member = (member + 1) % len(self._members)
-        url = self._members[member]
-        try:
-            if isinstance(request, _Transaction) and self._count_holds(url) >= MAX_HOLDS:
-                return HTTPStatus.TOO_MANY_REQUESTS, b"too many requests: readers have too many runs open"
-            response = self._http.post(url + path, content=request.model_dump_json())
-        except httpx.ConnectError:
-            return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: this member is down"
-        except httpx.HTTPStatusError as error:
-            return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: " + error.response.content
-        except httpx.HTTPError as error:
-            return HTTPStatus.GATEWAY_TIMEOUT, repr(error).encode()
-        if response.is_success:
-            self._member = member
-        return response.status_code, response.content
+        if isinstance(request, _Transaction):
+            holds = self._answer("kv/range", {**key_span(f"{self._prefix}holds/"), "count_only": True})
+            if int(holds.get("count", 0)) >= MAX_HOLDS:
+                raise _TooManyHoldsError
+        return request.model_dump(mode="json")
 
-    def _compared(self, path: str, request: Frozen) -> Json | None:
-        """What two members of an external etcd say, if this is a read or a renewal."""
-        if self._external and isinstance(request, _Range):
-            return self._external.read(request.model_dump(mode="json"))
-        if self._external and isinstance(request, _OwnLease) and path.endswith("keepalive"):
-            is_alive = self._external.renew(request.ID, key=key_span(self._prefix)["key"])
-            return {"result": {"TTL": int(is_alive)}}
-        return None
 
-    def _count_holds(self, url: str) -> int:
-        request = {**key_span(f"{self._prefix}holds/"), "count_only": True}
-        reply = self._http.post(f"{url}/v3/kv/range", json=request).raise_for_status()
-        return int(reply.json().get("count", 0))
+def for_external_etcd(home: Home) -> Gateway:
+    """A reader cannot choose among the members of an etcd of the user's own, so this compares them for it."""
+    prefix = home.require_cluster().key_prefix
+    members = Members(*home.external_etcd(), patience=_PATIENCE_SECONDS)
+
+    def answer(route: str, request: Json) -> Json:
+        if route == "kv/range":
+            return members.read(request)
+        if route == "lease/keepalive":
+            return {"result": {"TTL": int(members.renew(request["ID"], key=key_span(prefix)["key"]))}}
+        return members.call(route, request, repeatable=False)
+
+    return Gateway(answer, prefix)

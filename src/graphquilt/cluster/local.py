@@ -137,7 +137,7 @@ def _is_alive_in(pid: int, groups: set[int]) -> bool:
 
 
 def _describe(workers: int, stores: int) -> list[dict[str, object]]:
-    counts = {"catalog": 3, "coordinator": 2, "store": stores, "worker": workers}
+    counts = {"catalog": 4, "coordinator": 2, "store": stores, "worker": workers}
     nodes = [(f"{role}-{number}", role) for role, count in counts.items() for number in range(count)]
     return [
         {"name": name, "roles": [role], "host": LOOPBACK, "listen": LOOPBACK, "port": port, "slots": 1}

@@ -2,22 +2,22 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from typing import NamedTuple
 
-from graphquilt.settings import Frozen
 from graphquilt.storage.head import Head
 
 
-class Mark(Frozen):
+class Mark(NamedTuple):
     member: str
     epoch: str
     head: Head = Head()
-    count: int = 0
+    serial: int = 0
     """It grows with each mark of one disk, also if the head stays."""
 
     def follows(self, earlier: "Mark") -> bool:
         """Whether a member that has not gone back in time could have left this mark after that one."""
         if self.head == earlier.head:
-            return self.count >= earlier.count
+            return self.serial >= earlier.serial
         return self.head.includes(earlier.head)
 
 

@@ -63,22 +63,14 @@ class NodeReport(Frozen):
     waiting: dict[Role, str] = Field(default_factory=dict)
     """What each role that is not ready is waiting for."""
     catalog_disk: DiskState | None = None
-    catalog_disk_is_old: bool = False
-    """Whether a suspect disk is known to be an old copy, or to be damaged."""
-    catalog_count: int | None = None
-    """The count of heartbeats on its disk."""
     catalog_epoch: str = ""
     """The last that its member has entered."""
     catalog_addresses: dict[str, str] = Field(default_factory=dict)
     """Where its own cluster.toml now has each member."""
-    catalog_peer_url: str | None = None
-    """That of the identity whose data is on its disk."""
     catalog_voters: list[str] = Field(default_factory=list)
     """The members that vote, if its own has a quorum."""
     catalog_set_aside: list[str] = Field(default_factory=list)
     """The folders that may hold what the catalog has lost."""
-    heartbeat_counts: dict[str, dict[str, int]] = Field(default_factory=dict)
-    """For each epoch, the highest count that this node has witnessed from each catalog member."""
     marks: list[Mark] = Field(default_factory=list)
     """Its own member's, and all that it has witnessed, of every epoch."""
     store_catalog: str = ""
@@ -94,9 +86,6 @@ class NodeReport(Frozen):
     def epochs(self) -> list[Epoch]:
         """Those that its member and its store are in."""
         return [Epoch.parse(identity) for identity in (self.catalog_epoch, self.store_catalog) if identity]
-
-    def witnessed(self, member: str, epoch: str) -> int | None:
-        return self.heartbeat_counts.get(epoch, {}).get(member)
 
 
 def ask(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:

@@ -38,7 +38,7 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         Backup.of_folder(home, members[0], source) if source.is_dir() else Backup.of_file(source)
     )
     answers = reports.ask(home, home.require_cluster().nodes)
-    present = _taking_part(home, answers, needed=len(members) // 2 + 1)
+    present = _taking_part(home, answers, needed=home.require_cluster().quorum)
     with _halted(home, present) as steps:
         folders = steps.read()
         answers |= reports.ask(home, home.require_cluster().nodes)  # No more marks are made now.

@@ -23,11 +23,10 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, PROCESS_COLLECTOR, Metri
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from graphquilt.cluster import processes
-from graphquilt.cluster.gateway import Gateway
+from graphquilt.cluster.gateway import Gateway, for_external_etcd
 from graphquilt.cluster.handicaps import LossMeter
 from graphquilt.cluster.membership.member import Member
-from graphquilt.cluster.membership.member_disk import SLOTS
-from graphquilt.cluster.membership.witnesses import HEARTBEAT_PATH, Heartbeat, Witness
+from graphquilt.cluster.membership.witnesses import MARK_PATH, Witness
 from graphquilt.cluster.reports import REPORT_PATH, NodeReport
 from graphquilt.cluster.restore_steps import RESTORE_PATH, RestoreSteps
 from graphquilt.cluster.role_process import RoleProcess
@@ -35,12 +34,11 @@ from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.paths import close_to_others
 from graphquilt.storage import handshakes, wire
-from graphquilt.storage.etcd import CONFIRM_PATH
 from graphquilt.storage.ownership import Stamp
 
 log = logging.getLogger(__name__)
 
-_MAX_REQUEST_BYTES: Final = 1 << 14
+_MAX_READER_BYTES: Final = 1 << 14
 _FIXED_PORTS: Final = {
     "catalog": [Port.CATALOG, Port.CATALOG_PEER_A, Port.CATALOG_PEER_B],
     "coordinator": [Port.SCHEDULER],
@@ -85,7 +83,7 @@ class Supervisor:
         self._data_dir = data_dir
         self._stamp = Stamp(data_dir / "store", node.name)
         self._volume = home.volume(node.name, data_dir)
-        self._witness = Witness(home.require_cluster(), data_dir)
+        self._witness = Witness(data_dir)
         self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
         self._version = version("graphquilt")
         self._starts = dict.fromkeys(node.services, 0)
@@ -94,7 +92,9 @@ class Supervisor:
         """Why each role could not be started at the last try."""
         self._member = Member(home, node, data_dir / "catalog") if "catalog" in node.roles else None
         self._restore = RestoreSteps(home, node, self._member) if self._member else None
-        self._gateway = Gateway(home, node) if node in home.require_cluster().gateways else None
+        self._gateway: Gateway | None = None
+        if node in home.require_cluster().gateways:
+            self._gateway = Gateway(self._member.answer) if self._member else for_external_etcd(home)
         self._roles = {
             role: self._member
             if role == "catalog" and self._member
@@ -119,17 +119,16 @@ class Supervisor:
     def report(self) -> NodeReport:
         states = {role: runner.state for role, runner in self._roles.items()}
         reasons = {role: self._obstacles.get(role) or state.waiting_for for role, state in states.items()}
-        heartbeats = {}
+        marks = []
         owner = None
-        count = None
         epoch = ""
         member = self._member
         with suppress(OSError):  # A node whose disk has failed still reports.
-            heartbeats = self._witness.counts()
+            marks = self._witness.marks()
             owner = self._stamp.owner()
             epoch = member.disk.epoch() if member else ""
-            if member and (slot := member.disk.slot()):
-                count = member.disk.count(slot).heartbeats
+            if member and (own := member.disk.own_mark()):
+                marks.append(own.mark)
         return NodeReport(
             name=self._node.name,
             pgid=os.getpgrp(),
@@ -138,14 +137,11 @@ class Supervisor:
             code_version=next((state.code_version for state in states.values() if state.code_version), None),
             waiting={role: reason for role, reason in reasons.items() if reason},
             catalog_disk=self._member.disk.state() if self._member else None,
-            catalog_disk_is_old=bool(member and member.disk.is_condemned()),
-            catalog_count=count,
             catalog_epoch=epoch,
             catalog_addresses=self._home.latest_cluster().member_addresses if member else {},
-            catalog_peer_url=self._node.url(SLOTS[slot]) if member and (slot := member.disk.slot()) else None,
             catalog_voters=member.voters if member else [],
             catalog_set_aside=member.disk.folders_set_aside() if member else [],
-            heartbeat_counts=heartbeats,
+            marks=marks,
             loss=self.loss.share,
             store_catalog=owner.catalog if owner else "",
             store_start=f"{self._own_start}.{self._starts.get('store', 0)}.{self._stamp.mark()}",
@@ -178,25 +174,21 @@ class Supervisor:
         return list(merged.values())
 
     def answer_post(self, path: str, body: bytes, *, is_from_node: bool) -> tuple[int, bytes]:
-        """Only nodes may use our own paths. Anything else is a reader's call to the catalog."""
+        """Only nodes may use our own paths. Anything else is a call to the catalog."""
         route, _, addressee = path.rpartition("/")
-        if route not in (HEARTBEAT_PATH, CONFIRM_PATH) and not route.startswith(RESTORE_PATH):
+        if route != MARK_PATH and not route.startswith(RESTORE_PATH):
             if self._gateway is None:
                 return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: this node has no gateway"
-            return self._gateway.forward(path, body)
+            return self._gateway.forward(path, body, is_from_node=is_from_node)
         if not is_from_node:
             return HTTPStatus.FORBIDDEN, b"this needs a node's certificate"
         if addressee != self._node.name:
             return HTTPStatus.MISDIRECTED_REQUEST, b"this address leads to another node"
         try:
-            if route == HEARTBEAT_PATH:
-                heard = self._witness.hear(Heartbeat.model_validate_json(body))
-                return HTTPStatus.OK, heard.model_dump_json().encode()
-            if self._member is None or self._restore is None:
+            if route == MARK_PATH:
+                return HTTPStatus.OK, self._witness.hear(body)
+            if self._restore is None:
                 return HTTPStatus.NOT_FOUND, b"this node is no catalog member"
-            if route == CONFIRM_PATH:
-                self._member.confirm()
-                return HTTPStatus.OK, b"{}"
             return HTTPStatus.OK, self._restore.take(route.removeprefix(RESTORE_PATH), body)
         except (GraphquiltError, OSError) as error:
             return HTTPStatus.SERVICE_UNAVAILABLE, str(error).encode()
@@ -220,7 +212,7 @@ class Supervisor:
 
 
 class _Endpoint(ThreadingTCPServer):
-    """The HTTPS server for metrics, the node's report, catalog heartbeats and the readers' gateway."""
+    """The HTTPS server for metrics, the node's report, the members' marks and the catalog's gateway."""
 
     supervisor: Supervisor
     allow_reuse_address = True
@@ -264,11 +256,10 @@ class _Handler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         length = self.headers.get("Content-Length", "")
         is_from_node = wire.common_name(self.connection) == wire.WRITER
-        may_be_large = is_from_node and self.path.startswith(RESTORE_PATH)
         if (
             not length.isdecimal()
             or len(length) > 12
-            or (int(length) > _MAX_REQUEST_BYTES and not may_be_large)
+            or (int(length) > _MAX_READER_BYTES and not is_from_node)
         ):
             self.send_error(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "request is too large")
             return

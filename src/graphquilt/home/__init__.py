@@ -249,32 +249,25 @@ class Home:
         return FolderCatalog(Path(self.root), is_reader=self._is_reader)
 
     def catalog_through(self, gateways: Sequence[Node]) -> Catalog:
-        from graphquilt.storage.etcd import CONFIRM_PATH, EtcdCatalog
+        from graphquilt.storage.etcd import EtcdCatalog
 
-        # etcd admits only nodes. Readers go through the gateways, which are in those nodes' supervisors.
-        if self.credentials.is_node:
-            urls, tls = self.etcd_behind(gateways)
-        else:
-            urls = [node.url(Port.SUPERVISOR) for node in gateways]
-            tls = self.credentials.client_context()
         cluster = self.require_cluster()
-        compares = bool(cluster.etcd) and not self.credentials.is_node
-        members = cluster.having("catalog") if self.credentials.is_node else []
-        supervisors = [f"{node.url(Port.SUPERVISOR)}{CONFIRM_PATH}/{node.name}" for node in members]
+        if cluster.etcd and self.credentials.is_node:
+            return EtcdCatalog(*self.external_etcd(), prefix=cluster.key_prefix, answering=self._answering)
         return EtcdCatalog(
-            urls,
-            tls,
+            [node.url(Port.SUPERVISOR) for node in gateways],
+            self.credentials.client_context(),
             prefix=cluster.key_prefix,
-            compares=compares,
+            alike=1 if cluster.etcd else cluster.quorum,  # The gateways compare an external etcd's members.
             answering=self._answering,
-            supervisors=supervisors,
+            confirms=True,
         )
 
-    def etcd_behind(self, gateways: Sequence[Node]) -> tuple[Sequence[str], ssl.SSLContext]:
-        """The URLs of the etcd members that these nodes forward to, and a node's way to connect to them."""
-        if etcd := self.require_cluster().etcd:
-            return etcd.endpoints, self.credentials.etcd.client_context(check_hostname=True)
-        return [node.url(Port.CATALOG) for node in gateways], self.credentials.client_context()
+    def external_etcd(self) -> tuple[Sequence[str], ssl.SSLContext]:
+        """The URLs of the user's own etcd, and a node's way to connect to them."""
+        if not (etcd := self.require_cluster().etcd):
+            raise UsageError("this cluster runs its own catalog")
+        return etcd.endpoints, self.credentials.etcd.client_context(check_hostname=True)
 
     def blobs(
         self,

@@ -100,6 +100,11 @@ class ExternalEtcd(Frozen):
     prefix: str = Field(pattern=r"^[A-Za-z0-9._/-]+/$")
 
 
+def quorum_of(members: int) -> int:
+    """How many catalog members must answer alike. Two quorums share two members, unless there are three."""
+    return 2 if members == 3 else (members + 3) // 2
+
+
 class ClusterDescription(Frozen):
     nodes: Annotated[tuple[Node, ...], BeforeValidator(_expand_entries)]
     etcd: ExternalEtcd | None = None
@@ -112,8 +117,8 @@ class ClusterDescription(Frozen):
         members = len(self.having("catalog"))
         if self.etcd and members:
             raise ValueError("expected either catalog nodes or an etcd of your own, found both")
-        if not self.etcd and members not in (3, 5):
-            raise ValueError(f"expected 3 or 5 catalog nodes, found {members}")
+        if not self.etcd and not 3 <= members <= 6:
+            raise ValueError(f"expected 3 to 6 catalog nodes, found {members}")
         if (stores := len(self.having("store"))) < 2:
             raise ValueError(f"two copies need at least 2 store nodes, found {stores}")
         if not (self.having("coordinator") and self.having("worker")):
@@ -134,6 +139,10 @@ class ClusterDescription(Frozen):
     @property
     def member_addresses(self) -> dict[str, str]:
         return {node.name: node.address for node in self.having("catalog")}
+
+    @property
+    def quorum(self) -> int:
+        return quorum_of(len(self.having("catalog")))
 
     @property
     def key_prefix(self) -> str:

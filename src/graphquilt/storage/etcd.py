@@ -1,4 +1,4 @@
-"""The cluster's catalog: etcd, through its JSON gateway."""
+"""The cluster's catalog, in etcd's JSON protocol: through our gateways, or in an etcd of the user's own."""
 
 import ssl
 import time
@@ -13,24 +13,18 @@ from graphquilt.storage.etcd_members import Json, LeaseEndedError, Members, Unco
 
 FORMING: Final = "forming"
 """This key is there until every member of a new catalog votes. Meanwhile nothing can be committed."""
-CONFIRM_PATH: Final = "/confirm"
-"""Where a member's supervisor is asked to have its disk witnessed."""
-ASKING: Final = "asking-witnesses"
-"""A client that cannot reach the supervisors writes this key instead."""
-WITNESSED: Final = "witnessed/"
-"""Under this, each member then writes that key's revision, once its disk has been witnessed."""
 _LASTING: Final = ("runs/", "receipts/", "graphs/", "identity")
 """The keys whose loss would undo something that a user was told. Any other is made again."""
 _FORMING_SECONDS: Final = 60
 _READ_TRIES: Final = 4
-"""If one member has answered, there is a quorum. A second follows once a sick leader has stood down."""
+"""If one member has answered, there is a quorum. The others follow once a sick leader has stood down."""
 _PAGE: Final = 5000
 
 
 class EtcdCatalog:
     """Implements `Catalog`. Every key is stored under `prefix`. See `Members` for the other options.
 
-    `supervisors` has a URL for each member that graphquilt runs: see `cluster.membership.witnesses`.
+    A gateway `confirms` each commit itself: see `cluster.chain`.
     """
 
     def __init__(
@@ -40,15 +34,12 @@ class EtcdCatalog:
         *,
         prefix: str = "",
         patience: float = 10,
-        compares: bool = False,
+        alike: int | None = None,
         answering: list[str] | None = None,
-        supervisors: Sequence[str] = (),
+        confirms: bool = False,
     ) -> None:
-        self._members = Members(endpoints, tls, patience=patience, compares=compares, answering=answering)
-        self._supervisors = Members(supervisors, tls, patience=patience) if supervisors else None
-        self._majority = len(supervisors) // 2 + 1
-        self._asks_by_key = False
-        self._patience = patience
+        self._members = Members(endpoints, tls, patience=patience, alike=alike, answering=answering)
+        self._confirms = confirms
         self._prefix = prefix
 
     def get(self, key: str) -> Entry | None:
@@ -62,7 +53,7 @@ class EtcdCatalog:
             found |= self._entries(page)
             if not page.get("more"):
                 return found
-            after = _text(b64decode(page["kvs"][-1]["key"]) + b"\0")
+            after = as_text(b64decode(page["kvs"][-1]["key"]) + b"\0")
             request = request | {"key": after, "revision": page["header"]["revision"]}
 
     def commit(
@@ -81,19 +72,20 @@ class EtcdCatalog:
         # etcd refuses a transaction that touches a key twice.
         deletions = [{"request_delete_range": {"key": self._key(key)}} for key in delete if key not in put]
         puts = [
-            {"request_put": {"key": self._key(key), "value": _text(value), "lease": lease or 0}}
+            {"request_put": {"key": self._key(key), "value": as_text(value), "lease": lease or 0}}
             for key, value in put.items()
         ]
         request = {"compare": compare, "success": [*deletions, *puts]}
         try:
-            if lasting := [key for key in put if key.startswith(_LASTING)]:
+            if not self._confirms and (lasting := [key for key in put if key.startswith(_LASTING)]):
                 return self._transact_for_good(request, lasting[0])
             return self._transact(request)
         except LeaseEndedError:
             return None
 
     def delete_prefix(self, prefix: str) -> None:
-        self._members.call("kv/deleterange", key_span(self._prefix + prefix))
+        deletion = {"request_delete_range": key_span(self._prefix + prefix)}
+        self._members.call("kv/txn", {"compare": [], "success": [deletion]})
 
     def grant(self, seconds: int) -> int:
         # This is safe to repeat, because a lease that nobody heard about holds no keys and soon expires.
@@ -108,8 +100,6 @@ class EtcdCatalog:
 
     def close(self) -> None:
         self._members.close()
-        if self._supervisors:
-            self._supervisors.close()
 
     def _read(self, request: Json) -> Json:
         for _ in range(_READ_TRIES - 1):
@@ -120,42 +110,16 @@ class EtcdCatalog:
         return self._members.read(request)
 
     def _transact_for_good(self, request: Json, key: str) -> int | None:
-        """Each member judges a commit by its own copy, so a second one must show that `key` was written.
-
-        The witnesses are called beforehand too, because others can read a commit before it is confirmed.
-        """
-        self._have_witnessed()
+        """Each member judges a commit by its own copy, so a second one must show that `key` was written."""
         if (revision := self._transact(request)) is None:
             return None
         try:
             written = self._read({"key": self._key(key), "revision": revision})
-            self._have_witnessed()
         except UnavailableError as error:
             raise OutcomeUnknownError(str(error)) from error
         if [entry.revision for entry in self._entries(written).values()] != [revision]:
             raise OutcomeUnknownError("one member of the catalog confirmed a commit that the others lack")
         return revision
-
-    def _have_witnessed(self) -> None:
-        if not self._supervisors:
-            return
-        try:
-            self._supervisors.tell_most(patience=0 if self._asks_by_key else self._patience)
-            self._asks_by_key = False
-        except UnavailableError:
-            if not self._ask_by_key():
-                raise
-            self._asks_by_key = True
-
-    def _ask_by_key(self) -> bool:
-        """The slower way, for a machine whose firewall lets it reach only the catalog's own port."""
-        asked_at = int(self._members.call("kv/put", {"key": self._key(ASKING)})["header"]["revision"])
-        deadline = time.monotonic() + self._patience
-        while sum(int(entry.value) >= asked_at for entry in self.scan(WITNESSED).values()) < self._majority:
-            if time.monotonic() > deadline:
-                return False
-            time.sleep(0.1)
-        return True
 
     def _transact(self, request: Json) -> int | None:
         reply = self._members.call("kv/txn", request, repeatable=False)
@@ -178,7 +142,7 @@ class EtcdCatalog:
         return True
 
     def _key(self, key: str) -> str:
-        return _text((self._prefix + key).encode())
+        return as_text((self._prefix + key).encode())
 
     def _entries(self, reply: Json) -> dict[str, Entry]:
         """A key that is not UTF-8 is not ours, and must not stop us from reading the others."""
@@ -192,8 +156,9 @@ class EtcdCatalog:
 
 def key_span(prefix: str) -> Json:
     """No UTF-8 text holds the byte 0xFF, so every key with the prefix sorts before the range's end."""
-    return {"key": _text(prefix.encode() or b"\0"), "range_end": _text(prefix.encode() + b"\xff")}
+    return {"key": as_text(prefix.encode() or b"\0"), "range_end": as_text(prefix.encode() + b"\xff")}
 
 
-def _text(raw: bytes) -> str:
+def as_text(raw: bytes) -> str:
+    """As the protocol has each key and value."""
     return b64encode(raw).decode()

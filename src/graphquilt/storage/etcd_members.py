@@ -1,8 +1,9 @@
-"""Calls the members of an etcd, and believes only what two of them say.
+"""Calls the members of an etcd, and believes only what enough of them say alike.
 
 Each member answers a read from its own copy of the data, in which etcd checks nothing. So a bit that has
 flipped there can alter a value, rename a key or hide one. A member that has stalled goes on confirming
-renewals that count for nothing. In both cases no second member says the same.
+renewals that count for nothing. In both cases no second member says the same. A member that has gone back
+in time can mislead one more, so the catalog that we run ourselves asks three: see docs/catalog.md.
 """
 
 import itertools
@@ -23,12 +24,14 @@ from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, Unavailabl
 Json: TypeAlias = dict[str, Any]
 T = TypeVar("T")
 
+UNKNOWN: Final = "outcome unknown"
+"""A gateway says this of a commit that may have been applied, whatever else its message quotes."""
 _FIRST_TIMEOUT: Final = 2.0
 _COMMIT_TIMEOUT: Final = 5.0
 _RETRY_SECONDS: Final = 0.2
 _LATE_SECONDS: Final = 0.2
 """Whenever no answer has come for this long, one more member is asked."""
-NEEDS_LEADER: Final = {"Grpc-Metadata-hasleader": "true"}
+_NEEDS_LEADER: Final = {"Grpc-Metadata-hasleader": "true"}
 """With this header, a member that has no leader refuses at once, before it has proposed anything."""
 
 # etcd's status codes lump together errors with different meanings, so we match on the message.
@@ -55,8 +58,8 @@ class UnconfirmedError(UnavailableError):
 class Members:
     """Asks first those that have answered lately. A call gives up after about `patience` seconds.
 
-    A quorum of three members or more has two in it, so asking two rarely costs a wait. If there are fewer
-    `endpoints`, or if each of them `compares` members for us, one answer is believed.
+    An answer is believed once `alike` members give it. By default that is two, which any quorum of three or
+    more members has, or one if there are fewer `endpoints`.
     Clients that share the list `answering` tell each other which members to begin with.
     """
 
@@ -66,15 +69,17 @@ class Members:
         tls: ssl.SSLContext,
         *,
         patience: float,
-        compares: bool = False,
+        alike: int | None = None,
+        timeout: float = _FIRST_TIMEOUT,
         answering: list[str] | None = None,
     ) -> None:
         self._order = [endpoint.rstrip("/") for endpoint in endpoints]
         self._answering = [] if answering is None else answering
         self._prefer(self._answering.copy())
-        self._needed = 1 if compares or len(endpoints) < 3 else 2
+        self._needed = alike or (1 if len(endpoints) < 3 else 2)
+        self._timeout = timeout
         self._patience = patience
-        self._http = httpx.Client(verify=tls, trust_env=False, headers=NEEDS_LEADER)
+        self._http = httpx.Client(verify=tls, trust_env=False, headers=_NEEDS_LEADER)
         self._asking: set[threading.Thread] = set()
 
     def call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:
@@ -82,13 +87,13 @@ class Members:
         deadline = time.monotonic() + self._patience
         for attempt in itertools.count(1):
             # The timeout starts short, to leave a paused member quickly, and grows if all of them seem slow.
-            timeout = _FIRST_TIMEOUT * attempt if repeatable else _COMMIT_TIMEOUT
+            timeout = self._timeout * attempt if repeatable else _COMMIT_TIMEOUT
             for member in self._order:
                 try:
                     return self._post(f"{member}/v3/{route}", request, timeout)
                 except (_NotAppliedError, _NoAnswerError) as error:
                     failure = error
-                self._order = sorted(self._order, key=member.__eq__)
+                self._ask_last(member)
                 if isinstance(failure, _NoAnswerError) and not repeatable:
                     raise OutcomeUnknownError(f"{_shown(member)} did not confirm a commit: {failure}")
             if time.monotonic() > deadline:
@@ -97,26 +102,32 @@ class Members:
         raise UnavailableError(self._waiting(failure))
 
     def read(self, request: Json) -> Json:
-        """A range of keys that two members give alike. Its header names a revision at which it held."""
+        """A range of keys that enough members give alike. Its header names a revision at which it held."""
         seen: dict[str, Json] = {}
-        with closing(
-            self._answers(partial(self._read_from, request), self._needed, self._patience)
-        ) as answers:
+
+        def revision(member: str) -> int:
+            return int(seen[member]["header"]["revision"])
+
+        with closing(self._answers(partial(self._read_from, request))) as answers:
             while True:
                 member, reply = next(answers)
                 seen[member] = reply
                 alike = [name for name, other in seen.items() if _content(other) == _content(reply)]
-                revisions = {int(other["header"]["revision"]) for other in seen.values()}
                 if len(alike) >= self._needed:
                     self._prefer(alike)
-                    return reply
-                if len(revisions) > 1 and not request.get("revision"):
+                    return seen[max(alike, key=revision)]
+                if len(seen) >= self._needed and len(set(map(revision, seen))) > 1:
                     break
-        # A commit may have come between the answers. At the later revision, sound members must agree.
-        return self.read(request | {"revision": max(revisions)})
+        # A commit may have come between the answers. At the latest revision, sound members must agree.
+        latest = max(seen, key=revision)
+        try:
+            return self.read(request | {"revision": revision(latest)})
+        except UnconfirmedError:
+            self._ask_last(latest)  # Its revision may be one that no other has.
+            raise
 
     def renew(self, lease: int, *, key: str) -> bool:
-        """Whether the lease lives. Of two members, one at least passes this on to the real leader.
+        """Whether the lease lives. Of those that agree, one at least passes this on to the real leader.
 
         A single member proves that it is not left behind by reading `key`, which takes a quorum.
         """
@@ -131,24 +142,13 @@ class Members:
             return int(reply["result"].get("TTL", 0)) > 0
 
         said: dict[bool, list[str]] = {True: [], False: []}
-        with closing(self._answers(renew_at, self._needed, self._patience)) as answers:
+        with closing(self._answers(renew_at)) as answers:
             while True:
                 member, is_alive = next(answers)
                 said[is_alive].append(member)
                 if len(said[is_alive]) >= self._needed:
                     self._prefer(said[is_alive])
                     return is_alive
-
-    def tell_most(self, *, patience: float) -> None:
-        """Post to the endpoints themselves, until a majority of them has answered."""
-
-        def tell(member: str, timeout: float) -> None:
-            with suppress(AccessDeniedError):  # It runs an older version, and can do no more.
-                self._post(member, {}, timeout)
-
-        majority = len(self._order) // 2 + 1
-        with closing(self._answers(tell, majority, patience)) as answers:
-            self._prefer([member for member, _ in itertools.islice(answers, majority)])
 
     def close(self) -> None:
         """A member that was late may still be being asked, and its connection is closed after that."""
@@ -169,20 +169,18 @@ class Members:
             reply["header"]["revision"] = request["revision"]
         return reply
 
-    def _answers(
-        self, ask: Callable[[str, float], T], at_once: int, patience: float
-    ) -> Generator[tuple[str, T], None, None]:
+    def _answers(self, ask: Callable[[str, float], T]) -> Generator[tuple[str, T], None, None]:
         """Each member's answer as it comes, until the caller has enough. Raises if it never has."""
         results: SimpleQueue[tuple[str, T | Exception]] = SimpleQueue()
         has_enough = threading.Event()
-        deadline = time.monotonic() + patience
+        deadline = time.monotonic() + self._patience
         unasked = list(self._order)
 
         def keep_asking(member: str) -> T:
             attempt = 1
             while True:
                 try:
-                    return ask(member, _FIRST_TIMEOUT * attempt)
+                    return ask(member, self._timeout * attempt)
                 except (_NotAppliedError, _NoAnswerError):
                     if time.monotonic() > deadline or has_enough.wait(_RETRY_SECONDS):
                         raise
@@ -213,7 +211,7 @@ class Members:
         answered = []
         failure: Exception | None = None
         try:
-            for _ in range(at_once):
+            for _ in range(self._needed):
                 ask_next()
             for ended in range(1, len(self._order) + 1):
                 member, result = next_result()
@@ -224,11 +222,11 @@ class Members:
                 else:
                     answered.append(member)
                     yield member, result
-                if ended >= at_once:
+                if ended >= self._needed:
                     ask_next()
         finally:
             has_enough.set()
-        if len(answered) >= at_once:
+        if len(answered) >= self._needed:
             raise UnconfirmedError(
                 f"waiting for the catalog to agree: {', '.join(map(_shown, answered))} differ"
             )
@@ -237,6 +235,9 @@ class Members:
     def _prefer(self, members: Sequence[str]) -> None:
         self._order = sorted(self._order, key=lambda member: member not in members)
         self._answering[:] = members
+
+    def _ask_last(self, member: str) -> None:
+        self._order = sorted(self._order, key=member.__eq__)
 
     def _waiting(self, failure: Exception | None) -> str:
         return f"waiting for a majority of the catalog's {len(self._order)} member(s): {failure}"
@@ -263,11 +264,13 @@ def _shown(member: str) -> str:
     return re.sub("//.*@", "//", member)
 
 
-def _content(reply: Json) -> tuple[object, object]:
-    return reply.get("kvs"), reply.get("more")
+def _content(reply: Json) -> tuple[object, ...]:
+    return reply.get("kvs"), reply.get("more"), reply.get("succeeded")
 
 
 def _interpret(message: str) -> Exception:
+    if UNKNOWN in message:
+        return _NoAnswerError(message)
     if "lease not found" in message:
         return LeaseEndedError()
     if "permission denied" in message:

@@ -1,6 +1,7 @@
 """The head of a cluster's catalog. Each lasting commit replaces it, so the commits form a chain."""
 
 import secrets
+import zlib
 from typing import Final, NamedTuple, Self
 
 HEAD_KEY: Final = "head"
@@ -14,15 +15,23 @@ class Head(NamedTuple):
 
     @classmethod
     def parse(cls, value: bytes) -> Self:
-        """A catalog without the key is at the start of its chain."""
-        number, _, nonce = value.decode().partition(" ")
-        return cls(int(number or 0), nonce)
+        """Without the key, or with a damaged one, a copy of the catalog is at the start of its chain."""
+        text, _, checksum = value.rpartition(b" ")
+        if checksum != _checksum(text):
+            return cls()
+        number, _, nonce = text.decode().partition(" ")
+        return cls(int(number), nonce)
 
     def encode(self) -> bytes:
-        return f"{self.number} {self.nonce}".encode()
+        text = f"{self.number} {self.nonce}".encode()
+        return b"%s %s" % (text, _checksum(text))
 
     def includes(self, other: "Head") -> bool:
         return self.number > other.number or self == other
+
+
+def _checksum(text: bytes) -> bytes:
+    return b"%08x" % zlib.crc32(text)
 
 
 def new_nonce() -> str:

@@ -9,8 +9,10 @@ from typing import Final
 import httpx
 
 from graphquilt.cluster.membership import copies
+from graphquilt.cluster.membership.answers import Answers
 from graphquilt.cluster.membership.etcd import Admin
 from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
+from graphquilt.cluster.membership.witnesses import UnheardError
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
 from graphquilt.storage.etcd import FORMING
@@ -18,6 +20,8 @@ from graphquilt.storage.etcd import FORMING
 log = logging.getLogger(__name__)
 
 QUORUM: Final = "a quorum"
+RESTORE: Final = "`graphquilt cluster restore`"
+AGREEMENT: Final = f"a quorum of the members to answer alike; if all are up and this lasts, give {RESTORE}"
 COMMITS: Final = "its commits to pass: check its disk and the MTU of its links"
 REPORT_SECONDS: Final = 10.0
 """A member says that it is not ready once it has failed for this long. An election takes less."""
@@ -26,12 +30,16 @@ COMPARE_SECONDS: Final = 30.0
 
 
 class Checkup:
-    def __init__(self, home: Home, node: Node, disk: MemberDisk, http: httpx.Client) -> None:
+    def __init__(
+        self, home: Home, node: Node, disk: MemberDisk, http: httpx.Client, answers: Answers
+    ) -> None:
         members = home.require_cluster().having("catalog")
         self._node = node
         self._names = [member.name for member in members]
         self._disk = disk
         self._http = http
+        self._answers = answers
+        self._answered_at: float | None = None
         self._me = Admin(http, node)
         self._others = [Admin(http, member) for member in members if member != node]
         self._is_formed = False
@@ -64,10 +72,28 @@ class Checkup:
         if now - self._compared_at > COMPARE_SECONDS:
             self._compared_at = now
             if self._is_the_odd_one() and self._is_the_odd_one():
-                log.error("this member's copy of the catalog is damaged, and will be replaced")
-                self._disk.condemn()
-                raise UnavailableError("its copy differs from most others")
+                self._condemn()
+        return self._obstacle_to_answers()
+
+    def _obstacle_to_answers(self) -> str | None:
+        """etcd's own quorum is not enough. Our data must also be on the chain that our quorum confirms."""
+        try:
+            before = self._answers.own_head()
+            confirmed = self._answers.confirmed_head()
+            after = self._answers.own_head()
+        except UnavailableError as error:
+            if self._answered_at and time.monotonic() - self._answered_at < REPORT_SECONDS:
+                return None
+            return str(error) if isinstance(error, UnheardError) else AGREEMENT
+        if not (confirmed.includes(before) and after.includes(confirmed)):
+            self._condemn()
+        self._answered_at = time.monotonic()
         return None
+
+    def _condemn(self) -> None:
+        log.error("this member's copy of the catalog is damaged, and will be replaced")
+        self._disk.condemn()
+        raise UnavailableError("its copy differs from most others")
 
     def _count_voters(self) -> None:
         """With fewer voters than members, the loss of one machine could be the end of a new catalog."""

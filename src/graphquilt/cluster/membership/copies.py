@@ -8,7 +8,6 @@ from typing import NamedTuple
 import httpx
 
 from graphquilt.cluster.membership.etcd import Fingerprint, Identity, Peer
-from graphquilt.cluster.membership.witnesses import majority_of
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Node
 
@@ -21,7 +20,7 @@ class Comparison(NamedTuple):
     def has_a_majority(self, members: int) -> bool:
         """Whether most of all the members agree with each other, and not with our copy."""
         differing = Counter(each for each in self.others.values() if each not in (None, self.own))
-        return any(count >= majority_of(members) for count in differing.values())
+        return any(2 * count > members for count in differing.values())
 
     def bears_out(self, leader: str, *, is_its_copy: bool) -> bool:
         """Whether our new copy is sound. It is no surprise that a copy of the leader's equals that."""

@@ -26,6 +26,7 @@ from graphquilt.home.authority import issue_for_host
 
 log = logging.getLogger(__name__)
 
+_REQUEST_BYTES: Final = 8 << 20
 _TUNING = {
     "logger": "zap",
     "log-level": "error",
@@ -33,8 +34,8 @@ _TUNING = {
     "auto-compaction-retention": "10m",
     "snapshot-count": 20_000,  # Bounds the log that is held in memory.
     "max-txn-ops": 1024,
-    "max-request-bytes": 8 << 20,
-    # The check refuses any new member while one is down, and ours is down whenever it rejoins.
+    "max-request-bytes": _REQUEST_BYTES,
+    # The check refuses any new member while one is down. Ours is that a quorum has confirmed a commit.
     "strict-reconfig-check": "false",
     # Behind NAT, or with several interfaces, a peer does not call from the address that it is known by.
     "experimental-peer-skip-client-san-verification": "true",
@@ -49,6 +50,16 @@ _FULL_SHARE: Final = 0.9
 _ACTIVE_PEER: Final = re.compile(r'^etcd_network_active_peers\{.*Remote="(\w+)"\} [1-9]', re.MULTILINE)
 
 
+Process = subprocess.Popen[bytes]
+
+
+def while_running(etcd: Process, pause: float = 0.05) -> Iterator[None]:
+    while etcd.poll() is None:
+        yield
+        time.sleep(pause)
+    raise UnavailableError(f"etcd ended with exit code {etcd.returncode}")
+
+
 def find_etcd() -> str:
     if path := shutil.which("etcd"):
         return path
@@ -58,7 +69,7 @@ def find_etcd() -> str:
 @contextmanager
 def running_etcd(
     home: Home, node: Node, folder: Path, *, slot: str, peers: Mapping[str, str]
-) -> Iterator[subprocess.Popen[bytes]]:
+) -> Iterator[Process]:
     """etcd, behind its door. `peers` has the other members' URLs, and matters only if the slot is empty."""
     with _spare_port() as for_clients, _spare_port() as for_peers:
         ports = {node.port_of(Port.CATALOG): for_clients, node.port_of(SLOTS[slot]): for_peers}
@@ -240,11 +251,6 @@ class Admin:
         found = self.call("kv/range", key=_text(key)).get("kvs", [{}])
         return b64decode(found[0].get("value", "")).decode()
 
-    def revision_of(self, key: str) -> int:
-        """When the key was last written, or 0."""
-        found = self.call("kv/range", key=_text(key)).get("kvs")
-        return int(found[0]["mod_revision"]) if found else 0
-
     def put(self, key: str, value: str = "") -> None:
         self.call("kv/put", _COMMIT_SECONDS, key=_text(key), value=_text(value))
 
@@ -272,6 +278,9 @@ class Admin:
     def promote(self, identity: Identity) -> None:
         self.call("cluster/member/promote", ID=identity.id)
 
+    def hand_over(self, identity: Identity) -> None:
+        self.call("maintenance/transfer-leadership", _COMMIT_SECONDS, targetID=identity.id)
+
     def remove(self, identity: Identity) -> None:
         self.call("cluster/member/remove", ID=identity.id)
 
@@ -282,7 +291,8 @@ class Admin:
         """
         alarms = self.call("maintenance/alarm", action="GET").get("alarms", [])
         status = self.call("maintenance/status")
-        is_large = int(status["dbSize"]) > _FULL_SHARE * quota_bytes  # The quota limits the size of the file.
+        # The quota limits the size of the file, together with that of a request.
+        is_large = int(status["dbSize"]) > max(_FULL_SHARE * quota_bytes - _REQUEST_BYTES, quota_bytes / 2)
         if not (alarms := [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]):
             if is_large and int(status["dbSizeInUse"]) < quota_bytes / 2:  # Another has cleared our alarm.
                 self.call("maintenance/defragment", _MAINTENANCE_SECONDS)

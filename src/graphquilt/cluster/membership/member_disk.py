@@ -1,18 +1,20 @@
 """A catalog member's folder, and the *seal* that tells its original disk from a restored copy.
 
-The folder has two slots, each with its own data and peer port. A member that rejoins takes a new identity in
-the free slot, so it can catch up while its old identity is still there to fall back on. A slot names its
-*origin*, which is an epoch and an address, and runs in no other. One that may hold what the catalog lacks is
-set aside for good.
+The folder has two slots, each with its own data and peer port. A new copy of the catalog is made in the free
+one, so the last stays until the new one is whole. A slot names its *origin*, which is an epoch and an
+address, and runs in no other. One that may hold what the catalog lacks is set aside for good.
 """
 
 import errno
 import shutil
+import threading
 import time
-from collections.abc import Collection
 from pathlib import Path
 from typing import Final, NamedTuple
 
+from pydantic import TypeAdapter
+
+from graphquilt.cluster.marks import Mark
 from graphquilt.cluster.reports import DiskState
 from graphquilt.home import Port
 from graphquilt.storage.durable import (
@@ -29,18 +31,23 @@ _SET_ASIDE: Final = "set-aside-"
 _SHORTAGES: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
-class Count(NamedTuple):
-    """The count of heartbeats that is recorded on a member's disk."""
+class OwnMark(NamedTuple):
+    """A member's mark, as its own disk has it."""
 
-    heartbeats: int = 0
-    witnessed: bool = False
-    """Whether a majority of its witnesses were listening."""
+    mark: Mark
+    listeners: frozenset[str]
+    """The other members that were listening. Only on three machines in all is one ever left out."""
+    former: frozenset[str] = frozenset()
+    """The listeners before those, until they have heard a later mark."""
+
+
+_OWN_MARK: Final = TypeAdapter(OwnMark)
 
 
 class MemberDisk:
     """The seal names the slot in use, and the change time of an empty file. Copying files changes that time.
 
-    A snapshot of the whole volume keeps the time, so it is detected by its old count of heartbeats instead.
+    A snapshot of the whole volume keeps the time, so it is detected by its old mark instead.
     """
 
     def __init__(self, folder: Path, address: str) -> None:
@@ -48,14 +55,18 @@ class MemberDisk:
         self._address = address
         self._seal = folder / "seal"
         self._empty_file = folder / "witness"
-        self._old = folder / "old"
         self._epoch = folder / "epoch"
-        self._last_written: tuple[str, int] | None = None
+        self._marking = threading.Lock()
+        """The mark is overwritten in place, and a read at that moment may see half of each."""
+        self._last_written: OwnMark | None = None
 
     def slot(self) -> str | None:
         """The sealed slot, if it has a log. Without a log, etcd would start empty under the old identity."""
         slot = self._read_seal().partition(" ")[0]
         return slot if slot in SLOTS and any((self.folder / slot).glob("member/wal/*.wal")) else None
+
+    def free_slot(self) -> str:
+        return min(SLOTS, key=lambda slot: slot == self.slot())
 
     def state(self) -> DiskState:
         if (slot := self.slot()) is None:
@@ -66,7 +77,7 @@ class MemberDisk:
                 return "outdated"
             if address != self._address:
                 return "moved"
-            return "sound" if self._read_seal() == self._imprint(slot) else "suspect"
+            return "sound" if self._read_seal() == self._imprint(slot) and self.own_mark() else "suspect"
         except OSError as error:
             if error.errno in _SHORTAGES:
                 raise
@@ -105,56 +116,36 @@ class MemberDisk:
         except OSError as error:
             return error.errno not in _SHORTAGES
 
-    def seal(self, slot: str) -> None:
+    def seal(self, slot: str, own: OwnMark) -> None:
         """Make this slot the one to resume from."""
+        write_checked(self.folder / slot / "mark", _OWN_MARK.dump_json(own).decode())
         replace_file(self._empty_file, b"")
         replace_file(self._seal, self._imprint(slot).encode())
         for folder in (self.folder / slot, self.folder, self.folder.parent, self.folder.parent.parent):
             sync_folder(folder)
-        self._old.unlink(missing_ok=True)
         for other in SLOTS.keys() - {slot}:
             self._set_aside_if_foreign(other, self.epoch())
 
     def condemn(self) -> None:
         """Note that the disk is old or damaged. It is suspect from now on, as if it were a copy."""
-        replace_file(self._old, b"")
         self._empty_file.unlink(missing_ok=True)
         sync_folder(self.folder)
 
-    def is_condemned(self) -> bool:
-        return self.state() not in ("empty", "sound") and self._old.exists()
+    def own_mark(self) -> OwnMark | None:
+        with self._marking:
+            text = (slot := self.slot()) and read_checked(self.folder / slot / "mark")
+        return _OWN_MARK.validate_json(text) if text else None
 
-    def count(self, slot: str) -> Count:
-        heartbeats, witnessed = (read_checked(self.folder / slot / "heartbeats") or "0 0").split()
-        confirmed = read_checked(self.folder / slot / "confirmed") or 0
-        return Count(max(int(heartbeats), int(confirmed)), witnessed == "1")
+    def record(self, own: OwnMark) -> None:
+        if (slot := self.slot()) is None:
+            raise FileNotFoundError(f"{self.folder} has lost its data")
+        with self._marking:
+            overwrite_checked(self.folder / slot / "mark", _OWN_MARK.dump_json(own).decode())
+            self._last_written = own
 
-    def record(self, slot: str, count: Count) -> None:
-        overwrite_checked(self.folder / slot / "heartbeats", f"{count.heartbeats} {count.witnessed:d}")
-        self._last_written = (slot, count.heartbeats)
-
-    def record_confirmation(self, slot: str, count: int) -> None:
-        """Record a count that was asked for between two heartbeats."""
-        overwrite_checked(self.folder / slot / "confirmed", str(count))
-        self._last_written = (slot, count)
-
-    def is_as_we_left_it(self, slot: str) -> bool:
-        """Whether this very process wrote the slot's count, and no later one."""
-        return self._last_written == (slot, self.count(slot).heartbeats)
-
-    def listeners(self, slot: str) -> set[str]:
-        """The witnesses that were listening last."""
-        return set((read_checked(self.folder / slot / "listeners") or "").split())
-
-    def record_listeners(self, slot: str, names: Collection[str]) -> None:
-        write_checked(self.folder / slot / "listeners", " ".join(sorted(names)))
-
-    def former_listeners(self, slot: str) -> set[str]:
-        """Those before the last change, until they have heard a count from after it."""
-        return set((read_checked(self.folder / slot / "former-listeners") or "").split())
-
-    def record_former_listeners(self, slot: str, names: Collection[str]) -> None:
-        write_checked(self.folder / slot / "former-listeners", " ".join(sorted(names)))
+    def is_as_we_left_it(self) -> bool:
+        """Whether this very process wrote the mark that is there."""
+        return self._last_written is not None and self._last_written == self.own_mark()
 
     def came_as_a_whole(self, slot: str) -> bool:
         """Whether etcd may have copied the leader's database, and not built its own from the log."""

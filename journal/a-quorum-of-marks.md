@@ -1,0 +1,59 @@
+# A catalog that outlasts a machine which goes back in time
+
+**The problem.** Two majorities of three may share one member. If that one is resumed from a snapshot with its memory while another is down, a confirmed commit is lost:
+[x7d](bug-x7d-a-snapshot-with-memory.md) showed it, and proved that three machines cannot prevent it. Two stalls had the same root. Every restart replaced the member, so that no old disk could vote,
+and a power cut during that left two voters. And after a power cut two machines of three could not tell their disks from snapshots.
+
+**The choice** is four members, a quorum of three, a chain of commits and marks. [docs/catalog.md](../docs/catalog.md) has the rules.
+
+## The options
+
+| Option | What became of it |
+|---|---|
+| A fourth member, and nothing else | Safe against an old disk. But a resumed leader reuses its term, and Raft compares only terms. Real etcd then split two against two, and a model gave a stale answer once the leader sent its database |
+| Four members, three alike, a chain and local marks | Safe in the model. But an old disk votes, which the brief forbids |
+| **The same, and witnesses hear each mark before it is shown** | Chosen. It is the old heartbeat with the head in place of a count, so three members use the same protocol |
+| Archive each commit on four witnesses, and restore automatically | It is Paxos, written by us, beside etcd. Not built |
+
+## The model
+
+`tests/cluster/catalog_model.py` uses the product's own `Panel` and `Mark`. It abstracts etcd to something that may do more than Raft does, which keeps it small enough to include replacement and restore.
+It has two commits, and only one member goes back, once. It does not have leases, the gateway's retries or the start of a new epoch.
+
+| Layout | Goes back with | States | Result |
+|---|---|---|---|
+| Four | Disk; memory | 31,901; 88,139 | Safe |
+| Four, and another's disk is replaced | Disk; memory | 92,393; 132,149 | Safe, the second if a mark is repeated in time |
+| Five, quorum four, one commit | Memory | 13,921 | Safe |
+| Three machines | Disk | 164,823 | Safe |
+| Three machines | Memory | | A stale answer, as proved |
+| Three members, and one or three stores apart | Disk | 11,407; 42,291 | Safe |
+| The same | Memory | 18,708; 72,640 | No stale answer, but the last copy can be overwritten |
+
+What it changed:
+
+- **Five members need a quorum of four.** With three they are no better than three members. So five now outlast one loss, and it takes six for two.
+- **A replacement must first confirm a new commit.** A lost disk is also a lost witness. Without the commit, another member's old disk later found nobody who remembered it.
+- **A restore must count members.** After a split, two heads have one number, and the highest mark alone may name the wrong one.
+- **A resumed member and a lost disk together can lose a commit,** if the resumed side overwrites the third copy first. etcd sends a database only to a member that is thousands of entries behind,
+  and each majority has a witness that knows. So the repeated mark is a rule, and the one place where time matters.
+- **Three machines need the listeners and the former listeners,** of all the old guards, and nothing else to be safe from one old disk.
+
+## Decisions in the code
+
+- **The gateway commits, and not the client.** All commits compete for one key. A distant client would lose every race to the coordinator, as [in a bucket](bug-g4-a-distant-writer-never-wins.md).
+- **Every commit without a lease is chained.** The old list of lasting prefixes left out deletions, notes and whatever was added later. That makes the other commits dearer.
+- **A blind write of the head** would need no race. But two members whose histories had parted would then show the same head again after the next commit.
+- **A restart only restarts etcd.** An old disk is found by its mark, and one that has only lost an acknowledgement makes etcd panic, after which it is replaced. So a restart no longer leaves two voters, and the code that took a lost voter's identity back is gone.
+  If two disks of three are lost at once, it now takes `cluster restore`.
+- **Three members with stores apart ask their witnesses for every answer.** Existing clusters are like that, and it keeps a resumed member from answering. A check in the door had failed, since it tried to protect Raft. This protects only the answer.
+
+## Wrong guesses
+
+- A read was first one transaction, of the range and the head. A full etcd refuses every transaction, so a full catalog could not be read. It is two calls now.
+- A member first told its witnesses as soon as it started. A disk from a later, abandoned history then left marks that its replacement could not follow. It now tells them once etcd has a quorum, and a replacement commits until it is past them.
+- The head had no checksum. A bit that flipped in its number would have been marked for good.
+
+## Cost
+
+COSTS

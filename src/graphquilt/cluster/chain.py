@@ -1,0 +1,115 @@
+"""Makes and confirms a commit. This runs in a gateway, where a distant client loses no race for the head.
+
+What one member says of a commit counts for nothing. Whether its expectations hold, which head it builds on,
+and whether it was applied, are each read from a quorum.
+"""
+
+import threading
+import time
+from base64 import b64decode
+from collections.abc import Callable
+from typing import Final, NamedTuple
+
+from graphquilt.errors import OutcomeUnknownError, UnavailableError
+from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.etcd import as_text
+from graphquilt.storage.etcd_members import Json
+from graphquilt.storage.head import HEAD_KEY, Head, new_nonce
+
+HEAD: Final = {"key": as_text(HEAD_KEY.encode())}
+"""The request that reads the head."""
+_PATIENCE_SECONDS: Final = 2.0
+"""No transaction is begun later than this, so that the client hears that none was before it gives up."""
+_RECENT_SECONDS: Final = 0.5
+"""For this long our last commit is likely to be the head, which saves reading that first."""
+
+
+class Link(NamedTuple):
+    """A head, and the revision of the commit that wrote it."""
+
+    head: Head
+    revision: int
+
+    @classmethod
+    def of(cls, reply: Json) -> "Link":
+        (pair,) = reply.get("kvs", [{}])
+        return cls(Head.parse(b64decode(pair.get("value", ""))), int(pair.get("mod_revision", ABSENT)))
+
+
+class Chain:
+    """`read` asks a quorum for a range of keys, and `transact` gives a transaction to our own etcd."""
+
+    def __init__(self, read: Callable[[Json], Json], transact: Callable[[Json], Json]) -> None:
+        self._read = read
+        self._transact = transact
+        self._turn = threading.Lock()
+        self._last: tuple[Link, float] | None = None
+        """Our last commit, and when it was confirmed."""
+
+    def commit(self, request: Json) -> Json:
+        """Takes and returns what etcd's transaction does."""
+        deadline = time.monotonic() + _PATIENCE_SECONDS
+        operations = request["success"]
+        # Readers could hold up the chain, and what is put under a lease does not last anyway.
+        if operations and all(each.get("request_put", {}).get("lease") for each in operations):
+            return self._repeat(self._try_aside, request, deadline)
+        if not self._turn.acquire(timeout=_PATIENCE_SECONDS):
+            raise UnavailableError("waiting for earlier commits")
+        try:
+            last, self._last = self._last, None
+            is_recent = last and time.monotonic() - last[1] < _RECENT_SECONDS
+            if last and is_recent and (revision := self._try_link(request, last[0])):
+                return _succeeded(revision)
+            return self._repeat(self._try_link, request, deadline)
+        finally:
+            self._turn.release()
+
+    def _repeat(self, attempt: Callable[[Json, Link], int | None], request: Json, deadline: float) -> Json:
+        while True:
+            verdict = self._read(HEAD | {"compare": request["compare"]})
+            if not verdict["succeeded"]:
+                return {"header": verdict["header"]}
+            if revision := attempt(request, Link.of(verdict)):
+                return _succeeded(revision)
+            if time.monotonic() > deadline:
+                raise UnavailableError("waiting for other commits")
+
+    def _try_link(self, request: Json, base: Link) -> int | None:
+        """The commit's revision, or None if it was certainly not applied."""
+        head = Head(base.head.number + 1, new_nonce())
+        is_next = HEAD | {"target": "MOD", "result": "EQUAL", "mod_revision": base.revision}
+        advance = {"request_put": HEAD | {"value": as_text(head.encode())}}
+        linked = {"compare": [*request["compare"], is_next], "success": [*request["success"], advance]}
+        try:
+            doubt = "the other members lack it" if self._transact(linked).get("succeeded") else None
+        except OutcomeUnknownError as error:
+            doubt = str(error)
+        found = Link.of(self._confirm(HEAD))
+        while found.head.number > head.number:
+            found = Link.of(self._confirm(HEAD | {"revision": found.revision - 1}))
+        if found.head == head:
+            self._last = (found, time.monotonic())
+            return found.revision
+        if doubt and found.head.number < head.number:
+            raise OutcomeUnknownError(doubt)
+        return None
+
+    def _try_aside(self, request: Json, _: Link) -> int | None:
+        reply = self._transact(request)
+        if not reply.get("succeeded"):
+            return None
+        revision = int(reply["header"]["revision"])
+        written = self._confirm({"key": request["success"][0]["request_put"]["key"], "revision": revision})
+        if [int(pair["mod_revision"]) for pair in written.get("kvs", ())] != [revision]:
+            raise OutcomeUnknownError("the other members lack it")
+        return revision
+
+    def _confirm(self, request: Json) -> Json:
+        try:
+            return self._read(request)
+        except UnavailableError as error:
+            raise OutcomeUnknownError(str(error)) from error
+
+
+def _succeeded(revision: int) -> Json:
+    return {"header": {"revision": revision}, "succeeded": True}

@@ -1,0 +1,91 @@
+"""What a member's gateway answers. Each read first has the member's mark cover whatever it shows."""
+
+from contextlib import closing
+from typing import Final
+
+from graphquilt.cluster.chain import HEAD, Chain, Link
+from graphquilt.cluster.membership.witnesses import Marker
+from graphquilt.home import Home, Node, Port
+from graphquilt.storage.etcd import FORMING, as_text
+from graphquilt.storage.etcd_members import Json, Members
+from graphquilt.storage.head import Head
+from graphquilt.storage.ownership import Epoch
+
+_ETCD_SECONDS: Final = 10
+_QUORUM_SECONDS: Final = 1.5
+_EPOCH_SHIFT: Final = 40
+"""etcd's revisions start again in each epoch. Ours have the epoch's number above them, and so only grow."""
+_NO_KEY: Final = {"key": as_text(b"\0")}
+
+
+class Answers:
+    """Safe to share between threads. Calls raise as `Members` does."""
+
+    def __init__(self, home: Home, node: Node, marker: Marker) -> None:
+        cluster = home.require_cluster()
+        tls = home.credentials.client_context()
+        gateways = [each.url(Port.SUPERVISOR) for each in sorted(cluster.gateways, key=node.__ne__)]
+        self._etcd = Members([node.url(Port.CATALOG)], tls, patience=0, timeout=_ETCD_SECONDS)
+        self._quorum = Members(gateways, tls, patience=_QUORUM_SECONDS, alike=cluster.quorum)
+        self._chain = Chain(self._quorum.read, self._transact)
+        self._marker = marker
+        self._offset = Epoch.parse(marker.mark.epoch).number << _EPOCH_SHIFT
+        self._is_formed = False
+
+    def answer(self, route: str, request: Json) -> Json:
+        if route == "kv/range":
+            return self._read(request)
+        if route != "kv/txn":
+            return self._etcd.call(route, request)
+        if not self._is_formed:
+            forming = self._read({"key": as_text(FORMING.encode())})
+            if "kvs" in forming:
+                return {"header": forming["header"]}
+            self._is_formed = True
+        return self._chain.commit(request)
+
+    def own_head(self) -> Head:
+        return Link.of(self._read(HEAD)).head
+
+    def confirmed_head(self) -> Head:
+        return Link.of(self._quorum.read(HEAD)).head
+
+    def close(self) -> None:
+        with closing(self._quorum):
+            self._etcd.close()
+
+    def _read(self, request: Json) -> Json:
+        """A range of keys. If the request has a `compare` too, the reply says whether that `succeeded`."""
+        wanted = self._shifted(request, -self._offset)
+        floor = self._marker.mark.head
+        if (compare := wanted.pop("compare", None)) is None:
+            found = self._etcd.call("kv/range", wanted)  # A full etcd refuses any transaction.
+        else:
+            read = [{"request_range": wanted}]
+            reply = self._etcd.call("kv/txn", {"compare": compare, "success": read, "failure": read})
+            found = reply["responses"][0]["response_range"]
+            found |= {"header": reply["header"], "succeeded": reply.get("succeeded", False)}
+        latest = found if wanted == HEAD else self._etcd.call("kv/range", HEAD | {"serializable": True})
+        head = Link.of(latest).head
+        if head.number > self._marker.mark.head.number:
+            # A log says that an entry was committed only with the next one, and a restore reads logs alone.
+            self._etcd.call("kv/deleterange", _NO_KEY)
+        self._marker.cover(head, int(latest["header"]["revision"]), floor=floor)
+        return self._shifted(found, self._offset)
+
+    def _transact(self, request: Json) -> Json:
+        reply = self._etcd.call("kv/txn", self._shifted(request, -self._offset), repeatable=False)
+        return self._shifted(reply, self._offset)
+
+    def _shifted(self, message: Json, by: int) -> Json:
+        """With its revisions moved, unless they are 0. One of another epoch then matches nothing."""
+        moved = dict(message)
+        for field in ("revision", "mod_revision"):
+            if revision := int(message.get(field, 0)):
+                moved[field] = revision + by if revision + by > 0 else 1 << _EPOCH_SHIFT
+        for field in ("compare", "kvs"):
+            if field in message:
+                moved[field] = [self._shifted(each, by) for each in message[field]]
+        if "header" in message:
+            moved["header"] = self._shifted(message["header"], by)
+        return moved

@@ -1,0 +1,43 @@
+"""Heads, marks, and a witness's record of them."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from graphquilt.cluster.marks import Mark
+from graphquilt.cluster.membership.witnesses import Witness
+from graphquilt.storage.head import Head
+
+
+def test_no_flipped_bit_makes_a_head_pass_for_another() -> None:
+    """A number that had grown would be marked, and the member could then never be replaced."""
+    value = (head := Head(1234, "00ff")).encode()
+    assert Head.parse(value) == head
+    for place in range(8 * len(value)):
+        flipped = (int.from_bytes(value) ^ 1 << place).to_bytes(len(value))
+        assert Head.parse(flipped) == Head()
+
+
+@pytest.mark.parametrize(
+    ("head", "serial", "is_taken"),
+    [
+        ((5, "a"), 8, True),
+        ((6, "b"), 0, True),
+        ((5, "a"), 6, False),
+        ((5, "b"), 9, False),
+        ((4, "b"), 9, False),
+    ],
+)
+def test_a_witness_keeps_its_record_if_a_mark_goes_back(tmp_path: Path, head, serial, is_taken) -> None:
+    first, second = Mark("m0", "epoch", Head(5, "a"), 7), Mark("m0", "epoch", Head(*head), serial)
+    Witness(tmp_path).hear(json.dumps(first).encode())
+    reply = Witness(tmp_path).hear(json.dumps(second).encode())
+    kept = second if is_taken else first
+    assert (json.loads(reply), Witness(tmp_path).marks()) == (json.loads(json.dumps(kept)), [kept])
+
+
+def test_a_mark_names_no_file_outside_the_witnesses_folder(tmp_path: Path) -> None:
+    with pytest.raises(ValueError, match="expected the names"):
+        Witness(tmp_path / "node").hear(json.dumps(Mark("m0", "../..")).encode())
+    assert not any(tmp_path.iterdir())
