@@ -56,4 +56,4 @@ What it changed:
 
 ## Cost
 
-COSTS
+`python -m benchmarks catalog` measures it.
