@@ -126,7 +126,7 @@ def sweeps_the_unknown(orphans):
 
 
 def founds_unasked(starting):
-    starting.Starter._objection_to_founding = lambda *_: None
+    starting.Evidence.objection_to_founding = lambda *_: None
 
 
 def blames_the_run(dispatcher):

@@ -115,9 +115,11 @@ class Member:
         while not self._is_halted():
             evidence = Evidence(self._home, self._node, self.disk)
             objection = evidence.objection_to_resuming()
-            if evidence.is_all_empty() and not (objection := evidence.objection_to_founding()):
-                names = [self._node.name, *(node.name for node in self._others)]
-                return self._found(Founding(epoch=Epoch.draw(1), members=names, backup=Backup()))
+            if evidence.is_all_empty():
+                names = list(self._home.require_cluster().member_addresses)
+                if not (obstacle := evidence.objection_to_founding()) and self._node.name == names[0]:
+                    return self._found(Founding(epoch=Epoch.draw(1), members=names, backup=Backup()))
+                objection = obstacle or OTHERS
             needs_a_copy = has_crashed or self.disk.state() != "sound" or evidence.is_outdated()
             leader = find_leader(self._http, self._others) if needs_a_copy else None
             if leader and (report := evidence.sealed_report(leader.node)):

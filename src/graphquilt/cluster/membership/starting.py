@@ -86,7 +86,7 @@ class Evidence:
         silent = sorted(self._panel.stores - self._answers.keys())
         if silent and 2 * len(silent) >= len(self._panel.stores):
             return f"{', '.join(silent)} to confirm that this cluster is new"
-        return None if self._node == self._cluster.gateways[0] else OTHERS
+        return None
 
     def sealed_report(self, member: Node) -> NodeReport | None:
         """Only a sealed leader is joined. Any other would return empty after a crash."""
