@@ -18,6 +18,7 @@ from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, RESTOR
 from graphquilt.cluster.membership.etcd import Admin, Process, find_etcd, running_etcd, while_running
 from graphquilt.cluster.membership.joining import CATCHING_UP, Joining, find_leader
 from graphquilt.cluster.membership.member_disk import MemberDisk, OwnMark
+from graphquilt.cluster.membership.panel import Panel
 from graphquilt.cluster.membership.starting import OTHERS, Evidence
 from graphquilt.cluster.membership.witnesses import Marker
 from graphquilt.cluster.reports import RoleState
@@ -166,7 +167,8 @@ class Member:
             self._watch(etcd)
 
     def _seal(self, slot: str, mark: Mark) -> None:
-        self.disk.seal(slot, OwnMark(mark, frozenset(node.name for node in self._others)))
+        panel = Panel.of(self._home.require_cluster(), self._node)
+        self.disk.seal(slot, OwnMark(mark, panel.members if panel.is_narrow else frozenset()))
 
     def _watch(self, etcd: Process) -> None:
         with suppress(OSError):  # In a read-only home the token stays, but the witnesses stop its use.

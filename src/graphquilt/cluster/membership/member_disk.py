@@ -36,7 +36,7 @@ class OwnMark(NamedTuple):
 
     mark: Mark
     listeners: frozenset[str]
-    """The other members that were listening. Only on three machines in all is one ever left out."""
+    """Of three members, the others that were listening. With more members this is empty."""
     former: frozenset[str] = frozenset()
     """The listeners before those, until they have heard a later mark."""
 

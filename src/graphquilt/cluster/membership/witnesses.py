@@ -142,7 +142,7 @@ class Marker:
 
     def _is_heard(self, asked: int) -> bool:
         """A snapshot may still name the former listeners, so those must hear a later mark too."""
-        named = filter(None, (self._own.listeners, self._own.former))
+        named = (self._own.listeners, self._own.former or self._own.listeners)
         reached = self._reached(asked)
         return not self._has_stopped and all(self._panel.are_enough(reached, each) for each in named)
 
