@@ -101,7 +101,7 @@ def calm(log, tmp_path_factory):
         return run.vectors("shopper", SHOPPERS)
 
 
-@pytest.mark.parametrize("end", ["date", "until", "newest edge"])
+@pytest.mark.parametrize("end", ["date", "until", "newest edge", "newest edge, with no flag"])
 def test_a_backfill_before_every_kept_run_is_a_fresh_one_turned_onto_the_current(log, calm, tmp_path, end):
     embed(log, tmp_path, run_id="current").close()
     if end == "date":

@@ -39,8 +39,10 @@ class RunSpec(Frozen):
 
     With "space" the run is trained from nothing, and takes over only the previous run's orientation.
     """
-    turned: bool = False
-    """Whether a run that does not continue the previous one is turned onto it, by one rigid rotation."""
+    previous_end: int | None = None
+    """The time of the previous run's newest edge. A graph that ends well before it does not continue it."""
+    previous_is_later: bool = False
+    """Whether that is why only its "space" is taken over."""
     lost: tuple[str, ...] = ()
     """The digests of the previous run's blobs that are lost, and that this run does without."""
     nodes: int | None = None
@@ -56,7 +58,7 @@ class RunSpec(Frozen):
     @property
     def is_turned(self) -> bool:
         """Whether the trained vectors are rotated onto the previous run's."""
-        return self.previous is not None and (self.turned or self.continuation in ("full", "space"))
+        return self.previous is not None and self.continuation in ("full", "space")
 
     def can_use(self, *refs: BlobRef | None) -> bool:
         """Whether the previous run has all these blobs, and none of them is lost."""

@@ -14,6 +14,9 @@ from graphquilt.settings import Frozen
 
 T = TypeVar("T")
 
+SAME_END = 3600
+"""Logs that end within so many seconds are in no order: a night that is corrected may lose its last edges."""
+
 # Facts must fit in one value of the catalog, and the names of types and relations alone can fill that.
 _LARGEST_CENSUS_BYTES = 256 << 10
 _LARGEST_LISTING_BYTES = 64 << 10

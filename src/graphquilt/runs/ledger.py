@@ -89,7 +89,6 @@ SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
 """The current run and a week before it, however many refreshes came between the full nights."""
 _KEYS_PER_COMMIT: Final = 500
-"""Runs that moved a window. They may be refreshes."""
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
 _SAVED: Final = "/saved"

@@ -9,15 +9,13 @@ from dataclasses import replace
 from datetime import timedelta
 from typing import Final, NamedTuple
 
-from graphquilt.pipeline.facts import Census
+from graphquilt.pipeline.facts import SAME_END, Census
 from graphquilt.runs import checks, undated
-from graphquilt.runs.dates import DAY, HOUR, moment, parse_date
+from graphquilt.runs.dates import DAY, moment, parse_date
 from graphquilt.runs.ledger import Ledger, Stored
 from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord
 
 _CONCERNS_KEPT: Final = 10
-_SAME_END: Final = HOUR
-"""A night that is corrected may lose its last few edges."""
 _AROUND_A_DATE: Final = DAY
 """A date may be meant in any time zone, and may name the day that is read or the day of reading."""
 _AHEAD_OF_THE_CLOCK: Final = 2 * DAY
@@ -165,7 +163,7 @@ def _why_earlier(run: RunRecord, tonight: Census | None, current: RunRecord) -> 
         # A log that has dwindled may not be believed as far tonight as it was last night.
         if tonight.first_stray <= current.newest_edge:
             newest = _most_believed(tonight)
-        if current.newest_edge - newest > _SAME_END:
+        if current.newest_edge - newest > SAME_END:
             lag = timedelta(seconds=current.newest_edge - newest)
             return f"its newest edge is older than that of run {current.id}, by {lag}: {_AS_A_BACKFILL}"
         return None
@@ -190,7 +188,7 @@ def _why_input_is_old(
     if run.spec.snapshot.has_times and tonight is None:
         return None
     newest = tonight.end if tonight else None
-    if newest is not None and current.newest_edge is not None and newest - current.newest_edge > _SAME_END:
+    if newest is not None and current.newest_edge is not None and newest - current.newest_edge > SAME_END:
         return None
     known = [past for _, past in ledger.submitted()] if run.rows else []
     if _data_order(run, known) < _data_order(current, known):

@@ -268,8 +268,8 @@ class RunRecord(Frozen):
 
     @property
     def turned(self) -> str | None:
-        """Completes "it ...", if every kept run was too late to be continued."""
-        if not (self.spec.turned and self.spec.previous):
+        """Completes "it ...", if the run that it set out from was too late to be continued."""
+        if not (self.spec.previous_is_later and self.spec.previous):
             return None
         return f"started fresh, so as to know nothing after its end, and was turned onto run {self.continues}"
 
@@ -301,6 +301,8 @@ class RunRecord(Frozen):
     @property
     def builds_on(self) -> str | None:
         """The ID of the run whose vectors this one really starts from, or whose space it is to keep."""
+        if self.spec.previous_is_later:
+            return None
         return self.continues if self.spec.previous and self.spec.continuation != "none" else None
 
     @property

@@ -400,9 +400,14 @@ class Submitter:
 def continuing(run: RunRecord, start: promotion.Start) -> RecordChanges:
     """The fields to change in a run's record, so that it sets out from there."""
     previous = start.run.record
-    asked = "full" if run.spec.turned else run.spec.continuation
-    how = {"continuation": "none" if start.is_later else asked, "turned": start.is_later}
-    spec = run.spec.model_copy(update={"previous": previous.manifest, **how})
+    asked = "full" if run.spec.previous_is_later else run.spec.continuation
+    changes = {
+        "previous": previous.manifest,
+        "previous_end": previous.newest_edge,
+        "previous_is_later": start.is_later,
+        "continuation": "space" if start.is_later else asked,
+    }
+    spec = run.spec.model_copy(update=changes)
     return {
         "spec": spec,
         "partitions": load_pipeline().layout(spec).partitions,

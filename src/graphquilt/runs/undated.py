@@ -12,7 +12,7 @@ from pathlib import Path
 from statistics import median_low
 from typing import Final
 
-from graphquilt.pipeline.facts import RunFacts
+from graphquilt.pipeline.facts import SAME_END, RunFacts
 from graphquilt.runs.dates import HOUR
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RecordChanges, RunRecord, normalised
@@ -118,7 +118,8 @@ def _line(nights: Mapping[str, RunFacts]) -> list[RunFacts]:
 def _end_in_turn(line: Sequence[RunFacts]) -> bool:
     """Whether each night ends clearly after the last, so that one which ends with the last is that night."""
     ends = [night.census.end if night.census else None for night in line]
-    return len(ends) > 1 and all(a is not None and b is not None and b - a > HOUR for a, b in pairwise(ends))
+    steps = [0 if earlier is None or later is None else later - earlier for earlier, later in pairwise(ends)]
+    return min(steps, default=0) > SAME_END
 
 
 def _is_among(tonight: RunFacts, line: Sequence[RunFacts], *, may_correct: bool) -> bool:

@@ -19,7 +19,7 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline import imprints
 from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_landmark, locate
-from graphquilt.pipeline.facts import Census, Survivors
+from graphquilt.pipeline.facts import SAME_END, Census, Survivors
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
 from graphquilt.pipeline.index.overlap import Findings, beyond_hubs
@@ -222,6 +222,9 @@ def census(
         tasks = f"{needed.shards:,} shard(s) and {needed.partitions:,} partition(s)"
         tasks += f", and a frame in {needed.pieces:,} piece(s)," if needed.pieces > 1 else ""
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
+    if task.spec.continues and _ends_earlier(labels, task.spec.previous_end):
+        afresh = task.spec.model_copy(update={"continuation": "space", "previous_is_later": True})
+        return Replan(afresh, "the previous run has later edges")
     if task.spec.continues and unseen_last_night(task) is None:
         afresh = task.spec.model_copy(update={"continuation": "space"})
         return Replan(afresh, "the record of what last night's vectors were trained on is lost")
@@ -250,6 +253,10 @@ def census(
 def _types_with_other_ids(task: Task, labels: Labels) -> list[str]:
     before = last_run(task).types if task.spec.continues else ()
     return [kind.name for kind in before if labels.types.get(kind.name, kind.textual) != kind.textual]
+
+
+def _ends_earlier(labels: Labels, previous_end: int | None) -> bool:
+    return previous_end is not None and UNDATED < labels.period.lenient_end < previous_end - SAME_END
 
 
 def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:
