@@ -240,7 +240,9 @@ def tables(tmp_path):
         for number, (relation, rows) in enumerate(dated.items()):
             seconds = np.array(rows) * 864 + 1_700_000_000 + (3600 * hours_late if relation == "sells" else 0)
             table = edge_table(
-                *edges[:, rows] + number, relation=relation, time=seconds.astype("datetime64[s]")
+                *edges.take(rows, axis=1, mode="wrap") + number,
+                relation=relation,
+                time=seconds.astype("datetime64[s]"),
             )
             pq.write_table(table, graph / f"{relation}.parquet")
         if undated:
@@ -274,6 +276,13 @@ def test_a_backfill_is_held_though_a_refresh_added_hardly_a_row_to_wrong_dates(n
         tonight = nights.submit(f"n{number}", incremental=incremental)
         found = nights.complete(tonight, tables(sells=range(count), hours_late=late))
     assert found == "held"
+
+
+def test_wrong_dates_that_go_on_for_weeks_do_not_hide_where_the_graph_ends(nights, tables):
+    strays = range(73_000, 76_000, 30)
+    censuses = [tables(bought=[*range(100 * day), *strays], sells=range(100 * day)) for day in (44, 41)]
+    assert states_of(nights, censuses) == ["published", "held"]
+    assert "its newest edge is older" in nights.ledger.run("n1").reason
 
 
 def test_a_stopped_feed_holds_the_third_night_and_all_until_it_resumes(nights):
