@@ -58,7 +58,7 @@ def ledger(tmp_path):
 class Coordinators:
     """The real election and the real pulse, by a clock that the test advances."""
 
-    def __init__(self, ledger, names="abc", *, has_pulse=True):
+    def __init__(self, ledger, names="abc"):
         self.ledger = ledger
         self.now = 0.0
         self.leaders = []
@@ -71,7 +71,6 @@ class Coordinators:
         self.workers_up = 100
         self.workers = dict.fromkeys(names, 100)
         """How many workers can join each."""
-        self._has_pulse = has_pulse
         self._handicaps = {name: Handicaps(100, lambda: self.workers_up) for name in names}
         self._standbys = {
             name: Standby(ledger.catalog, name, lambda: self.now, handicaps=self._handicaps[name])
@@ -102,9 +101,7 @@ class Coordinators:
         relieves = partial(
             self._standbys[name].relieves, unreachable=self.unreachable[name], is_cut_off=name in self.cut_off
         )
-        if term := election.campaign(
-            catalog, name, "", seconds=600, is_dead=relieves, has_pulse=self._has_pulse
-        ):
+        if term := election.campaign(catalog, name, "", seconds=600, is_dead=relieves):
             reliefs = Reliefs.read(catalog)
             self.leaders.append(name)
             self.terms.append(term)
@@ -236,12 +233,6 @@ def test_a_standby_that_was_itself_paused_relieves_nobody(coordinators):
     coordinators.now += 3600
     coordinators.wait(4)
     assert coordinators.leaders == ["a"]
-
-
-def test_a_leader_of_an_older_version_is_not_expected_to_have_a_pulse(ledger):
-    with closing(Coordinators(ledger, has_pulse=False)) as coordinators:
-        coordinators.wait(100)
-        assert coordinators.leaders == ["a"]
 
 
 def test_a_leader_whose_scheduler_admits_nobody_is_relieved(coordinators):
@@ -404,15 +395,6 @@ def test_a_leader_whose_tasks_take_long_is_not_relieved(ail, cli, gate):
             assert not Reliefs.read(catalog).names
     gate.touch()
     cli.finish(client)
-
-
-def test_a_coordinator_that_left_a_run_to_a_leader_of_the_older_release_is_not_ready_until_it_ends(ledger):
-    """That leader would otherwise give way again, since it follows only the workers."""
-    with closing(Coordinators(ledger, has_pulse=False)):
-        run = queue(ledger, 1)
-        assert "needs code version toy" in coordinator._standing_by_for(ledger, run)
-        ledger.cancel(run.id)
-        assert coordinator._standing_by_for(ledger, run) is None
 
 
 def test_a_scheduler_that_spins_is_replaced_though_there_is_no_standby(ail, cli, idle_cluster):

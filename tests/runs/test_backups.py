@@ -116,6 +116,15 @@ def test_a_home_of_0_4_is_opened_continued_rolled_back_and_restored(home, kind, 
     command(home, "verify")
 
 
+def test_a_run_that_0_4_left_with_a_saved_partition_leaves_and_joins_the_queue(old):
+    runs = ledger(old / "folder")
+    saved = runs.kept(runs.run("killed"))
+    assert runs.stop(runs.find("killed"), "failed", "given up", expect={})
+    assert not runs.catalog.scan("queue/")
+    assert runs.reopen(runs.find("killed"), runs.run("killed").terms)
+    assert [run.id for run in runs.queue()] == ["killed"] and runs.kept(runs.run("killed")) == saved
+
+
 def test_a_plain_copy_of_either_kind_is_restored_into_either_and_is_not_changed(kind, old, places):
     other = "bucket" if kind == "folder" else "folder"
     (old / other / "graphquilt.toml").write_text("keep_runs = 9\n")

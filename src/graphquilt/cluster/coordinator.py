@@ -101,9 +101,8 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     handicaps = Handicaps(len(home.require_cluster().having("worker")), partial(_count_workers_up, home))
     Jobs().repeat(handicaps.count_workers, COUNT_WORKERS_SECONDS)
     handicaps.own_loss.start()
-    left_run = None
     while True:
-        term, reliefs = _win_election(ledger, node.name, address, scheduler, state, left_run, handicaps)
+        term, reliefs = _win_election(ledger, node.name, address, scheduler, state, handicaps)
         home.tell_of_new_stores(blobs)  # The last leader may have used them a moment ago.
         engine = DaskEngine(
             address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, term=term, security=tls
@@ -117,8 +116,6 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
         with closing(Jobs()) as jobs:
             jobs.repeat(partial(_rest_lossy_machines, home, engine, health), METER_SECONDS)
             _take_term(leader, fleet, reliefs, scheduler, state, handicaps.own_loss)
-        left_run = leader.left_run
-        state.waiting_for = _end_of(left_run) if left_run else None
         gc.collect()
         time.sleep(STAND_ASIDE_SECONDS if leader.stood_aside else 0)
 
@@ -190,7 +187,6 @@ def _win_election(
     address: str,
     scheduler: Scheduler,
     state: RoleState,
-    left_run: RunRecord | None,
     handicaps: Handicaps | None = None,
 ) -> tuple[Term, Reliefs]:
     catalog = ledger.catalog
@@ -203,8 +199,6 @@ def _win_election(
             catalog.commit(expect={LEADER: leader.fence}, delete=[LEADER])
             time.sleep(GIVE_WAY_SECONDS)
             return False
-        if not leader.has_pulse:
-            return scheduler.answers and _is_next_run_hidden_from_0_3(ledger)
         unreachable = len(state.seconds_unreachable())
         return scheduler.answers and standby.relieves(
             leader, unreachable=unreachable, is_cut_off=state.is_cut_off
@@ -213,13 +207,10 @@ def _win_election(
     while True:
         term = None
         try:
-            term = election.campaign(
-                catalog, name, address, seconds=LEASE_SECONDS, is_dead=must_go, has_pulse=True
-            )
+            term = election.campaign(catalog, name, address, seconds=LEASE_SECONDS, is_dead=must_go)
+            state.waiting_for = None
             if term:
-                state.waiting_for = None
                 return term, Reliefs.read(catalog)
-            state.waiting_for = _standing_by_for(ledger, left_run)
         except UnavailableError:
             state.waiting_for = "the election"
             if term:
@@ -227,30 +218,11 @@ def _win_election(
         time.sleep(2 * POLL_SECONDS)
 
 
-def _is_next_run_hidden_from_0_3(ledger: Ledger) -> bool:
-    return any(map(ledger.is_hidden_from_0_3, ledger.queue()[:1]))
-
-
-def _standing_by_for(ledger: Ledger, left_run: RunRecord | None) -> str | None:
-    """A leader of 0.3.0 gives way to any ready standby that has most workers' version, whatever its run has
-    saved. We would give way in turn, and so on for ever. So we are not ready while that run lasts.
-    """
-    if left_run and (leader := election.leader(ledger.catalog)) and not leader.has_pulse:
-        return _end_of(left_run) if any(run.space == left_run.space for run in ledger.queue()) else None
-    return None
-
-
-def _end_of(run: RunRecord) -> str:
-    return f"the end of run {run.id}, which needs code version {run.code_version}"
-
-
 class Leader:
     """Everything that a coordinator does during one term."""
 
     def __init__(self, home: Home, fleet: Fleet) -> None:
         self.stood_aside = False
-        self.left_run: RunRecord | None = None
-        """The run for which we stood aside, because it has saved partitions of another code version."""
         self._home = home
         self._fleet = fleet
         self._ledger = fleet.ledger
@@ -298,7 +270,6 @@ class Leader:
             jobs.repeat(self._confirm_graphs, SCRUB_SECONDS, share=0.02)
             jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)
             jobs.repeat(self._follow_the_workers, VERSION_SECONDS)
-            jobs.repeat(self._ledger.tidy_queue, VERSION_SECONDS)
             jobs.repeat(self._measure, MEASURE_SECONDS)
             jobs.repeat(run_metrics.refresh, RUN_METRICS_SECONDS, share=0.1)
             while True:
@@ -387,13 +358,8 @@ class Leader:
         commonest = max(versions, key=lambda version: (versions[version], version == ours), default=None)
         self._versions_seen = [*self._versions_seen[1:], commonest]
         needed = commonest if commonest and set(self._versions_seen) == {commonest} else ours
-        kept = None
         for run in self._ledger.queue()[:1]:
-            ledger = self._ledger
-            if run.code_version != needed and (
-                ledger.is_hidden_from_0_3(run) or ledger.keeps_its_version(run)
-            ):
-                kept = run
+            if run.code_version != needed and self._ledger.keeps_its_version(run):
                 needed = run.code_version
         if needed == ours:
             return
@@ -402,7 +368,6 @@ class Leader:
         if any(each.code_version == needed and "coordinator" not in each.waiting for each in answers):
             log.warning("standing aside for a standby", extra={"code_version": needed})
             self.stood_aside = True
-            self.left_run = kept
             self._fleet.term.lease.release()
 
     def _workers_have_our_version(self) -> bool:

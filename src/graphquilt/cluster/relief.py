@@ -113,8 +113,6 @@ class Standby:
 
     def relieves(self, leader: Leader, *, unreachable: int, is_cut_off: bool = False) -> bool:
         """Look once more. If this leader should go, record that. We cannot reach so many stores ourselves."""
-        if not leader.has_pulse:
-            return False
         entry = self._catalog.get(PULSE)
         beat = _Beat.model_validate_json(entry.value) if entry else _Beat()
         if beat.fence != leader.fence:

@@ -25,7 +25,6 @@ class _Claim(Frozen):
     address: str
     lease: int
     """This makes each claim unique, so a candidate can tell whether the claim that it reads is its own."""
-    has_pulse: bool = False
 
 
 class Leader(NamedTuple):
@@ -33,8 +32,6 @@ class Leader(NamedTuple):
     address: str
     """The address of its scheduler, on a cluster of our own."""
     fence: int
-    has_pulse: bool = False
-    """Whether it shows that it makes progress. Older versions do not."""
 
 
 @dataclass(frozen=True)
@@ -54,17 +51,11 @@ def leader(catalog: Catalog) -> Leader | None:
     if (entry := catalog.get(LEADER)) is None:
         return None
     claim = _Claim.model_validate_json(entry.value)
-    return Leader(claim.name, claim.address, entry.revision, claim.has_pulse)
+    return Leader(claim.name, claim.address, entry.revision)
 
 
 def campaign(
-    catalog: Catalog,
-    name: str,
-    address: str,
-    *,
-    seconds: int,
-    is_dead: Callable[[Leader], bool],
-    has_pulse: bool = False,
+    catalog: Catalog, name: str, address: str, *, seconds: int, is_dead: Callable[[Leader], bool]
 ) -> Term | None:
     """Try once to become the leader, and return None if someone else is.
 
@@ -75,7 +66,7 @@ def campaign(
     if incumbent and not is_dead(incumbent):
         return None
     lease, term = Lease(catalog, seconds), None
-    claim = _Claim(name=name, address=address, lease=lease.id, has_pulse=has_pulse).model_dump_json().encode()
+    claim = _Claim(name=name, address=address, lease=lease.id).model_dump_json().encode()
     try:
         with suppress(OutcomeUnknownError):
             expect = {LEADER: incumbent.fence if incumbent else ABSENT}

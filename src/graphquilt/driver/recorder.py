@@ -10,7 +10,7 @@ from datetime import timedelta
 from typing import NamedTuple, Self
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.dataflow.tasks import PARTITION_STEP, Result, RunSpec
+from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.driver.election import DeposedError
 from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.errors import BadInputError, GraphquiltError, brief
@@ -23,12 +23,9 @@ from graphquilt.runs.ledger import (
     Ledger,
     Stored,
     clock_key,
-    guarded,
     history_prefix,
     progress_key,
-    queue_key,
     run_key,
-    saved_queue_key,
     timeline_key,
 )
 from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State, TaskId
@@ -69,7 +66,6 @@ class Recorder:
         self._run = run
         self._fence = fence
         self._progress = OrderedKey(progress_key(run))
-        self._has_saved = False
 
     def running(self) -> Stored:
         """The run's record as it is now. Raises `EndedError` unless it is running."""
@@ -128,23 +124,10 @@ class Recorder:
             commits[-1][progress_key(self._run)] = progress.model_dump_json().encode()
         if receipts:
             crash_point("before-receipts")
-        if not self._has_saved and any(receipt.task.step == PARTITION_STEP for receipt in receipts):
-            self._hide_from_0_3()
         for put in commits:
             self._progress.commit(self._ledger, self._fence, put)
         if receipts:
             crash_point("after-receipts")
-
-    def _hide_from_0_3(self) -> None:
-        """Before its first saved partition, move the run to where no leader of 0.3 can start it again."""
-        run_id = self._run.id
-        while (stored := self._ledger.stored(run_id)) and stored.record.is_resumable:
-            expect = {LEADER: self._fence, run_key(run_id): stored.revision}
-            put = {saved_queue_key(run_id): b"1", run_key(run_id): guarded(stored.record)}
-            if self._ledger.catalog.commit(expect=expect, put=put, delete=[queue_key(run_id)]):
-                break
-            self._check_leading()
-        self._has_saved = True
 
     def retract(self, task: TaskId, made_from_it: Sequence[TaskId]) -> None:
         """Take back the receipts of a task and of those that were made from it, the last step first."""

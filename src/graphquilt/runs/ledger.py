@@ -9,8 +9,7 @@ rollback                       what `order` was at the last rollback
 rollbacks/REVISION             the token of the rollback that moved `current` on from that revision
 past/ID                        a PastRun, from when the ID is first submitted
 rejected/MARK                  present if a rollback rejected this input, until a run of it is current again
-queue/ID                       present while the run's state is "running", unless the next key is
-queue/ID/saved                 present from its first saved partition, for as long as it can be resumed
+queue/ID                       present while the run's state is "running"
 leader                         the elected driver, whose every commit expects this key's revision
 pulse                          rewritten while a cluster's leader makes progress; see `cluster.relief`
 reliefs                        the leaders that were replaced for lack of it, since a run last advanced
@@ -93,6 +92,7 @@ FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
 _SAVED: Final = "/saved"
 _BEYOND_FLOATS: Final = 2**1100
+"""Once a run had a saved partition, version 0.4 added these to its key in the queue and to its `nodes`."""
 HISTORY_ENTRIES: Final = TypeAdapter(list[HistoryEntry])
 REASONS: Final = TypeAdapter(dict[str, str])
 
@@ -103,11 +103,6 @@ def run_key(run_id: str) -> str:
 
 def queue_key(run_id: str) -> str:
     return f"queue/{run_id}"
-
-
-def saved_queue_key(run_id: str) -> str:
-    """A leader of 0.3 would start any run of another version again. It takes this key for no run's."""
-    return queue_key(run_id) + _SAVED
 
 
 def past_key(run_id: str) -> str:
@@ -139,22 +134,8 @@ def _parsed(value: bytes) -> RunRecord:
     if "terms" not in record.model_fields_set:
         raise FirstVersionError
     if (nodes := record.spec.nodes or 0) >= _BEYOND_FLOATS:
-        return _with_nodes(record, nodes - _BEYOND_FLOATS or None)
+        return record.changed(spec=record.spec.model_copy(update={"nodes": nodes - _BEYOND_FLOATS or None}))
     return record
-
-
-def guarded(record: RunRecord) -> bytes:
-    """The record of a run with a saved partition, in a form that 0.3 can read but cannot start again.
-
-    Its leader sees the run once a command of 0.3 has repeated it. Before it abandons any work, it lays the
-    run out, which fails if no float can hold the number of nodes. It then fails the run, which stays
-    resumable. Its commands never look at that number, and write it back as it was.
-    """
-    return _with_nodes(record, (record.spec.nodes or 0) + _BEYOND_FLOATS).model_dump_json().encode()
-
-
-def _with_nodes(record: RunRecord, nodes: int | None) -> RunRecord:
-    return record.changed(spec=record.spec.model_copy(update={"nodes": nodes}))
 
 
 def _replaced_key(run: RunRecord) -> str:
@@ -331,21 +312,6 @@ class Ledger:
     def queue(self) -> list[RunRecord]:
         return [stored.record for stored in self.unfinished()]
 
-    def is_hidden_from_0_3(self, run: RunRecord) -> bool:
-        return self.catalog.get(saved_queue_key(run.id)) is not None
-
-    def tidy_queue(self) -> None:
-        """A command of 0.3 that repeats or cancels a run knows only one of its two keys."""
-        keys = self.catalog.scan(queue_key(""))
-        for run_id in set(map(_queued_id, keys)):
-            if saved_queue_key(run_id) in keys:
-                with suppress(UnreadableRecordError):
-                    stored = self.stored(run_id)
-                    stale = queue_key if stored and stored.record.is_resumable else saved_queue_key
-                    if stale(run_id) in keys:
-                        expect = {run_key(run_id): stored.revision if stored else ABSENT}
-                        self.catalog.commit(expect=expect, delete=[stale(run_id)])
-
     def is_leader(self, fence: int) -> bool:
         leader = self.catalog.get(LEADER)
         return leader is not None and leader.revision == fence
@@ -442,15 +408,9 @@ class Ledger:
             put[SUCCESSION] = " ".join(each for each in succession if each in listed).encode()
         if record.state != "running":
             delete += [queue_key(record.id), clock_key(record)]
-        elif saved := self.catalog.get(saved_queue_key(record.id)):
-            expect[saved_queue_key(record.id)] = saved.revision
         else:
-            expect[saved_queue_key(record.id)] = ABSENT
             put[queue_key(record.id)] = b"1"
-        if not record.is_resumable:
-            delete.append(saved_queue_key(record.id))
-        elif self.is_hidden_from_0_3(record):
-            put[run_key(record.id)] = guarded(record)
+        delete.append(queue_key(record.id) + _SAVED)
         put.update(also_put or {})
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
@@ -565,7 +525,7 @@ class Ledger:
                 progress_key(record),
                 timeline_key(record),
                 _replaced_key(record),
-                saved_queue_key(record.id),
+                queue_key(record.id) + _SAVED,
             ],
         )
 

@@ -1,7 +1,6 @@
 """The client's side of a run: take a snapshot and queue the run, or rejoin the run that has this ID."""
 
 import errno
-import json
 import logging
 import math
 import re
@@ -178,14 +177,8 @@ class Submitter:
         """Only a leader can end a run, so waiting without one needs a limit of its own."""
         leader = self._ledger.catalog.get(LEADER)
         record = self._ledger.run(run_id)
-        if record.state != "running":
-            return record
-        if leader is None:
+        if record.state == "running" and leader is None:
             raise UnavailableError(f"waiting for a coordinator; run {run_id} stays queued")
-        is_of_0_3 = "has_pulse" not in json.loads(leader.value)
-        if is_of_0_3 and self._ledger.is_hidden_from_0_3(record):
-            needed = f"a coordinator with code version {record.code_version}"
-            raise UnavailableError(f"waiting for {needed}; run {run_id} stays queued")
         return record
 
     def _with_retries(self, job: Callable[[], T]) -> T:
