@@ -367,10 +367,10 @@ def test_a_run_waits_for_a_bucket_that_is_down_as_it_starts(cli, s3_url, toy, mo
     request = Bucket._request
     numbers = itertools.count()
 
-    def down_for_a_moment(*arguments):
+    def down_for_a_moment(*arguments, **options):
         if next(numbers) == first_failure:
             raise UnavailableError("connection refused")
-        return request(*arguments)
+        return request(*arguments, **options)
 
     monkeypatch.setattr(Bucket, "_request", down_for_a_moment)
     monkeypatch.setattr(caller.Caller, "carry_out", lambda *_: sys.exit())
@@ -394,7 +394,9 @@ def test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline(cli, s3
     def lead_too_late(self, run, fleet):
         fleet.ledger.catalog.commit(expect={}, put={clock_key(run): b"3600"})
         monkeypatch.setattr(
-            Bucket, "_request", lambda *given: threads.append(threading.current_thread()) or request(*given)
+            Bucket,
+            "_request",
+            lambda *given, **more: threads.append(threading.current_thread()) or request(*given, **more),
         )
         lead(self, run, fleet)
 
