@@ -20,6 +20,7 @@ from typer.testing import CliRunner
 
 import graphquilt
 from graphquilt.cli import app
+from graphquilt.driver.caller import Caller
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.published.scan import vectors_of
@@ -166,6 +167,21 @@ def test_a_process_from_before_a_restore_confirms_nothing_and_reaches_nothing_ne
     for space in blobs.spaces():
         blobs.sweep(space)
     assert_is_as_0_4_left_it(home, old / f"export-{kind}")
+
+
+def test_a_run_that_is_under_way_ends_at_a_restore_and_can_be_repeated(home, kind, old, monkeypatch):
+    def restore_first(*given, lead=Caller._lead):
+        command(home, "restore", old / kind)
+        lead(*given)
+
+    words = "run", old / "later.csv", "--run-id=third", "--csv-ids=string", "--partitions=1", "--workers=1"
+    command(home, "cancel", "killed")
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match=r"^\S+ was restored"):
+        patch.setattr(Caller, "_lead", restore_first)
+        command(home, *words)
+    assert_is_as_0_4_left_it(home, old / f"export-{kind}")
+    command(home, "cancel", "killed")
+    command(home, *words)
 
 
 def test_of_two_restores_that_race_only_one_counts(home, kind, old):

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Final, TypeVar
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
+from graphquilt.storage.catalog import HomeRestoredError
 
 T = TypeVar("T")
 
@@ -26,6 +27,8 @@ def patiently(
     while True:
         try:
             return job()
+        except HomeRestoredError:
+            raise
         except UnavailableError as error:
             if time.monotonic() >= give_up:
                 raise UnavailableError(f"gave up after {seconds / 60:.0f} minutes: {error}") from error

@@ -11,7 +11,14 @@ from typing import Final, NamedTuple, Self, TypeVar
 
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.storage.bucket import in_parallel
-from graphquilt.storage.catalog import ABSENT, RENEWALS, CatalogDamagedError, CatalogReplacedError, Entry
+from graphquilt.storage.catalog import (
+    ABSENT,
+    RENEWALS,
+    CatalogDamagedError,
+    CatalogReplacedError,
+    Entry,
+    HomeRestoredError,
+)
 from graphquilt.storage.commit_log import (
     CHECKPOINT,
     FENCE,
@@ -345,7 +352,9 @@ class BucketCatalog:
         began = time.monotonic()
         reading = Reading(self._files, self._each, known, since=self._state.revision)
         if FENCE in reading.names:
-            raise self._replaced()
+            raise HomeRestoredError(
+                f"{self._files.url} was restored since this process began: start it again"
+            )
         self._queue.note(reading.names, began)
         if self._state.revision == ABSENT or not self._goes_on_in(reading, may_mend=may_mend):
             if self._state.revision != ABSENT:

@@ -26,6 +26,10 @@ class CatalogReplacedError(UnavailableError):
     """This client's revisions and leases mean nothing in the catalog that is there now. Open another."""
 
 
+class HomeRestoredError(CatalogReplacedError):
+    """A restore has ended this catalog for good, so waiting is of no use."""
+
+
 class Entry(NamedTuple):
     value: bytes
     revision: int
