@@ -17,11 +17,10 @@ from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.retention import sweeper
-from graphquilt.storage import bucket_catalog
+from graphquilt.storage import bucket_catalog, folder
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import CatalogReplacedError
 from graphquilt.storage.commit_log import Listing
-from graphquilt.storage.decisions import Decision
 from graphquilt.storage.formats import seal_sections
 from graphquilt.storage.ownership import catalog_identity
 
@@ -281,7 +280,7 @@ def test_a_sweep_may_wake_at_any_step_in_a_folder_that_a_plain_copy_has_restored
         shutil.copytree(tmp_path / "backup", home)
         write(place.client(), b"new", later_commits)
         if dies:
-            monkeypatch.setattr(Decision, "confirm", Mock(side_effect=SystemExit))
+            monkeypatch.setattr(folder, "crash_point", Mock(side_effect=SystemExit))
 
     monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
     place = Place(str(home := tmp_path / "home"))
