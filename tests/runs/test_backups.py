@@ -91,14 +91,7 @@ def assert_is_as_0_4_left_it(home, export):
 
 def test_a_home_of_0_4_is_opened_continued_rolled_back_and_restored(home, kind, old, places):
     export = old / f"export-{kind}"
-    third_night = (
-        "run",
-        old / "later.csv",
-        "--run-id=third",
-        "--csv-ids=string",
-        "--partitions=1",
-        "--workers=1",
-    )
+    third_night = "run", old / "later.csv", "--run-id=third", "--partitions=1", "--workers=1"
     assert_is_as_0_4_left_it(home, export)
     command(home, "backup", f"{places}/backup")
     command(home, "cancel", "killed")
@@ -174,7 +167,7 @@ def test_a_run_that_is_under_way_ends_at_a_restore_and_can_be_repeated(home, kin
         command(home, "restore", old / kind)
         lead(*given)
 
-    words = "run", old / "later.csv", "--run-id=third", "--csv-ids=string", "--partitions=1", "--workers=1"
+    words = "run", old / "later.csv", "--run-id=third", "--partitions=1", "--workers=1"
     command(home, "cancel", "killed")
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match=r"^\S+ was restored"):
         patch.setattr(Caller, "_lead", restore_first)

@@ -32,8 +32,6 @@ from graphquilt.storage.folder_catalog import FolderCatalog
 from graphquilt.storage.folder_files import FolderFiles
 from graphquilt.storage.ownership import Stamp, WrongOwnerError
 
-SETTINGS = '[input]\ncsv_ids = "string"\n'
-
 
 @pytest.fixture
 def home(tmp_path, monkeypatch):
@@ -132,7 +130,6 @@ def test_a_look_leaves_the_catalog_to_the_old_version_and_the_first_write_moves_
 
 
 def as_0_4_left_it(home, how):
-    (home / "graphquilt.toml").write_text(SETTINGS)
     for file in home.glob("catalog.sqlite*"):
         file.unlink()
     with tarfile.open(Path(__file__).parents[1] / "fixtures/homes-0.4.tar.xz") as archive:
@@ -204,7 +201,6 @@ def test_the_old_version_keeps_nobody_out_if_it_is_paused_in_a_write(home, old_c
 
 
 def test_a_folder_of_0_3_is_restored_and_left_as_it_is(home, tmp_path):
-    (home / "graphquilt.toml").write_text(SETTINGS)
     assert CliRunner().invoke(app, ["restore", str(home), "--home", str(tmp_path / "new")]).exit_code == 0
     assert old_version_can_write(home)
     with graphquilt.embed(home / "later.csv", tmp_path / "new", progress=False) as new:
