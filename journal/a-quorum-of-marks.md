@@ -28,15 +28,15 @@ It has two commits, and only one member goes back, once. It does not have leases
 | Three machines | Disk | 164,823 | Safe |
 | Three machines | Memory | | A stale answer, as proved |
 | Three members, and one or three stores apart | Disk | 11,407; 42,291 | Safe |
-| The same | Memory | 18,708; 72,640 | No stale answer, but the last copy can be overwritten |
+| The same | Memory | 18,708; 72,640 | No stale answer. The last copy can be overwritten, unless a member that no witness hears stops in time |
 
 What it changed:
 
 - **Five members need a quorum of four.** With three they are no better than three members. So five now outlast one loss, and it takes six for two.
 - **A replacement must first confirm a new commit.** A lost disk is also a lost witness. Without the commit, another member's old disk later found nobody who remembered it.
-- **A restore must count members.** After a split, two heads have one number, and the highest mark alone may name the wrong one.
+- **A restore must count members.** After a split, two heads have one number, and the highest mark alone may name the wrong one. If as many have marked each, the restore refuses: the model's verdict at first depended on the order of a set.
 - **A resumed member and a lost disk together can lose a commit,** if the resumed side overwrites the third copy first. etcd sends a database only to a member that is thousands of entries behind,
-  and each majority has a witness that knows. So the repeated mark is a rule, and the one place where time matters.
+  and each majority has a witness that knows. So the repeated mark is a rule, as is stopping when too few hear it. That is the one place where time matters.
 - **Three machines need the listeners and the former listeners,** of all the old guards, and nothing else to be safe from one old disk.
 
 ## Decisions in the code
@@ -52,6 +52,7 @@ What it changed:
 
 - A read was first one transaction, of the range and the head. A full etcd refuses every transaction, so a full catalog could not be read. It is two calls now.
 - A member first told its witnesses as soon as it started. A disk from a later, abandoned history then left marks that its replacement could not follow. It now tells them once etcd has a quorum, and a replacement commits until it is past them.
+- Workers at first polled for the leader through a quorum. A read costs each of three gateways 4 ms of CPU here, and a fleet polls 200 times a second, which would have kept their interpreters busy. Each worker now polls one member, drawn at random, and asks a quorum only when that tells of a change.
 - The head had no checksum. A bit that flipped in its number would have been marked for good.
 
 ## Cost

@@ -48,8 +48,8 @@ class Scene(NamedTuple):
     commits: int = 2
     without: Rule | None = None
     is_prompt: bool = False
-    """Whether member 0 tells its majority of its mark before etcd has made the thousands of entries that
-    make a leader send its database. Members do so once a second."""
+    """Whether member 0 stops, if it is found out or too few witnesses hear it, before etcd has made the
+    thousands of entries that make a leader send its database. It takes some seconds."""
 
 
 class First(NamedTuple):
@@ -237,6 +237,8 @@ class Model:
                     yield state._replace(data=data, commits=state.commits + 1)
 
     def is_exposed(self, state: State, majority: tuple[int, ...]) -> bool:
+        if self.panel.asks_afresh and not any(self.hearings(state)):
+            return True
         return not {str(member) for member in majority[1:]} <= self.agreeing(state)
 
     def steps_of_the_first(self, state: State) -> Iterator[State]:

@@ -39,6 +39,8 @@ NEEDED = [
         Scene(3, stores=1),
         Scene(3, stores=2),
         Scene(3, stores=3),
+        Scene(3, stores=1, goes_back="memory", is_prompt=True),
+        Scene(3, stores=3, goes_back="memory", is_prompt=True),
     ],
     ids=str,
 )
@@ -57,10 +59,11 @@ def test_no_rule_is_left_out() -> None:
     assert {scene.without for scene, _ in NEEDED} == set(get_args(Rule))
 
 
-@pytest.mark.parametrize("stores", [1, 2])
-def test_three_members_with_a_store_apart_answer_nothing_stale_whatever_comes_back(stores: int) -> None:
-    """But they may have to wait for ever, if the resumed member's side overwrites the only other copy."""
-    assert Model(Scene(3, stores, goes_back="memory")).search()[0] == {LOST, DROPPED}
+@pytest.mark.parametrize(
+    "scene", [Scene(3, stores=1, goes_back="memory"), Scene(4, goes_back="memory", replaces=True)], ids=str
+)
+def test_a_resumed_member_that_never_stopped_could_overwrite_the_last_copy(scene: Scene) -> None:
+    assert LOST in Model(scene).search(until=LOST)[0]
 
 
 def test_three_machines_cannot_outlast_one_that_is_resumed_with_its_memory() -> None:

@@ -248,7 +248,8 @@ def test_nothing_is_committed_that_too_few_witnesses_would_know_of(members: Loca
     with closing(members.home.catalog()) as catalog:
         with pytest.raises(UnavailableError):
             catalog.commit(expect={}, put={"runs/one": b"{}"})
-        await_reason(members, A, "its witnesses to hear")
+        await_reason(members, A, "may be an old copy")
+        assert not etcd_of(members, A)
         members.start(*members.names("store"))
         assert patiently(lambda: catalog.get("runs/one"), 120) is None
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from graphquilt.cluster.marks import Mark
+from graphquilt.cluster.marks import Mark, highest_head
 from graphquilt.cluster.membership.witnesses import Witness
 from graphquilt.storage.head import Head
 
@@ -35,6 +35,16 @@ def test_a_witness_keeps_its_record_if_a_mark_goes_back(tmp_path: Path, head, se
     reply = Witness(tmp_path).hear(json.dumps(second).encode())
     kept = second if is_taken else first
     assert (json.loads(reply), Witness(tmp_path).marks()) == (json.loads(json.dumps(kept)), [kept])
+
+
+def test_of_rival_heads_the_highest_is_that_which_more_members_have_marked_or_else_neither() -> None:
+    ours, theirs = Head(5, "a"), Head(5, "b")
+    marks = [Mark("m0", "epoch", ours), Mark("m0", "epoch", theirs), Mark("m1", "epoch", ours)]
+    assert highest_head([*marks, Mark("m2", "epoch", Head(4, "c"))]) == ours
+    disputed = highest_head([*marks, Mark("m2", "epoch", theirs)])
+    assert not ours.includes(disputed)
+    assert not theirs.includes(disputed)
+    assert highest_head([]) == Head()
 
 
 def test_a_mark_names_no_file_outside_the_witnesses_folder(tmp_path: Path) -> None:

@@ -24,7 +24,10 @@ class Mark(NamedTuple):
 def highest_head(marks: Iterable[Mark]) -> Head:
     """The head that includes whatever these marks of one epoch may have confirmed.
 
-    Of two heads with one number, only that which more members have marked can be confirmed.
+    Of two heads with one number, only that which more members have marked can be confirmed. If as many have
+    marked each, this gives a head that no copy has, since either may be.
     """
     members = Counter(head for _, head in {(mark.member, mark.head) for mark in marks})
-    return max(members, key=lambda head: (head.number, members[head]), default=Head())
+    number, most = max(((head.number, count) for head, count in members.items()), default=(0, 0))
+    best = [head for head, count in members.items() if (head.number, count) == (number, most)]
+    return best[0] if len(best) == 1 else Head(number)

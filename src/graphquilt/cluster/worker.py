@@ -21,6 +21,7 @@ from graphquilt.driver import election
 from graphquilt.engines.task_processes import HOME_VARIABLE
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
+from graphquilt.runs.ledger import LEADER
 from graphquilt.storage import wire
 
 log = logging.getLogger(__name__)
@@ -62,13 +63,22 @@ def poll_seconds(workers: int) -> float:
 
 
 def _leaders(home: Home) -> Iterator[str]:
-    """The address of the leader's scheduler, again and again, whenever there is a leader."""
+    """The address of the leader's scheduler, again and again, whenever there is a leader.
+
+    Each worker polls a single member, and asks a quorum only if that tells of a change.
+    """
+    cluster = home.require_cluster()
     catalog = home.catalog()
-    workers = len(home.require_cluster().having("worker"))
+    hints = home.catalog_through(random.sample(cluster.gateways, len(cluster.gateways)), believes_one=True)
+    workers = len(cluster.having("worker"))
+    leader = None
     while True:
         time.sleep(poll_seconds(workers))
         with suppress(UnavailableError):
-            if leader := election.leader(catalog):
+            hint = hints.get(LEADER)
+            if (hint and hint.revision) != (leader and leader.fence):
+                leader = election.leader(catalog)
+            if leader:
                 yield leader.address
 
 

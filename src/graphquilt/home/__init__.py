@@ -248,7 +248,8 @@ class Home:
             return BucketCatalog(self.files())
         return FolderCatalog(Path(self.root), is_reader=self._is_reader)
 
-    def catalog_through(self, gateways: Sequence[Node]) -> Catalog:
+    def catalog_through(self, gateways: Sequence[Node], *, believes_one: bool = False) -> Catalog:
+        """A client that `believes_one` member costs the catalog least, but its reads are only hints."""
         from graphquilt.storage.etcd import EtcdCatalog
 
         cluster = self.require_cluster()
@@ -258,8 +259,9 @@ class Home:
             [node.url(Port.SUPERVISOR) for node in gateways],
             self.credentials.client_context(),
             prefix=cluster.key_prefix,
-            alike=1 if cluster.etcd else cluster.quorum,  # The gateways compare an external etcd's members.
-            answering=self._answering,
+            # The gateways compare an external etcd's members.
+            alike=1 if cluster.etcd or believes_one else cluster.quorum,
+            answering=None if believes_one else self._answering,
             confirms=True,
         )
 

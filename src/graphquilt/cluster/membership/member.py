@@ -20,7 +20,7 @@ from graphquilt.cluster.membership.joining import CATCHING_UP, Joining, find_lea
 from graphquilt.cluster.membership.member_disk import MemberDisk, OwnMark
 from graphquilt.cluster.membership.panel import Panel
 from graphquilt.cluster.membership.starting import OTHERS, Evidence
-from graphquilt.cluster.membership.witnesses import Marker
+from graphquilt.cluster.membership.witnesses import WITNESSES, Marker
 from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
@@ -210,7 +210,11 @@ class Member:
             has_leader = self._me.status().has_leader
         except UnavailableError:
             return  # The fault may be our own, and then we would not hear the others either.
-        if not has_leader and (why := Evidence(self._home, self._node, self.disk).objection_to_resuming()):
+        if not has_leader:
+            self._stop_unless_vouched_for()
+
+    def _stop_unless_vouched_for(self) -> None:
+        if why := Evidence(self._home, self._node, self.disk).objection_to_resuming():
             raise UnavailableError(f"it must wait for {why}")
 
     def _serve(self, etcd: Process, answers: Answers) -> None:
@@ -226,6 +230,8 @@ class Member:
                 checked_at = time.monotonic()
                 if (trouble := checkup.look()) == QUORUM:
                     self._stop_if_alone()
+                elif trouble and trouble.startswith(WITNESSES):
+                    self._stop_unless_vouched_for()  # If it has gone back, it must not overwrite the others.
                 self.voters = checkup.voters
                 with suppress(UnavailableError):
                     has_room = self._me.make_room(quota)

@@ -69,7 +69,7 @@ class Evidence:
             if self._panel.can_vouch(vouching, own.listeners):
                 return None
             # This process may itself be from a snapshot, which only a listener would know.
-            if self._disk.is_as_we_left_it() and own.listeners & vouching:
+            if self._panel.names_listeners and self._disk.is_as_we_left_it() and own.listeners & vouching:
                 return None
         without = f"without {self._silent}" if self._silent else "if they cannot"
         return f"{self._silent or OTHERS}, since its own disk {_FLAWS[state]}; {RESTORE} goes on {without}"

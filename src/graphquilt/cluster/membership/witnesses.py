@@ -25,6 +25,7 @@ from graphquilt.storage.durable import make_folder, overwrite_checked, read_chec
 from graphquilt.storage.head import Head
 
 MARK_PATH: Final = "/mark"
+WITNESSES: Final = "its witnesses to hear of its commits"
 _MARK: Final = TypeAdapter(Mark)
 _FILE_NAME: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
 _REPEAT_SECONDS: Final = 1.0
@@ -121,7 +122,7 @@ class Marker:
             asked = self._round
             if not self._changed.wait_for(lambda: self._is_heard(asked), _HEARING_SECONDS):
                 silent = ", ".join(sorted(self._panel.names - self._reached(asked)))
-                raise UnheardError(f"its witnesses to hear of its commits: no answer from {silent}")
+                raise UnheardError(f"{WITNESSES}: no answer from {silent}")
             self._changed.wait_for(lambda: self._stores_have(asked), _STORE_SECONDS)
 
     def _leave(self, own: OwnMark, head: Head) -> None:
