@@ -31,11 +31,6 @@ def milliseconds(call: Callable[[], object], repeats: int) -> float:
 def measure(home: Path, repeats: int) -> dict[str, object]:
     with closing(Home(home).catalog()) as catalog:
         lease = catalog.grant(600)
-
-        def commit_after_a_pause() -> float:
-            time.sleep(0.6)
-            return milliseconds(calls["lasting commit"], 1)
-
         calls: dict[str, Callable[[], object]] = {
             "lasting commit": lambda: catalog.commit(expect={}, put={"receipts/benchmark": b"1"}),
             "other commit": lambda: catalog.commit(expect={}, put={"benchmark": b"1"}),
@@ -43,8 +38,7 @@ def measure(home: Path, repeats: int) -> dict[str, object]:
             "read": lambda: catalog.get("benchmark"),
             "renewal": lambda: catalog.renew(lease),
         }
-        first = statistics.median(commit_after_a_pause() for _ in range(11))
-        return {"after a pause": first} | {name: milliseconds(call, repeats) for name, call in calls.items()}
+        return {name: milliseconds(call, repeats) for name, call in calls.items()}
 
 
 def main() -> None:

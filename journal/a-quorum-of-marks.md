@@ -53,6 +53,7 @@ What it changed:
 - A read was first one transaction, of the range and the head. A full etcd refuses every transaction, so a full catalog could not be read. It is two calls now.
 - A member first told its witnesses as soon as it started. A disk from a later, abandoned history then left marks that its replacement could not follow. It now tells them once etcd has a quorum, and a replacement commits until it is past them.
 - Workers at first polled for the leader through a quorum. A read costs each of three gateways 4 ms of CPU here, and a fleet polls 200 times a second, which would have kept their interpreters busy. Each worker now polls one member, drawn at random, and asks a quorum only when that tells of a change.
+- A gateway at first built on its own last commit if that was under half a second old, and so saved a read: 76 ms in place of 103 on a busy machine. But a commit could then be applied just after the witnesses had gone, and nothing could be read until they were back. It was taken out.
 - The head had no checksum. A bit that flipped in its number would have been marked for good.
 
 ## Cost

@@ -20,8 +20,6 @@ HEAD: Final = {"key": as_text(HEAD_KEY.encode())}
 """The request that reads the head."""
 _PATIENCE_SECONDS: Final = 2.0
 """No transaction is begun later than this, so that the client hears that none was before it gives up."""
-_RECENT_SECONDS: Final = 0.5
-"""For this long our last commit is likely to be the head, which saves reading that first."""
 
 
 class Link(NamedTuple):
@@ -43,8 +41,6 @@ class Chain:
         self._read = read
         self._transact = transact
         self._turn = threading.Lock()
-        self._last: tuple[Link, float] | None = None
-        """Our last commit, and when it was confirmed."""
 
     def commit(self, request: Json) -> Json:
         """Takes and returns what etcd's transaction does."""
@@ -56,10 +52,6 @@ class Chain:
         if not self._turn.acquire(timeout=_PATIENCE_SECONDS):
             raise UnavailableError("waiting for earlier commits")
         try:
-            last, self._last = self._last, None
-            is_recent = last and time.monotonic() - last[1] < _RECENT_SECONDS
-            if last and is_recent and (revision := self._try_link(request, last[0])):
-                return _succeeded(revision)
             return self._repeat(self._try_link, request, deadline)
         finally:
             self._turn.release()
@@ -70,7 +62,7 @@ class Chain:
             if not verdict["succeeded"]:
                 return {"header": verdict["header"]}
             if revision := attempt(request, Link.of(verdict)):
-                return _succeeded(revision)
+                return {"header": {"revision": revision}, "succeeded": True}
             if time.monotonic() > deadline:
                 raise UnavailableError("waiting for other commits")
 
@@ -88,7 +80,6 @@ class Chain:
         while found.head.number > head.number:
             found = Link.of(self._confirm(HEAD | {"revision": found.revision - 1}))
         if found.head == head:
-            self._last = (found, time.monotonic())
             return found.revision
         if doubt and found.head.number < head.number:
             raise OutcomeUnknownError(doubt)
@@ -109,7 +100,3 @@ class Chain:
             return self._read(request)
         except UnavailableError as error:
             raise OutcomeUnknownError(str(error)) from error
-
-
-def _succeeded(revision: int) -> Json:
-    return {"header": {"revision": revision}, "succeeded": True}
