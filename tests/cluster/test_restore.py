@@ -108,7 +108,8 @@ def test_a_deletion_from_before_a_restore_takes_nothing(catalog: LocalCluster) -
         refs = [blobs.put_sections("run", [b"kept"], place) for place in range(3)]
         blobs.sweep("nothing")
         catalog.kill(down := catalog.names("store")[0])
-        go_on(catalog)
+        epoch = str(go_on(catalog))
+    eventually(lambda: {catalog.report(name).store_catalog for name in catalog.names("store")[1:]} == {epoch})
     start(catalog, down)
     catalog.wait_until_ready(down)
     with closing(catalog.home.blobs(catalog_identity=lambda: before)) as blobs:
