@@ -73,8 +73,8 @@ def test_cluster_up_upgrades_a_cluster_of_an_earlier_version(upgraded: LocalClus
     assert_whole(upgraded)
 
 
-@pytest.mark.parametrize(("version", "members"), [("0.4", 3)])
-def test_bare_machines_of_an_earlier_version_go_on_after_a_restore_and_may_gain_members(
+@pytest.mark.parametrize(("version", "members"), [("0.4", 4)])
+def test_bare_machines_of_an_earlier_version_go_on_after_a_restore_and_may_gain_a_member(
     upgraded: LocalCluster,
 ) -> None:
     start(upgraded, *(names := [node.name for node in upgraded.description.nodes]))

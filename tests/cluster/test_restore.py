@@ -98,8 +98,34 @@ def test_an_old_backup_is_refused_though_every_members_disk_is_gone(
     wipe_all(catalog)
     with pytest.raises(UsageError, match="name a backup"):
         restore(catalog.home)
-    with pytest.raises(RefusedError):
+    with pytest.raises(RefusedError, match="may have been confirmed"):
         restore(catalog.home, file)
+
+
+def test_a_restore_that_cannot_show_that_it_has_every_commit_says_who_may_know_more(
+    catalog: LocalCluster,
+) -> None:
+    first, second, *_ = members = catalog.names("catalog")
+    catalog.kill(*members)
+    for name in (first, second):
+        catalog.wipe(name)
+    start(catalog, *members)
+    with pytest.raises(RefusedError, match=f"known only to {first}, {second}"):
+        restore(catalog.home)
+    go_on(catalog)
+    assert_whole(catalog, {"early"})
+
+
+def test_a_restore_without_one_member_needs_no_leave_to_lose_anything(catalog: LocalCluster) -> None:
+    first, *others = members = catalog.names("catalog")
+    commit(catalog, "late")
+    catalog.kill(*members)
+    move(catalog, *members)
+    start(catalog, *others)
+    restore(catalog.home)
+    assert commits(catalog) == {"early", "late"}
+    catalog.start(first)
+    assert_whole(catalog, {"early", "late"})
 
 
 def test_a_deletion_from_before_a_restore_takes_nothing(catalog: LocalCluster) -> None:

@@ -15,6 +15,7 @@ from graphquilt.cluster import local, reports
 from graphquilt.cluster.restore import restore
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
+from graphquilt.runs.patience import patiently
 from tests.cluster.epochs import catalog, commit, commits, move
 from tests.local_cluster import LocalCluster, eventually
 from tests.runs.calm_run import DIGEST, run_until_saved, train_starts
@@ -51,6 +52,16 @@ def test_no_commit_that_was_confirmed_is_lost_by_restores_among_busy_clients(cat
             is_over.set()
     assert [client.result() for client in clients] == [None] * 4
     assert confirmed <= commits(catalog)
+
+
+def test_a_revision_from_before_a_restore_is_never_met_again(catalog: LocalCluster) -> None:
+    """Or the leader of an earlier epoch could pass its fence."""
+    with closing(catalog.home.catalog()) as client:
+        fences = [client.commit(expect={}, put={"leader": b"old"}) for _ in range(12)]
+        restore(catalog.home)
+        for _ in fences:
+            assert patiently(lambda: client.commit(expect={}, put={"leader": b"new"}), 120) > max(fences)
+            assert not any(client.commit(expect={"leader": old}, put={"runs/late": b"{}"}) for old in fences)
 
 
 def test_a_run_outlives_a_restore_and_keeps_its_saved_partitions(cli, cluster, gate) -> None:

@@ -6,6 +6,7 @@ from typing import Final
 
 from graphquilt.cluster.backup import Backup
 from graphquilt.cluster.marks import Mark, highest_head
+from graphquilt.cluster.membership.panel import Panel
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.home import ClusterDescription
 from graphquilt.storage.etcd import FORMING
@@ -49,15 +50,14 @@ def possible_loss(
         if any(Epoch.parse(epoch).follows(chosen.epoch) for epoch in used):
             return f"{name} knows of a later epoch"
     if not chosen.head.includes(marked := highest_head(_marks_of(chosen.epoch, answers))):
-        return f"commit {marked.number} was confirmed, and the catalog would lack it"
+        return f"commit {marked.number} may have been confirmed, and the catalog would lack it"
     ours = {name: backup for name, backup in folders.items() if backup.epoch == chosen.epoch}
     agreeing = sum(_are_alike(backup, chosen) for backup in ours.values())
     for name, backup in ours.items():
-        if (
-            _progress(backup) >= _progress(chosen)
-            and not _are_alike(backup, chosen)
-            and 2 * agreeing <= len(ours)
-        ):
+        # Between two heads of one number, the marks have decided.
+        is_a_rival = backup.head == chosen.head or backup.head.number > chosen.head.number
+        differs = is_a_rival and _progress(backup) >= _progress(chosen) and not _are_alike(backup, chosen)
+        if differs and 2 * agreeing <= len(ours):
             return f"{name}'s disk has other commits, or one of the two is damaged"
     if chosen.get(FORMING) and agreeing:
         return None
@@ -70,8 +70,14 @@ def _too_few(
     answers: Mapping[str, NodeReport],
     cluster: ClusterDescription,
 ) -> str | None:
-    """A commit is on most members. We allow for one of those that answer to have gone back."""
+    """Some member that answers must have shown each commit, and we must know if its disk has lost one."""
     members = cluster.member_addresses.keys()
+    knowing = {name for name, report in answers.items() if _marks_of(epoch, {name: report})}
+    panels = (Panel.of(cluster, cluster.node(name)) for name in folders)
+    vouched_for = sum(panel.can_vouch(knowing & panel.names, panel.members) for panel in panels)
+    if vouched_for > len(members) - cluster.quorum:
+        return None
+    # Version 0.4 left no marks. Its commits are on most members, and we allow for one to have gone back.
     if len(folders) > len(members) - len(members) // 2:
         return None
     return f"the latest commits may be known only to {', '.join(sorted(members - folders.keys()))}"
