@@ -372,6 +372,14 @@ def test_a_backfill_is_turned_onto_the_current_run_if_none_is_known_to_be_no_lat
     assert "turned onto run current" in shown.reason
 
 
+def test_a_backfill_that_an_earlier_run_does_not_suit_is_still_turned_onto_it(nights):
+    night(nights, "n3", date=3)
+    run = nights.submit("b4", date=on(4), backfill=True)
+    afresh = run.spec.model_copy(update={"continuation": "none"})
+    spec = nights.writer(run).restart(afresh, run.code_version, "because it is another graph").spec
+    assert (spec.continues, spec.is_turned) == (False, True)
+
+
 def test_queued_backfills_continue_each_other(nights):
     night(nights, "current", date=9)
     first, second = (nights.submit(f"b{day}", date=on(day), backfill=True) for day in (1, 2))

@@ -465,6 +465,8 @@ class Ledger:
     ) -> bool:
         """Abandon a running run's work, and keep its snapshot."""
         run = stored.record
+        if run.terms.backfill and spec.continuation == "none":  # No hold will tell of its unrelated vectors.
+            spec = spec.model_copy(update={"continuation": "space"})
         earlier = f"{run.restarted}, and again" if run.restarted else "started again from its snapshot"
         return self.change(
             stored,
