@@ -33,3 +33,9 @@ a `.parquet` file of 0 bytes is more likely one that a writer has just opened. I
 **Not tested against the writers.** Their files were rebuilt from knowledge of their layouts. Arrow and DuckDB wrote their own.
 
 **Cost.** One request for each commit marker and manifest. Listing 5,000 plain files took 12.3 CPU seconds, and 13.4 before, on a busy machine.
+
+## What a second reader found
+
+Names were trusted too widely, in both directions. Rows in `b.parquet.done` or `b.pending`, which 0.4 read, were dropped in silence. Now only an empty `.done` is
+a marker, and Flink's pending files need their `_`. And a pipeline's own `_manifest.json` or `_committed_offsets` had a sound folder refused as damaged. A manifest
+now needs its `entries`, and a commit a digit in its name. The new guess of `|` as a delimiter read `auth0|1 tea` as the ids `auth0` and `1 tea`, so such a line now asks for the delimiter.

@@ -41,3 +41,13 @@ A column of ids still has one kind for all its types. A kind for each would chan
 | Strings | 0.4 | 0.4 to 0.6 |
 | Integers, with types in columns | 1.2 | 1.6 |
 | One column written as `12.0` | 0.5, and wrong | 4.0 |
+
+## What a second reader found
+
+- **Strings still came in silence** beside fewer than ten integers, or with over 100 words. Those are also the bytes of ISBNs and stock codes, so they are
+  not refused. The run now names the value, if the integers outnumber the words or fill half the rows. That needs a count of every block, which raised the
+  scan of 4 M rows of strings from 0.45 to 0.6 CPU seconds (three tries each, on a busy machine).
+- **Those words also let `12.0` split a node again.** It is now refused among such strings, if plain integers are there too. Ratings, such as `4.0` and `4.5`, have none and pass.
+  Counting nulls in the same way was rejected, since one `N/A` would then refuse a sound list of ISBNs. Floats with a decimal comma, `12,0`, had split nodes too.
+- **A home of 0.4 with the stock codes `POST` and `007` among its integers was refused on the same file,** which it had read rightly. A type that has words
+  now keeps the strings that it has published. One that has only `NULL` is still refused, since that had been a false node.

@@ -92,6 +92,8 @@ def carried_out(
         with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):
             record = stack.enter_context(submitter.submitted(replace(request, export=export)))
             exported = exports.request_with(record, export)
+        for remark in record.spec.snapshot.remarks:
+            say(remark)
 
         fate = (_STOPPED if caller else _GOES_ON) + _HOW_TO_CANCEL
         stack.enter_context(_on_ctrl_c(fate.format(run_id=record.id, home=home.location)))

@@ -15,7 +15,7 @@ from tests.inputs.reading import all_rows, write
 PAIRS = [(number, number + 1) for number in range(200)]
 LINES = "src,dst\n" + "".join(f"{src},{dst}\n" for src, dst in PAIRS)
 NULLS = ["NULL", "null", "NaN", "n/a", "NA", "None", "<NA>", "(null)", '""', '"\\N"', "-", "?", " "]
-ROUNDED = ["12e2", "1.234", "1.23457E+11", "1e+05", "9007199254740994.0", "+7", "inf"]
+ROUNDED = ["12e2", "7e0", "1.234", "1.23457E+11", "1e+05", "9007199254740994.0", "+7", "inf"]
 WORDS = ["guest", "007", "12.5", "1_000", str(2**63)]
 TYPED = "src_type,src,relation,dst_type,dst\n"
 
@@ -28,7 +28,8 @@ def test_a_column_that_pandas_wrote_as_floats_has_the_same_ids(graph, pairs_of):
 @pytest.mark.parametrize("csv_ids", ["auto", "int"])
 @pytest.mark.parametrize("seven", ["7.0", "7.000000000", "7.", " 7", "7 ", '"7"', "0.7e1", "7.000000e+00"])
 def test_an_integer_may_be_spelled_in_any_exact_way(graph, pairs_of, seven, csv_ids):
-    assert pairs_of(write(graph / "a.csv", f"src,dst\n7,{seven}\n"), csv_ids=csv_ids) == [(7, 7)]
+    file = write(graph / "a.csv", f"src,dst\n7,{seven}\n0,-0\n")
+    assert pairs_of(file, csv_ids=csv_ids) == [(7, 7), (0, 0)]
 
 
 @pytest.mark.parametrize("place", ["the same file", "another file", "another table"])
@@ -140,3 +141,61 @@ def test_a_home_keeps_the_strings_that_types_in_a_column_once_gave_it(graph, blo
     file = write(graph / "a.csv", TYPED + "shopper,1,searched,term,tea\n")
     snapshot = take_snapshot(file, blobs, "run", InputSettings(), published_strings=lambda: published)
     assert all_rows(blobs, snapshot) == [("shopper", expected, "term", "tea", "searched")]
+
+
+GUESTS = "".join(f"1,guest{number}\n" for number in range(150))
+
+
+def remarks_on(graph, blobs, published=(), **settings):
+    snapshot = take_snapshot(graph, blobs, "run", InputSettings(**settings), None, lambda: set(published))
+    return snapshot.remarks
+
+
+@pytest.mark.parametrize("block_bytes", [50, 1 << 20])
+@pytest.mark.parametrize(
+    ("lines", "word"),
+    [
+        ("src,dst\n1,2\n" + "3,guest\n" * 9, "guest"),
+        (LINES + GUESTS, "guest0"),
+        ("src,dst\n" + GUESTS + LINES.removeprefix("src,dst\n"), "guest0"),
+        (TYPED + "shopper,a,saw,item,1\nshopper,a,saw,aisle,dairy\n", "dairy"),
+    ],
+    ids=["few integers", "many words", "the words first", "another type's word"],
+)
+def test_the_value_is_named_that_makes_strings_of_what_are_mostly_integers(
+    graph, blobs, monkeypatch, lines, word, block_bytes
+):
+    monkeypatch.setattr(text, "BLOCK_BYTES", block_bytes)
+    file = write(graph / "a.csv", lines)
+    [remark] = remarks_on(file, blobs)
+    assert f"a.csv: column 'dst': '{word}'" in remark
+    assert not remarks_on(file, blobs, csv_ids="string")
+
+
+@pytest.mark.parametrize("lines", [LINES, "src,dst\nann,2027\n" + GUESTS.replace("1,", "ann,")])
+def test_plain_integers_and_plain_strings_need_no_remark(graph, blobs, lines):
+    assert not remarks_on(write(graph / "a.csv", lines), blobs)
+
+
+@pytest.mark.parametrize("block_bytes", [50, 1 << 20])
+@pytest.mark.parametrize("rest", ["1,2\n2,guest\n", LINES.removeprefix("src,dst\n") + GUESTS], ids=len)
+def test_words_do_not_let_a_float_split_a_node(graph, pairs_of, monkeypatch, rest, block_bytes):
+    monkeypatch.setattr(text, "BLOCK_BYTES", block_bytes)
+    with pytest.raises(BadInputError, match=r"'1\.0' is among integers"):
+        pairs_of(write(graph / "a.csv", f"src,dst\n{rest}1.0,2\n"))
+
+
+def test_ratings_may_be_ids(graph, pairs_of):
+    assert pairs_of(write(graph / "a.csv", "4.0,4.5\n5.0,3.0\n")) == [("4.0", "4.5"), ("5.0", "3.0")]
+
+
+def test_floats_with_a_decimal_comma_do_not_split_a_node(graph, pairs_of):
+    with pytest.raises(BadInputError, match="found '1,0'"):
+        pairs_of(write(graph / "a.csv", "src;dst\n" + "".join(f"{dst},0;{src}\n" for src, dst in PAIRS)))
+
+
+def test_a_home_keeps_the_strings_that_a_few_words_once_gave_it(graph, blobs):
+    file = write(graph / "a.csv", LINES + "1,POST\n")
+    snapshot = take_snapshot(file, blobs, "run", InputSettings(), published_strings=lambda: {"node"})
+    assert all_rows(blobs, snapshot)[-1] == ("node", "1", "node", "POST", "edge")
+    assert "'POST'" in snapshot.remarks[0]

@@ -81,3 +81,12 @@ def test_a_fleet_needs_none_of_the_clients_tables(cluster, graph, orders, produc
     monkeypatch.setattr("graphquilt.runs.submission.take_snapshot", snapshot_and_delete)
     with graphquilt.embed(tables, cluster.home.path, progress=False) as run:
         assert np.array_equal(run.vectors("aisle", range(5)), expected)
+
+
+def test_a_run_names_the_value_that_made_its_ids_strings(graph, tmp_path):
+    rows = "".join(f"{n},{(n + 1) % 500}\n{n},guest{n % 200}\n" for n in range(500))
+    code, said = command(
+        "run", write(graph / "a.csv", "src,dst\n" + rows), "--workers", 2, home=tmp_path / "home"
+    )
+    assert code == 0
+    assert "read as strings, though most are integers: a.csv: column 'dst': 'guest0'" in said

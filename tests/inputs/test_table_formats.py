@@ -169,6 +169,20 @@ def test_deleted_rows_are_found_across_splits_and_within_a_window(graph, blobs, 
     assert snapshot.edge_rows == len(expected)
 
 
+def test_a_deletion_vector_that_is_damaged_or_missing_is_refused(graph, rows_of):
+    write_deltalake(graph, ORDERS, configuration=DELETION_VECTORS)
+    delete_from_delta(graph, [1])
+    [vector] = graph.glob("*.bin")
+    sound = vector.read_bytes()
+    write(vector, sound[:-6] + b"\x02" + sound[-5:])  # It now marks row 2.
+    with pytest.raises(BadInputError, match="cannot read this Delta table"):
+        rows_of(graph)
+    vector.unlink()
+    with pytest.raises(BadInputError, match="cannot read this Delta table"):
+        rows_of(graph)
+    assert rows_of(Table(graph, version=0)) == ROWS
+
+
 def test_a_delta_feature_of_the_future_is_refused(graph, rows_of):
     write_deltalake(graph, ORDERS)
     protocol = {
@@ -261,6 +275,19 @@ def test_rows_that_iceberg_deletes_by_position_are_left_out(iceberg, rows_of, mo
     task.delete_files = {DataFile.from_args(file_path="deletes.parquet", **deletes)}
     with pytest.raises(BadInputError, match="outside the table"):
         rows_of(iceberg.metadata_location)
+
+
+def test_position_deletes_are_found_through_icebergs_manifests_and_add_up(iceberg, rows_of):
+    [task] = [task for task in iceberg.scan().plan_files() if task.file.record_count == 2]
+    for position in (1, 0):
+        location = f"{iceberg.location()}/data/deletes-{position}.parquet"
+        with iceberg.io.new_output(location).create() as file:
+            file.write(position_deletes(task.file.file_path, [position]))
+        deletes = {"content": DataFileContent.POSITION_DELETES, "file_format": FileFormat.PARQUET}
+        deletes |= {"file_path": location, "record_count": 2, "file_size_in_bytes": 1}
+        with iceberg.transaction() as change, change.update_snapshot().fast_append() as append:
+            append.append_data_file(DataFile.from_args(partition=Record("saw"), **deletes))
+        assert rows_of(iceberg.metadata_location) == ROWS[: position + 1]
 
 
 def test_rows_that_iceberg_deletes_by_value_are_refused(iceberg, rows_of):

@@ -222,3 +222,18 @@ def test_parts_whose_names_tell_no_format_are_text_once_they_have_a_delimiter(gr
     upload(graph, s3_url)
     for source in (graph, s3_url):
         assert pairs_of(source, csv_delimiter=mark) == [(1, 2), (3, 4), (0, 7)]
+
+
+@pytest.mark.parametrize("name", ["_manifest.json", "_logs/manifest", "_committed_offsets"])
+def test_a_pipelines_own_marker_is_not_taken_for_a_writers_record(graph, read, name):
+    write(graph / "a.parquet", edges(1))
+    write(graph / name, '{"rows": 1}')
+    assert sources(read(graph)) == [0]
+
+
+@pytest.mark.parametrize("name", ["b.parquet.done", "b.success", "b.pending"])
+def test_rows_are_not_lost_for_being_named_like_a_marker(graph, read, name):
+    write(graph / "a.parquet", edges(1))
+    write(graph / "a.parquet.done", b"")
+    write(graph / name, edges(1, first=5))
+    assert sources(read(graph)) == [0, 5]

@@ -34,6 +34,7 @@ TIMES = [
     "2026-09-21 06:13:30 +0200 CEST",
     "2026-09-21 04:13:30 +0000 UTC",
     "2026-09-21 06:13:30 GMT+02:00",
+    "2026-09-21 04:13:30.000 Etc/UTC",
     "2026-09-21t04:13:30z",
     "2026/09/21 4:13:30",
     " 2026-09-21 04:13:30 ",
@@ -153,3 +154,15 @@ def test_a_malformed_line_is_reported_as_such(graph, blobs, monkeypatch, line, c
 def test_what_cannot_be_seen_in_an_editor_is_named(graph, read, content, complaint):
     with pytest.raises(BadInputError, match=complaint):
         read(write(graph / "a.csv", content))
+
+
+def test_a_bar_that_may_be_part_of_an_id_is_not_guessed_to_be_the_delimiter(graph, pairs_of):
+    file = write(graph / "a.txt", "auth0|1 tea\n")
+    with pytest.raises(BadInputError, match=r"could be part of an id.*csv.delimiter"):
+        pairs_of(file, csv_header=False)
+    assert pairs_of(file, csv_header=False, csv_delimiter=" ") == [("auth0|1", "tea")]
+    assert pairs_of(write(file, "src|dst|sold by\n1|2|ann lee\n")) == [(1, 2)]
+
+
+def test_short_decimals_are_integers_too(pairs_of):
+    assert pairs_of(pa.table({"src": pa.array([Decimal(12)], pa.decimal32(9, 0)), "dst": [1]})) == [(12, 1)]

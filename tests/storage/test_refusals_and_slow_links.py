@@ -101,7 +101,9 @@ def test_a_lasting_refusal_is_not_waited_for(server, use, status, code, cause):
 
 
 @pytest.mark.parametrize("use", ["a home's write", "a folder of input", "an export's write"])
-@pytest.mark.parametrize(("status", "code"), [(400, "RequestTimeout"), (400, "IncompleteBody")])
+@pytest.mark.parametrize(
+    ("status", "code"), [(400, "RequestTimeout"), (400, "IncompleteBody"), (400, "KMS.ThrottlingException")]
+)
 def test_a_fault_of_the_network_is_waited_for_whatever_its_status(server, use, status, code):
     server.answer = refusing(status, code)
     with pytest.raises(UnavailableError, match=code):

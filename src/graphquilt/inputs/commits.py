@@ -19,9 +19,10 @@ from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.naming import folders_above
 from graphquilt.storage.bucket import in_parallel
 
-_MARKER: Final = re.compile(r"_(started|committed)_([^.]+)")
+_MARKER: Final = re.compile(r"_(started|committed)_([^.]*\d[^.]*)")
 _TRANSACTION: Final = re.compile(r"(?:^|-)tid-([^-.]+)")
 _REDSHIFT_MANIFEST: Final = re.compile(r"manifest(\.json)?$", re.IGNORECASE)
+_REDSHIFT_HEAD: Final = re.compile(rb'{.*"entries"', re.DOTALL)
 _REDSHIFT_PART: Final = r"(\d{4,}_part_\d{2,}|\d{3})(\.\w+)*"
 _DASK_PART: Final = r"part\.\d+\.parquet"
 _PROBE_BYTES: Final = 4096
@@ -120,7 +121,7 @@ def _manifest(source: str, name: str, files: Mapping[str, SourceFile]) -> _Manif
     if base == "_metadata":
         listed = [posixpath.join(folder, path) for path in parquet.summarized_files(file)]
         return _Manifest(name, dict.fromkeys(listed), _DASK_PART) if listed else None
-    if not (ending := _REDSHIFT_MANIFEST.search(base)) or not _head(file).startswith(b"{"):
+    if not (ending := _REDSHIFT_MANIFEST.search(base)) or not _REDSHIFT_HEAD.match(_head(file)):
         return None
     try:
         entries = json.loads(bytes(file.read(0, file.size)))["entries"]

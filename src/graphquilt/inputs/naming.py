@@ -36,11 +36,12 @@ _UNFINISHED: Final = re.compile(
 )
 """These writers bring their files into view one by one, so the others may be only a part of the table."""
 _STAGED: Final = re.compile(
-    r"(^|/)(_impala_insert_staging|_(task_)?tmp\.[^/]*)(/|$)|\.(inprogress\.[\w-]+|in-progress|pending)$"
+    r"(^|/)(_impala_insert_staging|_(task_)?tmp\.[^/]*)(/|$)"
+    r"|\.inprogress\.[\w-]+$|(^|/)_[^/]*\.(in-progress|pending)$"
 )
 """Impala, Hive and Flink keep rows here until they commit them. A stream always has some."""
 _SIDECAR: Final = re.compile(
-    r"(_\$folder\$|\.(metadata|crc|md5|sha1|sha256|done|success)|(^|/)(Thumbs\.db|desktop\.ini))$"
+    r"(_\$folder\$|\.(metadata|crc|md5|sha1|sha256)|(^|/)(Thumbs\.db|desktop\.ini))$"
 )
 """EMR's stand-in for a folder, Athena's description of a result, checksums, and what Windows leaves."""
 _BACKUP: Final = re.compile(r"(\.(bak|old|orig)|~)(/|$)")

@@ -109,7 +109,7 @@ def take_snapshot(
     The values themselves are checked later, by `read_split`. `published_strings` lists the types whose ids
     the home's readers know as strings.
     """
-    files = _inspect(graph, settings, blobs, catalog, published_strings)
+    files, remarks = _inspect(graph, settings, blobs, catalog, published_strings)
     pinned = _pin(files, partial(blobs.put_sections, space))
     splits = [
         Split(excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges))
@@ -131,6 +131,7 @@ def take_snapshot(
         splits=len(splits),
         listing=blobs.put_sections(space, sections),
         written=_written(files),
+        remarks=tuple(remarks),
         has_times=bool(timed),
         since=_widest([settings.since for settings in timed], min),
         until=_widest([settings.until for settings in timed], max),
@@ -141,7 +142,7 @@ def fingerprint(
     graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> str:
     """Return the fingerprint that a snapshot would have now. Only a stored graph needs the storage."""
-    files = _inspect(graph, settings, blobs, catalog)
+    files, _ = _inspect(graph, settings, blobs, catalog)
     return _fingerprint(files, _pin(files, put=None))
 
 
@@ -149,19 +150,20 @@ def count_rows(
     graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> tuple[int, int]:
     """Count the rows of edges and the rows of listed nodes, without copying anything."""
-    files = _inspect(graph, settings, blobs, catalog)
+    files, _ = _inspect(graph, settings, blobs, catalog)
     return _rows(files, "edges"), _rows(files, "nodes")
 
 
 def has_times(graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog) -> bool:
-    return any("time" in file.binding for file in _inspect(graph, settings, blobs, catalog))
+    files, _ = _inspect(graph, settings, blobs, catalog)
+    return any("time" in file.binding for file in files)
 
 
 def read_rows(
     graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> Iterator[CheckedRows]:
     """Read a graph in this process, as a run would, but with no snapshot and no limit on the bad rows."""
-    files = _inspect(graph, settings, blobs, catalog)
+    files, _ = _inspect(graph, settings, blobs, catalog)
     for ranges in divide([file.metadata.blocks for file in files]):
         for rows in ranges:
             source = files[rows.file].source
@@ -181,8 +183,8 @@ def _inspect(
     blobs: Blobs | None,
     catalog: Catalog | None,
     published_strings: Callable[[], set[str]] = set,
-) -> list[_BoundFile]:
-    """List the files that have rows to read, in order, from only their listings, footers and headers."""
+) -> tuple[list[_BoundFile], list[str]]:
+    """List the files that have rows to read, in order, and the remarks on their ids."""
     described = tables_of(graph, settings)
     is_alone = len(described) == 1
     tables = []
@@ -252,11 +254,11 @@ def _deleted(file: SourceFile, metadata: Metadata) -> dict[int, Deleted]:
 
 def _with_kinds_of_ids(
     files: list[_BoundFile], published_strings: Callable[[], set[str]]
-) -> list[_BoundFile]:
+) -> tuple[list[_BoundFile], list[str]]:
     """Settle, for each column of ids that are text, whether they are integers.
 
-    Up to version 0.4, strings made all such ids strings if there were types in a column. A home that has
-    published them so keeps them so, since integers would be other nodes to its readers.
+    Up to version 0.4, one word made a type's ids strings, and all such ids if there were types in a column.
+    A home that has published them so keeps them so, since integers would be other nodes to its readers.
     """
     kinds: dict[tuple[int, InputColumn], str] = {}
     undecided = []
@@ -273,19 +275,21 @@ def _with_kinds_of_ids(
                 kinds[index, ids] = "string"
                 with_strings.append((file, ids))
     columns = in_parallel(lambda end: _text_ids(files[end[0]], end[1]), undecided)
-    verdicts = id_kinds.are_integers(columns)
-    if any(verdicts):  # Only then is it worth reading the types of Parquet files.
+    decided = id_kinds.decide(columns)
+    if any(decided.are_integers):  # Only then is it worth reading the types of Parquet files.
         string_types = in_parallel(lambda end: _types_of(*end), with_strings)
-        if (with_strings or not all(verdicts)) and any(map(_has_types_in_a_column, files)):
+        if (with_strings or not all(decided.are_integers)) and any(map(_has_types_in_a_column, files)):
             string_types.append(published_strings())
-        verdicts = id_kinds.are_integers(columns, set[str]().union(*string_types))
-    for end, are_integers in zip(undecided, verdicts, strict=True):
+        elif worded := {name for column in columns for name, ids in column.by_type.items() if ids.a_word}:
+            string_types.append(worded & published_strings())
+        decided = id_kinds.decide(columns, set[str]().union(*string_types))
+    for end, are_integers in zip(undecided, decided.are_integers, strict=True):
         kinds[end] = "integer" if are_integers else "string"
     settled = list(files)
     for (index, ids), kind in kinds.items():
         if (field := (file := settled[index]).binding[ids]).kind != kind:
             settled[index] = file._replace(binding=file.binding | {ids: field._replace(kind=kind)})
-    return settled
+    return settled, decided.remarks
 
 
 def _has_types_in_a_column(file: _BoundFile) -> bool:

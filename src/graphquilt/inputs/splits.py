@@ -41,6 +41,8 @@ class Snapshot(Frozen):
     """This blob has a section for each split, and a last one that lists the blobs which hold the files."""
     written: int = 0
     """When its newest file was last modified, in seconds since the epoch, or 0 if that is not known."""
+    remarks: tuple[str, ...] = ()
+    """What its user is told of how the ids were read."""
     has_times: bool = False
     """Whether any edges have a time. Those of some files may still have none."""
     since: int | None = None

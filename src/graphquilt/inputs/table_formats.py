@@ -243,7 +243,8 @@ def _from_pandas(series: Any) -> pa.Array:
         values = pa.array(series, from_pandas=True)
     except (pa.ArrowTypeError, pa.ArrowInvalid, OverflowError) as error:
         raise ValueError(
-            f'{error}. If it mixes numbers and text, or is beyond int64, convert it with .astype("string")'
+            f'{error}. If such values stand for nulls, use pandas.to_numeric(errors="coerce", dtype_backend='
+            '"numpy_nullable"). If they are ids, or are beyond int64, convert it with .astype("string")'
         ) from error
     has_date_objects = pa.types.is_date(values.type) and series.dtype == object
     if has_date_objects and any(isinstance(one, datetime) for one in series.dropna()):

@@ -84,6 +84,9 @@ def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
         has_comments = bool(head[:start].removeprefix(BOM_UTF8).strip())
         may_have_comments = has_comments or _is_numbered(head[first_row:])
         return _Layout(delimiter, fields, first_line.encode(), first_row, may_have_comments, not has_comments)
+    if delimiter == "|" and not settings.csv_delimiter and (file.holds == "nodes" or " " in first_line):
+        key = settings.advice(flag="--csv-delimiter", key="csv_delimiter")
+        raise BadInputError(f"{name}: the '|' in {first_line[:100]!r} could be part of an id. Give its {key}")
     begins_with_number = bool(fields and _NUMBER.fullmatch(fields[0]))
     if _HASHTAG.search(head[:start].removeprefix(BOM_UTF8)) and not begins_with_number:
         raise BadInputError(

@@ -16,7 +16,7 @@ _CLOCK: Final = r"[T ]([01]\d|2[0-3])(:[0-5]\d(:[0-5]\d(\.\d+)?)?)?"
 _OFFSET: Final = r"[+-]\d\d(?::?\d\d)?"
 _REGION: Final = r"[A-Z][A-Za-z]+/[\w/+-]+"
 _TO_ISO: Final = [
-    (r" ?(UTC|GMT|Z|z)$", "Z"),  # BigQuery, Snowflake
+    (r" ?(Etc/)?(UTC|GMT|Z|z)$", "Z"),  # BigQuery, Snowflake
     (r"(\.\d{6})\d+", r"\1"),
     (rf"(:\d\d(?:\.\d+)?) ?(?:UTC|GMT)?({_OFFSET}|Z)(?:Z| [A-Z]+|\[[^]]*\])?$", r"\1\2"),  # Go, Java
     (r"^(\d{4})/(\d\d)/(\d\d)", r"\1-\2-\3"),

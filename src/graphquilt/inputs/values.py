@@ -37,6 +37,8 @@ def usable(
     """Return labels with a dictionary, ids as int64 or large_string, and weights and times as float64."""
     if given.type == pa.uuid():
         given = _uuids(given)
+    if pa.types.is_decimal32(given.type):  # Arrow can do little with this type.
+        given = given.cast(pa.decimal128(given.type.precision, given.type.scale))
     is_encoded = pa.types.is_dictionary(given.type)
     if column in get_args(Label):
         return given if is_encoded else pc.dictionary_encode(given.cast(pa.string()))

@@ -19,7 +19,7 @@ _SLOWEST_BYTES_PER_SECOND: Final = 4 << 10
 _LONGEST_TIMEOUT: Final = 900
 _PROBE_SECONDS: Final = 5
 _STATUS: Final = re.compile(r"(?:status(?: code)?:? |: (?=\d{3} [A-Z]))(\d{3})\b")
-_CODE: Final = re.compile(r"<Code>(\w{1,64})</Code>|\(code: (\w{1,64})\)")
+_CODE: Final = re.compile(r"<Code>([\w.]{1,64})</Code>|\(code: ([\w.]{1,64})\)")
 _EXPIRED: Final = "the session token has expired or is not valid; put fresh credentials in the environment"
 _ELSEWHERE: Final = "the bucket is in another region; check AWS_REGION and AWS_ENDPOINT_URL"
 _DENIED: Final = "access is denied; check the URL, and the credentials in the environment and their rights"
