@@ -273,6 +273,19 @@ def test_a_peak_day_whose_late_rows_stay_behind_may_leave(chain):
     assert chain.held([week_until(8, peak=1)], [pa.concat_tables([late, week_until(9)])]) == [False, False]
 
 
+@pytest.mark.parametrize("shown_by", ["a stated window", "another relation", None])
+def test_days_may_expire_during_a_holiday_on_which_no_run_is_made(chain, shown_by):
+    """The shop closes after day 7. If nothing shows that time has passed, its oldest files may be missing."""
+
+    def night(today):
+        bounds = {"since": today - 7, "until": today} if shown_by == "a stated window" else {}
+        bounds = {key: str(np.datetime64(19_700 + day, "D")) for key, day in bounds.items()}
+        bought = Table(pa.concat_tables(map(day_of_a_shop, range(today - 7, 8))), **bounds)
+        return [bought, sells(range(100 * (24 + today)))] if shown_by == "another relation" else [bought]
+
+    assert chain.held(night(8), night(12)) == [False, shown_by is None]
+
+
 @pytest.mark.parametrize("days", [range(5, 9), range(8, 9), [2, 3, 6, 7, 8]], ids=str)
 def test_a_window_may_not_lose_more_days_than_have_passed(chain, days):
     assert not chain.night(week_until(8))

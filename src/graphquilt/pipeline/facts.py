@@ -144,7 +144,7 @@ class Overlap(Frozen):
     """What has become of the dated rows that a relation had in the continued run."""
 
     days: int
-    """By how many its end has moved on, and at least one."""
+    """How many have passed, by the newest edges or by a stated window. It is at least one."""
     lost: LostRows | None
     """The worst loss of any table."""
     gone_back: str | None

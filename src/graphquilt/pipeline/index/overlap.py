@@ -42,7 +42,7 @@ class Compared(Outputs):
 @step("index", per="run")
 def compare_rows(task: Task, rows: Rows, events: Events, nodes: LastSeen, labels: Labels) -> Compared:
     """Look for the last run's sample among tonight's rows, and keep tonight's for the next run."""
-    scope = Scope.of(labels)
+    scope = Scope.of(task.spec.snapshot, labels)
     rows = rows.merged()
     is_extreme = rows.extremes([scope.newest] * len(scope.tables))
     is_kept = is_extreme | (rows.hashes <= scope.limits[rows.relations])
@@ -125,7 +125,8 @@ def _overlap(ours: _Relation, theirs: _Relation, found: I64) -> Overlap:
         newer_half = known[(passed + len(known)) // 2 :][::-1]
         losses += _losses(theirs.sample.scope.title(table), theirs.rows.take(newer_half), is_gone[newer_half])
 
-    days = max(round((ours.end - theirs.end) / DAY), 1)
+    seconds = max(ours.end - theirs.end, ours.sample.scope.seconds_since(theirs.sample.scope))
+    days = max(round(seconds / DAY), 1)
     since, until = _busiest_stretch(theirs.rows.where(is_passed & is_sampled), days * DAY)
     is_expired = is_passed & (theirs.rows.times >= since) & (theirs.rows.times < until)
     staying = theirs.rows.where(is_sampled & ~is_expired)

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.dataflow.transport import pack_sections, unpack_sections
 from graphquilt.inputs.rows import Tally
+from graphquilt.inputs.splits import Snapshot
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.randomness import derive, hashes
@@ -128,9 +129,13 @@ class Scope(Frozen):
     """The tables that are declared to be states."""
     newest: int
     """How many rows are kept of each table and relation."""
+    end: int
+    """The time of the graph's newest edge."""
+    window: tuple[int, int] | None
+    """The bounds of the input's times, if both were given."""
 
     @classmethod
-    def of(cls, labels: Labels) -> Self:
+    def of(cls, snapshot: Snapshot, labels: Labels) -> Self:
         counts = {name: labels.relations[name].count for name in labels.dated_relations}
         largest = sorted(filter(counts.get, counts), key=lambda name: -counts[name])[:_MOST_RELATIONS]
         rows = min(_ROWS_OF_A_RELATION, _MOST_ROWS // max(len(largest), 1))
@@ -141,7 +146,16 @@ class Scope(Frozen):
             tables=[tally.declared.name for tally in labels.tables],
             states=[place for place, tally in enumerate(labels.tables) if tally.declared.is_state],
             newest=min(max(newest, FEWEST_NEWEST), _NEWEST_OF_A_TABLE),
+            end=labels.period.end,
+            window=(snapshot.since, snapshot.until) if snapshot.since and snapshot.until else None,
         )
+
+    def seconds_since(self, earlier: Self) -> int:
+        """On a holiday no edge comes, and only the bounds of a window show that time has passed."""
+        moved = 0
+        if self.window and earlier.window:
+            moved = min(ours - theirs for ours, theirs in zip(self.window, earlier.window, strict=True))
+        return max(self.end - earlier.end, moved)
 
     @property
     def limits(self) -> I64:
@@ -201,7 +215,7 @@ class SampledRows(Outputs):
 @step("index", per="split")
 def sample_rows(task: Task, edges: SplitEdges, own: SplitLabels, labels: Labels) -> SampledRows:
     """Take the split's part of the sample, now that the whole graph has shown which dates to believe."""
-    scope = Scope.of(labels)
+    scope = Scope.of(task.spec.snapshot, labels)
     code_of = {name: code for code, name in enumerate(scope.relations)}
     # The relations that are not sampled share one more code, whose limit no hash is under.
     codes = np.array([code_of.get(name, len(code_of)) for name in own.relations], np.int32)
