@@ -17,12 +17,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
+from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import group
-from graphquilt.kernels.linalg import cross_products, row_dots, unit
+from graphquilt.kernels.linalg import cross_products, multiply, row_dots, unit
 from graphquilt.method import handles, procrustes, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
-from graphquilt.method.landmarks import linked
+from graphquilt.method.landmarks import linked, seals_of
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Subgraph
 from graphquilt.method.witnesses import Witnesses
@@ -68,6 +68,19 @@ def is_common(nodes: I64, nodes_with_edges: int) -> Mask:
     return handles.degrees(nodes) >= nodes_with_edges / 4
 
 
+def can_be_placed(rows: I64, links: I64, nodes: I64, frame: F32, everywhere: F32) -> Mask:
+    """Which of these rows of the `frame` their links would put in place in a perfect partition.
+
+    No other anchor is a test. Landmarks that seldom meet are linked by chance, and last night's frame knows
+    nothing of tonight's links. A hub may belong nowhere, and then is near none of the many that place it.
+    """
+    landed = _placed_by_links(links, nodes, fixed_point.table_of(frame))
+    is_hub = handles.degrees(nodes[rows]) >= MOST_ARCS
+    is_vague = is_hub & (row_dots(landed, frame[rows]) < tuning.MARGIN_AFTER_TRAINING)
+    errors = procrustes.distances(landed, frame[rows], everywhere)
+    return (errors <= tuning.WORST_ERROR_OF_THE_FRAME) & ~is_vague
+
+
 def choose_held_out(candidates: I64, informative_ties: I64) -> I64:
     """The places of the candidates to hold out, given how many ties each has to nodes that are not common.
 
@@ -89,13 +102,23 @@ def align(subgraph: Subgraph, model: Model, started: Witnesses) -> Alignment:
     rows = anchors.informed_rows
     arcs_in = count_arcs_in(subgraph.arcs.heads, len(subgraph.handles)).astype(np.float32)
     fitted = procrustes.fit(model.vectors(rows), anchors.informed_frame, np.sqrt(1 + arcs_in[rows]))
-    if _has_broken_vectors(model) or _has_untrained_nodes(subgraph, model):
+    if _has_wrong_anchors(subgraph) or _has_broken_vectors(model) or _has_untrained_nodes(subgraph, model):
         return Alignment(fitted.rotation, 1.0)
     error = _held_out_error(subgraph, model, fitted)
-    within, to_frame = _ranking_errors(subgraph, model, started)
+    within, to_neighbours = _ranking_errors(subgraph, model)
+    to_frame = worst(to_neighbours, _turning_error(subgraph, model, started, fitted))
     if error is None and to_frame is None and (within or 0) <= USUAL_ALIGNMENT_LIMIT:
         return Alignment(fitted.rotation, None)  # It is sound within, which says nothing of its alignment.
     return Alignment(fitted.rotation, worst(error, within, to_frame, _LEAST_ERROR))
+
+
+def _has_wrong_anchors(subgraph: Subgraph) -> bool:
+    """Whether an anchor was given a vector that is not its own, so that the partition has another frame.
+
+    Its vectors cannot always tell: some rotation fits any order of a few anchors, or of many that are alike.
+    """
+    anchors = subgraph.anchors
+    return not np.array_equal(seals_of(subgraph.handles[anchors.rows], anchors.frame), anchors.seals)
 
 
 def _has_broken_vectors(model: Model) -> bool:
@@ -112,80 +135,32 @@ def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
 
 
 def _held_out_error(subgraph: Subgraph, model: Model, fitted: procrustes.Fit) -> float | None:
-    """Landmarks that seldom meet are linked by chance, which a frame need not follow.
-
-    Then it is enough if those links that are arcs put the held-out anchors clearly in place. In a trained
-    frame it is also enough if the partition's own are clearly in place, as training has put them. Hubs may
-    belong nowhere, and then nothing can place them. If that frame is one clump, and too few links are arcs,
-    the links need only put the anchors where they would in a perfect partition.
-    """
-    anchors = subgraph.anchors
-    rows = anchors.held_out_rows
-    in_frame = anchors.frame[anchors.held_out]
-    everywhere = anchors.frame[anchors.is_global]
-
-    def error_of(landed: F32, targets: F32 = in_frame) -> float | None:
-        placed = landed.any(axis=1)
-        return procrustes.alignment_error(fitted, landed[placed], targets[placed], everywhere)
-
-    ties = _held_out_ties(subgraph)
-    by_links = ties.sums(model.table)
-    error = error_of(by_links)
-    if not len(anchors.links) or (not subgraph.has_trained_frame and (error or 0) <= USUAL_ALIGNMENT_LIMIT):
-        return error
-    perfect = Model.on(fixed_point.empty_table(subgraph.size), 0)
-    perfect.set(anchors.rows, anchors.frame)
-    if_perfect = ties.sums(perfect.table)
-    error_if_perfect = procrustes.distance(if_perfect, in_frame, everywhere)
-    if error_if_perfect <= tuning.WORST_ERROR_OF_THE_FRAME:
-        return error
-    if subgraph.has_trained_frame:
-        degrees = handles.degrees(subgraph.handles[rows])
-        if np.median(degrees) >= MOST_ARCS:
-            return error_of(np.zeros_like(by_links))
-        is_fair = subgraph.mask(subgraph.owned)[rows] & (degrees < MOST_ARCS)
-        if _is_clear(own := error_of(model.vectors(rows) * is_fair[:, None])):
-            return own
-    by_arcs = _held_out_ties(subgraph, only_arcs=True).sums(model.table)
-    if by_arcs.any(axis=1).sum() >= _FEWEST_PLACED_BY_ARCS:
-        of_arcs = error_of(by_arcs)
-        return of_arcs if _is_clear(of_arcs) else error
-    if subgraph.has_trained_frame and error_if_perfect > USUAL_ALIGNMENT_LIMIT and _is_one_clump(everywhere):
-        return error_of(by_links, targets=if_perfect)
-    return error
-
-
-def _is_clear(error: float | None) -> bool:
-    return error is not None and error <= tuning.WORST_ERROR_OF_THE_FRAME
-
-
-def _is_one_clump(frame: F32) -> bool:
-    centre = unit(frame).sum(axis=0, dtype=np.float64) / max(len(frame), 1)
-    return bool(np.square(centre).sum() >= tuning.COSINE_OF_A_CLUMP)
-
-
-def _held_out_ties(subgraph: Subgraph, only_arcs: bool = False) -> Arcs:
     """Each held-out anchor is put at the mean of the trained vectors that it is tied to, as the frame did.
 
     So it lands on its frame vector only if the rotation brings those back onto theirs. The ties are its
-    links, or in an incremental run its arcs. `only_arcs` leaves out the links that are weaker than an arc,
-    and those to a node that much of the partition shares.
+    links, or in an incremental run its arcs.
     """
-    rows = subgraph.anchors.held_out_rows
-    ties = subgraph.arcs
-    if len(subgraph.anchors.links):
-        links = linked(subgraph.anchors.links, rows, subgraph.handles[: subgraph.size])
-        if only_arcs:
-            is_crowded = _is_crowded(subgraph.handles[links.heads], subgraph.size)
-            links = links.where((links.weights >= tuning.COOCCURRENCES_OF_AN_ARC) & ~is_crowded)
-        ties = links._replace(weights=np.sqrt(links.weights))
-    damping = handles.damping(subgraph.handles) * ~subgraph.mask(rows)
-    return ties.of_nodes(rows).normalised(damping)
+    anchors = subgraph.anchors
+    rows = anchors.held_out_rows
+    if len(anchors.links):
+        landed = _placed_by_links(anchors.links, subgraph.handles[: subgraph.size], model.table)
+    else:
+        damping = handles.damping(subgraph.handles) * ~subgraph.mask(rows)
+        landed = subgraph.arcs.of_nodes(rows).normalised(damping).sums(model.table)
+    placed = landed.any(axis=1)
+    targets = anchors.frame[anchors.held_out]
+    return procrustes.alignment_error(
+        fitted, landed[placed], targets[placed], everywhere=anchors.frame[anchors.is_global]
+    )
 
 
-def _ranking_errors(
-    subgraph: Subgraph, model: Model, started: Witnesses
-) -> tuple[float | None, float | None]:
+def _placed_by_links(links: I64, nodes: I64, table: I8) -> F32:
+    """`nodes` has the handles of the table's rows, among which are all that the links lead to."""
+    _, ties = linked(links, nodes)
+    return ties._replace(weights=np.sqrt(ties.weights)).normalised(handles.damping(nodes)).sums(table)
+
+
+def _ranking_errors(subgraph: Subgraph, model: Model) -> tuple[float | None, float | None]:
     """How often a node is not clearly nearer to a neighbour than to a random landmark, where chance scores 1.
 
     Nodes that have turned away from the frame together are still near each other. So the arcs to anchors, and
@@ -212,56 +187,65 @@ def _ranking_errors(
     within = error_of(np.ones(len(heads), np.bool_))
     if within is None:
         within = _error_within(subgraph, model)
-    to_anchors = error_of(is_anchor[heads])
-    leaving = error_of(is_outside[heads])
-    if procrustes.directions(anchors.frame[anchors.is_global]) < tuning.FEWEST_DIRECTIONS:
-        # Such probes may fail any partition. If they do, it is judged as if it had none.
-        to_anchors = _if_passed(to_anchors)
-        leaving = _if_passed(leaving)
-    if to_anchors is None and leaving is None:
-        to_anchors = _turning_error(subgraph, model, started, is_anchor | is_outside, fewest=_FEWEST_NODES)
-    if leaving is None:
-        leaving = _turning_error(subgraph, model, started, is_outside, fewest=FEWEST_PROBES)
-    return within, worst(to_anchors, leaving)
-
-
-def _if_passed(error: float | None) -> float | None:
-    return error if (error or 0) <= USUAL_ALIGNMENT_LIMIT else None
+    to_frame = worst(error_of(is_anchor[heads]), error_of(is_outside[heads]))
+    is_narrow = procrustes.directions(anchors.frame[anchors.is_global]) < tuning.FEWEST_DIRECTIONS
+    if is_narrow and (to_frame or 0) > USUAL_ALIGNMENT_LIMIT:
+        return within, None  # Such probes may fail any partition.
+    return within, to_frame
 
 
 def _turning_error(
-    subgraph: Subgraph, model: Model, started: Witnesses, guides: Mask, fewest: int
+    subgraph: Subgraph, model: Model, started: Witnesses, fitted: procrustes.Fit
 ) -> float | None:
-    """Whether the ordinary nodes face their neighbours among the guides more than a turned partition would.
+    """Whether the ordinary nodes still face the way in which they started, which was in the frame's space.
 
-    This is for guides that are all hubs, to which no single arc is a fair probe. Hubs that belong nowhere may
-    even repel a sound partition, so it is enough if the nodes still face the way in which they started.
+    Each keeps a trace of its own start, so this has its evidence however few or vague the anchors are. If the
+    nodes have turned, the rotation must bring them back. If they have not, the anchors must not have either.
     """
-    is_ordinary = ~subgraph.mask(subgraph.anchors.rows)[: subgraph.arcs.nodes]
-    vectors, means = _beside_neighbours(subgraph, model, tails=is_ordinary, heads=guides)
-    if len(vectors) < fewest:
-        return None
-    some = is_ordinary[started.rows] & started.has_arcs
-    return min(
-        _facing_error(vectors, means), _facing_error(model.vectors(started.rows[some]), started.own[some])
+    is_ordinary = ~subgraph.mask(subgraph.anchors.rows)[started.rows] & started.has_arcs
+    vectors = model.vectors(started.rows[is_ordinary])
+    starts = started.own[is_ordinary]
+    error = _facing_error(vectors, starts) if len(vectors) >= _FEWEST_NODES else None
+    if (error or 0) <= USUAL_ALIGNMENT_LIMIT:
+        return 1.0 if _have_anchors_strayed(subgraph, model, started) else error
+    if fitted.rank < tuning.LEAST_COVERAGE * DIMENSION:
+        return error
+    return _facing_error(multiply(vectors, fitted.rotation), starts)
+
+
+def _have_anchors_strayed(subgraph: Subgraph, model: Model, started: Witnesses) -> bool:
+    """Whether nearly all are far from their frame vectors, and from all that could have drawn them away.
+
+    That is the mean of an anchor's ordinary neighbours, or the place where any node's neighbours started.
+    """
+    anchors = subgraph.anchors
+    if anchors.held_out.all():
+        return False
+    some = np.arange(DIMENSION) * len(anchors.informed_rows) // DIMENSION
+    rows = anchors.informed_rows[some]
+    vectors = model.vectors(rows)
+    nearest = multiply(started.around, vectors.T).max(axis=0, initial=0)
+    nearest = np.maximum(nearest, row_dots(vectors, unit(anchors.informed_frame[some])))
+    is_own = rows < subgraph.arcs.nodes
+    damping = handles.damping(subgraph.handles) * ~subgraph.mask(anchors.rows)
+    around = subgraph.arcs.of_nodes(rows[is_own]).normalised(damping).sums(model.table)
+    nearest[is_own] = np.maximum(nearest[is_own], row_dots(vectors[is_own], unit(around)))
+    return bool(np.mean(nearest < tuning.NEAR_ENOUGH) > USUAL_ALIGNMENT_LIMIT)
+
+
+def _facing_error(vectors: F32, starts: F32) -> float:
+    """After a random rotation the sum of the rows' products is zero, give or take a known standard error.
+
+    Hubs may repel a sound partition as a whole, so it is enough if the nodes' offsets from their mean agree.
+    """
+    whole = cross_products(vectors, starts).astype(np.float64)
+    of_means = np.outer(vectors.mean(axis=0, dtype=np.float64), starts.sum(axis=0, dtype=np.float64))
+    standard_errors = max(
+        products.trace() / max(np.sqrt(np.square(products).sum() / DIMENSION), _LEAST_ERROR)
+        for products in (whole, whole - of_means)
     )
-
-
-def _facing_error(vectors: F32, others: F32) -> float:
-    """After a random rotation the sum of the rows' cosines is zero, give or take a known standard error."""
-    products = cross_products(vectors, others).astype(np.float64)
-    needed = tuning.STANDARD_ERRORS_OF_A_TURN * np.sqrt(np.square(products).sum() / DIMENSION)
-    found = products.trace()
-    return min(float(USUAL_ALIGNMENT_LIMIT * needed / found), 1.0) if found > 0 else 1.0
-
-
-def _beside_neighbours(subgraph: Subgraph, model: Model, tails: Mask, heads: Mask) -> tuple[F32, F32]:
-    """The vectors of the tails that have arcs to any of the heads, and the mean direction of those heads."""
-    ties = subgraph.arcs.where((heads & fixed_point.has_vector(model.table))[subgraph.arcs.heads])
-    rows = np.flatnonzero(tails & (ties.counts() > 0)).astype(np.int32)
-    rows = np.ascontiguousarray(rows[:: len(rows) // _PROBES + 1])
-    sums = ties.of_nodes(rows).normalised(handles.damping(subgraph.handles)).sums(model.table)
-    return model.vectors(rows), unit(sums)
+    needed = USUAL_ALIGNMENT_LIMIT * tuning.STANDARD_ERRORS_OF_A_TURN
+    return float(needed / max(standard_errors, needed))
 
 
 def _error_within(subgraph: Subgraph, model: Model) -> float | None:
@@ -269,10 +253,11 @@ def _error_within(subgraph: Subgraph, model: Model) -> float | None:
 
     A re-cut fixes its anchors, which then need not be near their neighbours, but must be where they were put.
     """
-    nodes = subgraph.arcs.nodes
-    everyone = np.ones(len(subgraph.handles), np.bool_)
-    vectors, means = _beside_neighbours(subgraph, model, tails=model.trained[:nodes], heads=everyone)
-    astray = row_dots(vectors, means) < tuning.MARGIN_AFTER_TRAINING
+    ties = subgraph.arcs.where(fixed_point.has_vector(model.table)[subgraph.arcs.heads])
+    tails = np.flatnonzero(model.trained[: ties.nodes] & (ties.counts() > 0)).astype(np.int32)
+    tails = np.ascontiguousarray(tails[:: len(tails) // _PROBES + 1])
+    around = ties.of_nodes(tails).normalised(handles.damping(subgraph.handles)).sums(model.table)
+    astray = row_dots(model.vectors(tails), unit(around)) < tuning.MARGIN_AFTER_TRAINING
     error = float(astray.mean()) if len(astray) >= _FEWEST_NODES else None
     rows = subgraph.anchors.informed_rows
     has_arcs = subgraph.mask(np.flatnonzero(subgraph.arcs.counts()).astype(np.int32))

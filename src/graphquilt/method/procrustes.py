@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32
+from graphquilt.kernels.columns import F32, F64
 from graphquilt.kernels.linalg import cross_products, multiply, row_dots, svd, unit
 from graphquilt.method import tuning
 from graphquilt.settings import DIMENSION
@@ -52,14 +52,21 @@ def alignment_error(fitted: Fit, held_out: F32, frame: F32, everywhere: F32) -> 
         return 1.0
     if not len(held_out):  # The graph is tiny, or hardly any two landmarks meet.
         return None
-    return distance(multiply(held_out, fitted.rotation), frame, unit(everywhere))
+    missed, by_chance = _misses(multiply(held_out, fitted.rotation), frame, everywhere)
+    error = float(missed.mean() / max(by_chance.mean(), tuning.LEAST_ROOM_OF_CHANCE))
+    return error if np.isfinite(error) else 1.0
 
 
-def distance(landed: F32, frame: F32, everywhere: F32) -> float:
-    """How far these vectors are from their `frame` vectors, where those from `everywhere` would score 1."""
+def distances(landed: F32, frame: F32, everywhere: F32) -> F64:
+    """How far each vector is from its `frame` vector, where those from `everywhere` would score 1."""
+    missed, by_chance = _misses(landed, frame, everywhere)
+    return missed / by_chance.clip(min=tuning.LEAST_ROOM_OF_CHANCE)
+
+
+def _misses(landed: F32, frame: F32, everywhere: F32) -> tuple[F64, F64]:
+    """For each vector, 1 - its cosine with its own frame vector, and with a random one."""
     landed = unit(landed)
     everywhere = unit(everywhere if len(everywhere) else frame)  # A graph's only landmark may be new.
-    matched = row_dots(landed, unit(frame)).mean(dtype=np.float64)
-    shuffled = (landed.mean(axis=0, dtype=np.float64) * everywhere.mean(axis=0, dtype=np.float64)).sum()
-    error = float(max(1 - matched, 0) / max(1 - shuffled, tuning.LEAST_ROOM_OF_ANCHORS))
-    return error if np.isfinite(error) else 1.0
+    centre = everywhere.sum(axis=0, dtype=np.float64) / max(len(everywhere), 1)
+    matched = row_dots(landed, unit(frame)).astype(np.float64)
+    return (1 - matched).clip(min=0), 1 - (landed * centre).sum(axis=1)

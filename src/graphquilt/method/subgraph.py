@@ -22,6 +22,8 @@ class Anchors(Columns):
     rows: I32
     codes: Codes8
     """Their vectors in the frame."""
+    seals: I32
+    """These were made with the frame, and say whose each vector is: see `landmarks.seals_of`."""
     held_out: Mask
     """Those that test the alignment. They are not told their frame vector, and are left out of the fit."""
     is_global: Mask
@@ -59,8 +61,6 @@ class Subgraph:
     anchors: Anchors
     population: Population
     temperature: float
-    has_trained_frame: bool = False
-    """Whether the frame is last night's vectors, and was not diffused along the landmarks' links."""
 
     def objective(self, arcs: Arcs, usable: Mask | None = None) -> Objective:
         return Objective.of(self.handles, arcs, self.population, self.temperature, usable)

@@ -191,13 +191,11 @@ FEWEST_HELD_OUT = 8
 ENOUGH_TIES = 4
 """A held-out anchor with so many informative links or arcs is as good as any."""
 WORST_ERROR_OF_THE_FRAME = 0.5
-"""Links are no test of held-out anchors if they would score worse than this even in a perfect partition."""
-COSINE_OF_A_CLUMP = 0.8
-"""Between two random landmarks. In such a frame it hardly matters which anchor has which vector."""
+"""An anchor is not held out if its links would score worse than this even in a perfect partition."""
 FEWEST_DIRECTIONS = 4
 """In a frame that spans fewer, a random landmark is about as near to a node as the one that it is tied to."""
-STANDARD_ERRORS_OF_A_TURN = 2.5
-"""Nodes must face their hubs by so many. A turned partition does once in 160 times."""
+STANDARD_ERRORS_OF_A_TURN = 4
+"""Nodes must face their starts by so many. A turned partition does about once in 10,000 times."""
 LEAST_COVERAGE = 0.25
 """The share of the frame's directions that the anchors must pin down."""
 MARGIN_AFTER_TRAINING = 0.25
@@ -210,10 +208,9 @@ CROWD_OF_A_PARTITION = 1 / 8
 """An arc is no fair probe if either end is tied to this share of a partition."""
 NEAR_ENOUGH = 0.5
 """A tail with this cosine to its head has not missed. In a tight group any other node may be just as near."""
-LEAST_ROOM_OF_ANCHORS = 0.05
-"""In a star the whole frame is one vector. Chance is then taken to miss by this much, and not by nothing."""
-LEAST_ROOM_OF_WITNESSES = 0.25
-"""Likewise for a partition that is one tight group, and that may move as a whole in a round of the stitch."""
+LEAST_ROOM_OF_CHANCE = 0.25
+"""A frame or a partition may be one tight group, as a star is, and may move as a whole. Chance is then taken
+to miss by this much, and not by nothing."""
 
 # Time, and the fit of the bias.
 

@@ -58,5 +58,5 @@ def _distance(vectors: F32, before: F32) -> float:
     matched = row_dots(vectors, before).sum(dtype=np.float64)
     every = (vectors.sum(axis=0, dtype=np.float64) * before.sum(axis=0, dtype=np.float64)).sum()
     shuffled = (every - matched) / max(count * (count - 1), 1)
-    error = float((1 - matched / count) / max(1 - shuffled, tuning.LEAST_ROOM_OF_WITNESSES))
+    error = float((1 - matched / count) / max(1 - shuffled, tuning.LEAST_ROOM_OF_CHANCE))
     return error if np.isfinite(error) else np.inf

@@ -62,6 +62,12 @@ class Vectors(Columns):
     codes: Codes8
 
 
+class FrameVectors(Columns):
+    codes: Codes8
+    seals: I32
+    """They show a partition that it has each vector under the right landmark: see `landmarks.seals_of`."""
+
+
 class CoarseVectors(Columns):
     codes: Codes4
 

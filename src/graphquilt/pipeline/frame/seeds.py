@@ -13,7 +13,7 @@ from graphquilt.kernels.grouping import bounds_of, ranges
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import partitioning
 from graphquilt.method.partitioning import Planes
-from graphquilt.pipeline.common import Bids, CoarseVectors, Nodes, Owners, Vectors
+from graphquilt.pipeline.common import Bids, CoarseVectors, FrameVectors, Nodes, Owners
 from graphquilt.pipeline.frame.vectors import Agreement, Piece
 from graphquilt.pipeline.history import Changes, last_run
 from graphquilt.pipeline.index.numbering import NodeCounts
@@ -29,7 +29,7 @@ _BIDS_PER_PARTITION = 200
 
 @step("frame", per="run")
 def fit_planes(
-    task: Task, nodes: Lookup[Nodes], blurred: Lookup[Vectors], agreement: Agreement, counts: NodeCounts
+    task: Task, nodes: Lookup[Nodes], blurred: Lookup[FrameVectors], agreement: Agreement, counts: NodeCounts
 ) -> Planes | Replan:
     """Divide the space of the blurred vectors among the partitions, so that they get about equal work.
 

@@ -17,11 +17,11 @@ from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import diffusion, handles, landmarks
 from graphquilt.pipeline.common import (
     CoarseVectors,
+    FrameVectors,
     Graph,
     Links,
     Nodes,
     ShardSize,
-    Vectors,
     locate_landmarks,
     look_up,
 )
@@ -79,13 +79,15 @@ class Piece(Graph):
 class Round(Outputs):
     """The vectors of a piece's landmarks after a round."""
 
-    vectors: Lookup[Vectors]
+    vectors: Lookup[FrameVectors]
     coarse: Lookup[CoarseVectors]
 
 
-def _write_round(task: Task, vectors: F32) -> Round:
+def _write_round(task: Task, piece: Piece, vectors: F32) -> Round:
+    codes = quantization.encode(vectors)
+    seals = landmarks.seals_of(piece.handles[: len(codes)], quantization.decode(codes))
     return Round(
-        vectors=Lookup.write(task, Vectors(quantization.encode(vectors))),
+        vectors=Lookup.write(task, FrameVectors(codes, seals)),
         coarse=Lookup.write(task, CoarseVectors(quantization.coarsen(vectors))),
     )
 
@@ -145,7 +147,7 @@ def start_piece(
         vectors = diffusion.diffuse(1, arcs, table)
         is_new = np.ones(arcs.nodes, np.bool_)
         agreement = 0.0
-    written = _write_round(task, vectors)
+    written = _write_round(task, piece, vectors)
     return Started(
         vectors=written.vectors,
         coarse=written.coarse,
@@ -159,21 +161,21 @@ def start_piece(
 @step("frame", per="piece")
 def diffuse(task: Task, turn: int, piece: Piece, last: Lookup[CoarseVectors]) -> Round:
     """Mix each landmark's vector with those that it is linked to."""
-    return _write_round(task, diffusion.diffuse(turn, piece.arcs, piece.table(last)))
+    return _write_round(task, piece, diffusion.diffuse(turn, piece.arcs, piece.table(last)))
 
 
 @step("frame", per="piece")
 def settle(
-    task: Task, piece: Piece, newcomers: Newcomers, first: Lookup[Vectors], last: Lookup[CoarseVectors]
+    task: Task, piece: Piece, newcomers: Newcomers, first: Lookup[FrameVectors], last: Lookup[CoarseVectors]
 ) -> Round:
     """Mix each new landmark's vector with those that it is linked to. The others keep their `first` ones."""
     vectors = quantization.decode(first.read().codes)
     return _write_round(
-        task, diffusion.settle_newcomers(piece.arcs, piece.table(last), vectors, newcomers.is_new)
+        task, piece, diffusion.settle_newcomers(piece.arcs, piece.table(last), vectors, newcomers.is_new)
     )
 
 
 @step("frame", per="piece")
 def blur(task: Task, piece: Piece, last: Lookup[CoarseVectors]) -> Round:
     """Blur the frame, so that the bisection follows its coarse structure."""
-    return _write_round(task, diffusion.blur(piece.arcs, piece.table(last), piece.handles))
+    return _write_round(task, piece, diffusion.blur(piece.arcs, piece.table(last), piece.handles))

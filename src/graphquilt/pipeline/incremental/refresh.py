@@ -18,7 +18,7 @@ from graphquilt.method import gate, starts, stitching, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.bias import base_bias
 from graphquilt.method.degrees import Degrees
-from graphquilt.method.landmarks import LINKS
+from graphquilt.method.landmarks import LINKS, seals_of
 from graphquilt.method.negatives import Population
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
@@ -182,6 +182,7 @@ def _anchors(
     return Anchors(
         rows=rows,
         codes=fixed_point.as_codes(table[rows]),
+        seals=seals_of(nodes[rows], fixed_point.as_floats(table[rows])),
         held_out=is_held_out,
         is_global=np.isin(rows, landmarks) & ~is_held_out,
         links=np.empty((0, LINKS), np.int64),

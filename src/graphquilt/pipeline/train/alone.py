@@ -49,7 +49,6 @@ def train(
         anchors=anchors,
         population=sample.population(graph),
         temperature=night.first_temperature,
-        has_trained_frame=task.spec.continues,
     )
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
