@@ -202,7 +202,9 @@ def _turning_error(
     Each keeps a trace of its own start, so this has its evidence however few or vague the anchors are. If the
     nodes have turned, the rotation must bring them back. If they have not, the anchors must not have either.
     """
-    is_ordinary = ~subgraph.mask(subgraph.anchors.rows)[started.rows] & started.has_arcs
+    is_ordinary = ~subgraph.mask(subgraph.anchors.rows)[started.rows]
+    # A node that the frame did not reach has started at random, and not among its neighbours.
+    is_ordinary &= row_dots(started.own, started.around) > tuning.MARGIN_AFTER_TRAINING
     vectors = model.vectors(started.rows[is_ordinary])
     starts = started.own[is_ordinary]
     error = _facing_error(vectors, starts) if len(vectors) >= _FEWEST_NODES else None

@@ -103,7 +103,9 @@ def _make_attempt(
     settings = task.spec.settings
     # The seed changes from night to night, or every night would draw the same negatives.
     seed = derive(settings.seed, attempt.name, task.index, night.number)
-    phase = phase._replace(epochs=round(phase.epochs * settings.effort * attempt.effort))
+    # With very long training the nodes forget their starts, which may be all that ties them to the frame.
+    effort = min(settings.effort, 1) if attempt.recut else settings.effort
+    phase = phase._replace(epochs=round(phase.epochs * effort * attempt.effort))
     subgraphs = whole.halves(start(whole, seed, attempt).model, seed) if attempt.recut else [whole]
     parts = []
     for subgraph in subgraphs:
