@@ -4,30 +4,43 @@ The loss depends only on cosines, and in 128 dimensions a group of nodes can go 
 matter. So each group wanders, in its own way, and a tight one such as a ring wanders fastest. No rotation of
 the whole space undoes that. But nodes that have last night's edges show where their surroundings have
 wandered to, and moving everything there back by as much changes little within the group.
+
+What is left is the noise of training, which would still add up over the weeks. So such a node, once it is
+back near its vector of last night, keeps that vector. It is trained from there again every night, and leaves
+as soon as that takes it far.
 """
 
 import numpy as np
 
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
+from graphquilt.kernels.columns import F32, F64, I8, I32, I64, U8, Mask
 from graphquilt.kernels.linalg import row_dots, unit
 from graphquilt.method import handles, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import in_blocks
 
 
-def steady(codes: U8, last_night: U8, touched: Mask, rewired: Mask, nodes: I64, arcs: Arcs) -> None:
+def steady(codes: U8, last_night: U8, rewired: Mask, nodes: I64, arcs: Arcs) -> None:
     """Change the `codes` of one partition's own nodes in place. `last_night` is zero for a changed node.
 
-    A node whose weights alone are new is `touched`, but not `rewired`. It keeps its own movement in full.
+    A node whose weights alone are new is not `rewired`.
     """
     inner = arcs.where(arcs.heads < arcs.nodes)
     has_stayed = np.zeros(arcs.nodes, np.bool_)
     for _ in range(tuning.TAKINGS_BACK):
         has_stayed = _take_back(codes, last_night, rewired, nodes, inner)
-    for rows in in_blocks(np.flatnonzero(has_stayed & ~touched).astype(np.int32)):
-        memory = np.float32(tuning.MEMORY_OF_A_QUIET_NODE) * _vectors(last_night, rows)
-        codes[rows] = quantization.encode(unit(_vectors(codes, rows) + memory))
+    # A node that has gone far with the same edges was in the wrong place, and may have misled those near it.
+    misled = _shares_two_hops_away(inner, nodes, among=~has_stayed & ~rewired)
+    keeps = has_stayed & ~rewired & (misled <= tuning.BEARABLE_SHARE_OF_MISPLACED_NODES)
+    codes[keeps] = last_night[keeps]
+
+
+def _shares_two_hops_away(arcs: Arcs, nodes: I64, among: Mask) -> F64:
+    """For each node, the chance that a walk of two steps ends `among` these."""
+    arcs = arcs.normalised(handles.damping(nodes))
+    tails = arcs.tails()
+    near = np.bincount(tails, arcs.weights * among.take(arcs.heads), arcs.nodes)
+    return np.bincount(tails, arcs.weights * near.take(arcs.heads), arcs.nodes)
 
 
 def _take_back(codes: U8, last_night: U8, rewired: Mask, nodes: I64, arcs: Arcs) -> Mask:
