@@ -27,7 +27,7 @@ def cosine_of_node_0_with_its_place(moved):
     tonight[moved] += MOVE
     last_night[changed] = 0
     codes = quantization.encode(unit(tonight))
-    steadying.steady(codes, last_night, changed, changed, nodes, arcs)
+    steadying.steady(codes, last_night, changed, nodes, arcs)
     return unit(quantization.decode(codes))[0] @ PLACES[0]
 
 

@@ -116,7 +116,6 @@ def test_rings_stay_where_last_weeks_classifier_learnt_them(tmp_path):
     assert cosine_of_ring_members(tmp_path / "graph-0", first, last) > 0.97
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="steadying only slows the wandering")
 def test_rings_do_not_wander_while_the_input_stays_the_same(tmp_path):
     write_graph(tmp_path / "graph-0", Recipe(edges=100_000, rings=20), threads=1)
     first = last = embed(tmp_path, 0)
@@ -150,4 +149,4 @@ def test_rings_stay_where_they_were_learnt_though_every_weight_changes_each_nigh
             weights = np.random.default_rng(len(nights)).uniform(0.99, 1.01, len(edges))
             pq.write_table(edges.append_column("weight", pa.array(weights)), file)
         nights.append(embed(tmp_path, 0, nights[-1] if nights else None))
-    assert cosine_of_ring_members(tmp_path / "graph-0", nights[0], nights[-1]) > 0.9
+    assert cosine_of_ring_members(tmp_path / "graph-0", nights[0], nights[-1]) > 0.998

@@ -11,6 +11,7 @@ from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels.quantization import decode
 from graphquilt.method import gate
 from graphquilt.method.subgraph import Anchors
+from graphquilt.pipeline.pack import subgraphs
 from graphquilt.pipeline.train import attempts
 from graphquilt.settings import InputSettings, RunSettings
 from graphquilt.tools.synth import writing
@@ -44,6 +45,11 @@ def next_night(sound, folder, continuation, until):
     return tonight
 
 
+def without_seals():
+    """They would show any wrong frame vector, and so hide what the held-out anchors can."""
+    return mock.patch.object(gate, "_has_wrong_anchors", return_value=False)
+
+
 def test_sound_partitions_pass_at_once_and_by_far(sound):
     assert all(error < THRESHOLD / 2 for [error] in sound.facts("train", "errors"))
 
@@ -64,6 +70,22 @@ def test_a_broken_partition_fails_on_a_continued_night_too(sound, tmp_path, dama
     assert first_error(tonight, 0) < THRESHOLD
     with DAMAGES[damage]():
         assert first_error(tonight, 0) > THRESHOLD
+
+
+def test_the_held_out_anchors_alone_show_scrambled_anchors(sound, tmp_path):
+    continued = [next_night(sound, tmp_path, kind, "send_last_night") for kind in ("full", "incremental")]
+    with DAMAGES["scrambled anchors"](), without_seals():
+        assert all(first_error(night, 0) > THRESHOLD for night in (sound, *continued))
+
+
+def test_a_partition_fails_if_two_of_its_anchors_were_looked_up_under_each_others_names(sound):
+    look_up = subgraphs.look_up_landmarks
+
+    def swapping(frame, landmarks, sizes):
+        return look_up(frame, np.r_[landmarks[1::-1], landmarks[2:]], sizes)
+
+    with mock.patch.object(subgraphs, "look_up_landmarks", swapping):
+        assert sound.again("pack", until="train").refusal
 
 
 @pytest.mark.parametrize("shape", ["pairs", "chain", "islands", "stars"])
@@ -108,7 +130,7 @@ def test_the_targets_of_held_out_anchors_decide_the_error_and_not_one_bit_of_the
         frame[anchors.held_out] = SPOILS["noise"](frame[anchors.held_out])
         return frame
 
-    with mock.patch.object(Anchors, "frame", property(with_wrong_targets)):
+    with mock.patch.object(Anchors, "frame", property(with_wrong_targets)), without_seals():
         [misled, _] = sound.again("train", until="train", max_alignment_error=100).results["train"]
     assert misled.facts["errors"][0] > THRESHOLD
     assert misled.blobs["vectors"].digest == sound.results["train"][0].blobs["vectors"].digest
@@ -251,11 +273,9 @@ def test_a_crowd_that_is_only_a_loose_clump_is_not_refused_and_still_shows_damag
     first = embed(tmp_path, *crowd(1500, 150, seed=0), partitions=3)
     second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
     assert all(errors[0] < 0.6 for errors in second.facts("train", "errors"))
-    for name, damage in DAMAGES.items():
+    for damage in DAMAGES.values():
         with damage():
-            fails = [first_error(second, partition) > THRESHOLD for partition in range(3)]
-        # Many of a crowd's anchors are alike, so that a scramble may leave a partition as it was.
-        assert any(fails) if name == "scrambled anchors" else all(fails)
+            assert all(first_error(second, partition) > THRESHOLD for partition in range(3))
 
 
 @pytest.mark.parametrize("seed", [6, 11])
@@ -274,7 +294,6 @@ def test_a_clump_is_no_excuse_for_scrambled_anchors_if_arcs_tie_them_to_each_oth
         assert any(first_error(second, partition) > THRESHOLD for partition in range(3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nearly all of its anchors are alike")
 def test_every_partition_of_a_crowds_continued_night_fails_if_its_anchors_are_scrambled(tmp_path):
     first = embed(tmp_path, *crowd(1500, 150, seed=0), partitions=3)
     second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
@@ -282,7 +301,6 @@ def test_every_partition_of_a_crowds_continued_night_fails_if_its_anchors_are_sc
         assert all(first_error(second, partition) > THRESHOLD for partition in range(3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its few links by arcs give no clear verdict")
 def test_a_crowd_is_published_though_few_of_its_held_out_anchors_have_arcs_to_others(tmp_path):
     rng = np.random.default_rng(2)
     within = edge_table(rng.integers(0, 1500, 200), rng.integers(0, 1500, 200))
@@ -296,7 +314,6 @@ def test_a_crowd_is_published_though_few_of_its_held_out_anchors_have_arcs_to_ot
         previous = done.manifest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the frame keeps them in a clump at each hub")
 def test_a_night_is_published_though_many_leaves_of_a_few_hubs_form_communities(tmp_path):
     leaves = np.arange(6000, 10_000)
     before = edge_table(*communities(6000, degree=20)), edge_table(leaves, leaves % 3 * 100)
@@ -306,7 +323,10 @@ def test_a_night_is_published_though_many_leaves_of_a_few_hubs_form_communities(
     graph = write_graph(tmp_path / "tonight", *before, edge_table(members, fellows))
     if last.refusal or run(*prepare(graph, tmp_path / "blobs")).refusal:
         pytest.fail("a fresh night was refused")
-    assert run(*prepare(graph, tmp_path / "blobs", last.manifest)).refusal is None
+    tonight = run(*prepare(graph, tmp_path / "blobs", last.manifest))
+    assert tonight.refusal is None
+    asking = leaves[::11]
+    assert np.mean(nearest(by_id(tonight)[0], asking) // 100 == asking // 100) > 0.95
 
 
 def test_a_frame_of_one_or_two_directions_fails_no_sound_partition_and_still_shows_a_turned_one(tmp_path):
@@ -317,21 +337,40 @@ def test_a_frame_of_one_or_two_directions_fails_no_sound_partition_and_still_sho
         assert first_error(done, 0) > THRESHOLD
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the partition keeps no trace of such a frame")
 def test_a_sound_graph_is_published_though_its_only_landmarks_are_a_few_hubs(tmp_path):
     edges = edge_table(*around_hubs(56))
     assert embed(tmp_path, edges, partitions=4, nodes_per_landmark=1000, until="train").refusal is None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="some rotation fits any order of so few anchors"
-)
 def test_a_partition_fails_if_its_few_anchors_are_scrambled(tmp_path):
     packed = embed(
         tmp_path, edge_table(*communities(3000)), partitions=4, nodes_per_landmark=200, until="pack"
     )
     with DAMAGES["scrambled anchors"]():
         assert first_error(packed, 1) > THRESHOLD
+
+
+@pytest.mark.parametrize("nodes_per_landmark", [100, 400, 1000])
+@pytest.mark.parametrize("hubs", [False, True])
+def test_every_damage_shows_on_either_night_however_few_the_landmarks(tmp_path, hubs, nodes_per_landmark):
+    edges = edge_table(*(around_hubs(100, edges_each=4) if hubs else communities(4000)))
+    first = embed(tmp_path, edges, partitions=2, nodes_per_landmark=nodes_per_landmark)
+    second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
+    for night in (first, second):
+        assert all(error < THRESHOLD for [error] in night.facts("train", "errors"))
+        frame = night.output("pack", 0, "anchors").frame
+        for name, damage in DAMAGES.items():
+            if name == "scrambled anchors" and (frame @ frame.T).min() > 0.999:
+                continue  # They all have one vector, so a scramble changes nothing.
+            with damage():
+                assert first_error(night, 0) > THRESHOLD, name
+
+
+def test_a_recut_rescues_a_partition_with_few_anchors_that_was_trained_until_it_forgot_its_start(tmp_path):
+    edges = edge_table(*around_hubs(56))
+    done = embed(tmp_path, edges, partitions=1, nodes_per_landmark=1000, effort=16, until="train")
+    [(trained, retrained, recut)] = done.facts("train", "errors")
+    assert min(trained, retrained) > THRESHOLD > recut
 
 
 def test_a_recut_does_not_pass_because_its_halves_are_too_small_to_probe(tmp_path):

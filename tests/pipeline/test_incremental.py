@@ -1,10 +1,12 @@
 """An incremental run trains the nodes that are new or changed, and leaves the others as they were."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.method import signatures
+from graphquilt.method import signatures, steadying
 from graphquilt.pipeline.incremental import review
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
@@ -53,7 +55,10 @@ def test_if_nothing_changes_every_node_keeps_its_vector_and_its_partition(nights
 
 def test_by_default_every_node_is_trained(first):
     spec = RunSpec(snapshot=first.spec.snapshot, settings=first.spec.settings, previous=first.manifest)
-    assert moved(first, run(spec, first.blobs)).all()
+    with mock.patch.object(steadying, "steady"):
+        assert moved(first, run(spec, first.blobs)).all()
+    # A steadied node's step may be too small for eight bits.
+    assert moved(first, run(spec, first.blobs)).mean() > 0.99
 
 
 def test_a_hub_that_replaces_its_edges_is_noticed():

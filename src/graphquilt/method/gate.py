@@ -1,9 +1,11 @@
 """Rotating a trained subgraph onto the frame, and measuring the error on which the gate decides.
 
-The error is the worse of two tests, each scaled so that chance scores 1. One asks whether held-out anchors
-land where the frame has them, and the other whether ordinary nodes are near their neighbours. Both are
-needed: a held-out anchor is placed by other anchors, and so says little of the ordinary nodes. Where
-neither can be made, the error is None. In every case `witnesses` then follows the vectors through the stitch.
+The error is the worst of three tests, each scaled so that chance scores 1. They ask whether held-out anchors
+land where the frame has them, whether ordinary nodes are near their neighbours, and whether those still face
+the way in which they started. A held-out anchor is placed by other anchors, and so says little of the
+ordinary nodes. Which anchors can be a test is settled before training, from the frame alone, and no failure
+is excused afterwards. Where no test can be made, the error is None. In every case `witnesses` then follows
+the vectors through the stitch.
 
 The vectors are judged again exactly as they are published, by a sample of arcs that are called *probes*. A
 probe's tail should be nearer to its head than a *fellow* is, which is the tail of another probe from the same
@@ -38,7 +40,6 @@ _PROBES = 16_384
 _OWN_PROBES = 2048
 FEWEST_PROBES = 32
 _FEWEST_NODES = 5
-_FEWEST_PLACED_BY_ARCS = 3
 _MOST_ARCS_OF_A_PROBED_NODE = 128
 
 

@@ -5,9 +5,8 @@ matter. So each group wanders, in its own way, and a tight one such as a ring wa
 the whole space undoes that. But nodes that have last night's edges show where their surroundings have
 wandered to, and moving everything there back by as much changes little within the group.
 
-What is left is the noise of training, which would still add up over the weeks. So such a node, once it is
-back near its vector of last night, keeps that vector. It is trained from there again every night, and leaves
-as soon as that takes it far.
+What is left is mostly the noise of training, which would still add up over the weeks. So such a node takes
+only a tiny part of it, unless tonight's vector fits its neighbours clearly better than last night's.
 """
 
 import numpy as np
@@ -29,15 +28,31 @@ def steady(codes: U8, last_night: U8, rewired: Mask, nodes: I64, arcs: Arcs) -> 
     has_stayed = np.zeros(arcs.nodes, np.bool_)
     for _ in range(tuning.TAKINGS_BACK):
         has_stayed = _take_back(codes, last_night, rewired, nodes, inner)
+    is_quiet = has_stayed & ~rewired
+    weighed = inner.normalised(handles.damping(nodes))
+    gains = _fits(codes, weighed) - _fits(np.where(is_quiet[:, None], last_night, codes), weighed)
     # A node that has gone far with the same edges was in the wrong place, and may have misled those near it.
-    misled = _shares_two_hops_away(inner, nodes, among=~has_stayed & ~rewired)
-    keeps = has_stayed & ~rewired & (misled <= tuning.BEARABLE_SHARE_OF_MISPLACED_NODES)
-    codes[keeps] = last_night[keeps]
+    misled = _shares_two_hops_away(weighed, among=~has_stayed & ~rewired)
+    is_content = (gains < tuning.CLEAR_GAIN_OF_FIT) & (misled <= tuning.BEARABLE_SHARE_OF_MISPLACED_NODES)
+    for rows in in_blocks(np.flatnonzero(is_quiet & is_content).astype(np.int32)):
+        memory = np.float32(tuning.MEMORY_OF_A_QUIET_NODE) * _vectors(last_night, rows)
+        codes[rows] = quantization.encode(unit(_vectors(codes, rows) + memory))
 
 
-def _shares_two_hops_away(arcs: Arcs, nodes: I64, among: Mask) -> F64:
+def _fits(codes: U8, arcs: Arcs) -> F32:
+    """Each node's mean cosine with its neighbours."""
+    blocks = in_blocks(np.arange(arcs.nodes, dtype=np.int32))
+    table = fixed_point.empty_table(arcs.nodes)
+    for rows in blocks:
+        fixed_point.set_rows(table, rows, _vectors(codes, rows))
+    fits = np.empty(arcs.nodes, np.float32)
+    for rows in blocks:
+        fits[rows] = row_dots(_vectors(codes, rows), arcs.of_nodes(rows).sums(table))
+    return fits
+
+
+def _shares_two_hops_away(arcs: Arcs, among: Mask) -> F64:
     """For each node, the chance that a walk of two steps ends `among` these."""
-    arcs = arcs.normalised(handles.damping(nodes))
     tails = arcs.tails()
     near = np.bincount(tails, arcs.weights * among.take(arcs.heads), arcs.nodes)
     return np.bincount(tails, arcs.weights * near.take(arcs.heads), arcs.nodes)

@@ -127,8 +127,13 @@ TAKINGS_BACK = 2
 since not all of them are of its group."""
 FURTHER_HOPS_OF_A_CHANGED_NODE = 2
 """It goes back with the quiet nodes that lie so many hops beyond the second, which it has hardly dragged."""
+MEMORY_OF_A_QUIET_NODE = 24
+"""The weight of its vector of last night, against 1 for tonight's. With much more, eight bits would lose the
+step, and a small but lasting pull would never be followed."""
+CLEAR_GAIN_OF_FIT = 0.04
+"""In its mean cosine with its neighbours, for which it takes tonight's vector. With half, rings wander."""
 BEARABLE_SHARE_OF_MISPLACED_NODES = 0.02
-"""Two hops from a quiet node. With more it takes tonight's vector, or a spoiled partition is mended badly."""
+"""Two hops from a quiet node. With more it does so too, or a spoiled partition is mended badly."""
 
 # The frame.
 
