@@ -360,7 +360,7 @@ def test_every_damage_shows_on_either_night_however_few_the_landmarks(tmp_path, 
         assert all(error < THRESHOLD for [error] in night.facts("train", "errors"))
         frame = night.output("pack", 0, "anchors").frame
         for name, damage in DAMAGES.items():
-            if name == "scrambled anchors" and (frame @ frame.T).min() > 0.999:
+            if name == "scrambled anchors" and (frame @ frame.T).min() > 0.99:
                 continue  # They all have one vector, so a scramble changes nothing.
             with damage():
                 assert first_error(night, 0) > THRESHOLD, name

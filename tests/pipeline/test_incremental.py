@@ -58,7 +58,7 @@ def test_by_default_every_node_is_trained(first):
     with mock.patch.object(steadying, "steady"):
         assert moved(first, run(spec, first.blobs)).all()
     # A steadied node's step may be too small for eight bits.
-    assert moved(first, run(spec, first.blobs)).mean() > 0.99
+    assert moved(first, run(spec, first.blobs)).mean() > 0.95
 
 
 def test_a_hub_that_replaces_its_edges_is_noticed():

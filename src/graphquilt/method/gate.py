@@ -3,9 +3,8 @@
 The error is the worst of three tests, each scaled so that chance scores 1. They ask whether held-out anchors
 land where the frame has them, whether ordinary nodes are near their neighbours, and whether those still face
 the way in which they started. A held-out anchor is placed by other anchors, and so says little of the
-ordinary nodes. Which anchors can be a test is settled before training, from the frame alone, and no failure
-is excused afterwards. Where no test can be made, the error is None. In every case `witnesses` then follows
-the vectors through the stitch.
+ordinary nodes. Which anchors can be a test is settled before training, from the frame alone. Where no test
+can be made, the error is None. In every case `witnesses` then follows the vectors through the stitch.
 
 The vectors are judged again exactly as they are published, by a sample of arcs that are called *probes*. A
 probe's tail should be nearer to its head than a *fellow* is, which is the tail of another probe from the same
@@ -189,9 +188,8 @@ def _ranking_errors(subgraph: Subgraph, model: Model) -> tuple[float | None, flo
     if within is None:
         within = _error_within(subgraph, model)
     to_frame = worst(error_of(is_anchor[heads]), error_of(is_outside[heads]))
-    is_narrow = procrustes.directions(anchors.frame[anchors.is_global]) < tuning.FEWEST_DIRECTIONS
-    if is_narrow and (to_frame or 0) > USUAL_ALIGNMENT_LIMIT:
-        return within, None  # Such probes may fail any partition.
+    if not anchors.held_out.any() and (to_frame or 0) > USUAL_ALIGNMENT_LIMIT:
+        return within, None  # Landmarks that cannot place each other may be no nearer to their neighbours.
     return within, to_frame
 
 

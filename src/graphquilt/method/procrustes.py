@@ -60,7 +60,7 @@ def alignment_error(fitted: Fit, held_out: F32, frame: F32, everywhere: F32) -> 
 def distances(landed: F32, frame: F32, everywhere: F32) -> F64:
     """How far each vector is from its `frame` vector, where those from `everywhere` would score 1."""
     missed, by_chance = _misses(landed, frame, everywhere)
-    return missed / by_chance.clip(min=tuning.LEAST_ROOM_OF_CHANCE)
+    return np.asarray(missed / by_chance.clip(min=tuning.LEAST_ROOM_OF_CHANCE))
 
 
 def _misses(landed: F32, frame: F32, everywhere: F32) -> tuple[F64, F64]:

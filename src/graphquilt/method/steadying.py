@@ -55,7 +55,7 @@ def _shares_two_hops_away(arcs: Arcs, among: Mask) -> F64:
     """For each node, the chance that a walk of two steps ends `among` these."""
     tails = arcs.tails()
     near = np.bincount(tails, arcs.weights * among.take(arcs.heads), arcs.nodes)
-    return np.bincount(tails, arcs.weights * near.take(arcs.heads), arcs.nodes)
+    return np.asarray(np.bincount(tails, arcs.weights * near.take(arcs.heads), arcs.nodes), np.float64)
 
 
 def _take_back(codes: U8, last_night: U8, rewired: Mask, nodes: I64, arcs: Arcs) -> Mask:

@@ -127,7 +127,7 @@ TAKINGS_BACK = 2
 since not all of them are of its group."""
 FURTHER_HOPS_OF_A_CHANGED_NODE = 2
 """It goes back with the quiet nodes that lie so many hops beyond the second, which it has hardly dragged."""
-MEMORY_OF_A_QUIET_NODE = 24
+MEMORY_OF_A_QUIET_NODE = 20
 """The weight of its vector of last night, against 1 for tonight's. With much more, eight bits would lose the
 step, and a small but lasting pull would never be followed."""
 CLEAR_GAIN_OF_FIT = 0.04
@@ -197,8 +197,6 @@ ENOUGH_TIES = 4
 """A held-out anchor with so many informative links or arcs is as good as any."""
 WORST_ERROR_OF_THE_FRAME = 0.5
 """An anchor is not held out if its links would score worse than this even in a perfect partition."""
-FEWEST_DIRECTIONS = 4
-"""In a frame that spans fewer, a random landmark is about as near to a node as the one that it is tied to."""
 STANDARD_ERRORS_OF_A_TURN = 4
 """Nodes must face their starts by so many. A turned partition does about once in 10,000 times."""
 LEAST_COVERAGE = 0.25
