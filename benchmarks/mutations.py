@@ -133,6 +133,11 @@ MUTATIONS = {
         after="worst(within, to_frame)",
         tests="pipeline/test_gate.py",
     ),
+    "the gate ignores the seals": Mutation(
+        before="_has_wrong_anchors(subgraph) or ",
+        after="",
+        tests="pipeline/test_gate.py",
+    ),
     "a re-cut passes if one half does": Mutation(
         before="gate.worst(*(part.error for part in parts))",
         after="min(part.error for part in parts)",
