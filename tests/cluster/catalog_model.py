@@ -71,12 +71,12 @@ class State(NamedTuple):
     """Each witness's record of member 0."""
     shown: frozenset[tuple[int, Chain]]
     commits: int = 0
-    snapshot: tuple[Chain, Chain, First] | None = None
     has_gone_back: bool = False
     wiped_at: int | None = None
     """How many commits had been made when member 1 lost its disk."""
     removed_at: Chain | None = None
     """The head at which its identity was removed, until its new copy votes."""
+    snapshot: tuple[Chain, Chain, First] | None = None
 
 
 @cache
@@ -110,11 +110,21 @@ class Model:
         shown = frozenset((member, "") for member in range(self.size))
         start = State(nothing, nothing, first, (("", 0),) * len(self.witnesses), shown)
         seen, queue, wrong = {start}, deque([start]), set()
-        while queue and until not in wrong:
-            state = queue.popleft()
+
+        @cache
+        def successors(state: State) -> set[State]:
+            """Most states differ only in their snapshot, on which no other step depends."""
             confirmed = self.confirmed(state.shown)
             wrong.update(self.faults(state, confirmed))
-            for following in self.steps(state, confirmed):
+            return set(self.steps(state, confirmed)) - {state}
+
+        while queue and until not in wrong:
+            state = queue.popleft()
+            steps = successors(state._replace(snapshot=None))
+            for following in (
+                *(State(*each[:-1], state.snapshot) for each in steps),
+                *self.going_back(state),
+            ):
                 if following not in seen:
                     seen.add(following)
                     queue.append(following)
@@ -257,6 +267,8 @@ class Model:
                     yield state._replace(
                         first=First(True, first.serial + 1, listeners, first.listeners, False)
                     )
+
+    def going_back(self, state: State) -> Iterator[State]:
         if state.snapshot:
             data, own, then = state.snapshot
             if self.scene.goes_back == "disk":
@@ -264,7 +276,7 @@ class Model:
             data, marks = put(state.data, 0, data), put(state.marks, 0, own)
             yield state._replace(data=data, marks=marks, first=then, snapshot=None, has_gone_back=True)
         elif not state.has_gone_back:
-            yield state._replace(snapshot=(state.data[0], state.marks[0], first))
+            yield state._replace(snapshot=(state.data[0], state.marks[0], state.first))
 
     def steps_of_replacement(
         self, state: State, running: list[int], confirmed: set[Chain]
