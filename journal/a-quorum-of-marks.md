@@ -54,6 +54,8 @@ What it changed:
 - A member first told its witnesses as soon as it started. A disk from a later, abandoned history then left marks that its replacement could not follow. It now tells them once etcd has a quorum, and a replacement commits until it is past them.
 - Workers at first polled for the leader through a quorum. A read costs each of three gateways 4 ms of CPU here, and a fleet polls 200 times a second, which would have kept their interpreters busy. Each worker now polls one member, drawn at random, and asks a quorum only when that tells of a change.
 - A gateway at first built on its own last commit if that was under half a second old, and so saved a read: 76 ms in place of 103 on a busy machine. But a commit could then be applied just after the witnesses had gone, and nothing could be read until they were back. It was taken out.
+- A commit compared only the head's revision. A member on a rival chain can have another head at the same revision, and so would have got the others' head back without their data. The model had assumed that it cannot. The value is compared too.
+- A witness took marks of any epoch. A member resumed from before a restore, and one that had slept through it, were then a quorum of the earlier epoch. The model has no second epoch, and a reader of the code found both of these.
 - The head had no checksum. A bit that flipped in its number would have been marked for good.
 
 ## Cost

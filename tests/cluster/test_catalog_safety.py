@@ -9,6 +9,7 @@ from unittest.mock import Mock
 import pytest
 
 from graphquilt.cluster import reports, restore
+from graphquilt.cluster.chain import HEAD, Chain, Link
 from graphquilt.cluster.health import cluster_status
 from graphquilt.cluster.marks import highest_head
 from graphquilt.cluster.membership import checkup
@@ -25,6 +26,7 @@ from tests.cluster.members import (
     B,
     C,
     D,
+    admin,
     answer,
     assert_whole,
     await_listeners,
@@ -291,6 +293,23 @@ def test_a_member_whose_etcd_falls_behind_its_mark_answers_nothing_and_is_replac
     eventually(disk.folders_set_aside)
     assert_whole(four, {"kept"})
     assert identity_of(four, B).id != before.id
+
+
+def test_a_member_with_a_rival_head_of_the_same_revision_takes_no_further_commit(four: LocalCluster) -> None:
+    """Or its head would be the others' again, while its data is not."""
+    write(four, "kept", through=A)
+    with admin(four, A) as member:
+
+        def read_rival(_: dict) -> dict:
+            reply = member.call("kv/range", **HEAD)
+            rival = Link.of(reply).head._replace(nonce="rival")
+            reply["kvs"][0]["value"] = etcd.as_text(rival.encode())
+            return reply | {"succeeded": True}
+
+        chain = Chain(read_rival, lambda request: member.call("kv/txn", **request))
+        with pytest.raises(UnavailableError):
+            chain.commit({"compare": [], "success": [{"request_put": {"key": etcd.as_text(b"test/next")}}]})
+    assert keys(four, A) == {"kept"}
 
 
 def test_a_revision_of_an_earlier_epoch_meets_no_expectation(four: LocalCluster) -> None:

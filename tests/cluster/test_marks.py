@@ -31,10 +31,10 @@ def test_no_flipped_bit_makes_a_head_pass_for_another() -> None:
 )
 def test_a_witness_keeps_its_record_if_a_mark_goes_back(tmp_path: Path, head, serial, is_taken) -> None:
     first, second = Mark("m0", "epoch", Head(5, "a"), 7), Mark("m0", "epoch", Head(*head), serial)
-    Witness(tmp_path).hear(json.dumps(first).encode())
-    reply = Witness(tmp_path).hear(json.dumps(second).encode())
+    Witness(tmp_path, {}, list).hear(json.dumps(first).encode())
+    reply = Witness(tmp_path, {}, list).hear(json.dumps(second).encode())
     kept = second if is_taken else first
-    assert (json.loads(reply), Witness(tmp_path).marks()) == (json.loads(json.dumps(kept)), [kept])
+    assert (json.loads(reply), Witness(tmp_path, {}, list).marks()) == (json.loads(json.dumps(kept)), [kept])
 
 
 def test_of_rival_heads_the_highest_is_that_which_more_members_have_marked_or_else_neither() -> None:
@@ -47,7 +47,19 @@ def test_of_rival_heads_the_highest_is_that_which_more_members_have_marked_or_el
     assert highest_head([]) == Head()
 
 
+@pytest.mark.parametrize(
+    ("own", "heard_from", "epoch"),
+    [("c-2-b", "", "c-2-b"), ("", "ours:1", "c-2-b"), ("", "a-copy:1", "c-1-a")],
+)
+def test_a_witness_refuses_an_earlier_epoch_unless_only_a_copy_has_left_it(
+    tmp_path: Path, own: str, heard_from: str, epoch: str
+) -> None:
+    witness = Witness(tmp_path, {"m1": "ours:1"}, lambda: [own])
+    witness.hear(json.dumps(Mark("m1", "c-2-b", address=heard_from)).encode())
+    assert Mark(*json.loads(witness.hear(json.dumps(Mark("m0", "c-1-a")).encode()))).epoch == epoch
+
+
 def test_a_mark_names_no_file_outside_the_witnesses_folder(tmp_path: Path) -> None:
     with pytest.raises(ValueError, match="expected the names"):
-        Witness(tmp_path / "node").hear(json.dumps(Mark("m0", "../..")).encode())
+        Witness(tmp_path / "node", {}, list).hear(json.dumps(Mark("m0", "../..")).encode())
     assert not any(tmp_path.iterdir())

@@ -86,6 +86,27 @@ def test_three_members_with_stores_apart_answer_nothing_stale_either(relay: Rela
     assert_whole(cluster, {KEY})
 
 
+def test_a_member_that_is_resumed_from_before_a_restore_answers_nothing_with_one_that_slept(
+    relay: Relay,
+) -> None:
+    """The two are a quorum of the earlier epoch, and only the stores have heard of the later."""
+    cluster = relay.cluster
+    make_leader(cluster, A)
+    cluster.pause(C)
+    with relay.later_life():
+        eventually(lambda: cluster.report(A))
+        restore.restore(cluster.home, accept_loss=True)
+        write(cluster, KEY, through=B)
+    cluster.kill(B)
+    cluster.resume(A)
+    cluster.resume(C)
+    assert answer(cluster) is None
+    cluster.start(B)
+    eventually(lambda: cluster.report(B))
+    restore.restore(cluster.home, accept_loss=True)
+    assert_whole(cluster, {KEY})
+
+
 def test_on_three_machines_a_member_that_wakes_with_one_that_lags_is_found_out_by_no_witness(
     tmp_path: Path,
 ) -> None:

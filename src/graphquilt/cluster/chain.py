@@ -27,11 +27,14 @@ class Link(NamedTuple):
 
     head: Head
     revision: int
+    value: str
+    """As etcd gave it. It is empty before the first commit."""
 
     @classmethod
     def of(cls, reply: Json) -> "Link":
         (pair,) = reply.get("kvs", [{}])
-        return cls(Head.parse(b64decode(pair.get("value", ""))), int(pair.get("mod_revision", ABSENT)))
+        value = pair.get("value", "")
+        return cls(Head.parse(b64decode(value)), int(pair.get("mod_revision", ABSENT)), value)
 
 
 class Chain:
@@ -70,8 +73,11 @@ class Chain:
         """The commit's revision, or None if it was certainly not applied."""
         head = Head(base.head.number + 1, new_nonce())
         is_next = HEAD | {"target": "MOD", "result": "EQUAL", "mod_revision": base.revision}
+        # A member on a rival chain may have another head at that very revision.
+        is_same = HEAD | {"target": "VALUE", "result": "EQUAL", "value": base.value}
+        compare = [*request["compare"], is_next, *([is_same] if base.value else [])]
         advance = {"request_put": HEAD | {"value": as_text(head.encode())}}
-        linked = {"compare": [*request["compare"], is_next], "success": [*request["success"], advance]}
+        linked = {"compare": compare, "success": [*request["success"], advance]}
         try:
             doubt = "the other members lack it" if self._transact(linked).get("succeeded") else None
         except OutcomeUnknownError as error:

@@ -13,6 +13,8 @@ class Mark(NamedTuple):
     head: Head = Head()
     serial: int = 0
     """It grows with each mark of one disk, also if the head stays."""
+    address: str = ""
+    """Where the member runs. A copy of the cluster may have the same witnesses, but runs elsewhere."""
 
     def follows(self, earlier: "Mark") -> bool:
         """Whether a member that has not gone back in time could have left this mark after that one."""

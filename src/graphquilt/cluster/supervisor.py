@@ -83,7 +83,7 @@ class Supervisor:
         self._data_dir = data_dir
         self._stamp = Stamp(data_dir / "store", node.name)
         self._volume = home.volume(node.name, data_dir)
-        self._witness = Witness(data_dir)
+        self._witness = Witness(data_dir, home.require_cluster().member_addresses, self._own_epochs)
         self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
         self._version = version("graphquilt")
         self._starts = dict.fromkeys(node.services, 0)
@@ -194,6 +194,10 @@ class Supervisor:
             return HTTPStatus.SERVICE_UNAVAILABLE, str(error).encode()
         except ValueError as error:
             return HTTPStatus.BAD_REQUEST, str(error).encode()
+
+    def _own_epochs(self) -> list[str]:
+        owner = self._stamp.owner()
+        return [self._member.disk.epoch() if self._member else "", owner.catalog if owner else ""]
 
     def _find_obstacle(self, role: Role) -> str | None:
         for port in map(self._node.port_of, _FIXED_PORTS[role]):

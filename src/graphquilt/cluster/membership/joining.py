@@ -92,7 +92,7 @@ class Joining:
         raise UnavailableError("its new copy differs from the others, so it will take another member's")
 
     def first_mark(self, epoch: str) -> Mark:
-        return Mark(self._node.name, epoch, self._head, self._serial)
+        return Mark(self._node.name, epoch, self._head, self._serial, self._node.address)
 
     def promote(self) -> None:
         for identity in filter(self._is_mine, self._leader.identities()):

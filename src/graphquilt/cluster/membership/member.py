@@ -144,7 +144,7 @@ class Member:
         founding.load(self._home, self._node, self.disk.folder, slot)
         crash_point("member-founded")
         self.disk.enter(epoch)
-        self._seal(slot, Mark(self._node.name, epoch, founding.backup.head))
+        self._seal(slot, Mark(self._node.name, epoch, founding.backup.head, address=self._node.address))
         with self._etcd(slot, {}) as etcd:
             self._watch(etcd)
 

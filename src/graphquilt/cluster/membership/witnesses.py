@@ -7,7 +7,7 @@ whole machine, if that goes back to a snapshot. docs/catalog.md has the rules.
 import re
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -23,6 +23,7 @@ from graphquilt.errors import UnavailableError
 from graphquilt.home import ClusterDescription, Node, Port
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
 from graphquilt.storage.head import Head
+from graphquilt.storage.ownership import Epoch
 
 MARK_PATH: Final = "/mark"
 WITNESSES: Final = "its witnesses to hear of its commits"
@@ -42,7 +43,12 @@ class UnheardError(UnavailableError):
 class Witness:
     """One machine's record of the latest mark of each member, in each epoch."""
 
-    def __init__(self, data_dir: Path) -> None:
+    def __init__(
+        self, data_dir: Path, addresses: Mapping[str, str], own_epochs: Callable[[], list[str]]
+    ) -> None:
+        """`addresses` has our own cluster's members. `own_epochs` gives those of our member and our store."""
+        self._addresses = addresses
+        self._own_epochs = own_epochs
         self._folder = data_dir / "marks"
         self._writing = threading.Lock()
 
@@ -51,18 +57,29 @@ class Witness:
             return [mark for path in self._folder.glob("*/*.mark") if (mark := _read(path))]
 
     def hear(self, body: bytes) -> bytes:
-        """Record a mark durably, unless it goes back. Returns the one that is on record."""
+        """Record a mark durably, unless it goes back. Returns the one on record, or one of a later epoch."""
         mark = _MARK.validate_json(body)
         if not (_FILE_NAME.fullmatch(mark.epoch) and _FILE_NAME.fullmatch(mark.member)):
             raise ValueError("expected the names of an epoch and of a member")
         path = self._folder / mark.epoch / f"{mark.member}.mark"
         with self._writing:
+            if later := self._later_epoch(Epoch.parse(mark.epoch)):
+                return _MARK.dump_json(Mark(mark.member, later))
             recorded = _read(path)
             if recorded and (recorded == mark or not mark.follows(recorded)):
                 return _MARK.dump_json(recorded)
             make_folder(path.parent)
             overwrite_checked(path, _MARK.dump_json(mark).decode())
         return body
+
+    def _later_epoch(self, epoch: Epoch) -> str | None:
+        def is_later(name: str) -> bool:
+            return Epoch.parse(name).follows(epoch)
+
+        folders = (folder for folder in self._folder.glob("*") if is_later(folder.name))
+        marks = filter(None, (_read(path) for folder in folders for path in folder.glob("*.mark")))
+        heard = [mark.epoch for mark in marks if mark.address == self._addresses.get(mark.member)]
+        return next(filter(is_later, [*self._own_epochs(), *heard]), None)
 
 
 def _read(path: Path) -> Mark | None:
@@ -168,7 +185,7 @@ class Marker:
                 self._changed.notify_all()
                 if recorded is None:
                     self._failing.add(node.name)
-                elif not mark.follows(recorded):
+                elif recorded.epoch != mark.epoch or not mark.follows(recorded):
                     self._give_up(f"it has gone back in time, as {node.name} knows")
                 else:
                     self._failing.discard(node.name)
