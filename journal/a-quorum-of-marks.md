@@ -60,4 +60,15 @@ What it changed:
 
 ## Cost
 
-`python -m benchmarks catalog` measures it.
+Medians in milliseconds, from `python -m benchmarks catalog` or a script with the same calls, on one shared machine of about 20 cores. It was never idle, so compare only rows of one load.
+
+| Load average | Version | Stores | Lasting commit | Other commit | Leased commit | Read | Renewal |
+|---|---|---|---|---|---|---|---|
+| About 30 | Before, three members | 3 | 62 | 5 | 4 | 6 | 5 |
+| About 30 | After, four members | 3 | 72 | 93 | 82 | 14 | 13 |
+| About 150 | Before | 3 | 149 | 11 | 8 | 15 | 20 |
+| About 150 | After | 3 | 199 | 233 | 179 | 82 | 52 |
+| About 150 | After | 16 | 171 | 206 | 218 | 67 | 47 |
+
+So every commit now costs what a lasting one did, or somewhat more, and neither it nor a read grows with the stores. The second row is from when a read was one transaction.
+A read takes 4 ms of CPU in each gateway, and a commit 20 to 30, most of it probably in Python's HTTP clients. A night of 500,000 edges made 29 and 37 commits, so nothing more was done about it.
