@@ -71,6 +71,22 @@ def test_members_may_take_each_others_addresses(catalog: LocalCluster) -> None:
     assert_whole(catalog, {"early"})
 
 
+def test_a_member_is_taken_out_and_added_again_by_a_restore(catalog: LocalCluster) -> None:
+    file, last = catalog.home.description_file, catalog.names("catalog")[-1]
+    whole = file.read_text()
+    fewer = "[[nodes]]".join(entry for entry in whole.split("[[nodes]]") if f'"{last}"' not in entry)
+    written = {"early"}
+    for label, text in {"fewer": fewer, "whole": whole}.items():
+        catalog.down()
+        file.write_text(text)
+        describe(catalog, {})
+        start(catalog, *catalog.names("catalog"), *catalog.names("store"))
+        restore(catalog.home)
+        commit(catalog, label)
+        written.add(label)
+        assert_whole(catalog, written)
+
+
 def test_a_member_that_is_yet_to_move_joins_those_that_have(catalog: LocalCluster) -> None:
     *others, last = members = catalog.names("catalog")
     group = catalog.pgid(last)
