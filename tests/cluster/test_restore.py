@@ -12,7 +12,9 @@ import pytest
 from graphquilt.cluster import processes
 from graphquilt.cluster.backup import back_up
 from graphquilt.cluster.health import cluster_status
-from graphquilt.cluster.restore import found, restore
+from graphquilt.cluster.marks import Mark
+from graphquilt.cluster.reports import NodeReport
+from graphquilt.cluster.restore import _next_epoch, found, restore
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Port
 from graphquilt.runs.patience import patiently
@@ -90,6 +92,18 @@ def test_a_restore_drops_a_confirmed_commit_only_if_it_is_told_to(
     assert_whole(catalog, {"early", "late"})
 
 
+def test_a_restore_from_a_file_can_be_repeated(catalog: LocalCluster, tmp_path: Path) -> None:
+    back_up(catalog.home, file := tmp_path / "backup")
+    first = restore(catalog.home, file)
+    assert restore(catalog.home, file).follows(first)
+    assert_whole(catalog, {"early"})
+
+
+def test_a_new_epoch_follows_one_of_which_only_marks_are_left() -> None:
+    report = NodeReport(name="store", pgid=1, data_dir="", marks=[Mark("member", "ours-2-ff")])
+    assert _next_epoch({"store": report}, [Epoch("ours", 1, "aa")], "ours").number == 3
+
+
 def test_an_old_backup_is_refused_though_every_members_disk_is_gone(
     catalog: LocalCluster, tmp_path: Path
 ) -> None:
@@ -128,15 +142,17 @@ def test_a_restore_without_one_member_needs_no_leave_to_lose_anything(catalog: L
     assert_whole(catalog, {"early", "late"})
 
 
-def test_a_deletion_from_before_a_restore_takes_nothing(catalog: LocalCluster) -> None:
+@pytest.mark.parametrize("away", ["down", "paused"])
+def test_a_deletion_from_before_a_restore_takes_nothing(catalog: LocalCluster, away: str) -> None:
     before = catalog.home.catalog_identity()
     with closing(catalog.home.blobs(catalog_identity=lambda: before)) as blobs:
         refs = [blobs.put_sections("run", [b"kept"], place) for place in range(3)]
         blobs.sweep("nothing")
-        catalog.kill(down := catalog.names("store")[0])
+        down = catalog.names("store")[0]
+        catalog.kill(down) if away == "down" else catalog.pause(down)
         epoch = str(go_on(catalog))
     eventually(lambda: {catalog.report(name).store_catalog for name in catalog.names("store")[1:]} == {epoch})
-    start(catalog, down)
+    start(catalog, down) if away == "down" else catalog.resume(down)
     catalog.wait_until_ready(down)
     with closing(catalog.home.blobs(catalog_identity=lambda: before)) as blobs:
         blobs.sweep("run")

@@ -1,13 +1,14 @@
 """A store accepts changes from only one catalog, and answers only to its own name."""
 
 import shutil
+import time
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from graphquilt.errors import UnavailableError
-from graphquilt.storage.ownership import Stamp, WrongOwnerError
+from graphquilt.storage.ownership import EPOCH_LEASE_SECONDS, Stamp, WrongOwnerError
 from graphquilt.storage.replicated import ReplicatedBlobs
 from support.services import NODE, Stores, flip_byte
 
@@ -87,7 +88,7 @@ def follow(stores: Stores, file: Path, epoch: str) -> None:
 
 
 @pytest.mark.parametrize("earlier", ["ours", FIRST], ids=["of version 0.4", "of this version"])
-@pytest.mark.parametrize("how", ["it is told", "it was down"])
+@pytest.mark.parametrize("how", ["it is told", "it was down", "it heard nothing"])
 def test_a_store_refuses_an_earlier_epoch_once_its_catalog_is_restored(
     stores: Stores, tmp_path: Path, earlier: str, how: str
 ) -> None:
@@ -98,8 +99,11 @@ def test_a_store_refuses_an_earlier_epoch_once_its_catalog_is_restored(
     if how == "it is told":
         file.write_text(SECOND)
         new.announce_epoch()
-    else:
+    elif how == "it was down":
         follow(stores, file, SECOND)
+    else:
+        file.write_text(SECOND)
+        time.sleep(EPOCH_LEASE_SECONDS)
 
     late = stores.client(catalog=earlier)
     late.delete(refs)

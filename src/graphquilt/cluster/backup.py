@@ -127,13 +127,16 @@ class Founding(Frozen):
         """Keys keep the order of their revisions, and readers their leases."""
         own = {_text(IDENTITY_KEY): _text(str(self.epoch)), _text(FORMING): _text(" ".join(self.members))}
         keys = [Key(0, name, value, 0) for name, value in own.items()]
-        keys += (key for key in self.backup.keys if key.name not in own)
+        keys += (key for key in self.backup.unleased() if key.name not in own)
+        holds = sorted((key for key in self.backup.keys if key.lease), key=lambda key: key.lease)
         with etcd_alone(home, node, folder, slot=slot, is_a_copy=False) as etcd:
-            for lease in {key.lease for key in keys} - {0}:
-                etcd.call("lease/grant", ID=lease, TTL=HOLD_SECONDS)
             for _, together in groupby(keys, key=lambda key: key.revision):
-                puts = [{"key": key.name, "value": key.value, "lease": key.lease} for key in together]
+                puts = [{"key": key.name, "value": key.value} for key in together]
                 etcd.call("kv/txn", success=[{"request_put": put} for put in puts])
+            for lease, held in groupby(holds, key=lambda key: key.lease):  # Last, or they might run out.
+                etcd.call("lease/grant", ID=lease, TTL=HOLD_SECONDS)
+                for key in held:
+                    etcd.call("kv/put", key=key.name, value=key.value, lease=lease)
             etcd.probe()  # A log says that an entry was committed only with the next one.
 
 

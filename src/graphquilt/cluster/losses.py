@@ -33,6 +33,11 @@ def best_of(folders: Collection[Backup], answers: Mapping[str, NodeReport]) -> B
     return max(folders, key=rank, default=None)
 
 
+def was_restored_from(folder: Backup, source: Backup) -> bool:
+    """With no commit since, as when a restore is repeated."""
+    return folder.epoch.follows(source.epoch) and _are_alike(folder, source)
+
+
 def possible_loss(
     chosen: Backup,
     folders: Mapping[str, Backup],

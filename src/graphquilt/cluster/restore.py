@@ -18,12 +18,12 @@ import httpx
 
 from graphquilt.cluster import reports
 from graphquilt.cluster.backup import Backup, Founding, our_members
-from graphquilt.cluster.losses import best_of, possible_loss
+from graphquilt.cluster.losses import best_of, possible_loss, was_restored_from
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.cluster.restore_steps import HALT_SECONDS, RESTORE_PATH, Request
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
-from graphquilt.storage.ownership import Epoch
+from graphquilt.storage.ownership import EPOCH_LEASE_SECONDS, Epoch
 
 _STEP_SECONDS: Final = 600
 _HALTING_SECONDS: Final = 5
@@ -40,15 +40,20 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
     answers = reports.ask(home, home.require_cluster().nodes)
     present = _taking_part(home, answers, needed=home.require_cluster().quorum)
     with _halted(home, present) as steps:
+        halted_at = time.monotonic()
         folders = steps.read()
         answers |= reports.ask(home, home.require_cluster().nodes)  # No more marks are made now.
-        if not (chosen := given or best_of(folders.values(), answers)):
+        best = best_of(folders.values(), answers)
+        if given and best and not accept_loss and was_restored_from(best, given):
+            given = None
+        if not (chosen := given or best):
             raise UsageError("no member that answers has a catalog that can be read: name a backup")
         if not accept_loss and (doubt := possible_loss(chosen, folders, answers, home.require_cluster())):
             raise RefusedError(f"nothing was restored, since {doubt}. To go on anyway, give --accept-loss")
         epoch = _next_epoch(
             answers, [each.epoch for each in (chosen, *folders.values())], chosen.epoch.catalog
         )
+        time.sleep(max(0, halted_at + EPOCH_LEASE_SECONDS - time.monotonic()))
         steps.enter(epoch, chosen)
     _await_forming(home, present, epoch)
     _fence(home, epoch)
@@ -88,6 +93,7 @@ def _taking_part(home: Home, answers: Mapping[str, NodeReport], *, needed: int) 
 
 def _next_epoch(answers: Mapping[str, NodeReport], others: Sequence[Epoch], catalog: str) -> Epoch:
     known = [*others, *(epoch for report in answers.values() for epoch in report.epochs())]
+    known += (Epoch.parse(mark.epoch) for report in answers.values() for mark in report.marks)
     return Epoch.draw(1 + max((epoch.number for epoch in known), default=0), catalog)
 
 
@@ -107,7 +113,7 @@ def _await_forming(home: Home, members: Sequence[Node], epoch: Epoch) -> None:
 
 
 def _fence(home: Home, epoch: Epoch) -> None:
-    """A store that is down asks for the epoch before it next deletes anything."""
+    """A store that misses this asks for the epoch before it next deletes a precious blob."""
     from graphquilt.storage.replicated import ReplicatedBlobs
 
     with closing(home.blobs(catalog_identity=lambda: str(epoch))) as blobs:

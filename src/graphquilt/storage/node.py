@@ -41,7 +41,7 @@ from graphquilt.storage.disk import NOTHING, OVERLOADED, Condition, Disk, Fill, 
 from graphquilt.storage.disk_list import OwnDisk
 from graphquilt.storage.doubts import Doubts
 from graphquilt.storage.formats import BlobRef, is_scratch
-from graphquilt.storage.ownership import IDENTITY_PATTERN, WrongOwnerError, check_epoch
+from graphquilt.storage.ownership import EPOCH_LEASE_SECONDS, IDENTITY_PATTERN, WrongOwnerError, check_epoch
 from graphquilt.storage.surplus import Warrants
 
 log = logging.getLogger(__name__)
@@ -62,7 +62,6 @@ _MOST_VALUES = 600_000
 _PLAIN_ASCII = bytes(range(0x20, 0x7F)).replace(b"\\", b"") + b"\t\n\r"
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _READING_ROUTES = ("GET", "/sections", "/rows", "/blobs", "/audit", "/scrub", "/losses", "/disk", "/spaces")
-_DELETING_ROUTES = ("/delete", "/trim", "/sweep")
 _COUNTERS = {
     "requests": "Requests received.",
     "refusals": "Requests answered with an error.",
@@ -103,19 +102,20 @@ class _Store:
         self.warrants = Warrants()
         self.fill = fill
         self.own_catalog = own_catalog
-        self._has_asked = False
+        self._knows_epoch_until = 0.0
         self.process = 0
         """Each process counts in a slot of its own, in memory that stays shared after the fork."""
         self._counts = {name: memoryview(mmap.mmap(-1, 8 * _MAX_PROCESSES)).cast("Q") for name in _COUNTERS}
 
     def follow_own_catalog(self, catalog: str, *, is_deletion: bool) -> None:
-        """Ask it if a writer is ahead of us. We may also have missed a restore while we were down."""
+        """Ask it if a writer is ahead of us. We may also have missed a restore, if we were paused or away."""
         stamp = self.disk.stamp
         if self.own_catalog is None:
             return
         if stamp.is_unclaimed(catalog):
             stamp.claim(self.own_catalog())
-        elif stamp.is_behind(catalog) or (is_deletion and not self._has_asked):
+        elif stamp.is_behind(catalog) or (is_deletion and time.monotonic() > self._knows_epoch_until):
+            asked_at = time.monotonic()
             own = self.own_catalog()
             try:
                 stamp.advance(own)
@@ -123,7 +123,8 @@ class _Store:
                 if catalog == own:
                     raise
             check_epoch(catalog, own)
-            self._has_asked = not stamp.is_behind(own)
+            if not stamp.is_behind(own):
+                self._knows_epoch_until = asked_at + EPOCH_LEASE_SECONDS
 
     def count(self, name: str, amount: int = 1) -> None:
         self._counts[name][self.process] += amount
@@ -230,6 +231,7 @@ class _Session:
         self._role = wire.common_name(connection)
         self._unread = 0
         self._is_replying = False
+        self._catalog = ""
 
     def serve(self) -> None:
         try:
@@ -296,20 +298,28 @@ class _Session:
         if route in _READING_ROUTES or route == "CONNECT":
             return
 
-        catalog = headers.get(wire.CATALOG_HEADER, "")
+        catalog = self._catalog = headers.get(wire.CATALOG_HEADER, "")
         if not re.fullmatch(IDENTITY_PATTERN, catalog):
             raise WrongOwnerError(f"{route} needs the identity of a catalog")
+        self._check_owner(is_adoption=route == "/adopt")
+
+    def _check_deletion(self, space: str) -> None:
+        """Just before it, since the request may have been on its way for long. Scratch can be made again."""
+        if not is_scratch(space):
+            self._check_owner(is_deletion=True)
+
+    def _check_owner(self, *, is_adoption: bool = False, is_deletion: bool = False) -> None:
         try:
-            if route != "/adopt":
-                self._store.follow_own_catalog(catalog, is_deletion=route in _DELETING_ROUTES)
-            stamp.claim(catalog, take_over=route == "/adopt")
+            if not is_adoption:
+                self._store.follow_own_catalog(self._catalog, is_deletion=is_deletion)
+            self._disk.stamp.claim(self._catalog, take_over=is_adoption)
         except (UnavailableError, AccessDeniedError) as error:
             raise _RefusalError(
                 HTTPStatus.SERVICE_UNAVAILABLE, f"this store must ask its catalog: {error}"
             ) from error
         except OSError as error:
             # A disk that is too full for its first stamp must still be able to make room.
-            if route == "/adopt" or error.errno not in _DISK_FULL:
+            if is_adoption or error.errno not in _DISK_FULL:
                 raise _RefusalError(HTTPStatus.INTERNAL_SERVER_ERROR, f"no stamp: {error}") from error
 
     def _refuse(self, status: HTTPStatus, reason: Exception) -> None:
@@ -372,16 +382,19 @@ class _Session:
                     yield memoryview(space.encode())
             case "/delete":
                 for space, digest in _BLOBS.validate_json(listing):
+                    self._check_deletion(space)
                     self._disk.delete(space, digest)
                     yield NOTHING
             case "/warrant":
                 yield memoryview(self._store.warrants.issue().encode())
             case "/trim":
                 for space, digest, warrant in _WARRANTED.validate_json(listing):
+                    self._check_deletion(space)
                     self._disk.delete_while(partial(self._store.warrants.is_fresh, warrant), space, digest)
                     yield NOTHING
             case "/sweep":
                 space, *keep = _NAMES.validate_json(listing) or [""]
+                self._check_deletion(space)
                 self._disk.sweep(space, set(keep))
             case "/adopt":
                 pass  # `_admit` has already recorded the new owner.
