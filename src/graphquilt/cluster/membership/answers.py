@@ -70,7 +70,8 @@ class Answers:
         if head.number > self._marker.mark.head.number:
             # A log says that an entry was committed only with the next one, and a restore reads logs alone.
             self._etcd.call("kv/deleterange", _NO_KEY)
-        self._marker.cover(head, int(latest["header"]["revision"]), floor=floor)
+        revision = int(latest["header"]["revision"])
+        self._marker.cover(head, revision, floor=floor, precedes_a_commit=compare is not None)
         return self._shifted(found, self._offset)
 
     def _transact(self, request: Json) -> Json:

@@ -124,8 +124,11 @@ class Marker:
         for job in jobs:
             job.result()
 
-    def cover(self, head: Head, revision: int, *, floor: Head) -> None:
-        """Return once this may be shown. `floor` is the head of our mark from before etcd was asked."""
+    def cover(self, head: Head, revision: int, *, floor: Head, precedes_a_commit: bool) -> None:
+        """Return once this may be shown. `floor` is the head of our mark from before etcd was asked.
+
+        A commit that the witnesses could not hear of would stop all reads, so they are tried beforehand.
+        """
         with self._changed:
             if not head.includes(floor) or (head.number == self.mark.head.number and head != self.mark.head):
                 self._give_up("its etcd has lost a commit that it had shown")
@@ -134,7 +137,7 @@ class Marker:
             if head.number > self.mark.head.number or revision > self._revision:
                 self._leave(self._own, max(head, self.mark.head))
                 self._revision = max(revision, self._revision)
-            elif self._panel.asks_afresh:
+            elif self._panel.asks_afresh or (precedes_a_commit and self._panel.is_narrow):
                 self._next_round()
             asked = self._round
             if not self._changed.wait_for(lambda: self._is_heard(asked), _HEARING_SECONDS):
