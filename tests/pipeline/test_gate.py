@@ -366,6 +366,14 @@ def test_every_damage_shows_on_either_night_however_few_the_landmarks(tmp_path, 
                 assert first_error(night, 0) > THRESHOLD, name
 
 
+@pytest.mark.parametrize("shape", ["tree", "grid", "few_stars"])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_partition_passes_at_once_though_the_frame_reaches_few_of_its_nodes(tmp_path, shape, seed):
+    edges = edge_table(*SHAPES[shape](3000))
+    done = embed(tmp_path, edges, partitions=2, nodes_per_landmark=1000, seed=seed, until="train")
+    assert all(len(errors) == 1 for errors in done.facts("train", "errors"))
+
+
 def test_a_recut_rescues_a_partition_with_few_anchors_that_was_trained_until_it_forgot_its_start(tmp_path):
     edges = edge_table(*around_hubs(56))
     done = embed(tmp_path, edges, partitions=1, nodes_per_landmark=1000, effort=16, until="train")

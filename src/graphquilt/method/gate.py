@@ -201,17 +201,20 @@ def _turning_error(
     Each keeps a trace of its own start, so this has its evidence however few or vague the anchors are. If the
     nodes have turned, the rotation must bring them back. If they have not, the anchors must not have either.
     """
-    is_ordinary = ~subgraph.mask(subgraph.anchors.rows)[started.rows]
-    # A node that the frame did not reach has started at random, and not among its neighbours.
-    is_ordinary &= row_dots(started.own, started.around) > tuning.MARGIN_AFTER_TRAINING
-    vectors = model.vectors(started.rows[is_ordinary])
-    starts = started.own[is_ordinary]
-    error = _facing_error(vectors, starts) if len(vectors) >= _FEWEST_NODES else None
+    is_ordinary = ~subgraph.mask(subgraph.anchors.rows)[started.rows] & started.has_arcs
+    # A node that the frame did not reach has started at random. It may keep a trace of that, but need not.
+    is_reached = is_ordinary & (row_dots(started.own, started.around) > tuning.MARGIN_AFTER_TRAINING)
+
+    def error_of(vectors: F32) -> float:
+        return min(_facing_error(vectors[some], started.own[some]) for some in (is_ordinary, is_reached))
+
+    vectors = model.vectors(started.rows)
+    error = error_of(vectors) if is_reached.sum() >= _FEWEST_NODES else None
     if (error or 0) <= USUAL_ALIGNMENT_LIMIT:
         return 1.0 if _have_anchors_strayed(subgraph, model, started) else error
     if fitted.rank < tuning.LEAST_COVERAGE * DIMENSION:
         return error
-    return _facing_error(multiply(vectors, fitted.rotation), starts)
+    return error_of(multiply(vectors, fitted.rotation))
 
 
 def _have_anchors_strayed(subgraph: Subgraph, model: Model, started: Witnesses) -> bool:

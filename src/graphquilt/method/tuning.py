@@ -198,7 +198,7 @@ ENOUGH_TIES = 4
 WORST_ERROR_OF_THE_FRAME = 0.5
 """An anchor is not held out if its links would score worse than this even in a perfect partition."""
 STANDARD_ERRORS_OF_A_TURN = 4
-"""Nodes must face their starts by so many. A turned partition does about once in 10,000 times."""
+"""Nodes must face their starts by so many. A turned partition does under once in 5,000 times."""
 LEAST_COVERAGE = 0.25
 """The share of the frame's directions that the anchors must pin down."""
 MARGIN_AFTER_TRAINING = 0.25
