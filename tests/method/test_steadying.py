@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from graphquilt.kernels import quantization
+from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.linalg import unit
 from graphquilt.method import handles, steadying
 from graphquilt.method.arcs import Arcs
@@ -27,7 +27,7 @@ def cosine_of_node_0_with_its_place(moved):
     tonight[moved] += MOVE
     last_night[changed] = 0
     codes = quantization.encode(unit(tonight))
-    steadying.steady(codes, last_night, changed, nodes, arcs)
+    steadying.steady(codes, last_night, changed, nodes, arcs, fixed_point.table_of(unit(tonight)))
     return unit(quantization.decode(codes))[0] @ PLACES[0]
 
 

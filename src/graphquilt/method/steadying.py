@@ -19,35 +19,37 @@ from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import in_blocks
 
 
-def steady(codes: U8, last_night: U8, rewired: Mask, nodes: I64, arcs: Arcs) -> None:
+def steady(codes: U8, last_night: U8, rewired: Mask, nodes: I64, arcs: Arcs, table: I8) -> None:
     """Change the `codes` of one partition's own nodes in place. `last_night` is zero for a changed node.
 
-    A node whose weights alone are new is not `rewired`.
+    A node whose weights alone are new is not `rewired`. The `table` has the neighbours in other partitions.
     """
     inner = arcs.where(arcs.heads < arcs.nodes)
-    has_stayed = np.zeros(arcs.nodes, np.bool_)
-    for _ in range(tuning.TAKINGS_BACK):
-        has_stayed = _take_back(codes, last_night, rewired, nodes, inner)
+    has_stayed = _take_back(codes, last_night, rewired, nodes, inner)
     is_quiet = has_stayed & ~rewired
-    weighed = inner.normalised(handles.damping(nodes))
-    gains = _fits(codes, weighed) - _fits(np.where(is_quiet[:, None], last_night, codes), weighed)
+    damping = handles.damping(nodes)
+    weighed = arcs.normalised(damping)
+    if_kept = np.where(is_quiet[:, None], last_night, codes)
+    gains = _fits(codes, weighed, table) - _fits(if_kept, weighed, table)
     # A node that has gone far with the same edges was in the wrong place, and may have misled those near it.
-    misled = _shares_two_hops_away(weighed, among=~has_stayed & ~rewired)
+    misled = _shares_two_hops_away(inner.normalised(damping), among=~has_stayed & ~rewired)
     is_content = (gains < tuning.CLEAR_GAIN_OF_FIT) & (misled <= tuning.BEARABLE_SHARE_OF_MISPLACED_NODES)
     for rows in in_blocks(np.flatnonzero(is_quiet & is_content).astype(np.int32)):
         memory = np.float32(tuning.MEMORY_OF_A_QUIET_NODE) * _vectors(last_night, rows)
         codes[rows] = quantization.encode(unit(_vectors(codes, rows) + memory))
 
 
-def _fits(codes: U8, arcs: Arcs) -> F32:
+def _fits(codes: U8, arcs: Arcs, table: I8) -> F32:
     """Each node's mean cosine with its neighbours."""
     blocks = in_blocks(np.arange(arcs.nodes, dtype=np.int32))
-    table = fixed_point.empty_table(arcs.nodes)
+    own = fixed_point.empty_table(arcs.nodes)
     for rows in blocks:
-        fixed_point.set_rows(table, rows, _vectors(codes, rows))
+        fixed_point.set_rows(own, rows, _vectors(codes, rows))
     fits = np.empty(arcs.nodes, np.float32)
+    is_own = np.ones(arcs.nodes, np.bool_)
     for rows in blocks:
-        fits[rows] = row_dots(_vectors(codes, rows), arcs.of_nodes(rows).sums(table))
+        inner, outer = arcs.of_nodes(rows).split(is_own)
+        fits[rows] = row_dots(_vectors(codes, rows), inner.sums(own) + outer.sums(table))
     return fits
 
 

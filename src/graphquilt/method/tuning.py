@@ -122,9 +122,6 @@ LEAST_FIT_OF_A_SETTLED_NODE = 0.75
 """Its cosine with the mean of its neighbours. With less, it does not sit out the first round."""
 LEAST_COSINE_OF_A_QUIET_NODE = 0.9
 """With last night. A node that has moved farther had a reason, such as a spoiled vector, and is let go."""
-TAKINGS_BACK = 2
-"""Of the movement that the quiet nodes around a node have in common: see `steadying`. The first leaves some,
-since not all of them are of its group."""
 FURTHER_HOPS_OF_A_CHANGED_NODE = 2
 """It goes back with the quiet nodes that lie so many hops beyond the second, which it has hardly dragged."""
 MEMORY_OF_A_QUIET_NODE = 20

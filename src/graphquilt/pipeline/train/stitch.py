@@ -107,7 +107,9 @@ def last_stitch(
     def finish(model: Model) -> U8:
         codes = stitching.smoothed(model, graph.handles, graph.arcs)
         if last_night and flags:
-            steadying.steady(codes, last_night.rows.codes, flags.rows.rewired, graph.handles, graph.arcs)
+            steadying.steady(
+                codes, last_night.rows.codes, flags.rows.rewired, graph.handles, graph.arcs, model.table
+            )
         return codes
 
     gather = partial(_gather_model, task, graph, neighbours, vectors, handed)
