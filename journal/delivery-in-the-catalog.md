@@ -18,3 +18,6 @@ In a store that will not copy, the writer leaves a note before it last looks at 
 
 **Cost.** One commit an export. A script that repeats a plain `rollback` on any failure would go back twice, as it already could when the catalog's answer was lost; the message names the run to give.
 The record's list of replaced exports ([r6c](bug-r6c-a-rollback-missed-an-earlier-place.md)) is gone, since each place has its own key.
+
+**A second reader** found that a delivery outlived the record which said that it was over. If a complete export was deleted and asked for again, there or elsewhere, every `rollback` past that run exited 1, though nothing could mark it.
+A request that replaces a complete export now deletes its delivery first.

@@ -504,6 +504,21 @@ def test_no_mark_appears_after_a_rollback_has_succeeded_though_it_cannot_reach_t
     assert {("succeeded", False), ("failed", False)} <= set(outcomes)
 
 
+@pytest.mark.parametrize("again", ["place", "another place"])
+def test_an_export_that_was_complete_fails_no_rollback_once_it_is_deleted_and_asked_for_again(
+    fleet, tmp_path, again
+):
+    fleet.publish("mon")
+    fleet.request("tue", tmp_path / "place")
+    fleet.end_due()
+    shutil.rmtree(tmp_path / "place")
+    (tmp_path / again).mkdir()
+    fleet.client.request_with(fleet.ledger.run("tue"), ExportOptions(place=str(tmp_path / again)))
+    rollback(Home(fleet.home), "mon")
+    fleet.end_due()
+    assert not contents(tmp_path / again)
+
+
 def test_a_rollback_fails_while_a_mark_is_on_its_way_to_a_store_that_will_not_copy(
     fleet, s3_url, monkeypatch
 ):

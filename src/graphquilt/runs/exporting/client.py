@@ -71,7 +71,7 @@ class ExportClient:
         # A run that may not be exported any more must not lose the record that it once was.
         if earlier and (earlier.state in OPEN or (earlier.state == "complete" and not export.is_due(run))):
             return earlier
-        patiently(lambda: self._exports.put(export))
+        patiently(lambda: self._exports.put(export, run))
         return export
 
     def wait(self, export: ExportRecord) -> ExportStatus:
@@ -145,9 +145,7 @@ def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None]) -
     exports = Exports(ledger)
 
     def stop(run: RunRecord, delivery: Delivery) -> None:
-        there = (export for export in exports.all(run) if export.options.place == delivery.place)
-        is_complete = any(export.with_run and export.state == "complete" for export in there)
-        if is_complete or places.stop_marking(places.open_place(delivery.place), run.id):
+        if exports.has_ended(delivery, run) or places.stop_marking(places.open_place(delivery.place), run.id):
             say(f"warning: run {run.id} had already been exported to {delivery.place}")
         exports.forget(delivery)
 

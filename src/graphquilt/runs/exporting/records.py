@@ -139,6 +139,10 @@ class Exports:
         found = self._catalog.scan(f"{_DELIVERIES}{run.space}/")
         return [Delivery(entry.value.decode(), key, entry.revision) for key, entry in found.items()]
 
+    def has_ended(self, delivery: Delivery, run: RunRecord) -> bool:
+        own = self.own(run)
+        return own is not None and own.options.place == delivery.place and own.state == "complete"
+
     def forget(self, delivery: Delivery) -> None:
         """If someone has returned to the run, its new delivery stays."""
         self._catalog.commit(expect={delivery.key: delivery.revision}, delete=[delivery.key])
@@ -175,7 +179,11 @@ class Exports:
         found = ExportRecord.model_validate_json(entry.value) if entry else None
         return found if found and found.options == export.options else None
 
-    def put(self, export: ExportRecord) -> None:
+    def put(self, export: ExportRecord, run: RunRecord) -> None:
+        """If it replaces a complete export, nothing would show any more that its delivery is over."""
+        for delivery in self.deliveries(run) if export.with_run else []:
+            if self.has_ended(delivery, run):
+                self.forget(delivery)
         self._catalog.commit(expect={}, put=export.entry())
 
     def change(
