@@ -65,3 +65,9 @@ If the blob of a run of 0.3 is lost, nothing says whether it held anything out. 
 So that night is trained from nothing and turned onto the last, and the check of drift judges it like any other.
 
 A run still writes `unseen`, with the threshold alone, because readers are upgraded last and those of 0.4 refuse a manifest without it.
+
+## A second reader
+
+The test that a folded node forgets its reserved pair passed without the signature that it was written for. One trained edge to an old node overwrites any start: the cosine with the reserved neighbour was .004.
+The start survives only if the new edge leads to a new node, and the node has so many reserved edges that one more is no noticeable change. The test now has that scene.
+Of 2,000 products with one edge, in a graph with times, the farthest from its shopper had a cosine of .98 in a fresh run, .96 after a refresh and .90 after a full night. After a first night by 0.4 those were .98, .96 and .87.

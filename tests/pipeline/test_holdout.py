@@ -398,15 +398,21 @@ def test_a_node_whose_only_edges_are_reserved_lies_at_its_neighbour(tmp_path, co
     assert np.array_equal(published_vectors(cells.codes), [vectors["visitor", each] for each in cells.ids])
 
 
+@pytest.mark.parametrize("second_type", ["member", "page"])
 @pytest.mark.parametrize("continuation", ["full", "incremental"])
-def test_a_node_that_was_folded_in_forgets_that_once_it_is_trained(tmp_path, continuation):
-    """Each visitor's first edge says nothing of the second, so only a leak could find the first one again."""
+def test_a_node_that_was_folded_in_forgets_that_once_it_is_trained(tmp_path, continuation, second_type):
+    """A visitor's first pair says nothing of the second, so only a leak could find the first one again.
+
+    The first has nearly all its edges, since a node that has changed noticeably starts anew in any case.
+    A page is new, so unlike a member it has no place to pull the visitor to.
+    """
     crowd = table(communities(20_000), "knows", "member", "member")
     targets = np.random.default_rng(0).integers(0, 20_000, (2, 1500))
-    first, second = (table([np.arange(1500), each], "follows", "visitor", "member") for each in targets)
+    first = [table([np.arange(1500), targets[0]], f"r{each}", "visitor", "member") for each in range(16)]
+    second = table([np.arange(1500), targets[1]], "r0", "visitor", second_type)
     settings = {"partitions": 4, "holdout_share": 0.2, "holdout_edges": 100_000, "effort": 0.3}
-    before = run(*prepare(write_graph(tmp_path / "1", crowd, first), tmp_path / "blobs", **settings))
-    graph = write_graph(tmp_path / "2", crowd, first, second)
+    before = run(*prepare(write_graph(tmp_path / "1", crowd, *first), tmp_path / "blobs", **settings))
+    graph = write_graph(tmp_path / "2", crowd, *first, second)
     done = run(*prepare(graph, tmp_path / "blobs", before.manifest, continuation, **settings))
     assert done.spec.continuation == continuation
     vectors = vectors_by_key(done)

@@ -239,10 +239,11 @@ def test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest(tmp
 
 
 def handed_on(done):
-    """What a run keeps for the next one's score."""
+    """All that a run keeps besides its nodes and their vectors."""
     manifest = done.published().manifest
-    signatures = [shard.signatures.digest for shard in manifest.shards]
-    return manifest.unseen.digest, manifest.spare_unseen, manifest.unseen_below, signatures
+    of_nodes = {*manifest.cells, manifest.directory, *(ref for shard in manifest.shards for _, ref in shard)}
+    records = {*manifest.refs} - of_nodes | {shard.signatures for shard in manifest.shards}
+    return {ref.digest for ref in records}, manifest.spare_unseen, manifest.unseen_below
 
 
 @pytest.mark.parametrize("end", [0, 1], ids=["sources", "targets"])
