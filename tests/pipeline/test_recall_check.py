@@ -63,3 +63,27 @@ def test_a_peak_day_that_leaves_a_window_hides_no_wreck(tmp_path):
 
 def test_a_window_whose_recall_really_falls_is_held(tmp_path):
     assert verdict(tmp_path, [dated(week(1))], [dated(scrambled(week(2), 0.3))])
+
+
+def test_a_newest_day_with_wrong_targets_is_held(tmp_path):
+    events = log(days=4, size=24_000)
+    older, newest = events[:, events[2] < 3], events[:, events[2] == 3]
+    assert verdict(tmp_path, [dated(older)], [dated(older[:, older[2] > 0]), dated(scrambled(newest, 1))])
+
+
+def test_a_peak_day_that_leaves_a_window_hides_no_wrong_newest_day(tmp_path):
+    events = week(1)
+    newest = scrambled(log(days=1, size=8000, seed=2), 1) + [[0], [0], [7]]
+    assert verdict(tmp_path, [dated(week(0))], [dated(events[:, events[2] < 7]), dated(newest)])
+
+
+@pytest.mark.parametrize("end", [0, 1], ids=["sources", "targets"])
+def test_noise_is_held_though_it_has_new_ids_at_one_end(tmp_path, end):
+    junk = noise() % [[2000], [1000]]
+    junk[end] += 10_000
+    assert verdict(tmp_path, [table(market())], [table(market()), table(junk)])
+
+
+def test_noise_is_held_where_every_source_is_a_session_of_that_day(tmp_path):
+    sessions = scrambled(market(), 0.5) + [[10_000], [0]]
+    assert verdict(tmp_path, [table(market())], [table(sessions)])

@@ -81,3 +81,31 @@ def test_recall_may_fall_with_the_rows_only_if_those_have_expired():
     assert not falls(counted(500, bought=[day(2, 3000, 0.12)]), before)
     assert falls(counted(500, bought=[day(2, 3000, 0.08)]), before)
     assert falls(counted(500, bought=[day(1, 1500, 0.12), day(2, 1500, 0.12)]), before)
+
+
+def test_a_fall_counts_though_the_runs_have_few_edges_on_common_days():
+    before = counted(bought=[day(1, 3000, 0.2), day(2, 50, 0.2)])
+    assert falls(counted(bought=[day(2, 3000, 0.1), day(3, 50, 0.1)]), before)
+
+
+@pytest.mark.parametrize(("rows", "on_common_days"), [(1000, 0.4), (500, 0.4), (500, 0.25)])
+def test_expired_rows_excuse_no_fall_that_only_the_new_day_shows(rows, on_common_days):
+    before = counted(1000, bought=[day(1, 3000, 0.4), day(2, 3000, 0.4)])
+    common = day(2, 3000, on_common_days)
+    assert not falls(counted(rows, bought=[common, day(3, 1500, 0.9 * on_common_days)]), before)
+    assert falls(counted(rows, bought=[common, day(3, 1500, 0.01)]), before)
+
+
+def test_a_good_new_day_hides_no_fall_on_the_others():
+    before = counted(bought=[day(1, 3000, 0.4)])
+    assert falls(counted(bought=[day(1, 3000, 0.3), day(2, 3000, 0.5)]), before)
+
+
+@pytest.mark.parametrize(("recall", "edges"), [(0.15, 30), (0.15, 400), (0.6, 30)])
+def test_sampling_noise_holds_a_sound_window_less_than_once_a_year(recall, edges):
+    hits = np.random.default_rng(0).binomial(edges, recall, (5000, 7)).tolist()
+    nights = [
+        counted(bought=[day(first + at, edges, each / edges) for at, each in enumerate(week)])
+        for first, week in enumerate(hits)
+    ]
+    assert sum(bool(falls(b, a)) for a, b in pairwise(nights)) < len(nights) / 365

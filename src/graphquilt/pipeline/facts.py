@@ -299,7 +299,7 @@ class DayHits(NamedTuple):
     edges: int
     hits: int
     returning_edges: int
-    """Those between nodes that had edges in the run before. That is all of them if there was no such run."""
+    """Those with an end that had edges in the run before. That is all of them if there was no such run."""
     returning_hits: int
 
 

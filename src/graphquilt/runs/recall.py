@@ -1,17 +1,20 @@
 """Whether a run recommends worse than the one that it would replace, on the edges that both can be asked.
 
 A run's own recall is a mean over whatever its graph holds. So it also moves when a market or a relation
-joins, or when an unusual day enters or leaves a window, and none of those is a fault.
+joins, or when an unusual day leaves a window, and none of those is a fault.
 """
 
 import math
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple, Self, TypeAlias
 
 from graphquilt.pipeline.facts import DayHits, Holdout, Recall
 
 _FEWEST_EDGES = 100
 _STANDARD_ERRORS = 3
+
+_Days: TypeAlias = tuple[list[DayHits], list[DayHits]]
+"""One relation's counts of tonight, and of the run before."""
 
 
 class _Hits(NamedTuple):
@@ -19,47 +22,73 @@ class _Hits(NamedTuple):
     hits: int
 
 
+class _Comparison(NamedTuple):
+    edges: int
+    now: float
+    then: float
+    noise: float
+
+    @classmethod
+    def of(cls, ours: Recall, theirs: Recall) -> Self:
+        noise = _STANDARD_ERRORS * math.hypot(ours.standard_error or 0, theirs.standard_error or 0)
+        return cls(min(ours.edges, theirs.edges), ours.recall or 0, theirs.recall or 0, noise)
+
+
 def lower_recall(tonight: Holdout, before: Holdout, max_loss: float) -> Iterator[str]:
-    """The fall must be both large enough to matter and too large to be sampling noise."""
-    ours, theirs = _like_with_like(tonight, before)
-    if min(ours.edges, theirs.edges) < _FEWEST_EDGES:
+    """The fall must be both large enough to matter and too large to be sampling noise.
+
+    The days that both runs cover are compared first, and then again with tonight's new days. Rows that have
+    expired excuse only a fall that the first comparison shows.
+    """
+    common = _like_with_like(tonight, before, _common_days)
+    whole = _like_with_like(tonight, before, _common_and_new_days)
+    if common.edges < _FEWEST_EDGES:
+        common = whole = _like_with_like(tonight, before, lambda days: days)
+    if common.edges < _FEWEST_EDGES:
         return
-    now = ours.recall or 0
-    then = theirs.recall or 0
-    noise = _STANDARD_ERRORS * math.hypot(ours.standard_error or 0, theirs.standard_error or 0)
-    tolerated = then * (1 - (1 - max_loss) * _share_left_by_expiry(tonight, before))
-    if then - now > (allowed := max(tolerated, noise)):
-        yield (
-            f"recall on held-out edges fell from {then:.3f} to {now:.3f} (a fall of {allowed:.3f} is allowed)"
-        )
+    left = _share_left_by_expiry(tonight, before)
+    expected = whole.then * (max(common.now / common.then, left) if common.now < common.then else 1)
+    for (_, now, then, _), least in (
+        (common, min((1 - max_loss) * left * common.then, common.then - common.noise)),
+        (whole, min((1 - max_loss) * expected, expected - whole.noise)),
+    ):
+        if now < least:
+            allowed = f"a fall of {then - least:.3f} is allowed"
+            yield f"recall on held-out edges fell from {then:.3f} to {now:.3f} ({allowed})"
+            return
 
 
-def _like_with_like(tonight: Holdout, before: Holdout) -> tuple[Recall, Recall]:
-    """Both recalls on the relations, the nodes and the days that both runs have."""
+def _like_with_like(tonight: Holdout, before: Holdout, choose: Callable[[_Days], _Days]) -> _Comparison:
+    """Both recalls on the chosen days of the relations that both runs have, without an unrelated newcomer."""
     if not (tonight.by_day and before.by_day):
-        return tonight, before
+        return _Comparison.of(tonight, before)
     ours = []
     theirs = []
     for relation in sorted(tonight.by_day.keys() & before.by_day.keys()):
-        now, then = _common_days(tonight.by_day[relation], before.by_day[relation])
+        now, then = choose((tonight.by_day[relation], before.by_day[relation]))
         ours.append(_Hits(sum(day.returning_edges for day in now), sum(day.returning_hits for day in now)))
         theirs.append(_Hits(sum(day.edges for day in then), sum(day.hits for day in then)))
     weights = [min(one.edges, other.edges) for one, other in zip(ours, theirs, strict=True)]
-    return _pooled(ours, weights), _pooled(theirs, weights)
+    return _Comparison.of(_pooled(ours, weights), _pooled(theirs, weights))
 
 
-def _common_days(now: list[DayHits], then: list[DayHits]) -> tuple[list[DayHits], list[DayHits]]:
+def _common_days(days: _Days) -> _Days:
     """If they have none, as when each night dates all its rows anew, then all the days are compared."""
+    now, then = days
     if not (_days(now) and _days(then)):
-        return now, then
+        return days
     first = max(min(_days(now)), min(_days(then)))
     last = min(max(_days(now)), max(_days(then)))
     if first > last:
-        return now, then
+        return days
     return (
         [each for each in now if each.day is None or first <= each.day <= last],
         [each for each in then if each.day is None or first <= each.day <= last],
     )
+
+
+def _common_and_new_days(days: _Days) -> _Days:
+    return days[0], _common_days(days)[1]
 
 
 def _days(counts: list[DayHits]) -> list[int]:

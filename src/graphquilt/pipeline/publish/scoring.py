@@ -279,7 +279,7 @@ def pose_questions(_: Task, edges: TestEdges, ends: Ends) -> Questions:
         source_degrees=sources.degrees,
         target_degrees=targets.degrees,
         across=sources.partitions != targets.partitions,
-        returning=sources.returning & targets.returning,
+        returning=sources.returning | targets.returning,
     )
 
 
