@@ -73,7 +73,7 @@ def test_a_newest_day_with_wrong_targets_is_held(tmp_path):
 
 def test_a_peak_day_that_leaves_a_window_hides_no_wrong_newest_day(tmp_path):
     events = week(1)
-    newest = scrambled(log(days=1, size=8000, seed=2), 1) + [[0], [0], [7]]
+    newest = scrambled(log(days=1, size=8000, seed=2), 1) + np.array([[0], [0], [7]])
     assert verdict(tmp_path, [dated(week(0))], [dated(events[:, events[2] < 7]), dated(newest)])
 
 
@@ -85,5 +85,5 @@ def test_noise_is_held_though_it_has_new_ids_at_one_end(tmp_path, end):
 
 
 def test_noise_is_held_where_every_source_is_a_session_of_that_day(tmp_path):
-    sessions = scrambled(market(), 0.5) + [[10_000], [0]]
+    sessions = scrambled(market(), 0.5) + np.array([[10_000], [0]])
     assert verdict(tmp_path, [table(market())], [table(sessions)])
