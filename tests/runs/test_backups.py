@@ -6,6 +6,7 @@ It exported `second` to `export-folder` and `export-bucket`.
 """
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -135,8 +136,7 @@ def test_a_restored_home_is_backed_up_and_restored_again_and_needs_no_earlier_ge
     for turn in range(3):
         command(home, "backup", f"{places}/backup-{turn}")
         command(home, "restore", f"{places}/backup-{turn}")
-    needed = ("pointers/", generations.prefix_of(Home(home).generation))
-    Bucket(home).delete([name for name in contents(home) if not name.startswith(needed)])
+    delete_all(home, but=("pointers/", generations.prefix_of(Home(home).generation)))
     assert_is_as_0_4_left_it(home, old / f"export-{kind}")
 
 
@@ -188,6 +188,86 @@ def test_of_two_restores_that_race_only_one_counts(home, kind, old):
         monkeypatch.setattr(backups, "crash_point", restore_too)
         command(home, "restore", old / kind)
     assert ledger(home).catalog.get("confirmed")
+
+
+def meanwhile(monkeypatch, point, act):
+    """The command is paused when it first reaches the point."""
+
+    def pause(name):
+        if name == point:
+            monkeypatch.setattr(backups, "crash_point", lambda _: None)
+            act()
+
+    monkeypatch.setattr(backups, "_BLOBS_AT_ONCE", 1)
+    monkeypatch.setattr(backups, "crash_point", pause)
+
+
+def delete_all(place, *, but=()):
+    Bucket(place).delete([name for name in contents(place) if not name.startswith(but)])
+
+
+def test_a_restore_that_wakes_after_another_was_tidied_up_does_not_replace_it(home, kind, old, monkeypatch):
+    def restore_and_tidy():
+        command(home, "restore", old / kind)
+        delete_all(home, but=("pointers/", generations.prefix_of(Home(home).generation)))
+
+    meanwhile(monkeypatch, "restore-before-switch", restore_and_tidy)
+    with pytest.raises(GraphquiltError, match="another"):
+        command(home, "restore", old / kind)
+    assert_is_as_0_4_left_it(home, old / f"export-{kind}")
+
+
+@pytest.mark.parametrize("source", ["is as it was", "has lost its blobs"])
+def test_a_backup_that_wakes_in_the_place_of_a_later_one_does_it_no_harm(
+    home, kind, old, places, monkeypatch, source
+):
+    def give_up_and_repeat():
+        shutil.rmtree(backup) if kind == "folder" else delete_all(backup)
+        ledger(home).catalog.commit(expect={}, put={"later": b"1"})
+        command(home, "backup", backup)
+        if source == "has lost its blobs":
+            delete_all(home, but="catalog")
+
+    backup = f"{places}/backup"
+    meanwhile(monkeypatch, "while-copying-a-home", give_up_and_repeat)
+    with pytest.raises(GraphquiltError):
+        command(home, "backup", backup)
+    command(f"{places}/new", "restore", backup)
+    assert_is_as_0_4_left_it(f"{places}/new", old / f"export-{kind}")
+    assert ledger(f"{places}/new").catalog.get("later")
+
+
+@pytest.mark.parametrize("verb", ["backup", "restore"])
+def test_a_copy_that_is_deleted_while_it_is_written_is_not_confirmed(
+    home, kind, old, places, monkeypatch, verb
+):
+    def delete_its_blobs():
+        Bucket(target).delete([name for name in contents(target) if re.match("restored/.*/blobs/[^.]", name)])
+
+    target = home if verb == "restore" else f"{places}/backup"
+    meanwhile(monkeypatch, "while-copying-a-home", delete_its_blobs)
+    with pytest.raises(GraphquiltError, match="was deleted while"):
+        command(home, verb, old / kind if verb == "restore" else target)
+    assert Home(target).generation == generations.FIRST
+
+
+def test_a_backup_that_met_a_damaged_blob_can_be_repeated_as_its_error_says(old, places):
+    spoil(old / "folder", "a flipped bit")
+    with pytest.raises(UsageError, match="--allow-missing"):
+        command(old / "folder", "backup", f"{places}/backup")
+    assert "1 blob(s) are missing" in command(old / "folder", "backup", f"{places}/backup", "--allow-missing")
+
+
+def test_a_home_that_lacks_what_was_restored_is_not_taken_for_a_new_one(home, kind, old):
+    command(home, "restore", old / kind)
+    if kind == "folder":
+        shutil.rmtree(f"{home}/{generations.FOLDER}")
+    delete_all(home, but=("catalog", "blobs/", "pointers/"))
+    for words in (["runs"], ["run", old / "later.csv"]):
+        with pytest.raises(UsageError, match=r"restored/\S+ has no catalog"):
+            command(home, *words)
+    command(home, "restore", old / kind)
+    assert_is_as_0_4_left_it(home, old / f"export-{kind}")
 
 
 def be_killed(point, *words):

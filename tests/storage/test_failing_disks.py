@@ -254,6 +254,22 @@ def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(stor
     assert blobs.surely_lost(later, overdue=True) == [], "what the volumes hide is not lost either"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a snapshot of a disk has that disk's ID")
+def test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing(stores: Stores) -> None:
+    put_some(blobs := stores.client(timing=PATIENT), count=3)
+    eventually(lambda: all(blobs.disks().values()))
+    for node in stores.nodes:
+        shutil.copytree(node.folder, node.folder.with_suffix(".snapshot"))
+    ref = blobs.put_sections("later", [b"confirmed"])
+    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
+    for node in stores.holders(ref):
+        node.kill()
+        node.folder.rename(node.folder.with_suffix(".away"))
+        node.folder.with_suffix(".snapshot").rename(node.folder)
+        node.restart()
+    assert stores.client(timing=PATIENT).surely_lost([ref], overdue=True) == []
+
+
 def test_a_missing_disk_is_dropped_once_no_blob_needs_it_and_listed_again_if_it_returns(
     stores: Stores,
 ) -> None:

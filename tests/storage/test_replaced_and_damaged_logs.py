@@ -311,6 +311,21 @@ def test_the_next_sweep_settles_what_a_dead_one_had_set_aside(tmp_path, monkeypa
     assert [file.name for file in tmp_path.glob("blobs/run-1/*")] == [PRECIOUS.digest] * is_kept
 
 
+def test_a_sweep_keeps_a_blob_that_a_late_one_sets_aside_under_it(tmp_path, monkeypatch):
+    """The late one was decided before a restore, and wakes just after this one has put back what it keeps."""
+
+    def put_back_and_wake(blobs, space, digests, put_back=folder.FolderBlobs._put_back):
+        put_back(blobs, space, digests)
+        monkeypatch.undo()
+        file = tmp_path / "blobs/run-1" / PRECIOUS.digest
+        file.rename(file.with_suffix(".late"))
+
+    sweep, _, _ = decide_to_sweep(place := Place(str(tmp_path)))
+    monkeypatch.setattr(folder.FolderBlobs, "_put_back", put_back_and_wake)
+    sweep("run-1", [PRECIOUS])
+    assert_has_precious(place)
+
+
 @pytest.mark.parametrize("copy", ["takes the folder's place", "goes into the same folder"])
 def test_no_late_deletion_reaches_a_folder_that_has_taken_the_place_of_the_catalogs(
     tmp_path, monkeypatch, copy

@@ -203,6 +203,10 @@ class Home:
                 raise
         if start_over:
             self.new_log().set_aside()
+        elif self.generation:
+            raise UsageError(
+                f"{self.root} has no catalog, though it is in use: put it back, or restore again"
+            )
         elif self.precious_blobs().spaces():
             if log := self._existing_log():  # Another process may have begun both since we looked.
                 return log
@@ -220,7 +224,9 @@ class Home:
 
     def exists(self) -> bool:
         try:
-            return bool(self.cluster or self._existing_log() or self.precious_blobs().spaces())
+            return bool(
+                self.cluster or self.generation or self._existing_log() or self.precious_blobs().spaces()
+            )
         except CatalogDamagedError:
             return True
 

@@ -1,7 +1,8 @@
-"""Copies a folder or a bucket into a backup, and a backup into a new generation of a home.
+"""Copies a folder or a bucket into a backup, and a backup into a home.
 
-Both read the catalog as of one moment, copy and check the blobs, and write the catalog last. Neither changes
-its source, nor anything that the target had. The copy has a new identity, and no leases.
+Both read the catalog as of one moment, copy and check the blobs into a new generation of the target, and then
+switch to it. Neither changes its source, nor anything that the target had, however late it wakes. The copy
+has a new identity, and no leases.
 """
 
 import hashlib
@@ -52,22 +53,28 @@ class _Moment:
 def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
     """The backup is itself a home. Runs and readers may go on meanwhile."""
     _require_no_cluster(home, backup)
-    if backup.exists():
+    begun = (Home(backup.location, generation=name) for name in backup.files().folders(generations.FOLDER))
+    if backup.exists() or any(each.precious_blobs().spaces() for each in begun):
         raise UsageError(f"{backup.location} holds a home, or the start of a backup: choose a new place")
-    return _copy(home, backup, allow_missing=allow_missing)
+    return _copy_and_switch(home, backup, [generations.FIRST], allow_missing=allow_missing)
 
 
 def restore(backup: Home, home: Home, *, allow_missing: bool = False) -> Copied:
     """Until its last write, the home is as it was. What it had before stays where it is."""
     _require_no_cluster(backup, home)
-    earlier = generations.lineage(home.top())
-    last = Home(home.location, generation=earlier[-1])
-    new = Home(home.location, generation=generations.new_name())
-    copied = _copy(backup, new, allow_missing=allow_missing)
+    return _copy_and_switch(backup, home, generations.lineage(home.top()), allow_missing=allow_missing)
+
+
+def _copy_and_switch(source: Home, target: Home, earlier: list[str], *, allow_missing: bool) -> Copied:
+    last = Home(target.location, generation=earlier[-1])
+    new = Home(target.location, generation=generations.new_name())
+    copied = _copy(source, new, allow_missing=allow_missing)
     last.new_log().prepare()
     crash_point("restore-before-switch")
-    if not generations.switch(home.top(), earlier, new.generation):
-        raise GraphquiltError(f"another restore of {home.location} was first, so this one did nothing")
+    if not generations.switch(target.top(), earlier, new.generation):
+        raise GraphquiltError(
+            f"another restore or backup to {target.location} was first, so this one did nothing"
+        )
     return copied
 
 
@@ -98,6 +105,8 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
         for space in copies.spaces():
             copies.sweep(space)
         _require_all(source, needed - sound, "has lost or damaged")
+    if sound - _precious_files(target.files(), copies).keys():
+        raise GraphquiltError(f"{target.root} was deleted while it was being written, so it is not used")
     if (settings := source.top().get(SETTINGS_FILE)) is not None:
         target.top().create(SETTINGS_FILE, bytes(settings))
     log.begin_with(state)

@@ -124,7 +124,7 @@ class FolderBlobs(Blobs):
         suffix = f".{secrets.token_hex(8)}"
         set_aside = []
         for file in _files_in(folder):
-            if file.name not in keep:
+            if file.stem not in keep:  # A late sweep may have just set aside one that we keep.
                 with suppress(OSError):
                     set_aside.append(file.rename(file.with_suffix(suffix)))
         if set_aside:

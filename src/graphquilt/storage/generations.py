@@ -8,6 +8,7 @@ the last generation may be deleted.
 
 import re
 import secrets
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from itertools import pairwise
 from typing import Final
@@ -39,10 +40,10 @@ def fence_of(generation: str) -> str:
 
 def lineage(home: Files) -> list[str]:
     """The home's generations in turn, of which the last is in use."""
-    pointers = [name.partition(_FOLLOWS) for name in home.list(_POINTERS)]
+    pointers = home.list(_POINTERS)
     found = [FIRST]
     while True:
-        named = [later for later, follows, last in pointers if follows and last == (found[-1] or "first")]
+        named = _successors(pointers, found[-1])
         if len(named) == 1:  # A second is a late request's, from before the home was emptied.
             found.append(named[0])
             continue
@@ -55,12 +56,19 @@ def lineage(home: Files) -> list[str]:
         found.append(bytes(fence or b"").decode())
 
 
+def _successors(pointers: Iterable[str], generation: str) -> list[str]:
+    parts = (name.partition(_FOLLOWS) for name in pointers)
+    return [later for later, follows, last in parts if follows and last == (generation or "first")]
+
+
 def switch(home: Files, earlier: list[str], generation: str) -> bool:
     """Make this generation follow the `earlier` ones. Returns False if another restore was first."""
     fence = fence_of(earlier[-1])
     name = generation.encode()
     if not home.create(fence, name) and bytes(home.get(fence) or b"") != name:
         return False
+    if set(_successors(home.list(_POINTERS), earlier[-1])) - {generation}:
+        return False  # Its fence was deleted with the last generation, and its pointer outranks ours.
     crash_point("restore-after-switch")
     try:
         home.make_folder(_POINTERS)
