@@ -74,6 +74,7 @@ def test_racing_processes_keep_every_entry_and_revision_and_shut_the_old_version
     assert all_but_the_identity(home) == before
     assert len(set(leases)) == 4 and min(leases) > max(entry.revision for entry in before.values())
     assert not old_version_can_write(home)
+    Home(home).blobs().put_sections("run", [b"all gave the catalog and the blobs one identity"])
 
 
 @pytest.mark.parametrize(
@@ -127,6 +128,18 @@ def test_a_look_leaves_the_catalog_to_the_old_version_and_the_first_write_moves_
     assert old_version_can_write(home)
     assert CliRunner().invoke(app, ["cancel", "killed", "--home", str(home)]).exit_code == 0
     assert b"The catalog is in catalog/" in (home / "catalog.sqlite").read_bytes()
+
+
+def test_a_run_with_partitions_that_the_old_version_saved_is_refused_and_keeps_them(home):
+    def saved():
+        ledger = Ledger(Home(home).catalog())
+        return ledger.kept(ledger.run("killed"))
+
+    before = saved()
+    with pytest.raises(GraphquiltError, match=r"saved partitions.*cancel"):
+        graphquilt.embed(home / "later.csv", home, run_id="killed", progress=False)
+    assert before and saved() == before
+    assert CliRunner().invoke(app, ["verify", "--home", str(home)]).exit_code == 0
 
 
 def as_0_4_left_it(home, how):

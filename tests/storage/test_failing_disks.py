@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import socket
+import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
@@ -22,6 +23,13 @@ from support.services import NODE, Authority, Store, Stores, eventually, flip_by
 from tests.storage.test_replicated_faults import FOREVER, put_some, read_back
 
 PATIENT = Timing(FOREVER, FOREVER, FOREVER)
+YEAR = 365 * 86_400
+AGES = f"""
+import os, sys, time
+for clock in (time.time, time.monotonic):
+    setattr(time, clock.__name__, lambda now=clock: now() + {YEAR} * os.path.exists(sys.argv[2] + ".aged"))
+"""
+"""A year passes for a node once that file is beside its folder."""
 FAULT = """
 import errno, io, os, stat, time
 def wrap(owner, name):
@@ -227,19 +235,29 @@ def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores
     assert blobs.surely_lost([ref], overdue=False) == [ref]
 
 
-def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(stores: Stores) -> None:
+def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(
+    stores: Stores, monkeypatch
+) -> None:
     """That holds however long they run and whatever they take, and for as long as one volume is missing."""
     (ref,) = put_some(stores.client(timing=PATIENT), count=1)
     first, _ = holders = stores.holders(ref)
     for node in holders:
         node.kill()
         node.folder.rename(node.folder.with_suffix(".away"))
+        node.command[2] = AGES + NODE
         node.restart()
     blobs = stores.client(timing=PATIENT)
     assert blobs.surely_lost([ref], overdue=False) == []
 
     later = [blobs.put_sections("later", [b"%d" % place], place) for place in range(3)]
     disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref, *later]))
+    for node in holders:
+        node.folder.with_suffix(".aged").touch()
+    for clock in (time.time, time.monotonic):
+        monkeypatch.setattr(time, clock.__name__, lambda now=clock: now() + YEAR)
+    blobs = stores.client(timing=PATIENT)
+    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref, *later]))
+    assert blobs.surely_lost([ref], overdue=True) == []
     for node in holders:
         node.restart()
     assert blobs.surely_lost([ref], overdue=True) == []
