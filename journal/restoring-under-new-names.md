@@ -51,3 +51,16 @@ Now the file is only read, which no lock holds up, and the first write moves it 
 What it commits to the file that it has open is lost, which is why the upgrade says to stop it.
 
 A kill just after the note had replaced the file left SQLite's write-ahead log, from which SQLite read the old catalog as if nothing had happened. The next process now removes it.
+
+## A second look
+
+Someone who wrote none of this found that the commands that copy can be late too. Each case failed a new test first.
+
+| What woke | What it did | Now |
+|---|---|---|
+| A `backup` whose place had been deleted, and filled by a later one | In a bucket it wrote a second catalog there. If its source had lost a blob meanwhile, it tidied up, and so deleted every blob of the later backup | A backup goes under new names, and switches, as a restore does |
+| A `restore`, after another had finished and the old generation was deleted | The fence had gone with that, so it won too, and hid the other | It loses to the other's pointer |
+| A sweep from before a plain copy, during a sweep of the restored home | The second took the name that was set aside for a stranger, and deleted a blob that it was told to keep | It goes by the digest |
+
+A home that lacked its `restored/` said that it held no run, and invited a first night. It is now refused. A copy that is deleted while it is written is no longer confirmed.
+A `restore` that is paused just before its switch, while the folder is replaced by hand, still switches to a copy that has gone. Nothing is deleted, and the same refusal says so.

@@ -36,3 +36,12 @@ Two disks that really die together now need `cluster write-off`, and so does one
 **The tests.** The old expected failure asked once, and not as `overdue`, so a timer would have passed it. Its neighbour even demanded that a restart prove the loss.
 `test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing` now asks as overdue, after writes, a second restart, the leader's pass and the write-off of just one disk.
 `test_a_night_waits_for_two_disks_that_went_together` has a real cluster.
+
+## A second look
+
+On a real cluster, nothing counted as lost with all three volumes late, a new leader, one write-off, two disks swapped, one old disk or one replaced.
+The test of late volumes would still have passed with a timer that a write-off ends, so a year now passes in it.
+
+**Still open: two stores that start from snapshots of their own disks.** A snapshot has its disk's ID, so it answers for it. Six of a run's eight blobs counted as lost while the real disks lay aside, and were whole once those returned.
+A night in between would do without them. `test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing` is expected to fail.
+A disk that took a new ID soon after each precious write would turn its snapshots into other disks. That was not built: the change of ID races with the leader's pass, which could drop the new ID before the label has it.
