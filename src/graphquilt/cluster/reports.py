@@ -1,5 +1,6 @@
 """What a supervisor reports about its node, and how to ask for it."""
 
+import secrets
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +25,7 @@ FORMER_STORES: Final = "former"
 """Stands among the starts that a leader has counted, if it uses stores that have been taken out."""
 NO_LEADER: Final = "a coordinator to join"
 """What a worker waits for until it can take a leader's calls."""
+THIS_PROCESS: Final = secrets.token_hex(4)
 _TIMEOUT_SECONDS: Final = 1.5
 
 DiskState = Literal["empty", "sound", "suspect", "moved", "outdated"]
@@ -56,6 +58,8 @@ class NodeReport(Frozen):
     name: str
     pgid: int | None
     data_dir: str
+    process: str = ""
+    """It tells a supervisor from that of a clone of its machine, whose name, paths and pids are the same."""
     version: str | None = None
     """The release of graphquilt that it runs."""
     code_version: str | None = None

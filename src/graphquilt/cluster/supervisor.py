@@ -6,7 +6,6 @@ There is no orderly shutdown. Every role must survive a power cut anyway, so it 
 import errno
 import logging
 import os
-import secrets
 import socket
 import ssl
 import threading
@@ -27,13 +26,14 @@ from graphquilt.cluster.gateway import Gateway, for_external_etcd
 from graphquilt.cluster.handicaps import LossMeter
 from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.witnesses import MARK_PATH, Witness
-from graphquilt.cluster.reports import REPORT_PATH, NodeReport
+from graphquilt.cluster.reports import REPORT_PATH, THIS_PROCESS, NodeReport
 from graphquilt.cluster.restore_steps import RESTORE_PATH, RestoreSteps
 from graphquilt.cluster.role_process import RoleProcess
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.paths import close_to_others
 from graphquilt.storage import handshakes, wire
+from graphquilt.storage.etcd_members import MEMBERS_HEADER
 from graphquilt.storage.ownership import Stamp
 
 log = logging.getLogger(__name__)
@@ -87,11 +87,11 @@ class Supervisor:
         self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
         self._version = version("graphquilt")
         self._starts = dict.fromkeys(node.services, 0)
-        self._own_start = secrets.token_hex(4)
         self._obstacles: dict[Role, str | None] = {}
         """Why each role could not be started at the last try."""
         self._member = Member(home, node, data_dir / "catalog") if "catalog" in node.roles else None
         self._restore = RestoreSteps(home, node, self._member) if self._member else None
+        self._member_urls = {each.url(Port.SUPERVISOR) for each in home.require_cluster().having("catalog")}
         self._gateway: Gateway | None = None
         if node in home.require_cluster().gateways:
             self._gateway = Gateway(self._member.answer) if self._member else for_external_etcd(home)
@@ -133,6 +133,7 @@ class Supervisor:
             name=self._node.name,
             pgid=os.getpgrp(),
             data_dir=str(self._data_dir),
+            process=THIS_PROCESS,
             version=self._version,
             code_version=next((state.code_version for state in states.values() if state.code_version), None),
             waiting={role: reason for role, reason in reasons.items() if reason},
@@ -144,7 +145,7 @@ class Supervisor:
             marks=marks,
             loss=self.loss.share,
             store_catalog=owner.catalog if owner else "",
-            store_start=f"{self._own_start}.{self._starts.get('store', 0)}.{self._stamp.mark()}",
+            store_start=f"{THIS_PROCESS}.{self._starts.get('store', 0)}.{self._stamp.mark()}",
             credentials_expire=self._credentials_expire,
             unreachable={role: state.seconds_unreachable() for role, state in states.items()},
         )
@@ -173,12 +174,20 @@ class Supervisor:
                 add(role, family)
         return list(merged.values())
 
-    def answer_post(self, path: str, body: bytes, *, is_from_node: bool) -> tuple[int, bytes]:
-        """Only nodes may use our own paths. Anything else is a call to the catalog."""
+    def answer_post(
+        self, path: str, body: bytes, *, is_from_node: bool, named: set[str]
+    ) -> tuple[int, bytes]:
+        """Only nodes may use our own paths. Anything else calls the catalog of the `named` gateways."""
         route, _, addressee = path.rpartition("/")
         if route != MARK_PATH and not route.startswith(RESTORE_PATH):
             if self._gateway is None:
                 return HTTPStatus.SERVICE_UNAVAILABLE, b"no leader: this node has no gateway"
+            # One gateway makes a whole commit, so a copy of the cluster that still names this one could.
+            if 0 < 2 * len(named & self._member_urls) <= len(named):
+                return (
+                    HTTPStatus.SERVICE_UNAVAILABLE,
+                    b"no leader: our cluster.toml has other members than yours",
+                )
             return self._gateway.forward(path, body, is_from_node=is_from_node)
         if not is_from_node:
             return HTTPStatus.FORBIDDEN, b"this needs a node's certificate"
@@ -268,7 +277,10 @@ class _Handler(BaseHTTPRequestHandler):
             self.send_error(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "request is too large")
             return
         body = self.rfile.read(int(length))
-        status, reply = self.server.supervisor.answer_post(self.path, body, is_from_node=is_from_node)
+        named = set(self.headers.get(MEMBERS_HEADER, "").split())
+        status, reply = self.server.supervisor.answer_post(
+            self.path, body, is_from_node=is_from_node, named=named
+        )
         self._send(status, reply)
 
     def log_message(self, format: str, *args: object) -> None:

@@ -38,7 +38,9 @@ class EtcdCatalog:
         answering: list[str] | None = None,
         confirms: bool = False,
     ) -> None:
-        self._members = Members(endpoints, tls, patience=patience, alike=alike, answering=answering)
+        self._members = Members(
+            endpoints, tls, patience=patience, alike=alike, answering=answering, are_gateways=confirms
+        )
         self._confirms = confirms
         self._prefix = prefix
 

@@ -26,6 +26,8 @@ T = TypeVar("T")
 
 UNKNOWN: Final = "outcome unknown"
 """A gateway says this of a commit that may have been applied, whatever else its message quotes."""
+MEMBERS_HEADER: Final = "Graphquilt-Members"
+"""The gateways that the client's cluster.toml names, with spaces between them."""
 _FIRST_TIMEOUT: Final = 2.0
 _COMMIT_TIMEOUT: Final = 5.0
 _RETRY_SECONDS: Final = 0.2
@@ -72,6 +74,7 @@ class Members:
         alike: int | None = None,
         timeout: float = _FIRST_TIMEOUT,
         answering: list[str] | None = None,
+        are_gateways: bool = False,
     ) -> None:
         self._order = [endpoint.rstrip("/") for endpoint in endpoints]
         self._answering = [] if answering is None else answering
@@ -79,7 +82,8 @@ class Members:
         self._needed = alike or (1 if len(endpoints) < 3 else 2)
         self._timeout = timeout
         self._patience = patience
-        self._http = httpx.Client(verify=tls, trust_env=False, headers=_NEEDS_LEADER)
+        headers = {MEMBERS_HEADER: " ".join(endpoints).encode()} if are_gateways else _NEEDS_LEADER
+        self._http = httpx.Client(verify=tls, trust_env=False, headers=httpx.Headers(headers))
         self._asking: set[threading.Thread] = set()
 
     def call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:

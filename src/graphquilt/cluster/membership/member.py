@@ -115,6 +115,10 @@ class Member:
         self._process = None
         while not self._is_halted():
             evidence = Evidence(self._home, self._node, self.disk)
+            if objection := evidence.objection_to_its_host():
+                self.state.waiting_for = objection
+                time.sleep(_POLL_SECONDS)
+                continue
             objection = evidence.objection_to_resuming()
             if evidence.is_all_empty():
                 names = list(self._home.require_cluster().member_addresses)

@@ -45,6 +45,15 @@ class Evidence:
         self._answers = reports.ask(home, [node, *map(self._cluster.node, self._panel.names)])
         self._silent = ", ".join(sorted(self._panel.members - self._answers.keys()))
 
+    def objection_to_its_host(self) -> str | None:
+        """A clone of a machine has the original's cluster.toml, and would take its place over and over."""
+        report = self._answers.get(self._node.name)
+        if report and report.process == reports.THIS_PROCESS:
+            return None
+        return (
+            f"{self._node.address} to lead to it, but {'another' if report else 'no'} machine answers there"
+        )
+
     def objection_to_resuming(self) -> str | None:
         """An old disk loses its seal here, so that it stays suspect even if the witness goes away."""
         own = self._disk.own_mark()
