@@ -83,7 +83,9 @@ class Members:
         self._timeout = timeout
         self._patience = patience
         headers = {MEMBERS_HEADER: " ".join(endpoints)} if are_gateways else _NEEDS_LEADER
-        self._http = httpx.Client(verify=tls, trust_env=False, headers=httpx.Headers(headers, encoding="utf-8"))
+        self._http = httpx.Client(
+            verify=tls, trust_env=False, headers=httpx.Headers(headers, encoding="utf-8")
+        )
         self._asking: set[threading.Thread] = set()
 
     def call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:
