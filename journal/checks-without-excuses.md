@@ -50,7 +50,7 @@ communities, whose nodes share them. Here are the imprints that passed to anothe
 | 16 | **40** | 4 | **17** | |
 | All | **40** | 2 | **16** | Missed |
 
-We took eight. A node with no more than that has the imprint that 0.4 gave it, so the first night after an upgrade still held 8% of swapped ids.
+The last column had a slightly stricter test of chance. We took eight. A node with no more than that has the imprint that 0.4 gave it, so the first night after an upgrade still held 8% of swapped ids.
 
 ## Real shops
 
