@@ -122,4 +122,12 @@ def test_a_relation_that_has_shrunk_is_not_said_to_have_wrong_ids():
 
 def test_the_rows_of_a_snapshot_give_no_early_warning_if_some_may_have_expired():
     uncounted = night(edge_rows=100, nodes=None, edges=None)
-    assert not concerns(uncounted, night(logs={"bought": Log(end=9)}), CheckSettings())
+    assert not concerns(uncounted, night(dated={"bought": Log(end=9)}), CheckSettings())
+
+
+def test_the_logs_of_0_4_are_read_but_never_written_where_its_readers_would_refuse_them():
+    stored = {"nodes": {}, "edges": {}, "logs": {"bought": {"rows": 5, "start": 1, "end": 9}}}
+    census = Census.model_validate(stored)
+    assert census.dated["bought"].end == 9
+    assert "logs" not in census.model_dump()
+    assert Census.model_validate_json(census.model_dump_json()) == census

@@ -5,7 +5,7 @@ import math
 from collections.abc import Mapping
 from typing import NamedTuple, Self, TypeVar
 
-from pydantic import Field
+from pydantic import AliasChoices, Field
 from pydantic_core import to_json
 
 from graphquilt.dataflow.tasks import Facts
@@ -215,7 +215,8 @@ class Census(Facts):
     """A later one, if the log has dwindled so far that an earlier night may have believed more of it."""
     first_stray: int = 0
     """No edge between the two is dated earlier."""
-    logs: dict[str, Log] = Field(default_factory=dict)
+    # Readers of 0.4 open no run whose `logs` lack the fields that they had then.
+    dated: dict[str, Log] = Field(default_factory=dict, validation_alias=AliasChoices("dated", "logs"))
     overlaps: dict[str, Overlap] = Field(default_factory=dict)
     """Both are for the largest relations that have times, by their `short_name`."""
     checksum: str = ""

@@ -61,7 +61,7 @@ def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> li
             ours, theirs = ours.shortened(), theirs.shortened()
         found = [concern for check in _OF_THE_CENSUS for concern in check(ours, theirs, limits)]
     elif ours or not (
-        theirs and theirs.logs
+        theirs and theirs.dated
     ):  # The snapshot gives the first warning, unless rows may expire.
         found = list(
             _shrinkage("rows of edges", limits, before=last_night.edge_rows, after=tonight.edge_rows)
@@ -191,7 +191,7 @@ def _lost_rows(tonight: Census, before: Census, limits: CheckSettings) -> Iterat
 
 def _behind(tonight: Census, before: Census, relation: str) -> timedelta | None:
     """All that can be asked of a run without a sample of its rows: it is of 0.4, or the blob is lost."""
-    ours, theirs = tonight.logs.get(relation), before.logs.get(relation)
+    ours, theirs = tonight.dated.get(relation), before.dated.get(relation)
     if not (ours and theirs):
         return None
     ends = [(ours.end, theirs.end)]

@@ -241,7 +241,7 @@ def census(
         end=None if labels.period.end == UNDATED else labels.period.end,
         lenient_end=labels.period.lenient_end if labels.period.lenient_end > labels.period.end else None,
         first_stray=labels.period.first_stray,
-        logs=dated.logs if dated else {},
+        dated=dated.logs if dated else {},
         overlaps=dated.overlaps if dated else {},
         checksum=labels.checksum,
         survivors=counts.survivors,
