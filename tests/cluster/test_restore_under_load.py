@@ -140,6 +140,7 @@ def test_a_catalog_moves_to_new_machines_by_a_backup_and_the_old_one_can_then_de
         cluster.home.founding_token.unlink()
         commit(cluster, "early")
         old = Home(shutil.copytree(cluster.home.path, tmp_path / "old"))
+        before = old.catalog_identity()
         with closing(old.blobs()) as blobs:
             refs = [blobs.put_sections("run", [b"kept"], place) for place in range(3)]
         Commands(tmp_path, old).call("cluster", "backup", file := tmp_path / "backup")
@@ -152,7 +153,11 @@ def test_a_catalog_moves_to_new_machines_by_a_backup_and_the_old_one_can_then_de
         Commands(tmp_path, cluster.home).call("cluster", "restore", file, "--accept-loss")
         assert commits(cluster) == {"early"}
 
-        with closing(old.blobs()) as blobs:
+        former = old.require_cluster().having("catalog")
+        eventually(
+            lambda: [each.catalog_disk for each in reports.ask(old, former).values()] == ["suspect"] * 4
+        )
+        with closing(old.blobs(catalog_identity=lambda: before)) as blobs:
             blobs.sweep("run")
             with pytest.raises(UnavailableError, match="the catalog was restored"):
                 blobs.put_sections("run", [b"late"])
