@@ -7,6 +7,8 @@ and then averaged a node with last night, which only halved the rest. More weigh
 or over 2% of the nodes two hops away have moved far with the same edges. Taking back stays, since changed nodes must come along, but once is now enough. Mooring has another job.
 
 **Results.** In a drifting market of 300,000 edges, after 14 nights, ring members' cosine with night 0 rose from .945 to .983, and all nodes' from .838 to .868. Recall was .393 and is .390, where night 0 has .391.
+With every weight changing each night too, rings rose from .876 to .951, and with only the weights changing from .929 to .998.
+After ten nights of the same gowalla the cosine is .999 and was .974, and the recall is .1928 and was .1946. Online Retail's is .1172, and was .1187 before this and other changes of bits.
 `takeover.py` on gowalla gave .469 and gives .474.
 
 **What was tried.** Each is of one seed, and of 14 nights. Recalls differ by about .002 from noise alone. "Seam" is the worst result in `test_a_full_night_mends_a_spoiled_partition`, which asks for .9.
