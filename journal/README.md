@@ -43,6 +43,9 @@ written, so the older ones describe code that has since changed, in words that h
 | [Thirty drifting nights](thirty-drifting-nights.md) | How a continued night keeps up with a fresh one |
 | [Fraud rings](fraud-rings.md) | Finding a ring, even on the night when it arrives |
 | [The baseline](baseline.md), [the trainer](the-trainer.md) | The first design, and the trainer that has since been replaced |
+| [A gate that chooses its evidence](a-gate-that-chooses-its-evidence.md) | Seeing damaged anchors however few or alike the landmarks are |
+| [A quiet node stays](a-quiet-node-stays.md) | Why vectors wandered, and when an unchanged node may move |
+| [Reserved pairs](reserved-pairs.md) | A score that needs no record of pairs |
 
 ## Speed and size
 
@@ -87,6 +90,11 @@ written, so the older ones describe code that has since changed, in words that h
 | [Upgrading one machine at a time](upgrades.md) | Mixed versions. Its restart has since become a [replan](replanning.md) |
 | [The checker](the-checker.md), [checking mishaps](checking-mishaps.md), [checking the run as production has it](checking-the-nightly-run.md), [checking every way to run](checking-every-mode.md) | Recording what clients see, and holding it against the promises |
 | [Bugs found by fault tests](bugs-found-by-fault-tests.md), [faults on real machines](faults-on-real-machines.md) | What those tests found |
+| [A quorum of marks](a-quorum-of-marks.md) | Four members, a chained head and the model. It replaces the rules for bringing a member back |
+| [Epochs](epochs.md) | One way to back up and restore a cluster's catalog, in place of telling moves from copies |
+| [The list of disks](the-list-of-disks.md) | A late volume is not a new store |
+| [Restoring under new names](restoring-under-new-names.md) | Late requests to a restored folder or bucket |
+| [A refusal is no outage](refusals-and-slow-links.md) | Which of a bucket's errors last, and slow transfers |
 
 ## Input, publishing and reading
 
@@ -104,6 +112,12 @@ written, so the older ones describe code that has since changed, in words that h
 | [The search index](the-search-index.md) | Cells that the fleet builds, their recall on real graphs, and what they cost |
 | [The first minutes](the-first-minutes.md) | Compiling on several cores, and the defaults of `embed` |
 | [Credentials that cannot write](reader-credentials.md) | What a reader may do |
+| [A night has a date](a-night-has-a-date.md) | Stated order, windows, backfills and a stopped feed |
+| [Checks without excuses](checks-without-excuses.md), [recall, like with like](recall-like-with-like.md) | Fixed checks of rows against the current run, in place of a memory of nights |
+| [A folder as its writer meant](a-folder-as-its-writer-meant.md), [deleted rows](deleted-rows-travel-with-the-block.md) | Commit markers, manifests, and the deletes of Delta and Iceberg |
+| [Integers among text](integers-among-text.md) | When ids in text are integers, and what an odd value does |
+| [Nodes without edges](nodes-without-edges.md) | Why searches leave them out |
+| [A delivery is committed](delivery-in-the-catalog.md) | Putting an export's mark and a rollback in order |
 
 ## The code and its tools
 
