@@ -327,6 +327,20 @@ def test_a_stopped_feed_is_known_however_the_date_is_stated(nights, by, allowed,
     assert states == ["published"] * (4 - held) + ["held"] * held
 
 
+@pytest.mark.parametrize(
+    ("date", "end", "state"),
+    [(10, 6.9, "held"), (20, 16.5, "held"), (8, 6.7, "published"), (20, 18.1, "published")],
+    ids=["a day later", "in a long gap", "closed at the weekend", "for two days"],
+)
+def test_nights_that_are_missed_do_not_hide_that_a_feed_has_left_its_window_empty(nights, date, end, state):
+    """Each gets the verdict that it would if no night had been missed."""
+    log = dated_log(nights.folder, list(range(21)))
+    for day, newest, expected in [(5, 5.9, "published"), (date, end, state)]:
+        run = submit(nights, f"n{day}", log, date=on(day), window=7 * DAY)
+        assert nights.complete(run, ending(FULL, newest)) == expected
+    assert ("feed seems to have stopped" in str(nights.ledger.run(run.id).reason)) == (state == "held")
+
+
 def test_a_feed_that_is_always_late_has_not_stopped(nights):
     assert {night(nights, f"n{day}", date=day, end=day - 9) for day in (10, 11, 12, 13, 20)} == {"published"}
 

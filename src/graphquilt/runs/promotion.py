@@ -4,6 +4,7 @@ Order is stated. Two runs are compared by their dates if both have one, and by t
 times. Only if neither tells them apart does `undated` look for other signs.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from datetime import timedelta
@@ -138,14 +139,25 @@ def _out_of_order(
 ) -> Iterator[str]:
     if reason := _why_earlier(run, tonight, current) or _why_input_is_old(ledger, run, tonight, current):
         yield reason
-    elif run.stated is not None and (since := _silent_since(tonight, current)) is not None:
-        days = (run.stated - since) / DAY
+    elif tonight and tonight.end is not None:
+        days = _silent_days(run, tonight.end, current)
         if days > run.terms.checks.max_silent_days:
             yield (
                 f"its feed seems to have stopped: the date has moved on by {days:,.3g} days, and the newest "
-                f"edge is still of {moment(current.newest_edge or 0)} (max_silent_days allows "
+                f"edge is still of {moment(tonight.end)} (max_silent_days allows "
                 f"{run.terms.checks.max_silent_days:g})"
             )
+
+
+def _silent_days(run: RunRecord, newest: int, current: RunRecord) -> float:
+    """A feed may stop between two runs. Only the bounds of a window show that its times follow the dates."""
+    since = current.silent_since or current.stated
+    if run.stated is None or since is None or current.newest_edge is None:
+        return 0
+    with_edges = math.ceil(max(newest - current.newest_edge, 0) / DAY)
+    if with_edges and not (run.spec.snapshot.since and run.spec.snapshot.until):
+        return 0
+    return (run.stated - since) / DAY - with_edges
 
 
 def _has_earlier_date(run: RunRecord, other: RunRecord) -> bool:
