@@ -50,3 +50,17 @@ One that was held for its rows may not, or a scheduler that clears an old task w
 ## A long rollback
 
 The list of runs that were current was cut to a hundred, and [a plain rollback could not tell](bug-k18-a-long-rollback.md) a run that had left it from one that 0.3 had rolled back. Now a run leaves the list only once it has been deleted.
+
+## A second look
+
+Someone who wrote none of this tried it as a scheduler would.
+
+**Missed nights hid a stopped feed.** Any newer edge had reset the count. With a 7-day window, a feed that stopped the day after a run, and a next run five days later, three days of rows were published, where nightly runs would have been held.
+With a window, the whole days that the newest edge gained now come off the days that the date gained. Seconds would not do: a shop that closes early on Friday would be held on Monday.
+Without a window the rule is unchanged, since nothing says that the times follow the dates. Its cost is that a feed which catches up slowly is held until it is within two days of its usual lag.
+
+**Nothing else went wrong in the order.** Forty scripted homes took 60 random moves each: nights, refreshes, wrecks, old days, kills, resumptions, promotions, rollbacks and retention. Ten are now a test.
+A turned backfill under two different futures had the same biases and degrees, and cosines within .006. Against a fresh run it chose another half-life (30 days and 1), and so other biases.
+Both futures gave the same choice, so we put that down to the rounding after the rotation, on 208 questions.
+
+**One wrong guess.** A backfill is refused if one of its tables had not begun by its date. To leave such a table out looked harmless, but a nightly dump that is stamped after midnight would then vanish from every night in silence. It stays refused.

@@ -92,3 +92,11 @@ A continued night of `synth --edges 4e6 --times`, once each, on a busy machine.
 | The census, in the catalog | 72 kB | 9 kB |
 
 The eight neighbours are what costs: 6.5 bytes an edge. The source lost 340 lines in all, and `checks.py` has 309.
+
+## A second look
+
+**A late run was held when a long peak left.** The time that had passed was rounded to days. After 35 hours, the other eleven hours of a two-day peak counted as lost, and edges "fell by 38.8%". Whole hours now count too.
+
+**Two statements in the limits were false.** A log that lost its oldest files was said to be held. But if they lie within a day it passes, even with three quarters of the rows, since that is also a peak day that leaves.
+A stated window could tell if the rows are still inside it, but would then hold the peak's exit from any lake that keeps less than the window asks for.
+And a feed that stops beside another was said to be held once it had shrunk. Its rows expire one day at a time, so it passes until the last has gone. Its twin is a market that has closed, and not a table that seldom gains a row.

@@ -268,6 +268,13 @@ def test_a_peak_day_may_come_and_may_leave_beside_a_longer_window(chain):
     assert chain.held(*nights) == [False] * 4
 
 
+def test_a_peak_of_two_days_may_leave_in_a_run_that_is_some_hours_late(chain):
+    log = pa.concat_tables(day_of_a_shop(day, 7500 if day < 2 else 1500) for day in range(9))
+    for hours in (0, 35):
+        since = np.datetime64(19_700, "D") + np.timedelta64(60 * hours, "m")
+        assert not chain.night(Table(log, since=str(since), until=str(since + np.timedelta64(7, "D"))))
+
+
 def test_a_peak_day_whose_late_rows_stay_behind_may_leave(chain):
     late = day_of_a_shop(1, 7500)[:400]
     assert chain.held([week_until(8, peak=1)], [pa.concat_tables([late, week_until(9)])]) == [False, False]

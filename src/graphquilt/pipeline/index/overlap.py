@@ -20,6 +20,7 @@ from graphquilt.pipeline.index.row_sample import FEWEST_NEWEST, Events, LastSeen
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
+_HOUR: Final = 3600
 _GONE_FOR_EACH_KEPT: Final = 2
 """A window that has passed may leave some rows behind, such as those that came late."""
 _STANDARD_ERRORS: Final = 3
@@ -127,7 +128,8 @@ def _overlap(ours: _Relation, theirs: _Relation, found: I64) -> Overlap:
 
     seconds = max(ours.end - theirs.end, ours.sample.scope.seconds_since(theirs.sample.scope))
     days = max(round(seconds / DAY), 1)
-    since, until = _busiest_stretch(theirs.rows.where(is_passed & is_sampled), days * DAY)
+    span = max(days * DAY, seconds - seconds % _HOUR)
+    since, until = _busiest_stretch(theirs.rows.where(is_passed & is_sampled), span)
     is_expired = is_passed & (theirs.rows.times >= since) & (theirs.rows.times < until)
     staying = theirs.rows.where(is_sampled & ~is_expired)
     has_common_days = bool((staying.times != UNDATED).any()) and bool(ours.tables)
