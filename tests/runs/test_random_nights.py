@@ -68,7 +68,9 @@ class Scheduler:
             self.finish(submit(self.nights, self.random.choice(kept), self.log, backfill=backfill))
 
     def promote(self):
-        if held := [run for run in self.ledger.runs() if run.state == "held" and run.census.nodes == FULL.nodes]:
+        if held := [
+            run for run in self.ledger.runs() if run.state == "held" and run.census.nodes == FULL.nodes
+        ]:
             self.ledger.promote(self.random.choice(held).id)
 
     def roll_back(self):
