@@ -195,6 +195,30 @@ def test_a_snapshot_that_keeps_the_seal_forms_no_quorum_with_one_that_lags(membe
     assert_whole(members, {"known to A and B alone"})
 
 
+def test_a_member_without_its_volume_does_not_vouch_for_a_snapshot_while_the_stores_boot(
+    members: LocalCluster, tmp_path: Path
+) -> None:
+    stores = members.names("store")
+    members.pause(A)
+    take_snapshot(members, A)
+    members.resume(A)
+    members.kill(C)
+    write(members, "known to A and B alone", through=B)
+    members.kill(A, B, *stores)
+    roll_back(members, A)
+    members.home.data_dir(B).rename(tmp_path / "volume")
+    members.start(*MEMBERS)
+    eventually(lambda: all(map(members.report, MEMBERS)))
+    assert answer(members) is None
+    await_reason(members, A, f"{', '.join(stores)}, since its own disk may be an old copy")
+
+    members.kill(B)
+    members.wipe(B)
+    (tmp_path / "volume").rename(members.home.data_dir(B))
+    members.start(B, *stores)
+    assert_whole(members, {"known to A and B alone"})
+
+
 def test_a_power_cut_that_one_member_does_not_survive_needs_its_witnesses(
     members: LocalCluster,
 ) -> None:

@@ -67,21 +67,28 @@ class Evidence:
                 return f"{OTHERS}: no answer from {self._silent}"
             return f"{OTHERS}, since its own disk is empty; {RESTORE} goes on if they cannot"
         state = "outdated" if self.is_outdated() else state
+        silent = self._silent
         if own and state == "sound":
-            if not self._silent:
+            # An empty disk vouches for nothing. But three machines must outlast a power cut that empties one.
+            if self._panel.names_listeners and not silent:
                 return None
             # An etcd that ran and waited in vain might be found by a machine that is resumed with its memory.
             fit = set(filter(self._is_fit, self._panel.members & self._answers.keys()))
             if len(fit) + 1 < self._panel.quorum:
-                return f"{QUORUM}: no answer from {self._silent}"
+                return (
+                    f"{QUORUM}: no answer from {silent}"
+                    if silent
+                    else f"{QUORUM} of sound disks, or {RESTORE}"
+                )
             vouching = fit | (self._panel.stores & self._answers.keys())
             if self._panel.can_vouch(vouching, own.listeners):
                 return None
             # This process may itself be from a snapshot, which only a listener would know.
             if self._panel.names_listeners and self._disk.is_as_we_left_it() and own.listeners & vouching:
                 return None
-        without = f"without {self._silent}" if self._silent else "if they cannot"
-        return f"{self._silent or OTHERS}, since its own disk {_FLAWS[state]}; {RESTORE} goes on {without}"
+            silent = silent or ", ".join(sorted(self._panel.stores - vouching))
+        without = f"without {silent}" if silent else "if they cannot"
+        return f"{silent or OTHERS}, since its own disk {_FLAWS[state]}; {RESTORE} goes on {without}"
 
     def is_all_empty(self) -> bool:
         others = (self._answers.get(name) for name in self._panel.members)

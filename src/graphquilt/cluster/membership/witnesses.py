@@ -144,6 +144,8 @@ class Marker:
                 silent = ", ".join(sorted(self._panel.names - self._reached(asked)))
                 raise UnheardError(f"{WITNESSES}: no answer from {silent}")
             self._changed.wait_for(lambda: self._stores_have(asked), _STORE_SECONDS)
+            if self._has_stopped:  # A store may just have said that we have gone back.
+                raise UnavailableError("this member has stopped")
 
     def _leave(self, own: OwnMark, head: Head) -> None:
         own = own._replace(mark=own.mark._replace(head=head, serial=own.mark.serial + 1))
