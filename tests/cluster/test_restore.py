@@ -391,3 +391,19 @@ def test_a_new_catalog_takes_no_disk_of_the_right_one_that_is_put_back(
     await_reason(catalog, last, "its disk holds another catalog")
     go_on(catalog)
     assert_whole(catalog, {"early"})
+
+
+def test_a_restore_keeps_the_very_last_hold_though_the_first_member_lacks_it(catalog: LocalCluster) -> None:
+    """A hold does not advance the head."""
+    first, *others = members = catalog.names("catalog")
+    eventually(lambda: len({mark.head for mark in catalog.report(first).marks}) == 1)
+    catalog.kill(first)
+    with closing(catalog.home.catalog()) as client:
+        reader = patiently(lambda: client.grant(600), 120)
+        assert patiently(lambda: client.commit(expect={}, put={"holds/a/1": b"1"}, lease=reader), 120)
+        catalog.kill(*others)
+        move(catalog, *members)
+    start(catalog, *members)
+    restore(catalog.home)
+    with closing(catalog.home.catalog()) as client:
+        assert (list(client.scan("holds/")), client.renew(reader)) == (["holds/a/1"], True)

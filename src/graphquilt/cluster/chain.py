@@ -8,6 +8,7 @@ import threading
 import time
 from base64 import b64decode
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Final, NamedTuple
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
@@ -18,6 +19,8 @@ from graphquilt.storage.head import HEAD_KEY, Head, new_nonce
 
 HEAD: Final = {"key": as_text(HEAD_KEY.encode())}
 """The request that reads the head."""
+NO_KEY: Final = {"key": as_text(b"\0")}
+"""Deleting it adds an entry to etcd's log, which says that one was committed only with the next."""
 _PATIENCE_SECONDS: Final = 2.0
 """No transaction is begun later than this, so that the client hears that none was before it gives up."""
 
@@ -96,6 +99,8 @@ class Chain:
         if not reply.get("succeeded"):
             return None
         revision = int(reply["header"]["revision"])
+        with suppress(UnavailableError):  # The hold would otherwise be in no log that a restore reads.
+            self._transact({"success": [{"request_delete_range": NO_KEY}]})
         written = self._confirm({"key": request["success"][0]["request_put"]["key"], "revision": revision})
         if [int(pair["mod_revision"]) for pair in written.get("kvs", ())] != [revision]:
             raise OutcomeUnknownError("the other members lack it")

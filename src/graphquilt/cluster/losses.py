@@ -28,6 +28,7 @@ def best_of(folders: Collection[Backup], answers: Mapping[str, NodeReport]) -> B
             has_all,
             _progress(backup),
             alike[backup.unleased()],
+            backup.revision,  # Holds do not advance the head.
         )
 
     return max(folders, key=rank, default=None)

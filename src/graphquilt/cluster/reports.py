@@ -67,6 +67,8 @@ class NodeReport(Frozen):
     waiting: dict[Role, str] = Field(default_factory=dict)
     """What each role that is not ready is waiting for."""
     catalog_disk: DiskState | None = None
+    catalog_has_run: bool = False
+    """Whether this very process wrote the mark that its disk has."""
     catalog_epoch: str = ""
     """The last that its member has entered."""
     catalog_addresses: dict[str, str] = Field(default_factory=dict)

@@ -122,6 +122,7 @@ class Supervisor:
         marks = []
         owner = None
         epoch = ""
+        has_run = False
         member = self._member
         with suppress(OSError):  # A node whose disk has failed still reports.
             marks = self._witness.marks()
@@ -129,6 +130,7 @@ class Supervisor:
             epoch = member.disk.epoch() if member else ""
             if member and (own := member.disk.own_mark()):
                 marks.append(own.mark)
+                has_run = member.disk.is_as_we_left_it()
         return NodeReport(
             name=self._node.name,
             pgid=os.getpgrp(),
@@ -138,6 +140,7 @@ class Supervisor:
             code_version=next((state.code_version for state in states.values() if state.code_version), None),
             waiting={role: reason for role, reason in reasons.items() if reason},
             catalog_disk=self._member.disk.state() if self._member else None,
+            catalog_has_run=has_run,
             catalog_epoch=epoch,
             catalog_addresses=self._home.latest_cluster().member_addresses if member else {},
             catalog_voters=member.voters if member else [],

@@ -3,7 +3,7 @@
 from contextlib import closing
 from typing import Final
 
-from graphquilt.cluster.chain import HEAD, Chain, Link
+from graphquilt.cluster.chain import HEAD, NO_KEY, Chain, Link
 from graphquilt.cluster.membership.witnesses import Marker
 from graphquilt.home import Home, Node, Port
 from graphquilt.storage.etcd import FORMING, as_text
@@ -15,7 +15,6 @@ _ETCD_SECONDS: Final = 10
 _QUORUM_SECONDS: Final = 1.5
 _EPOCH_SHIFT: Final = 40
 """etcd's revisions start again in each epoch. Ours have the epoch's number above them, and so only grow."""
-_NO_KEY: Final = {"key": as_text(b"\0")}
 
 
 class Answers:
@@ -68,8 +67,7 @@ class Answers:
         latest = found if wanted == HEAD else self._etcd.call("kv/range", HEAD | {"serializable": True})
         head = Link.of(latest).head
         if head.number > self._marker.mark.head.number:
-            # A log says that an entry was committed only with the next one, and a restore reads logs alone.
-            self._etcd.call("kv/deleterange", _NO_KEY)
+            self._etcd.call("kv/deleterange", NO_KEY)  # A restore reads logs alone.
         revision = int(latest["header"]["revision"])
         self._marker.cover(head, revision, floor=floor, precedes_a_commit=compare is not None)
         return self._shifted(found, self._offset)

@@ -69,8 +69,9 @@ class Evidence:
         state = "outdated" if self.is_outdated() else state
         silent = self._silent
         if own and state == "sound":
-            # An empty disk vouches for nothing. But three machines must outlast a power cut that empties one.
-            if self._panel.names_listeners and not silent:
+            # An empty disk knows nothing. So after a power cut the stores must vouch, if there are any apart.
+            has_run_on = any(report.catalog_has_run for report in self._answers.values())
+            if not silent and (has_run_on or self._panel.names_listeners):
                 return None
             # An etcd that ran and waited in vain might be found by a machine that is resumed with its memory.
             fit = set(filter(self._is_fit, self._panel.members & self._answers.keys()))
