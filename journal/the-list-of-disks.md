@@ -42,6 +42,13 @@ Two disks that really die together now need `cluster write-off`, and so does one
 On a real cluster, nothing counted as lost with all three volumes late, a new leader, one write-off, two disks swapped, one old disk or one replaced.
 The test of late volumes would still have passed with a timer that a write-off ends, so a year now passes in it.
 
-**Still open: two stores that start from snapshots of their own disks.** A snapshot has its disk's ID, so it answers for it. Six of a run's eight blobs counted as lost while the real disks lay aside, and were whole once those returned.
-A night in between would do without them. `test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing` is expected to fail.
+**Found: two stores that start from snapshots of their own disks.** A snapshot has its disk's ID, so it answers for it. Six of a run's eight blobs counted as lost while the real disks lay aside, and were whole once those returned.
+A night in between would do without them. `test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing` shows it.
 A disk that took a new ID soon after each precious write would turn its snapshots into other disks. That was not built: the change of ID races with the leader's pass, which could drop the new ID before the label has it.
+
+**Mended by counting each start as another disk.** The ID gets a random suffix, in memory, when the store starts. The last ID is then missing, and stays listed until every blob has two copies, as for a replaced disk.
+A snapshot can answer only under a new ID, so it never speaks for the disk that was there. That needs no write and no change of protocol, and has no window, where a serial number that the leader records would have one of 5 s.
+A ledger of the blobs that each disk once had would have cost a second sync for each put.
+
+It costs the leader two commits for each store that restarts. Blobs that lose both copies during a restart now wait for `cluster write-off`, and one test's verdict changed for that.
+Two stores that are resumed from snapshots with their memory at once still answer for their disks, as two such catalog members do.

@@ -142,6 +142,11 @@ def test_a_store_that_cannot_open_a_file_does_not_say_that_it_is_lost(stores: St
     for node in stores.holders(ref):
         afflict(node, ["open"], raising(error))
     blobs = stores.client()
+    for (
+        store,
+        present,
+    ) in blobs.disks().items():  # Or their restart alone would keep the blob from being lost.
+        disk_list.write_off(stores.catalog, store, present=present)
     with pytest.raises(BlobLostError) as caught:
         read_back(blobs, [ref])
     assert len(caught.value.unreached) == (2 if error == "EMFILE" else 0)
@@ -229,7 +234,7 @@ def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores
     for node in holders:
         node.restart()
     blobs = stores.client(timing=PATIENT)
-    assert blobs.surely_lost([ref], overdue=True) == ([ref] if fate == "is emptied" else [])
+    assert blobs.surely_lost([ref], overdue=True) == [], "a snapshot from before the blob looks the same"
     for store, present in blobs.disks().items():
         disk_list.write_off(stores.catalog, store, present=present)
     assert blobs.surely_lost([ref], overdue=False) == [ref]
@@ -272,7 +277,6 @@ def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(
     assert blobs.surely_lost(later, overdue=True) == [], "what the volumes hide is not lost either"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a snapshot of a disk has that disk's ID")
 def test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing(stores: Stores) -> None:
     put_some(blobs := stores.client(timing=PATIENT), count=3)
     eventually(lambda: all(blobs.disks().values()))
@@ -285,7 +289,21 @@ def test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing(store
         node.folder.rename(node.folder.with_suffix(".away"))
         node.folder.with_suffix(".snapshot").rename(node.folder)
         node.restart()
-    assert stores.client(timing=PATIENT).surely_lost([ref], overdue=True) == []
+    blobs = stores.client(timing=PATIENT)
+    assert blobs.surely_lost([ref], overdue=True) == []
+    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
+    assert blobs.surely_lost([ref], overdue=True) == []
+
+
+def test_stores_that_have_restarted_can_tell_of_a_loss_once_they_have_caught_up(stores: Stores) -> None:
+    (ref,) = put_some(stores.client(timing=PATIENT), count=1)
+    for node in stores.nodes:
+        node.restart()
+    blobs = stores.client(timing=PATIENT)
+    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
+    for node in stores.holders(ref):
+        node.file(ref).unlink()
+    assert blobs.surely_lost([ref], overdue=False) == [ref]
 
 
 def test_a_missing_disk_is_dropped_once_no_blob_needs_it_and_listed_again_if_it_returns(
@@ -311,7 +329,8 @@ def test_a_missing_disk_is_dropped_once_no_blob_needs_it_and_listed_again_if_it_
 
     shutil.rmtree(node.folder)
     node.folder.with_suffix(".away").rename(node.folder)
-    assert reconcile() == {old}
+    (returned,) = reconcile()
+    assert returned.split("-")[0] == old.split("-")[0] != new.split("-")[0]
 
 
 def test_a_store_that_was_taken_out_before_its_blobs_were_copied_has_lost_nothing(stores: Stores) -> None:

@@ -5,6 +5,9 @@ An empty folder looks the same whether its disk was replaced or its volume is la
 - A disk gets a random ID, and is listed, before it takes a precious blob.
 - A blob is surely lost only if every listed disk says so.
 - A disk leaves the list once every blob has all its copies without it, or when an operator writes it off.
+
+Nor can a store tell that it has started from a snapshot. So its ID changes with every start, and the last one
+stays listed likewise. The leader lists the new one before it drops that, so a restart needs no catalog.
 """
 
 import fcntl
@@ -75,7 +78,7 @@ def write_off(catalog: Catalog, store: str, *, present: str) -> None:
     """Give up every disk of the store except the `present` one. With none, stop waiting for its volume."""
 
     def without_others(known: StoreDisks) -> StoreDisks:
-        return StoreDisks(ids=known.ids & {present}, mount=known.mount if present else "")
+        return StoreDisks(ids=frozenset({present}), mount=known.mount) if present else StoreDisks()
 
     _change(catalog, store, without_others)
 
@@ -147,5 +150,5 @@ class OwnDisk:
         if self._awaited:
             raise UnavailableError(f"waiting for {self._awaited}")
         label = self.volume.draft_label()
-        _add(catalog, ListedDisk(self._store, label.id), label.mount)
+        _add(catalog, ListedDisk(self._store, self.volume.id_of(label)), label.mount)
         self.volume.confirm(label)
