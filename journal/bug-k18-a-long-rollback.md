@@ -21,3 +21,5 @@ The second is mended: `test_a_rollback_to_an_old_run_that_was_promoted_late_reje
 That is worse than to skip a good run, so it was undone (`test_a_plain_rollback_never_goes_to_a_run_that_0_3_left_unmarked`). 
 
 **Mended since.** [A kept run never leaves the list](a-night-has-a-date.md#a-long-rollback): `test_a_plain_rollback_goes_to_a_kept_run_that_was_current_long_ago`.
+
+For a run that 0.4 had already dropped, skipping it was still a guess. A plain `rollback` now refuses and asks for a name, unless 0.3 marked that run's input.

@@ -12,6 +12,7 @@ import pytest
 from deltalake import write_deltalake
 
 from graphquilt import Table
+from graphquilt.errors import UsageError
 from graphquilt.home import Config
 from graphquilt.inputs.tables import canonical
 from graphquilt.pipeline.facts import DistinctEdges
@@ -204,6 +205,12 @@ def test_a_plain_rollback_never_goes_to_a_run_that_0_3_left_unmarked(nights, mon
     nights.ledger.catalog.commit(expect={}, put={"succession": b"good next"})
     for number in range(3):
         nights.ledger.take_order(f"failed-{number}", "nowhere")
+    with pytest.raises(UsageError, match="whether run bad was rolled back"):
+        nights.ledger.roll_back()
+    assert nights.ledger.current().id == "next"
+    # Version 0.3 did mark the input, unless it was also that of the run to which it went back.
+    mark = f"rejected/{nights.ledger.run('bad').spec.snapshot.fingerprint}"
+    nights.ledger.catalog.commit(expect={}, put={mark: b"1"})
     assert nights.roll_back() == "good"
 
 

@@ -238,12 +238,25 @@ class Ledger:
         return _ending_with(recorded, current.id) if current else []
 
     def before_current(self) -> RunRecord:
-        for run_id in reversed(self.succession()[:-1]):
+        succession = self.succession()
+        for run_id in reversed(succession[:-1]):
             if (stored := self.stored(run_id)) and not stored.record.retired:
+                self._require_none_between(stored.record, succession)
                 return stored.record
         raise UsageError(
             "no run that was current before this one is left; `graphquilt runs` lists the others"
         )
+
+    def _require_none_between(self, earlier: RunRecord, succession: list[str]) -> None:
+        """A run that 0.4 trimmed from the succession may look just like one that 0.3 rolled back."""
+        newest = self.find(succession[-1]).record.order
+        for run in self.runs():
+            is_unlisted = run.is_accepted and not run.retired and run.id not in succession
+            if is_unlisted and earlier.order < run.order < newest and not self.is_rejected(run):
+                raise UsageError(
+                    f"an earlier version did not record whether run {run.id} was rolled back: "
+                    f"name the run that you want, as in `graphquilt rollback {earlier.id}`"
+                )
 
     def nights(self) -> dict[str, RunFacts]:
         """The facts of the last few runs that were current, by ID. The current one comes last."""
