@@ -72,3 +72,16 @@ Medians in milliseconds, from `python -m benchmarks catalog` or a script with th
 
 So every commit now costs what a lasting one did, or somewhat more, and neither it nor a read grows with the stores. The second row is from when a read was one transaction.
 A read takes 4 ms of CPU in each gateway, and a commit 20 to 30, most of it probably in Python's HTTP clients. A night of 500,000 edges made 29 and 37 commits, so nothing more was done about it.
+
+## A second reader
+
+Someone who wrote none of this read the code against the model, and then ran faults drawn at random on real processes, while two clients counted up one key and a third compared each scan with all that had been confirmed or read. Reading found every bug, and the random faults none.
+
+| Found | Seen on real processes | Mended by |
+|---|---|---|
+| One gateway makes a whole commit. So a copy of the cluster that still named one member of the original wrote to the original | The original lost its runs, and gained the copy's | A client names its members, and a gateway refuses it unless most are its own. Asking a quorum for the epoch first would not depend on names, but costs each client a read, and a failed commit after each restore |
+| A clone of a machine has the original's `cluster.toml`, so its disk is not "from another host" | The two removed each other's identity every few seconds | A member starts only if its own address leads to its own process |
+| The model lets no empty member vouch, but the code went on whenever all members answered | Three members gave a stale answer after a power cut, with one snapshot, one volume missing, and the stores yet to boot | After a power cut the stores must vouch. Applied at all times, that stopped a running member from going on beside an empty one while the stores were off, which a test requires. The model also shows that three members cannot outlast a lost disk with a rollback at all, so the rest is a limit |
+| A hold does not advance the head, so nothing followed it in the log, and a lagging folder ranked as high | A restore dropped the last hold | An entry follows each commit under a lease, and the revision breaks a tie |
+
+The same reading found the two last wrong guesses on heads and epochs above, and the holes in the stores' fence in journal/epochs.md.

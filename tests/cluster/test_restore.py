@@ -3,7 +3,7 @@
 import gzip
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 from pathlib import Path
 
@@ -18,6 +18,7 @@ from graphquilt.cluster.restore import _next_epoch, found, restore
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Port
 from graphquilt.runs.patience import patiently
+from graphquilt.storage import wire
 from graphquilt.storage.ownership import Epoch
 from support.services import flip_in_place
 from tests.cluster.epochs import (
@@ -157,6 +158,29 @@ def test_a_deletion_from_before_a_restore_takes_nothing(catalog: LocalCluster, a
     with closing(catalog.home.blobs(catalog_identity=lambda: before)) as blobs:
         blobs.sweep("run")
         assert blobs.audit(refs, deep=True) == [2, 2, 2]
+
+
+def test_a_sweep_whose_sender_is_paused_halfway_takes_nothing_of_the_next_epoch(
+    catalog: LocalCluster,
+) -> None:
+    body, tls = wire.request_body(["run"]), catalog.home.credentials.client_context()
+    with ExitStack() as stack:
+        sweeps = [
+            stack.enter_context(closing(HTTPSConnection(node.host, node.port_of(Port.STORE), context=tls)))
+            for node in catalog.description.having("store")
+        ]
+        for sweep in sweeps:
+            sweep.putrequest("POST", "/sweep")
+            sweep.putheader(wire.CATALOG_HEADER, catalog.home.catalog_identity())
+            sweep.putheader("Content-Length", len(body))
+            sweep.endheaders()
+        restore(catalog.home)
+        blobs = stack.enter_context(closing(catalog.home.blobs()))
+        ref = blobs.put_sections("run", [b"new"])
+        for sweep in sweeps:
+            sweep.send(body)
+            assert b"the catalog was restored" in sweep.getresponse().read()
+        assert blobs.audit([ref], deep=True) == [2]
 
 
 def test_a_file_that_is_no_whole_backup_is_refused_before_any_member_stops(
