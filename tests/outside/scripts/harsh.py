@@ -4,6 +4,7 @@ from collections import Counter
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -214,3 +215,22 @@ class Nemesis(nemesis.Nemesis):
         self.operator.do_cancel()
         assert self.lab.replies_were_lost(self.lab.catalog[0]), "no large request was seen"
         self.operator.rest.clear()
+
+    # Rollbacks that overtake an export
+
+    def do_overtaken(self, *_):
+        """Three times, the leader and the client are paused in the midst of a run's export, and wake after its rollback."""
+        lab, operator = self.lab, self.operator
+        self._take_over()
+        self.about["single"] = False
+        for files in ("_EXPORT", "*.parquet", "*.parquet"):
+            operator.submit(operator.new(fresh=True))
+            call = operator.pool.submit(operator.submit, request := operator.new(fresh=True, export=True))
+            operator._is_queued(request["run"], call)
+            writers = lab.role(lab.leader(), "coordinator") + [p for p in psutil.process_iter(["cmdline"]) if request["run"] in (p.info["cmdline"] or ())]
+            until(lambda: call.done() or any((lab.out / "exports" / request["run"]).glob(files)), self.patience, 0.002)
+            self._send(writers, signal.SIGSTOP)
+            operator.command("rollback", run=None)
+            self._send(writers, signal.SIGCONT)
+            call.result()
+            until(lab.all_ready, self.patience, 1)
