@@ -12,11 +12,11 @@ from pathlib import Path
 import pytest
 
 from graphquilt.cluster import local, reports
-from graphquilt.cluster.restore import restore
+from graphquilt.cluster.restore import _halted, _Steps, restore
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs.patience import patiently
-from tests.cluster.epochs import catalog, commit, commits, move
+from tests.cluster.epochs import assert_whole, catalog, commit, commits, move
 from tests.local_cluster import LocalCluster, eventually
 from tests.runs.calm_run import DIGEST, run_until_saved, train_starts
 from tests.runs.commands import Commands
@@ -164,3 +164,17 @@ def test_a_catalog_moves_to_new_machines_by_a_backup_and_the_old_one_can_then_de
         with closing(cluster.home.blobs()) as blobs:
             assert blobs.audit(refs, deep=True) == [2, 2, 2]
             blobs.put_sections("run", [b"new"])
+
+
+def test_a_restore_can_be_repeated_as_soon_as_its_command_was_killed(catalog: LocalCluster) -> None:
+    with reports.client(catalog.home, 60) as http:
+        _Steps(catalog.home.require_cluster().having("catalog"), http).halt()
+    assert restore(catalog.home).number == 2
+    assert_whole(catalog, {"early"})
+
+
+def test_a_restore_does_not_overtake_one_that_is_alive(catalog: LocalCluster) -> None:
+    members = catalog.home.require_cluster().having("catalog")
+    with _halted(catalog.home, members), pytest.raises(UnavailableError, match="another restore"):
+        restore(catalog.home)
+    assert_whole(catalog, {"early"})

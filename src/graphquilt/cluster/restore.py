@@ -20,7 +20,7 @@ from graphquilt.cluster import reports
 from graphquilt.cluster.backup import Backup, Founding, our_members
 from graphquilt.cluster.losses import best_of, possible_loss, was_restored_from
 from graphquilt.cluster.reports import NodeReport
-from graphquilt.cluster.restore_steps import HALT_SECONDS, RESTORE_PATH, Request
+from graphquilt.cluster.restore_steps import HALT_SECONDS, IS_HALTED, RESTORE_PATH, Request
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
 from graphquilt.storage.ownership import EPOCH_LEASE_SECONDS, Epoch
@@ -150,6 +150,14 @@ class _Steps:
         for member in self._members:
             self._take(member, "halt", _HALTING_SECONDS)
 
+    def outwait_a_dead_restore(self) -> None:
+        """Its halt runs out, whereas a live one renews it. Any failure shows again in the next `halt`."""
+        try:
+            self.halt()
+        except UnavailableError as error:
+            if IS_HALTED in str(error):
+                time.sleep(HALT_SECONDS)
+
     def release(self) -> None:
         for member in self._members:
             with suppress(UnavailableError):
@@ -178,6 +186,7 @@ def _halted(home: Home, members: Sequence[Node]) -> Iterator[_Steps]:
                 with suppress(UnavailableError):
                     steps.halt()
 
+        steps.outwait_a_dead_restore()
         keeping = pool.submit(keep_halted)
         try:
             steps.halt()

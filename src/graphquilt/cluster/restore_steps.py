@@ -19,6 +19,7 @@ log = logging.getLogger(__name__)
 RESTORE_PATH: Final = "/restore/"
 HALT_SECONDS: Final = 15.0
 """If the command dies, the members go on as they were after this long."""
+IS_HALTED: Final = "another restore is under way"
 
 
 class Request(Frozen):
@@ -58,7 +59,7 @@ class RestoreSteps:
     def _halt(self, token: str, seconds: float) -> None:
         with self._halting:
             if token != self._halted_by and time.monotonic() < self._halted_until:
-                raise UnavailableError("another restore is under way")
+                raise UnavailableError(IS_HALTED)
             self._halted_by, self._halted_until = token, time.monotonic() + seconds
             self._member.halt(seconds)
 
