@@ -52,3 +52,6 @@ A ledger of the blobs that each disk once had would have cost a second sync for 
 
 It costs the leader two commits for each store that restarts. Blobs that lose both copies during a restart now wait for `cluster write-off`, and one test's verdict changed for that.
 Two stores that are resumed from snapshots with their memory at once still answer for their disks, as two such catalog members do.
+
+A second reader followed each use of the list. No single fault makes a run wait, since a blob then still has a copy. The cost is wider than a restart of the blob's own stores, though:
+while any blob has no copy, no old ID is dropped, so a restart of any store takes another `cluster write-off`. A disk that is rolled back under a running store keeps its ID.

@@ -142,10 +142,8 @@ def test_a_store_that_cannot_open_a_file_does_not_say_that_it_is_lost(stores: St
     for node in stores.holders(ref):
         afflict(node, ["open"], raising(error))
     blobs = stores.client()
-    for (
-        store,
-        present,
-    ) in blobs.disks().items():  # Or their restart alone would keep the blob from being lost.
+    # Or their restart alone would keep the blob from being lost.
+    for store, present in blobs.disks().items():
         disk_list.write_off(stores.catalog, store, present=present)
     with pytest.raises(BlobLostError) as caught:
         read_back(blobs, [ref])
@@ -245,7 +243,8 @@ def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(
 ) -> None:
     """That holds however long they run and whatever they take, and for as long as one volume is missing."""
     (ref,) = put_some(stores.client(timing=PATIENT), count=1)
-    first, _ = holders = stores.holders(ref)
+    first, second = holders = stores.holders(ref)
+    real_disks = disk_list.listed_disks(stores.catalog)
     for node in holders:
         node.kill()
         node.folder.rename(node.folder.with_suffix(".away"))
@@ -266,8 +265,11 @@ def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(
     for node in holders:
         node.restart()
     assert blobs.surely_lost([ref], overdue=True) == []
+    assert real_disks <= disk_list.listed_disks(stores.catalog), "or only the restart keeps the blob"
     disk_list.write_off(stores.catalog, first.folder.name, present=blobs.disks()[first.folder.name])
     assert blobs.surely_lost([ref], overdue=True) == []
+    disk_list.write_off(stores.catalog, second.folder.name, present=blobs.disks()[second.folder.name])
+    assert blobs.surely_lost([ref], overdue=True) == [ref]
 
     for node in holders:
         node.folder.rename(node.folder.with_suffix(".hidden"))
