@@ -8,9 +8,10 @@ import pytest
 
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.inputs.snapshot import take_snapshot
-from graphquilt.kernels.quantization import decode
+from graphquilt.kernels.quantization import decode, encode
 from graphquilt.method import gate
 from graphquilt.method.subgraph import Anchors
+from graphquilt.pipeline.frame import vectors as frame_steps
 from graphquilt.pipeline.pack import subgraphs
 from graphquilt.pipeline.train import attempts
 from graphquilt.settings import InputSettings, RunSettings
@@ -86,6 +87,18 @@ def test_a_partition_fails_if_two_of_its_anchors_were_looked_up_under_each_other
 
     with mock.patch.object(subgraphs, "look_up_landmarks", swapping):
         assert sound.again("pack", until="train").refusal
+
+
+@pytest.mark.parametrize("spoil", SPOILS)
+def test_a_continued_night_is_refused_if_its_frame_is_wrong_at_the_source(sound, spoil):
+    last_codes = frame_steps.last_codes
+
+    def spoiled(*given):
+        return encode(SPOILS[spoil](decode(last_codes(*given))))
+
+    spec = sound.spec.model_copy(update={"previous": sound.manifest})
+    with mock.patch.object(frame_steps, "last_codes", spoiled):
+        assert "does not align" in run(spec, sound.blobs, until="train").refusal
 
 
 @pytest.mark.parametrize("shape", ["pairs", "chain", "islands", "stars"])

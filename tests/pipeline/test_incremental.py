@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.method import signatures, steadying
+from graphquilt.method import gate, signatures, steadying
 from graphquilt.pipeline.incremental import review
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
@@ -55,10 +55,24 @@ def test_if_nothing_changes_every_node_keeps_its_vector_and_its_partition(nights
 
 def test_by_default_every_node_is_trained(first):
     spec = RunSpec(snapshot=first.spec.snapshot, settings=first.spec.settings, previous=first.manifest)
+    align, trained = gate.align, []
+
+    def watching(piece, model, *rest):
+        trained.extend(piece.handles[piece.owned][model.trained[piece.owned]])
+        return align(piece, model, *rest)
+
+    with mock.patch.object(gate, "align", watching):
+        tonight = run(spec, first.blobs)
+    assert len(set(trained)) == len(trained) == NODES
+    # A steadied node's step may be too small for eight bits, but then it is lost on that night alone.
+    has_moved = moved(first, tonight)
+    assert has_moved.mean() > 0.99
+    for _ in range(3):
+        tonight = run(spec.model_copy(update={"previous": tonight.manifest}), first.blobs)
+        has_moved |= moved(first, tonight)
+    assert has_moved.all()
     with mock.patch.object(steadying, "steady"):
         assert moved(first, run(spec, first.blobs)).all()
-    # A steadied node's step may be too small for eight bits.
-    assert moved(first, run(spec, first.blobs)).mean() > 0.95
 
 
 def test_a_hub_that_replaces_its_edges_is_noticed():

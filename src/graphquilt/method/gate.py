@@ -118,7 +118,22 @@ def _has_wrong_anchors(subgraph: Subgraph) -> bool:
     Its vectors cannot always tell: some rotation fits any order of a few anchors, or of many that are alike.
     """
     anchors = subgraph.anchors
-    return not np.array_equal(seals_of(subgraph.handles[anchors.rows], anchors.frame), anchors.seals)
+    seals = seals_of(subgraph.handles[anchors.rows], anchors.frame)
+    return not np.array_equal(seals, anchors.seals) or _has_frame_left_last_night(subgraph)
+
+
+def _has_frame_left_last_night(subgraph: Subgraph) -> bool:
+    """A continued frame keeps the vectors of unchanged landmarks, which also reach their owner directly.
+
+    A frame that was wrong before it was sealed would draw the partition out of last night's space.
+    """
+    if subgraph.last_night is None:
+        return False
+    anchors = subgraph.anchors
+    is_own = subgraph.mask(np.flatnonzero(subgraph.arcs.counts()).astype(np.int32))[anchors.rows]
+    before = quantization.decode(subgraph.last_night[anchors.rows[is_own]])
+    cosines = row_dots(unit(before), unit(anchors.frame[is_own]))[before.any(axis=1)]
+    return len(cosines) >= _FEWEST_NODES and bool(np.median(cosines) < tuning.NEAR_ENOUGH)
 
 
 def _has_broken_vectors(model: Model) -> bool:

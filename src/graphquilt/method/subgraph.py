@@ -6,7 +6,7 @@ from typing import Annotated
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Width
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Width
 from graphquilt.kernels.grouping import take
 from graphquilt.kernels.quantization import Codes8, decode
 from graphquilt.method.arcs import Arcs
@@ -61,6 +61,8 @@ class Subgraph:
     anchors: Anchors
     population: Population
     temperature: float
+    last_night: U8 | None = None
+    """If a full run continues another, each own node's code in that, or zeros if the node has changed."""
 
     def objective(self, arcs: Arcs, usable: Mask | None = None) -> Objective:
         return Objective.of(self.handles, arcs, self.population, self.temperature, usable)

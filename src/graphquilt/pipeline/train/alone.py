@@ -49,6 +49,7 @@ def train(
         anchors=anchors,
         population=sample.population(graph),
         temperature=night.first_temperature,
+        last_night=codes if last_night else None,
     )
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
