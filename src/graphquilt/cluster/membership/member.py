@@ -126,7 +126,8 @@ class Member:
                     return self._found(Founding(epoch=Epoch.draw(1), members=names, backup=Backup()))
                 objection = obstacle or OTHERS
             needs_a_copy = has_crashed or self.disk.state() != "sound" or evidence.is_outdated()
-            leader = find_leader(self._http, self._others) if needs_a_copy else None
+            ours_first = sorted(self._others, key=evidence.is_named_by, reverse=True)
+            leader = find_leader(self._http, ours_first) if needs_a_copy else None
             if leader and (report := evidence.sealed_report(leader.node)):
                 joining = Joining(self._home, self._node, self.disk, self._http, leader)
                 obstacle = evidence.objection_to_joining(report)
@@ -203,7 +204,8 @@ class Member:
                 if not is_learner:
                     self._me.confirm()
                     return
-                if leader := find_leader(self._http, self._others):
+                ours = filter(Evidence(self._home, self._node, self.disk).is_named_by, self._others)
+                if leader := find_leader(self._http, list(ours)):
                     Joining(self._home, self._node, self.disk, self._http, leader).promote()
             if time.monotonic() - began > REPORT_SECONDS:
                 self._stop_if_alone()

@@ -110,9 +110,13 @@ class Evidence:
         report = self._answers.get(member.name)
         return report if report and report.catalog_disk == "sound" else None
 
+    def is_named_by(self, member: Node) -> bool:
+        """A copy's cluster.toml may name a member of the original, whose own does not name us."""
+        report = self._answers.get(member.name)
+        return report is not None and report.catalog_addresses.get(self._node.name) == self._node.address
+
     def objection_to_joining(self, leader: NodeReport) -> str | None:
-        """A copy's cluster.toml may name a member of the original, so the leader's own must name us."""
-        if leader.catalog_addresses.get(self._node.name) != self._node.address:
+        if not self.is_named_by(self._cluster.node(leader.name)):
             return f"the cluster.toml of {leader.name} to name it at {self._node.address}"
         own, its = Epoch.parse(self._disk.epoch()), Epoch.parse(leader.catalog_epoch)
         if own.catalog not in ("", its.catalog) and self._disk.slot():
