@@ -76,3 +76,8 @@ Three members on loopback, on a machine with more runnable processes than cores,
 The command holds every member's copy in memory, which is the price of comparing them.
 
 This step alone took `cluster/membership/` from 2,500 lines to 1,753. Backup and restore added about 500 beside it.
+
+## Two late faults
+
+- A deletion by prefix had no condition, so a leader that was paused while it erased a run could delete that run's receipts in a restored catalog. It now carries the leader's fence.
+- In a copy that still named one member of the original, the others found the original's leader first, and waited for ever to be named by it. They now ask the members that name them first.

@@ -147,6 +147,19 @@ def test_a_restart_that_is_interrupted_leaves_receipts_that_nobody_resumes_from(
     assert not ledger.catalog.scan("receipts/") | ledger.catalog.scan("scratch-receipts/")
 
 
+def test_a_leader_that_wakes_from_erasing_a_run_deletes_none_of_its_receipts(ledger, elect, monkeypatch):
+    """A restore may have brought the run back, and it elects another leader."""
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
+    run, simulation = queue(ledger, 1), Simulation(0, faults=0)
+    simulation.run()
+    fence = elect().fence
+    Recorder(ledger, run, fence).write([*simulation.catalog.values()], [], None)
+    stored = ledger.find(run.id)
+    elect()
+    ledger.erase(stored, fence)
+    assert len(ledger.receipts(run)) == len(simulation.catalog)
+
+
 def test_a_cluster_that_is_never_idle_is_still_scrubbed(ledger, elect, monkeypatch):
     """Even though no leader lasts as long as a scrub may be put off."""
     clock, blobs, scrubs = Mock(), Mock(repair=Mock(return_value=[])), []

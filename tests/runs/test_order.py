@@ -224,7 +224,7 @@ def test_a_deadline_adds_up_across_leaders_whatever_their_clocks_read(nights):
 
 
 def test_a_forgotten_run_leaks_nothing_even_if_the_catalog_fails_meanwhile(nights, monkeypatch):
-    def unavailable(_):
+    def unavailable(*_):
         raise UnavailableError
 
     run = nights.submit("mon")

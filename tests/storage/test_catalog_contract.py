@@ -83,6 +83,15 @@ def test_a_prefix_means_those_keys_and_no_others(catalog: Catalog, key: str) -> 
     assert {name for name in catalog.scan("") if name.startswith(key[:-1])} == set(outside)
 
 
+def test_a_prefix_is_deleted_only_while_its_fence_holds(catalog: Catalog, key: str) -> None:
+    old = catalog.commit(expect={}, put={f"{key}leader": b"a", f"{key}receipts/1": b"x"})
+    new = catalog.commit(expect={}, put={f"{key}leader": b"b"})
+    catalog.delete_prefix(f"{key}receipts/", {f"{key}leader": old})
+    assert catalog.scan(f"{key}receipts/")
+    catalog.delete_prefix(f"{key}receipts/", {f"{key}leader": new})
+    assert not catalog.scan(f"{key}receipts/")
+
+
 def test_a_long_scan_sees_one_moment(catalog: Catalog, key: str) -> None:
     for start in range(0, 6000, 100):
         catalog.commit(expect={}, put={f"{key}{n:04}": b"" for n in range(start, start + 100)})

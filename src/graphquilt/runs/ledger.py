@@ -529,9 +529,9 @@ class Ledger:
         put = {} if FORGOTTEN in record.id else self._past_run_entry(record)
         put[space_key(record.space)] = FREED  # A store that is down now may return with copies.
         self.delete_earlier_receipts(record)
-        receipt_batches.delete(self.catalog, record)
-        self.catalog.delete_prefix(history_prefix(record))
-        expect = {LEADER: fence, key: stored.revision}
+        expect = {LEADER: fence, key: stored.revision}  # A restore may have brought the run back meanwhile.
+        receipt_batches.delete(self.catalog, record, expect)
+        self.catalog.delete_prefix(history_prefix(record), expect)
         self.catalog.commit(
             expect=expect,
             put=put,

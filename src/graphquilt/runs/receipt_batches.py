@@ -6,7 +6,7 @@ the driver does, and a new leader would have to read 250 MB before it could star
 
 import zlib
 from collections import ChainMap, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Final
 
 from pydantic import TypeAdapter
@@ -72,9 +72,9 @@ def retractions(
                     yield dict(ChainMap(*commits(run, others))), [key]
 
 
-def delete(catalog: Catalog, run: RunRecord) -> None:
-    catalog.delete_prefix(scratch_prefix(run))
-    catalog.delete_prefix(lasting_prefix(run))
+def delete(catalog: Catalog, run: RunRecord, fence: Mapping[str, int] | None = None) -> None:
+    catalog.delete_prefix(scratch_prefix(run), fence)
+    catalog.delete_prefix(lasting_prefix(run), fence)
 
 
 def _unpack(value: bytes) -> list[Receipt]:

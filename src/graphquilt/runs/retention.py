@@ -71,7 +71,7 @@ def clean_up(
             is_marked = ledger.holds.is_marked(record.space)
             if not (is_marked or _is_wanted(record, needed | ledger.holds.spaces(), runs)):
                 _empty(sweep, own)
-                Exports(ledger).erase(record)
+                Exports(ledger).erase(record, fence)
                 ledger.erase(stored, fence)
         elif record.made_room and record.state == "failed":
             if record.space not in ledger.holds.spaces():  # A store that was down may have come back.

@@ -164,7 +164,7 @@ class BucketCatalog:
         lease: int | None = None,
     ) -> int | None:
         def decide() -> Commit | None:
-            if any(self._state.revision_of(key) != revision for key, revision in expect.items()):
+            if not self._is_as(expect):
                 return None
             if put and lease is not None and lease not in self._state.leases:
                 return None
@@ -172,8 +172,15 @@ class BucketCatalog:
 
         return self._transact(decide)
 
-    def delete_prefix(self, prefix: str) -> None:
-        self._transact(lambda: Commit(delete=keys) if (keys := self._keys(prefix)) else None)
+    def delete_prefix(self, prefix: str, fence: Mapping[str, int] | None = None) -> None:
+        def decide() -> Commit | None:
+            keys = self._keys(prefix)
+            return Commit(delete=keys) if keys and self._is_as(fence or {}) else None
+
+        self._transact(decide)
+
+    def _is_as(self, expect: Mapping[str, int]) -> bool:
+        return all(self._state.revision_of(key) == revision for key, revision in expect.items())
 
     def grant(self, seconds: int) -> int:
         lease = self._transact(lambda: Commit(grant=seconds))

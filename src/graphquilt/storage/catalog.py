@@ -58,7 +58,8 @@ class Catalog(Protocol):
         a lease vanish with it. Raises `OutcomeUnknownError` if the commit may have been applied.
         """
 
-    def delete_prefix(self, prefix: str) -> None: ...
+    def delete_prefix(self, prefix: str, fence: Mapping[str, int] | None = None) -> None:
+        """Delete every key with the prefix, unless a key of the `fence` is not at its revision."""
 
     def grant(self, seconds: int) -> int:
         """Create a lease, which ends unless it is renewed within this many seconds."""

@@ -66,10 +66,7 @@ class EtcdCatalog:
         delete: Sequence[str] = (),
         lease: int | None = None,
     ) -> int | None:
-        compare = [
-            {"key": self._key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
-            for key, revision in {**expect, FORMING: ABSENT}.items()
-        ]
+        compare = self._comparisons({**expect, FORMING: ABSENT})
         put = put or {}
         # etcd refuses a transaction that touches a key twice.
         deletions = [{"request_delete_range": {"key": self._key(key)}} for key in delete if key not in put]
@@ -85,9 +82,15 @@ class EtcdCatalog:
         except LeaseEndedError:
             return None
 
-    def delete_prefix(self, prefix: str) -> None:
+    def delete_prefix(self, prefix: str, fence: Mapping[str, int] | None = None) -> None:
         deletion = {"request_delete_range": key_span(self._prefix + prefix)}
-        self._members.call("kv/txn", {"compare": [], "success": [deletion]})
+        self._members.call("kv/txn", {"compare": self._comparisons(fence or {}), "success": [deletion]})
+
+    def _comparisons(self, expect: Mapping[str, int]) -> list[Json]:
+        return [
+            {"key": self._key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+            for key, revision in expect.items()
+        ]
 
     def grant(self, seconds: int) -> int:
         # This is safe to repeat, because a lease that nobody heard about holds no keys and soon expires.

@@ -224,6 +224,6 @@ class Exports:
             ):
                 self.change(export, fields, states=OPEN, fence={LEADER: fence})
 
-    def erase(self, run: RunRecord) -> None:
+    def erase(self, run: RunRecord, fence: int) -> None:
         for prefix in (_PREFIX, _DELIVERIES):
-            self._catalog.delete_prefix(f"{prefix}{run.space}/")
+            self._catalog.delete_prefix(f"{prefix}{run.space}/", {LEADER: fence})
