@@ -539,6 +539,32 @@ def test_a_rollback_fails_while_a_mark_is_on_its_way_to_a_store_that_will_not_co
     assert fleet.ledger.current().id == "mon"
 
 
+def test_a_repeated_rollback_stops_a_mark_though_its_run_has_been_deleted(fleet, tmp_path):
+    def before(task):
+        if isinstance(task.action, tasks.Mark):
+            with out_of_reach(tmp_path / "place"):
+                with pytest.raises(GraphquiltError, match="may yet be marked"):
+                    rollback(Home(fleet.home), "mon")
+                fleet.publish("wed")
+                for _ in range(2):
+                    retention.clean_up(fleet.ledger, fleet.blobs, fence, keep_runs=1)
+                assert fleet.ledger.stored("tue") is None
+                with pytest.raises(GraphquiltError, match="may yet be marked"):
+                    rollback(Home(fleet.home), "wed")
+            rollback(Home(fleet.home), "wed")
+            tasks.perform(fleet.blobs, task)
+            raise LeaderDied
+        return task
+
+    fleet.publish("mon")
+    fleet.request("tue", tmp_path / "place")
+    fleet.before, fence = before, fleet.elect()
+    with pytest.raises(LeaderDied):
+        fleet.end_due(fence)
+    assert "_SUCCESS" not in contents(tmp_path / "place")
+    assert not fleet.exports.deliveries()
+
+
 def test_the_fleet_stops_trying_to_mark_an_export_once_its_run_is_rolled_back(fleet, tmp_path, monkeypatch):
     def down_during_a_rollback(blobs, task, perform=tasks.perform):
         if isinstance(task.action, tasks.Mark):

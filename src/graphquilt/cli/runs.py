@@ -238,12 +238,13 @@ def rollback(
     from graphquilt.runs.exporting.client import stop_rolled_back
 
     with open_ledger(home) as ledger:
+        is_repeat = [run_id] == ledger.succession()[-1:]
         current = ledger.roll_back(run_id)
         echo(f"run {current} is current")
         with suppress(UnavailableError):  # It has taken effect, and must not be taken for one to repeat.
             for under_way in ledger.queue():
                 echo(f"run {under_way.id} goes on, and will be held; `graphquilt cancel` would end it")
-        stop_rolled_back(ledger, current, say)
+        stop_rolled_back(ledger, current, say, is_repeat=is_repeat)
 
 
 def verify(home: HomeOption, run_id: RunOption = None) -> None:

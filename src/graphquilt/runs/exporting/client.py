@@ -137,20 +137,25 @@ class ExportClient:
         self._say(f"this machine is writing {export.options.place} alone, because {reason}")
 
 
-def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None]) -> None:
+def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None], *, is_repeat: bool) -> None:
     """After a rollback to `current`: see that no writer, however long it is paused, marks a run that it left.
 
     Only a writer whose delivery was committed before the rollback can. If one cannot be stopped, this raises.
+    Only a repeat tries for runs that have been deleted, so a place that is gone does not fail every rollback.
     """
     exports = Exports(ledger)
 
-    def stop(run: RunRecord, delivery: Delivery) -> None:
-        if exports.has_ended(delivery, run) or places.stop_marking(places.open_place(delivery.place), run.id):
-            say(f"warning: run {run.id} had already been exported to {delivery.place}")
+    def stop(run: RunRecord | None, delivery: Delivery) -> None:
+        has_ended = run is not None and exports.has_ended(delivery, run)
+        if has_ended or places.stop_marking(places.open_place(delivery.place), delivery.run_id):
+            say(f"warning: run {delivery.run_id} had already been exported to {delivery.place}")
         exports.forget(delivery)
 
-    def deliveries() -> list[tuple[RunRecord, Delivery]]:
-        return [(run, each) for run in ledger.runs() if run.rolled_back for each in exports.deliveries(run)]
+    def deliveries() -> list[tuple[RunRecord | None, Delivery]]:
+        found = exports.deliveries()
+        runs = {run.id: run for run in ledger.runs()}
+        pairs = ((runs.get(each.run_id), each) for each in found)
+        return [(run, each) for run, each in pairs if (run.rolled_back if run else is_repeat)]
 
     failures = []
     try:
@@ -158,7 +163,8 @@ def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None]) -
             try:
                 patiently(partial(stop, run, delivery), UNATTENDED_SECONDS)
             except GraphquiltError as error:
-                failures.append(f"{delivery.place} may yet be marked as the export of run {run.id} ({error})")
+                what = f"the export of run {delivery.run_id}"
+                failures.append(f"{delivery.place} may yet be marked as {what} ({error})")
     except UnavailableError as error:
         failures.append(f"an export may yet be marked ({error})")
     if failures:

@@ -87,6 +87,7 @@ class ExportRecord(ExportStatus):
 class Delivery(NamedTuple):
     """The leave to mark a run's own export. A rollback either comes before it, or knows of it."""
 
+    run_id: str
     place: str
     key: str
     revision: int
@@ -131,13 +132,16 @@ class Exports:
             if not (to_mark and export.with_run):
                 return
             place = export.options.place
-            put = {f"{_DELIVERIES}{run.space}/{_hashed(place)}": place.encode()}
+            put = {f"{_DELIVERIES}{run.space}/{_hashed(place)}": f"{run.id} {place}".encode()}
             if self._catalog.commit(expect={run_key(run.id): revision}, put=put):
                 return
 
-    def deliveries(self, run: RunRecord) -> list[Delivery]:
-        found = self._catalog.scan(f"{_DELIVERIES}{run.space}/")
-        return [Delivery(entry.value.decode(), key, entry.revision) for key, entry in found.items()]
+    def deliveries(self, run: RunRecord | None = None) -> list[Delivery]:
+        found = []
+        for key, entry in self._catalog.scan(f"{_DELIVERIES}{run.space}/" if run else _DELIVERIES).items():
+            run_id, place = entry.value.decode().split(" ", 1)
+            found.append(Delivery(run_id, place, key, entry.revision))
+        return found
 
     def has_ended(self, delivery: Delivery, run: RunRecord) -> bool:
         own = self.own(run)
@@ -225,5 +229,8 @@ class Exports:
                 self.change(export, fields, states=OPEN, fence={LEADER: fence})
 
     def erase(self, run: RunRecord, fence: int) -> None:
-        for prefix in (_PREFIX, _DELIVERIES):
-            self._catalog.delete_prefix(f"{prefix}{run.space}/", {LEADER: fence})
+        """A delivery that a rollback has yet to stop outlives its run, since its writer may too."""
+        for delivery in self.deliveries(run):
+            if not run.rolled_back or self.has_ended(delivery, run):
+                self.forget(delivery)
+        self._catalog.delete_prefix(f"{_PREFIX}{run.space}/", {LEADER: fence})
