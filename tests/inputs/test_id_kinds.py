@@ -1,5 +1,7 @@
 """A few odd values among integer ids never make nodes, and never make the ids strings."""
 
+import re
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -183,6 +185,15 @@ def test_words_do_not_let_a_float_split_a_node(graph, pairs_of, monkeypatch, res
     monkeypatch.setattr(text, "BLOCK_BYTES", block_bytes)
     with pytest.raises(BadInputError, match=r"'1\.0' is among integers"):
         pairs_of(write(graph / "a.csv", f"src,dst\n{rest}1.0,2\n"))
+
+
+@pytest.mark.parametrize("one", ["1.00", "1.", " 1", "1 ", "1.0 ", "1.000000e+00"])
+@pytest.mark.parametrize("rest", ["1,2\n2,guest\n", LINES.removeprefix("src,dst\n") + GUESTS], ids=len)
+def test_words_do_not_let_another_spelling_split_a_node(graph, pairs_of, rest, one):
+    file = write(graph / "a.csv", f"src,dst\n{rest}2,{one}\n")
+    with pytest.raises(BadInputError, match=f"'{re.escape(one)}' is among integers.*csv.ids"):
+        pairs_of(file)
+    assert pairs_of(file, csv_ids="string")[-1] == ("2", one)
 
 
 def test_ratings_may_be_ids(graph, pairs_of):

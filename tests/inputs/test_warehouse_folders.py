@@ -83,9 +83,30 @@ def test_parts_that_a_longer_unload_of_redshift_has_left_are_not_read(graph, rea
     assert sources(read_graph()) == [10, 11]
 
 
-def test_a_manifest_vouches_for_a_part_of_no_bytes(graph, read):
-    redshift_unload(graph, {"0000_part_00.parquet": 1, "0001_part_00.parquet": None})
+@pytest.mark.parametrize("suffix", ["parquet", "csv.gz"])
+def test_a_manifest_vouches_for_a_part_of_no_bytes(graph, read, suffix):
+    redshift_unload(graph, {"0000_part_00.parquet": 1, f"0001_part_00.{suffix}": None})
     assert sources(read(graph)) == [1]
+
+
+def test_a_copy_makes_an_appended_part_the_same_as_one_that_was_left_and_the_manifest_wins(graph, read):
+    first, second = "0000_part_00.parquet", "0001_part_00.parquet"
+    left, appended = graph / "left", graph / "appended"
+    redshift_unload(left, {first: 0, second: 1})
+    redshift_unload(left, {first: 2})
+    redshift_unload(appended, {first: 2})
+    write(appended / second, edges(1, first=1))
+    for folder in (left, appended):
+        for time, path in enumerate(sorted(folder.iterdir())):
+            os.utime(path, (time, time))
+    one, other = (
+        {path.name: (path.stat().st_mtime, path.read_bytes()) for path in folder.iterdir()}
+        for folder in (left, appended)
+    )
+    assert one == other
+    assert sources(read(appended)) == [2]
+    (appended / "manifest").unlink()
+    assert sources(read(appended)) == [1, 2]
 
 
 def test_several_unloads_may_share_a_folder(graph, read):
@@ -137,7 +158,6 @@ def test_markers_staged_rows_and_empty_parts_are_no_data(graph, read_graph):
         "day=2/export-000000000001.csv": b"",
         "day=2/export-000000000002.csv": "src,dst\n",
         "day=2/data_0_0_0.csv.gz": gzip.compress(b""),
-        "day=2/data_0_0_1.csv.gz": b"",
         "0a1b-manifest.csv": "s3://lake/t/day=2/one\ns3://lake/t/day=2/other\n",
         "0a1b.metadata": b"\x0a\x1b",
         "0a1b.csv.metadata": b"\x0a\x1b",
@@ -169,6 +189,16 @@ def test_parquet_of_no_bytes_is_an_empty_part_only_once_the_write_has_ended(grap
     write(graph / "day=1/part-0.parquet", edges(1))
     write(graph / "day=1/part-1.parquet", b"")
     with pytest.raises(BadInputError, match=r"part-1\.parquet: the file is empty"):
+        read(graph)
+    write(graph / "_SUCCESS", b"")
+    assert sources(read(graph)) == [0]
+
+
+@pytest.mark.parametrize("name", ["b.csv.gz", "b.tsv.zst", "0001_part_00.gz"])
+def test_a_compressed_file_of_no_bytes_is_an_empty_part_only_once_the_write_has_ended(graph, read, name):
+    write(graph / "a.parquet", edges(1))
+    write(graph / name, b"")
+    with pytest.raises(BadInputError, match=f"{name}: the file is empty.*writer had failed.*remove it"):
         read(graph)
     write(graph / "_SUCCESS", b"")
     assert sources(read(graph)) == [0]

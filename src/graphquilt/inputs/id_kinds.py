@@ -28,6 +28,7 @@ _MANGLED: Final = rf"(?i)^\s*({_ROUNDED}|{_GROUPED})\s*$"
 """What a spreadsheet or a float makes of an integer. It may have lost digits, or be no integer after all."""
 _NO_WORD: Final = rf"(?i)^\s*({_NULL}|-?inf(inity)?|\d+e\d+|\+\d+(\.0*)?)\s*$|{_MANGLED}"
 """These are no sign that the ids are strings."""
+_RESPELLED: Final = r"^\s*-?(\d+(\.0*)?|\d\.\d+[eE]\+?\d+)\s*$"
 
 
 class Forms(NamedTuple):
@@ -37,14 +38,16 @@ class Forms(NamedTuple):
     floats: int = 0
     others: int = 0
     a_float: bytes | None = None
-    """An example, such as `12.0`."""
+    """An example, such as `12.0`. An integer with spaces around it counts as one too."""
 
     @classmethod
     def of(cls, ids: pa.ChunkedArray) -> "Forms":
         text = pc.cast(ids, options=pc.CastOptions(pa.large_string(), allow_invalid_utf8=True))
-        digits = pc.sum(pc.ascii_is_decimal(pc.ascii_trim(text, "- ")), min_count=0).as_py()
-        floats = ids.filter(pc.ends_with(ids, ".0"))
-        floats = floats.filter(pc.match_substring_regex(floats, r"^\s*-?\d+\.0$"))
+        is_plain = pc.ascii_is_decimal(pc.ascii_trim(text, "-"))
+        digits = pc.sum(is_plain, min_count=0).as_py()
+        is_numeral = pc.equal(pc.binary_length(pc.ascii_ltrim(text, "0123456789+-.eE \t")), 0)
+        floats = ids.filter(pc.and_not(is_numeral, is_plain))  # The pattern is too slow for every row.
+        floats = floats.filter(pc.match_substring_regex(floats, _RESPELLED))
         return cls(
             digits, len(floats), len(ids) - digits - len(floats), floats[0].as_py() if floats else None
         )

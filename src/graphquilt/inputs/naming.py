@@ -10,7 +10,14 @@ from pathlib import PurePosixPath
 from typing import Final
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs.files import DATA_SUFFIXES, PARQUET_SUFFIXES, FileKind, SourceFile, format_suffix
+from graphquilt.inputs.files import (
+    CODECS,
+    DATA_SUFFIXES,
+    PARQUET_SUFFIXES,
+    FileKind,
+    SourceFile,
+    format_suffix,
+)
 
 _TABLE_FORMATS: Final = {
     "a Delta table": re.compile(r"(^|/)_delta_log/"),
@@ -77,13 +84,15 @@ def data_files(source: str, files: Mapping[str, SourceFile]) -> list[str]:
     def is_nothing(name: str) -> bool:
         """Object stores have empty objects for folders, and writers leave empty parts.
 
-        But Parquet with no rows still has a footer, so it takes a _SUCCESS to show that none is to come.
+        But Parquet with no rows still has a footer, and a compressed file a header. So it takes a _SUCCESS
+        to show that none is to come.
         """
         if files[name].size or _UNFINISHED.search(name.rpartition("/")[2]):
             return False
         if name in folders or finished.intersection(folders_above(name)):
             return True
-        return format_suffix(name) not in PARQUET_SUFFIXES and not _UNFINISHED.search(name)
+        is_compressed = PurePosixPath(name).suffix.lower() in CODECS
+        return not (is_compressed or format_suffix(name) in PARQUET_SUFFIXES or _UNFINISHED.search(name))
 
     return [name for name in sorted(files) if not is_nothing(name) and _is_data(source, name)]
 

@@ -42,7 +42,10 @@ def find_files(source: str, holds: FileKind = "edges", version: int | None = Non
         raise BadInputError(f"{source}: only a Delta or Iceberg table has a version")
     for file in files:
         if file.size == 0:
-            raise BadInputError(f"{file.name}: the file is empty (0 bytes)")
+            raise BadInputError(
+                f"{file.name}: the file is empty (0 bytes), as if its writer had failed or not finished. "
+                "Wait, or write it again. If it is meant to have no rows, remove it"
+            )
     return in_parallel(text.decompressed, sorted(files, key=lambda file: file.name))
 
 
