@@ -44,3 +44,13 @@ yelp 0 to 25, and blogcatalog none.
 
 **What it gives up.** A frame that is wrong at its source, and so the same in every partition, used to fail the held-out anchors. Now it holds none out, and is left to the stitch's tests and the run's score.
 It cannot be told from a sound frame that has gone stale, as in m13.
+
+## A second reader
+
+Thirteen kinds of damage, most of them new, were carried through to publication on six small graphs, on both nights, before and after this design.
+
+- **A continued night with a wrong frame was published, and had been refused.** With the frame's vectors shuffled, or last night's looked up under the wrong rows, a sample of blogcatalog had a cosine of .85 with the sound night,
+  and a reciprocal rank of .483 against .502. That frame can be told from a stale one after all: a stale frame still has last night's vectors, and a partition receives its own nodes' directly. The gate now compares the two.
+- On a fresh night a frame of noise still passes. It cost 1% of that rank, and a frame of two directions 3%, on graphs so small that the stitch can mend nearly anything. It was not tried on a large one.
+- With 85% of one partition's nodes turned, the old gate refused two of twelve nights, and the new one two others. Those that it published lost under 1.5%.
+- Anchors that were noise or turned passed the old gate where the landmarks were hubs, and are now refused.
