@@ -164,8 +164,8 @@ MUTATIONS = {
         tests="pipeline/test_publish.py",
     ),
     "a continued night forgets where nodes were": Mutation(
-        before="codes if last_night else",
-        after="codes if False else",
+        before="codes if last_night else np.empty",
+        after="codes if False else np.empty",
         tests="pipeline/test_nights.py::test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them",
     ),
     "a changed node starts where it was": Mutation(
