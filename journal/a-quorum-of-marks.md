@@ -85,3 +85,7 @@ Someone who wrote none of this read the code against the model, and then ran fau
 | A hold does not advance the head, so nothing followed it in the log, and a lagging folder ranked as high | A restore dropped the last hold | An entry follows each commit under a lease, and the revision breaks a tie |
 
 The same reading found the two last wrong guesses on heads and epochs above, and the holes in the stores' fence in journal/epochs.md.
+
+A client whose `cluster.toml` still listed three of four members believed two that answered alike, so it could be answered stale.
+It now tells each gateway how many it needs alike, and a gateway refuses a number below its own quorum. One passes, since that is a worker's poll for a hint.
+Counting the members that a client names would not do: a member that is being replaced names only the other three, and needs them all.

@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from graphquilt.cluster import local, reports
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
+from graphquilt.runs.patience import patiently
 from tests.cluster.epochs import catalog, commit, commits, copy_of, describe, go_on, start
 from tests.cluster.members import A, B, assert_whole, copy_volume, four, identity_of, make_leader, write
 from tests.local_cluster import LocalCluster, eventually
@@ -33,6 +35,28 @@ def test_a_copys_clients_change_nothing_through_a_member_of_the_original_that_th
         go_on(copy)
         commit(copy, "the copy's own")
         assert (commits(catalog), commits(copy)) == ({"early"}, {"early", "the copy's own"})
+
+
+def test_a_client_that_lists_three_of_four_members_is_told_to_update_its_file(
+    four: LocalCluster, tmp_path: Path
+) -> None:
+    """It would believe two that answer alike. One that asks only three, but knows of four, needs them all."""
+    *listed, added = four.description.gateways
+    outdated = Home(tmp_path / "outdated")
+    shutil.copytree(four.home.credentials.folder, outdated.credentials.folder)
+    entries = four.home.description_file.read_text().split("[[nodes]]")
+    outdated.description_file.write_text(
+        "[[nodes]]".join(entry for entry in entries if f'name = "{added.name}"' not in entry)
+    )
+    commit(four, "early")
+    with closing(Home(outdated.path).catalog()) as client:
+        with pytest.raises(UnavailableError, match="too few catalog members, so update it"):
+            client.scan("runs/")
+        with pytest.raises(UnavailableError, match="too few catalog members, so update it"):
+            client.commit(expect={}, put={"runs/late": b"{}"})
+    for believes_one in (False, True):
+        with closing(four.home.catalog_through(listed, believes_one=believes_one)) as client:
+            assert set(patiently(partial(client.scan, "runs/"), 120)) == {"runs/early"}
 
 
 @pytest.mark.parametrize("disk", ["as it is now", "old"])

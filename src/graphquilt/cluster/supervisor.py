@@ -33,7 +33,7 @@ from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.paths import close_to_others
 from graphquilt.storage import handshakes, wire
-from graphquilt.storage.etcd_members import MEMBERS_HEADER
+from graphquilt.storage.etcd_members import ALIKE_HEADER, MEMBERS_HEADER
 from graphquilt.storage.ownership import Stamp
 
 log = logging.getLogger(__name__)
@@ -178,7 +178,7 @@ class Supervisor:
         return list(merged.values())
 
     def answer_post(
-        self, path: str, body: bytes, *, is_from_node: bool, named: set[str]
+        self, path: str, body: bytes, *, is_from_node: bool, named: set[str], alike: int
     ) -> tuple[int, bytes]:
         """Only nodes may use our own paths. Anything else calls the catalog of the `named` gateways."""
         route, _, addressee = path.rpartition("/")
@@ -190,6 +190,11 @@ class Supervisor:
                 return (
                     HTTPStatus.SERVICE_UNAVAILABLE,
                     b"no leader: our cluster.toml has other members than yours",
+                )
+            if 1 < alike < self._home.require_cluster().quorum:
+                return (
+                    HTTPStatus.SERVICE_UNAVAILABLE,
+                    b"no leader: your cluster.toml lists too few catalog members, so update it",
                 )
             return self._gateway.forward(path, body, is_from_node=is_from_node)
         if not is_from_node:
@@ -281,8 +286,13 @@ class _Handler(BaseHTTPRequestHandler):
             return
         body = self.rfile.read(int(length))
         named = set(self.headers.get(MEMBERS_HEADER, "").split())
+        alike = self.headers.get(ALIKE_HEADER, "")
         status, reply = self.server.supervisor.answer_post(
-            self.path, body, is_from_node=is_from_node, named=named
+            self.path,
+            body,
+            is_from_node=is_from_node,
+            named=named,
+            alike=int(alike) if alike.isdecimal() else 0,
         )
         self._send(status, reply)
 

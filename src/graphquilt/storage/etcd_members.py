@@ -28,6 +28,8 @@ UNKNOWN: Final = "outcome unknown"
 """A gateway says this of a commit that may have been applied, whatever else its message quotes."""
 MEMBERS_HEADER: Final = "Graphquilt-Members"
 """The gateways that the client's cluster.toml names, with spaces between them."""
+ALIKE_HEADER: Final = "Graphquilt-Alike"
+"""How many gateways the client needs to answer alike. One that needs only one asks for no quorum."""
 _FIRST_TIMEOUT: Final = 2.0
 _COMMIT_TIMEOUT: Final = 5.0
 _RETRY_SECONDS: Final = 0.2
@@ -82,7 +84,8 @@ class Members:
         self._needed = alike or (1 if len(endpoints) < 3 else 2)
         self._timeout = timeout
         self._patience = patience
-        headers = {MEMBERS_HEADER: " ".join(endpoints)} if are_gateways else _NEEDS_LEADER
+        for_gateways = {MEMBERS_HEADER: " ".join(endpoints), ALIKE_HEADER: str(self._needed)}
+        headers = for_gateways if are_gateways else _NEEDS_LEADER
         self._http = httpx.Client(
             verify=tls, trust_env=False, headers=httpx.Headers(headers, encoding="utf-8")
         )
