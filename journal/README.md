@@ -95,6 +95,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Epochs](epochs.md) | One way to back up and restore a cluster's catalog, in place of telling moves from copies |
 | [The list of disks](the-list-of-disks.md) | A late volume is not a new store |
 | [Restoring under new names](restoring-under-new-names.md) | Late requests to a restored folder or bucket |
+| [Checking epochs and dates](checking-epochs-and-dates.md) | The promises of restores and backfills, and the histories that were recorded against them |
 | [A refusal is no outage](refusals-and-slow-links.md) | Which of a bucket's errors last, and slow transfers |
 
 ## Input, publishing and reading

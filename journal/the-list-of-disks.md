@@ -55,3 +55,5 @@ Two stores that are resumed from snapshots with their memory at once still answe
 
 A second reader followed each use of the list. No single fault makes a run wait, since a blob then still has a copy. The cost is wider than a restart of the blob's own stores, though:
 while any blob has no copy, no old ID is dropped, so a restart of any store takes another `cluster write-off`. A disk that is rolled back under a running store keeps its ID.
+
+An abandoned upload is likewise deleted only after the leader's pass, since a snapshot could lack its confirmation. A test with no leader had demanded that at once, and now takes that pass.

@@ -7,8 +7,9 @@ import pytest
 
 from graphquilt.home import Home
 from graphquilt.inputs.stored import StoredGraphs, _confirmation
-from graphquilt.runs.copies import Inventory
+from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.ledger import Ledger
+from graphquilt.storage import disk_list
 from graphquilt.storage.holds import BEGUN
 from support.services import Stores, eventually
 from tests.storage.test_failing_disks import PATIENT
@@ -38,6 +39,9 @@ def test_a_graph_is_spared_while_the_stores_that_may_confirm_it_are_away(stores,
     assert confirmation.space in graphs.confirmed_later(set(notes), notes)
     for node in away:
         node.restart()
+    assert graphs.confirmed_later(set(notes), notes) == set(notes), "they may have started from snapshots"
+    blobs = stores.client(timing=PATIENT)
+    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [confirmation]))
     eventually(lambda: graphs.confirmed_later(set(notes), notes) == {confirmation.space})
 
 
