@@ -100,3 +100,7 @@ The eight neighbours are what costs: 6.5 bytes an edge. The source lost 340 line
 **Two statements in the limits were false.** A log that lost its oldest files was said to be held. But if they lie within a day it passes, even with three quarters of the rows, since that is also a peak day that leaves.
 A stated window could tell if the rows are still inside it, but would then hold the peak's exit from any lake that keeps less than the window asks for.
 And a feed that stops beside another was said to be held once it had shrunk. Its rows expire one day at a time, so it passes until the last has gone. Its twin is a market that has closed, and not a table that seldom gains a row.
+
+## Sixty nights
+
+`python -m benchmarks lake --edges 5e5 --nights 60` held none of 61 runs with seed 0, and none with seed 7 at afc46c3.

@@ -57,3 +57,4 @@ A second reader followed each use of the list. No single fault makes a run wait,
 while any blob has no copy, no old ID is dropped, so a restart of any store takes another `cluster write-off`. A disk that is rolled back under a running store keeps its ID.
 
 An abandoned upload is likewise deleted only after the leader's pass, since a snapshot could lack its confirmation. A test with no leader had demanded that at once, and now takes that pass.
+That only delays it: the pass counts the blobs that the catalog knows, and a restored one does not know a later upload. So a restore and two snapshots can still delete one.
