@@ -78,3 +78,5 @@ and the checker knew only "run ID was rolled back". It now knows both, and still
 - Windows and edges with times under faults, and dates on Dask, Ray or a bucket. A rollback that cannot reach the place.
 - `--harsh`, `--old`, `nights.py` and the faults that lose replies, whose port has changed.
 - What the recorder never shows: lost unsynced writes, wrong clocks, and anything of scale.
+
+After the last fix, at 4d42bba, one more record (`--seed 6 --layout four --minutes 8`) had 12 faults and 30 runs, and broke none of the 37 rules.
