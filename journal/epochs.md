@@ -81,4 +81,4 @@ This step alone took `cluster/membership/` from 2,500 lines to 1,753. Backup and
 
 - A deletion by prefix had no condition, so a leader that was paused while it erased a run could delete that run's receipts in a restored catalog. It now carries the leader's fence.
 - In a copy that still named one member of the original, the others found the original's leader first, and waited for ever to be named by it. They now ask the members that name them first.
-- Left: the deletions of scratch receipts, and of those from before a run's restart, still have no fence.
+- The deletions of scratch receipts, and of those from before a run's restart, were fenced later, in the same way. `cancel` has no term, so the record's revision is its only fence.

@@ -22,6 +22,7 @@ from graphquilt.driver.requests import TaskRequest
 from graphquilt.driver.schedule import Schedule
 from graphquilt.engines import Machine, Report
 from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.runs import retention
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import Cost, HistoryEntry, Progress, Receipt, TaskId
@@ -157,6 +158,35 @@ def test_a_leader_that_wakes_from_erasing_a_run_deletes_none_of_its_receipts(led
     stored = ledger.find(run.id)
     elect()
     ledger.erase(stored, fence)
+    assert len(ledger.receipts(run)) == len(simulation.catalog)
+
+
+@pytest.mark.parametrize("deleter", ["restart", "clean_up", "erase", "cancel"])
+def test_whoever_wakes_after_a_restore_deletes_no_receipt(ledger, elect, tmp_path, monkeypatch, deleter):
+    """It pauses before its first deletion. A restore brings back the run's first start, which goes on."""
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
+    run, simulation, blobs = queue(ledger, 1), Simulation(0, faults=0), FolderBlobs(tmp_path / "blobs")
+    simulation.run()
+    fence = elect().fence
+    delete_prefix = ledger.catalog.delete_prefix
+
+    def pause_then_delete(*arguments):
+        monkeypatch.setattr(ledger.catalog, "delete_prefix", delete_prefix)
+        queue(ledger, 1)
+        Recorder(ledger, run, elect().fence).write([*simulation.catalog.values()], [], None)
+        delete_prefix(*arguments)
+
+    monkeypatch.setattr(ledger.catalog, "delete_prefix", pause_then_delete)
+    if deleter == "restart":
+        Recorder(ledger, run, fence).restart(run.spec, "next", "for a test")
+    else:
+        ledger.change(ledger.find(run.id), expect={}, state="cancelled", restarts=1)
+    if deleter == "clean_up":
+        retention.clean_up(ledger, blobs, fence, keep_runs=1)
+    elif deleter == "erase":
+        ledger.erase(ledger.find(run.id), fence)
+    elif deleter == "cancel":
+        retention.free_cancelled(ledger, blobs, ledger.run(run.id))
     assert len(ledger.receipts(run)) == len(simulation.catalog)
 
 

@@ -153,7 +153,8 @@ class Recorder:
             if not self._ledger.restart(stored, spec, code_version=code_version, why=why, expect=fenced):
                 self._check_leading()
             crash_point("after-restart")
-        self._ledger.delete_earlier_receipts(stored.record)
+        fence = {LEADER: self._fence, run_key(self._run.id): stored.revision}
+        self._ledger.delete_earlier_receipts(stored.record, fence)
         return stored.record
 
     def conclude(self, end: End) -> State:

@@ -528,8 +528,8 @@ class Ledger:
         key = run_key(stored.record.id)
         put = {} if FORGOTTEN in record.id else self._past_run_entry(record)
         put[space_key(record.space)] = FREED  # A store that is down now may return with copies.
-        self.delete_earlier_receipts(record)
         expect = {LEADER: fence, key: stored.revision}  # A restore may have brought the run back meanwhile.
+        self.delete_earlier_receipts(record, expect)
         receipt_batches.delete(self.catalog, record, expect)
         self.catalog.delete_prefix(history_prefix(record), expect)
         self.catalog.commit(
@@ -544,10 +544,10 @@ class Ledger:
             ],
         )
 
-    def delete_earlier_receipts(self, run: RunRecord) -> None:
+    def delete_earlier_receipts(self, run: RunRecord, fence: Mapping[str, int]) -> None:
         """Delete the receipts from before the run's last restart, which nobody will ever read again."""
         for restarts in range(run.restarts):
-            receipt_batches.delete(self.catalog, run.changed(restarts=restarts))
+            receipt_batches.delete(self.catalog, run.changed(restarts=restarts), fence)
 
     def _past_run_entry(self, run: RunRecord) -> dict[str, bytes]:
         past = PastRun.of(run, id_is_free=self.failed_on_bad_input(run))

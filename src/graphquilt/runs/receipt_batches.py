@@ -72,7 +72,7 @@ def retractions(
                     yield dict(ChainMap(*commits(run, others))), [key]
 
 
-def delete(catalog: Catalog, run: RunRecord, fence: Mapping[str, int] | None = None) -> None:
+def delete(catalog: Catalog, run: RunRecord, fence: Mapping[str, int]) -> None:
     catalog.delete_prefix(scratch_prefix(run), fence)
     catalog.delete_prefix(lasting_prefix(run), fence)
 

@@ -9,7 +9,7 @@ even when a leader that has been deposed does it.
 """
 
 import logging
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Final, TypeAlias
 
 from pydantic import ValidationError
@@ -20,7 +20,7 @@ from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.exporting.records import Exports
-from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored
+from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, run_key
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
@@ -79,7 +79,7 @@ def clean_up(
         elif not record.is_resumable:
             is_swept = record.has_vectors and record.id not in cached and not _remakeable(record, own)
             if thorough or not is_swept:
-                _drop_scratch(ledger, blobs, sweep, record, own)
+                _drop_scratch(ledger, blobs, sweep, stored, own, fence={LEADER: fence})
     _sweep_orphans(ledger, blobs, sweep, spaces - needed)
 
 
@@ -108,8 +108,11 @@ def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
 
     Its tasks may still write a few more, which `clean_up` deletes later.
     """
+    sweep = sweeper(ledger, blobs)
     spaces = {space for space in blobs.spaces() if record.owns(space)}
-    _drop_scratch(ledger, blobs, sweeper(ledger, blobs), record, spaces)
+    stored = ledger.stored(record.id)
+    if stored and (stored.record.space, stored.record.state) == (record.space, "cancelled"):
+        _drop_scratch(ledger, blobs, sweep, stored, spaces, fence={})
 
 
 def free_old_directions(ledger: Ledger, blobs: Blobs, fence: int) -> None:
@@ -225,13 +228,17 @@ def _is_wanted(record: RunRecord, needed: set[str], runs: Sequence[Stored]) -> b
     )
 
 
-def _drop_scratch(ledger: Ledger, blobs: Blobs, sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
+def _drop_scratch(
+    ledger: Ledger, blobs: Blobs, sweep: Sweep, stored: Stored, spaces: set[str], *, fence: Mapping[str, int]
+) -> None:
     """The receipts say what to keep. If the manifest does not bear them out, only the scratch goes."""
+    record = stored.record
+    fence = {**fence, run_key(record.id): stored.revision}  # A restore may bring the run back meanwhile.
     kept = ledger.kept(record)
     remakeable = _remakeable(record, spaces)  # These go last, since they show that a run is not yet swept.
     named = _named_by_manifest(blobs, record)
     if named is not None and named.issubset(kept):
-        ledger.delete_earlier_receipts(record)
+        ledger.delete_earlier_receipts(record, fence)
     else:
         log.warning("keeping a run whose receipts its manifest does not confirm", extra={"run": record.id})
         kept += named or ()
@@ -239,7 +246,7 @@ def _drop_scratch(ledger: Ledger, blobs: Blobs, sweep: Sweep, record: RunRecord,
     for space in sorted(spaces - remakeable) + sorted(remakeable):
         sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")
-    ledger.catalog.delete_prefix(scratch_prefix(record))
+    ledger.catalog.delete_prefix(scratch_prefix(record), fence)
 
 
 def _named_by_manifest(blobs: Blobs, record: RunRecord) -> set[BlobRef] | None:
