@@ -16,9 +16,12 @@ from graphquilt.cluster.marks import Mark
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.cluster.restore import _next_epoch, found, restore
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
-from graphquilt.home import Port
+from graphquilt.home import Home, Port
+from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently
+from graphquilt.runs.retention import _sweep_orphans
 from graphquilt.storage import wire
+from graphquilt.storage.holds import Holds
 from graphquilt.storage.ownership import Epoch
 from support.services import flip_in_place
 from tests.cluster.epochs import (
@@ -91,6 +94,24 @@ def test_a_restore_drops_a_confirmed_commit_only_if_it_is_told_to(
 
     go_on(catalog, Path(*catalog.report(first).catalog_set_aside))
     assert_whole(catalog, {"early", "late"})
+
+
+def test_a_restore_forgets_which_uploads_were_under_way_since_they_may_have_been_confirmed(
+    catalog: LocalCluster, tmp_path: Path
+) -> None:
+    """The stores that could show the confirmation may have gone back to before it, so none has it here."""
+    with closing(Home(tmp_path / "stores").blobs()) as blobs:
+        later, removed = (blobs.put_sections(f"graph-1-{name}-0-0", [b"edges"]).space for name in "ab")
+        with closing(catalog.home.catalog()) as client:
+            Holds(client).note_begun(later)
+            Holds(client).note_freed([removed])
+        back_up(catalog.home, file := tmp_path / "backup")
+        go_on(catalog, file)
+        assert_whole(catalog, {"early"})
+        swept: list[str] = []
+        with closing(catalog.home.catalog()) as client:
+            _sweep_orphans(Ledger(client), blobs, lambda space, *_: swept.append(space), {later, removed})
+    assert swept == [removed]
 
 
 def test_a_restore_from_a_file_can_be_repeated(catalog: LocalCluster, tmp_path: Path) -> None:

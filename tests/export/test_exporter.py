@@ -565,6 +565,34 @@ def test_a_repeated_rollback_stops_a_mark_though_its_run_has_been_deleted(fleet,
     assert not fleet.exports.deliveries()
 
 
+def test_any_later_rollback_stops_the_mark_of_a_deleted_run_and_does_not_fail_for_it(fleet, tmp_path, capsys):
+    def before(task):
+        if isinstance(task.action, tasks.Mark):
+            with out_of_reach(tmp_path / "place"):
+                with pytest.raises(GraphquiltError, match="may yet be marked"):
+                    rollback(Home(fleet.home), "mon")
+                fleet.publish("wed")
+                for _ in range(2):
+                    retention.clean_up(fleet.ledger, fleet.blobs, fence, keep_runs=1)
+                assert fleet.ledger.stored("tue") is None
+                fleet.publish("thu")
+                rollback(Home(fleet.home))
+            fleet.publish("fri")
+            rollback(Home(fleet.home))
+            tasks.perform(fleet.blobs, task)
+            raise LeaderDied
+        return task
+
+    fleet.publish("mon")
+    fleet.request("tue", tmp_path / "place")
+    fleet.before, fence = before, fleet.elect()
+    with pytest.raises(LeaderDied):
+        fleet.end_due(fence)
+    assert "_SUCCESS" not in contents(tmp_path / "place")
+    assert not fleet.exports.deliveries()
+    assert capsys.readouterr().err.count("may yet be marked as the export of run tue") == 1
+
+
 def test_the_fleet_stops_trying_to_mark_an_export_once_its_run_is_rolled_back(fleet, tmp_path, monkeypatch):
     def down_during_a_rollback(blobs, task, perform=tasks.perform):
         if isinstance(task.action, tasks.Mark):

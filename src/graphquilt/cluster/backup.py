@@ -22,7 +22,7 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.durable import replace_file
 from graphquilt.storage.etcd import FORMING, key_span
 from graphquilt.storage.head import HEAD_KEY, Head
-from graphquilt.storage.holds import HOLD_SECONDS
+from graphquilt.storage.holds import BEGUN, HOLD_SECONDS, space_key
 from graphquilt.storage.ownership import IDENTITY_KEY, Epoch
 
 _PAGE: Final = 1000
@@ -39,6 +39,10 @@ class Key(NamedTuple):
     name: str
     value: str
     lease: int
+
+    @property
+    def notes_a_beginning(self) -> bool:
+        return b64decode(self.name).startswith(space_key("").encode()) and b64decode(self.value) == BEGUN
 
 
 class Backup(Frozen):
@@ -124,10 +128,13 @@ class Founding(Frozen):
     backup: Backup
 
     def load(self, home: Home, node: Node, folder: Path, slot: str) -> None:
-        """Keys keep the order of their revisions, and readers their leases."""
+        """Keys keep the order of their revisions, and readers their leases.
+
+        What had only begun may have been confirmed since, so its note must not let it be deleted.
+        """
         own = {_text(IDENTITY_KEY): _text(str(self.epoch)), _text(FORMING): _text(" ".join(self.members))}
         keys = [Key(0, name, value, 0) for name, value in own.items()]
-        keys += (key for key in self.backup.unleased() if key.name not in own)
+        keys += (key for key in self.backup.unleased() if key.name not in own and not key.notes_a_beginning)
         holds = sorted((key for key in self.backup.keys if key.lease), key=lambda key: key.lease)
         with etcd_alone(home, node, folder, slot=slot, is_a_copy=False) as etcd:
             for _, together in groupby(keys, key=lambda key: key.revision):

@@ -141,7 +141,7 @@ def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None], *
     """After a rollback to `current`: see that no writer, however long it is paused, marks a run that it left.
 
     Only a writer whose delivery was committed before the rollback can. If one cannot be stopped, this raises.
-    Only a repeat tries for runs that have been deleted, so a place that is gone does not fail every rollback.
+    A run that has been deleted was left by an earlier rollback, so only a repeat fails for its sake.
     """
     exports = Exports(ledger)
 
@@ -155,7 +155,7 @@ def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None], *
         found = exports.deliveries()
         runs = {run.id: run for run in ledger.runs()}
         pairs = ((runs.get(each.run_id), each) for each in found)
-        return [(run, each) for run, each in pairs if (run.rolled_back if run else is_repeat)]
+        return [(run, each) for run, each in pairs if run is None or run.rolled_back]
 
     failures = []
     try:
@@ -163,8 +163,11 @@ def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None], *
             try:
                 patiently(partial(stop, run, delivery), UNATTENDED_SECONDS)
             except GraphquiltError as error:
-                what = f"the export of run {delivery.run_id}"
-                failures.append(f"{delivery.place} may yet be marked as {what} ({error})")
+                risk = f"{delivery.place} may yet be marked as the export of run {delivery.run_id} ({error})"
+                if run or is_repeat:
+                    failures.append(risk)
+                else:
+                    say(f"warning: {risk}")
     except UnavailableError as error:
         failures.append(f"an export may yet be marked ({error})")
     if failures:
