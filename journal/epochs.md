@@ -53,7 +53,8 @@ became `CATALOG-NUMBER-NONCE`, and a store's stamp moves only forward, and only 
 | Before each deletion | 600 reads of the catalog for each sweep. |
 | Only when a writer is ahead of it | A store that was down would obey an old catalog that still runs on its former hosts. |
 | That, and before its first deletion after a start | Built first. A review found that a store which is paused through a restore never starts again. |
-| That, and before it deletes a precious blob if it has not asked for 5 s | **Taken.** A restore waits as long after the halt, so that answer has run out before the new epoch begins. It also calls every store. |
+| That, and before it deletes a precious blob if it has not asked for 5 s | Built second. A restore waited as long after the halt. But a store that was paused between that check and its unlinks finished them after the restore. |
+| That, and between setting precious files aside and unlinking them | **Taken.** It is the folder's two-step sweep, now written once for sweeps, deletions and trims. It needs no clock, so a restore is 5 s faster. A store with nothing to delete asks nothing. A deletion that was confirmed before the restore counts as done before it: it takes no file that anyone has asked for since. |
 
 Revisions start again in a new etcd cluster. In a test, the leader's key had revisions 8 to 19 before a restore
 and 9 after it, so an old leader could have passed its fence. Clients now get revisions with the epoch's number

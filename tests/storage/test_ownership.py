@@ -1,16 +1,18 @@
 """A store accepts changes from only one catalog, and answers only to its own name."""
 
+import os
 import shutil
-import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from graphquilt.errors import UnavailableError
-from graphquilt.storage.ownership import EPOCH_LEASE_SECONDS, Stamp, WrongOwnerError
+from graphquilt.storage.ownership import Stamp, WrongOwnerError
 from graphquilt.storage.replicated import ReplicatedBlobs
 from support.services import NODE, Stores, flip_byte
+from tests.storage.test_failing_disks import FAULT, PATIENT
 
 
 def test_another_catalog_neither_writes_nor_deletes_until_it_adopts_the_stores(stores: Stores) -> None:
@@ -103,7 +105,6 @@ def test_a_store_refuses_an_earlier_epoch_once_its_catalog_is_restored(
         follow(stores, file, SECOND)
     else:
         file.write_text(SECOND)
-        time.sleep(EPOCH_LEASE_SECONDS)
 
     late = stores.client(catalog=earlier)
     late.delete(refs)
@@ -133,3 +134,34 @@ def test_a_store_never_follows_its_catalog_back_to_an_earlier_epoch(stores: Stor
     follow(stores, file, FIRST)
     stores.client(catalog=FIRST).sweep("run")
     assert stores.client(catalog=SECOND).audit([ref], deep=True) == [2]
+
+
+STOP_ONCE = "os.path.exists(sys.argv[2] + '.woke') or signal.raise_signal(signal.SIGSTOP)"
+
+
+@pytest.mark.parametrize("dies", [False, True])
+@pytest.mark.parametrize("deletion", ["sweep", "delete"])
+def test_a_store_that_is_paused_in_a_deletion_takes_nothing_after_a_restore(
+    stores: Stores, tmp_path: Path, deletion: str, dies: bool
+) -> None:
+    """It has admitted the request, and stops just before it touches the first blob."""
+    follow(stores, file := tmp_path / "epoch", FIRST)
+    refs = [stores.client(catalog=FIRST).put_sections("run", [b"kept"], place) for place in range(6)]
+    fault = FAULT.format(calls=["rename", "unlink"], condition="is_blob", action=STOP_ONCE)
+    for node in stores.nodes:
+        node.command[2] = f"import signal, sys{fault}{node.command[2]}"
+        node.restart(GRAPHQUILT_CRASH_AT="after-setting-blobs-aside" if dies else "")
+    old = stores.client(catalog=FIRST, timing=PATIENT)
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(old.sweep, "run") if deletion == "sweep" else thread.submit(old.delete, refs)
+        for node in stores.nodes:
+            os.waitpid(node.process.pid, os.WUNTRACED)
+        file.write_text(SECOND)
+        for node in stores.nodes:
+            node.folder.with_suffix(".woke").touch()
+            node.resume()
+    for node in stores.nodes if dies else ():
+        node.restart()
+    new = stores.client(catalog=SECOND, timing=PATIENT)
+    assert new.read_sections([(refs[0], 0)]) == [b"kept"]
+    assert new.audit(refs, deep=False) == [2] * len(refs)

@@ -17,7 +17,7 @@ from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.retention import sweeper
-from graphquilt.storage import bucket_catalog, folder
+from graphquilt.storage import bucket_catalog, removal
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import CatalogReplacedError
 from graphquilt.storage.commit_log import Listing
@@ -280,7 +280,7 @@ def test_a_sweep_may_wake_at_any_step_in_a_folder_that_a_plain_copy_has_restored
         shutil.copytree(tmp_path / "backup", home)
         write(place.client(), b"new", later_commits)
         if dies:
-            monkeypatch.setattr(folder, "crash_point", Mock(side_effect=SystemExit))
+            monkeypatch.setattr(removal, "crash_point", Mock(side_effect=SystemExit))
 
     monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
     place = Place(str(home := tmp_path / "home"))
@@ -314,14 +314,14 @@ def test_the_next_sweep_settles_what_a_dead_one_had_set_aside(tmp_path, monkeypa
 def test_a_sweep_keeps_a_blob_that_a_late_one_sets_aside_under_it(tmp_path, monkeypatch):
     """The late one was decided before a restore, and wakes just after this one has put back what it keeps."""
 
-    def put_back_and_wake(blobs, space, digests, put_back=folder.FolderBlobs._put_back):
-        put_back(blobs, space, digests)
+    def put_back_and_wake(space, digests, put_back=removal.put_back):
+        put_back(space, digests)
         monkeypatch.undo()
         file = tmp_path / "blobs/run-1" / PRECIOUS.digest
         file.rename(file.with_suffix(".late"))
 
     sweep, _, _ = decide_to_sweep(place := Place(str(tmp_path)))
-    monkeypatch.setattr(folder.FolderBlobs, "_put_back", put_back_and_wake)
+    monkeypatch.setattr(removal, "put_back", put_back_and_wake)
     sweep("run-1", [PRECIOUS])
     assert_has_precious(place)
 

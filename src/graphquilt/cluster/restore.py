@@ -23,7 +23,7 @@ from graphquilt.cluster.reports import NodeReport
 from graphquilt.cluster.restore_steps import HALT_SECONDS, IS_HALTED, RESTORE_PATH, Request
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
-from graphquilt.storage.ownership import EPOCH_LEASE_SECONDS, Epoch
+from graphquilt.storage.ownership import Epoch
 
 _STEP_SECONDS: Final = 600
 _HALTING_SECONDS: Final = 5
@@ -40,7 +40,6 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
     answers = reports.ask(home, home.require_cluster().nodes)
     present = _taking_part(home, answers, needed=home.require_cluster().quorum)
     with _halted(home, present) as steps:
-        halted_at = time.monotonic()
         folders = steps.read()
         answers |= reports.ask(home, home.require_cluster().nodes)  # No more marks are made now.
         best = best_of(folders.values(), answers)
@@ -53,7 +52,6 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         epoch = _next_epoch(
             answers, [each.epoch for each in (chosen, *folders.values())], chosen.epoch.catalog
         )
-        time.sleep(max(0, halted_at + EPOCH_LEASE_SECONDS - time.monotonic()))
         steps.enter(epoch, chosen)
     _await_forming(home, present, epoch)
     _fence(home, epoch)

@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
+from graphquilt.storage import removal
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.failed_copies import FailedCopies
 from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES, BlobRef, Sealed, is_scratch
@@ -259,28 +260,28 @@ class Disk:
         with suppress(OSError):
             Path(self._path(space, digest)).unlink()
 
-    def delete_while(self, is_allowed: Callable[[], bool], space: str, digest: str) -> None:
-        """A disk may hang for any time, in which audits count the copy. So one that goes late is put back."""
-        path = Path(self._path(space, digest))
-        aside = self._incoming / uuid.uuid4().hex
-        with suppress(OSError):
-            make_folder(self._incoming)
-            if not is_allowed():
-                return
-            path.replace(aside)
-            if is_allowed():
-                aside.unlink()
+    def remove(self, blobs: Iterable[tuple[str, str]], confirm: Callable[[], None]) -> None:
+        """Delete these, by space and digest. The precious ones stay if `confirm` raises: see `removal`."""
+        precious = []
+        for space, digest in blobs:
+            if is_scratch(space):
+                self.delete(space, digest)
             else:
-                aside.replace(path)
-                self._sync_folders(path)
+                precious.append(Path(self._path(space, digest)))
+        removal.remove(precious, confirm)
 
-    def sweep(self, space: str, keep: Collection[str]) -> None:
+    def sweep(self, space: str, keep: Collection[str], confirm: Callable[[], None] | None = None) -> None:
         check_space(space)
+        folder = self.root / space
+        if confirm and not is_scratch(space):
+            removal.remove_all_but(folder, keep, confirm)
+        else:
+            with suppress(OSError):
+                for path in folder.iterdir():
+                    if path.name not in keep:
+                        path.unlink(missing_ok=True)
         with suppress(OSError):
-            for path in (self.root / space).iterdir():
-                if path.name not in keep:
-                    path.unlink(missing_ok=True)
-            (self.root / space).rmdir()
+            folder.rmdir()
         self.drop_drafts(older_than=ABANDONED_SECONDS)
 
     def spaces(self) -> set[str]:

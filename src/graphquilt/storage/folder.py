@@ -1,17 +1,16 @@
 """The embedded blob store, which is a folder that holds one copy of each blob."""
 
 import functools
-import secrets
 import threading
 from collections.abc import Callable, Collection, Iterable, Sequence
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from pathlib import Path
 
-from graphquilt.crashpoints import crash_point
-from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.storage import removal
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.decisions import Decision
-from graphquilt.storage.disk import ABANDONED_SECONDS, Condition, Copies, Disk, check_space
+from graphquilt.storage.disk import Condition, Copies, Disk
 from graphquilt.storage.ownership import no_catalog
 from graphquilt.storage.readings import Reading, Sections
 from graphquilt.storage.wire import grouped
@@ -106,51 +105,14 @@ class FolderBlobs(Blobs):
         if decided_by:
             decided_by.confirm(identity)
         self._disk.stamp.check(identity)
-        digests = {ref.digest for ref in keep}
-        if decided_by and not is_scratch(space):
-            self._sweep_in_two_steps(space, digests, functools.partial(decided_by.confirm, identity))
-        else:
-            self._disk.sweep(space, digests)
-
-    def _sweep_in_two_steps(self, space: str, keep: set[str], confirm: Callable[[], None]) -> None:
-        """The folder may be restored by a plain copy at any moment, however long we have been paused.
-
-        So a blob is first *set aside*, under a name that no other process uses, and only that name is
-        deleted, once the catalog has been seen not to have gone back. If we die, whoever misses it finds it.
-        """
-        check_space(space)
-        folder = self._disk.root / space
-        self._put_back(space, keep)
-        suffix = f".{secrets.token_hex(8)}"
-        set_aside = []
-        for file in _files_in(folder):
-            if file.stem not in keep:  # A late sweep may have just set aside one that we keep.
-                with suppress(OSError):
-                    set_aside.append(file.rename(file.with_suffix(suffix)))
-        if set_aside:
-            crash_point("after-setting-blobs-aside")
-            try:
-                confirm()
-            except GraphquiltError:
-                self._put_back(space, {file.stem for file in set_aside})
-                raise
-        with suppress(OSError):
-            for file in set_aside:
-                file.unlink(missing_ok=True)
-            folder.rmdir()
-        self._disk.drop_drafts(older_than=ABANDONED_SECONDS)
-
-    def _put_back(self, space: str, digests: Collection[str]) -> None:
-        for file in _files_in(self._disk.root / space):
-            if file.suffix and file.stem in digests:
-                with suppress(OSError):
-                    file.rename(file.with_suffix(""))
+        confirm = functools.partial(decided_by.confirm, identity) if decided_by else None
+        self._disk.sweep(space, {ref.digest for ref in keep}, confirm)
 
     def _find_again(self, refs: Iterable[BlobRef]) -> None:
         """Put back those of these blobs that a sweep has set aside."""
         precious = ((ref.space, ref.digest) for ref in refs if not is_scratch(ref.space))
         for space, digests in grouped(precious).items():
-            self._put_back(space, set(digests))
+            removal.put_back(self._disk.root / space, set(digests))
 
     def adopt(self) -> list[str]:
         self._disk.stamp.claim(self._catalog_identity(), take_over=True)
@@ -186,9 +148,3 @@ class FolderBlobs(Blobs):
                 found[index] = inspect(refs[index])  # The home may have only just come back.
                 self._require_home()
         return found
-
-
-def _files_in(folder: Path) -> list[Path]:
-    with suppress(OSError):
-        return list(folder.iterdir())
-    return []

@@ -41,7 +41,8 @@ from graphquilt.storage.disk import NOTHING, OVERLOADED, Condition, Disk, Fill, 
 from graphquilt.storage.disk_list import OwnDisk
 from graphquilt.storage.doubts import Doubts
 from graphquilt.storage.formats import BlobRef, is_scratch
-from graphquilt.storage.ownership import EPOCH_LEASE_SECONDS, IDENTITY_PATTERN, WrongOwnerError, check_epoch
+from graphquilt.storage.ownership import IDENTITY_PATTERN, WrongOwnerError, check_epoch
+from graphquilt.storage.removal import Finder
 from graphquilt.storage.surplus import Warrants
 
 log = logging.getLogger(__name__)
@@ -102,7 +103,6 @@ class _Store:
         self.warrants = Warrants()
         self.fill = fill
         self.own_catalog = own_catalog
-        self._knows_epoch_until = 0.0
         self.process = 0
         """Each process counts in a slot of its own, in memory that stays shared after the fork."""
         self._counts = {name: memoryview(mmap.mmap(-1, 8 * _MAX_PROCESSES)).cast("Q") for name in _COUNTERS}
@@ -114,8 +114,7 @@ class _Store:
             return
         if stamp.is_unclaimed(catalog):
             stamp.claim(self.own_catalog())
-        elif stamp.is_behind(catalog) or (is_deletion and time.monotonic() > self._knows_epoch_until):
-            asked_at = time.monotonic()
+        elif stamp.is_behind(catalog) or is_deletion:
             own = self.own_catalog()
             try:
                 stamp.advance(own)
@@ -123,8 +122,6 @@ class _Store:
                 if catalog == own:
                     raise
             check_epoch(catalog, own)
-            if not stamp.is_behind(own):
-                self._knows_epoch_until = asked_at + EPOCH_LEASE_SECONDS
 
     def count(self, name: str, amount: int = 1) -> None:
         self._counts[name][self.process] += amount
@@ -232,6 +229,7 @@ class _Session:
         self._unread = 0
         self._is_replying = False
         self._catalog = ""
+        self._finder = Finder(self._disk.root)
 
     def serve(self) -> None:
         try:
@@ -263,6 +261,7 @@ class _Session:
 
     def _answer(self, method: str, target: str) -> None:
         self._is_replying = False
+        self._finder = Finder(self._disk.root)
         self._store.count("requests")
         route = target if method == "POST" else method
         self._admit(route, self._read_headers())
@@ -303,10 +302,8 @@ class _Session:
             raise WrongOwnerError(f"{route} needs the identity of a catalog")
         self._check_owner(is_adoption=route == "/adopt")
 
-    def _check_deletion(self, space: str) -> None:
-        """Just before it, since the request may have been on its way for long. Scratch can be made again."""
-        if not is_scratch(space):
-            self._check_owner(is_deletion=True)
+    def _check_deletion(self) -> None:
+        self._check_owner(is_deletion=True)
 
     def _check_owner(self, *, is_adoption: bool = False, is_deletion: bool = False) -> None:
         try:
@@ -381,21 +378,20 @@ class _Session:
                 for space in self._disk.spaces():
                     yield memoryview(space.encode())
             case "/delete":
-                for space, digest in _BLOBS.validate_json(listing):
-                    self._check_deletion(space)
-                    self._disk.delete(space, digest)
+                for blob in _BLOBS.validate_json(listing):
+                    self._disk.remove([blob], self._check_deletion)
                     yield NOTHING
             case "/warrant":
                 yield memoryview(self._store.warrants.issue().encode())
             case "/trim":
+                self._check_deletion()
                 for space, digest, warrant in _WARRANTED.validate_json(listing):
-                    self._check_deletion(space)
-                    self._disk.delete_while(partial(self._store.warrants.is_fresh, warrant), space, digest)
+                    with suppress(UnavailableError):
+                        self._disk.remove([(space, digest)], partial(self._store.warrants.check, warrant))
                     yield NOTHING
             case "/sweep":
                 space, *keep = _NAMES.validate_json(listing) or [""]
-                self._check_deletion(space)
-                self._disk.sweep(space, set(keep))
+                self._disk.sweep(space, set(keep), self._check_deletion)
             case "/adopt":
                 pass  # `_admit` has already recorded the new owner.
             case "/fill" | "/refill" if self._store.fill:
@@ -407,6 +403,8 @@ class _Session:
         """One bad file must not keep the client from the others."""
         try:
             stored = read(space, digest, *where)
+            if not stored and self._finds(space, digest):
+                stored = read(space, digest, *where)
         except OSError as error:
             if error.errno in OVERLOADED:
                 raise _RefusalError(HTTPStatus.SERVICE_UNAVAILABLE, error.strerror) from error
@@ -430,9 +428,18 @@ class _Session:
             summed = np.append(records[:, :-1], records[:, -1].sum(dtype=np.uint32))
             yield summed.view(np.uint8).data if stored else NOTHING
 
+    def _finds(self, space: str, digest: str) -> bool:
+        return not is_scratch(space) and self._finder.finds(space, digest)
+
+    def _look_for(self, space: str, digest: str, size: int, *, deep: bool) -> Condition:
+        found = self._disk.inspect(space, digest, size, deep=deep)
+        if found is Condition.MISSING and self._finds(space, digest):
+            return self._disk.inspect(space, digest, size, deep=deep)
+        return found
+
     def _inspect(self, listing: bytes, *, deep: bool) -> _Parts:
         for space, digest, size in _NUMBERED.validate_json(listing):
-            found = self._disk.inspect(space, digest, size, deep=deep)
+            found = self._look_for(space, digest, size, deep=deep)
             if found.copies.corrupt:
                 log.warning("the copy of %s/%s is %s", space, digest, found.name.lower())
                 self._store.count("rotten_copies")
@@ -444,7 +451,7 @@ class _Session:
         """Each answer names the disk that gave it, since a volume may come or go at any moment."""
         for space, digest, size in _NUMBERED.validate_json(listing):
             disk = self._disk.id()
-            found = self._disk.inspect(space, digest, size, deep=True)
+            found = self._look_for(space, digest, size, deep=True)
             if self._disk.id() != disk:
                 found = Condition.UNKNOWN
             yield memoryview(disk.encode() + b" " + found.value)

@@ -23,8 +23,6 @@ from graphquilt.storage.durable import create_checked, make_folder, read_checked
 
 IDENTITY_KEY: Final = "identity"
 IDENTITY_PATTERN: Final = r"^([A-Za-z0-9]+)(?:-([0-9]{1,6})-([a-f0-9]+))?$"
-EPOCH_LEASE_SECONDS: Final = 5.0
-"""A store deletes precious blobs for this long after it has asked for its epoch. A restore waits as long."""
 _CANARY: Final = "whole"
 """An empty file beside the stamp. `rm -r *` takes it, and does so after all the spaces."""
 

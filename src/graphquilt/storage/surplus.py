@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Final
 
+from graphquilt.errors import UnavailableError
 from graphquilt.storage import wire
 from graphquilt.storage.connections import StoreConnections
 from graphquilt.storage.formats import BlobRef, is_scratch
@@ -31,10 +32,11 @@ class Warrants:
     def issue(self) -> str:
         return f"{self._issuer} {time.clock_gettime(time.CLOCK_BOOTTIME)}"
 
-    def is_fresh(self, warrant: str) -> bool:
+    def check(self, warrant: str) -> None:
         issuer, _, issued = warrant.partition(" ")
         now = time.clock_gettime(time.CLOCK_BOOTTIME)
-        return issuer == self._issuer and now - float(issued) < WARRANT_SECONDS
+        if not (issuer == self._issuer and now - float(issued) < WARRANT_SECONDS):
+            raise UnavailableError("the warrant has expired")
 
 
 def trim(
