@@ -193,3 +193,15 @@ def test_mypy_rejects_a_mismatch(tmp_path):
     assert 'has incompatible type "Parsed"; expected "Bids"' in said.stdout
     assert '"joined" cannot be "SplitLabels"' in said.stdout
     assert '"SplitEdges" has no attribute "sauces"' in said.stdout
+
+
+def test_one_copy_is_refused_for_what_is_kept_or_is_made_from_one_copy():
+    @step("index", per="shard", one_copy=True)
+    def cheap(task: Task, numbers: Numbers) -> Numbers:
+        return numbers
+
+    assert [each.one_copy for each in build(cheap(make().numbers), TASKS)] == [False, True]
+    with pytest.raises(PlanError, match="only one of them"):
+        cheap(cheap(make().numbers))
+    with pytest.raises(PlanError, match="keeps an output"):
+        step("index", per="shard", one_copy=True)(make.function)

@@ -10,7 +10,7 @@ from graphquilt.driver.requests import read_step_index
 from graphquilt.engines import Report
 from graphquilt.runs.patience import GIVE_UP_SECONDS
 from graphquilt.runs.records import TaskId
-from graphquilt.storage.blobs import is_scratch
+from graphquilt.storage.formats import copies_wanted, is_scratch
 from tests.driver.bench import PATIENCE, Bench, ref, step
 from tests.driver.fakes import COST
 
@@ -147,6 +147,22 @@ def test_lost_scratch_is_remade_back_through_freed_inputs():
     bench.wait(1)
     assert bench.started()[3:] == ["x/0", "y/0", "z/0"]
     assert len(bench.receipts) == 2
+
+
+def test_scratch_with_one_copy_is_remade_in_one_step_and_its_input_is_freed_with_it():
+    single = dataclasses.replace(CHAIN[1], one_copy=True)
+    bench = Bench(CHAIN[0], single, step("z", 1, reads_own=(Output("y", "out"),), keeps=("out",)))
+    bench.finish(bench.latest("x"))
+    bench.finish(bench.latest("y"))
+    assert copies_wanted(bench.latest("y").request.space, 2) == 1
+    assert not bench.schedule.unneeded
+    bench.lost = {ref("y")}
+    bench.fail(bench.latest("z"), "lost", ref("y"))
+    for name in "yz":
+        bench.wait(1)
+        bench.finish(bench.latest(name))
+    assert bench.started()[3:] == ["y/0", "z/0"]
+    assert bench.schedule.unneeded == [ref("y"), ref("x")]
 
 
 def test_queued_tasks_whose_input_is_lost_wait_until_it_is_remade():

@@ -10,10 +10,11 @@ import psutil
 import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
-from graphquilt.runs.copies import find_lost
+from graphquilt.runs.copies import find_lost, in_need_of_repair
 from graphquilt.storage.blobs import SCRATCH
 from graphquilt.storage.connections import Timing
 from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.formats import ONE_COPY
 from graphquilt.storage.ownership import Stamp
 from support.services import Authority, Stores, eventually
 
@@ -45,6 +46,15 @@ def test_scratch_has_a_copy_at_home_wherever_its_task_ran_and_precious_blobs_sta
     assert not fleet.holders(scratch) and blobs.spaces() == {SPACE, "run"}
     blobs.sweep(SPACE)
     assert blobs.spaces() == {"run"} and not (worker.folder / SPACE).exists()
+
+
+def test_scratch_with_one_copy_stays_at_home_and_no_repair_copies_it(fleet: Stores) -> None:
+    blobs = fleet.client()
+    ref = blobs.put_sections("run" + ONE_COPY, [b"cheap"], affinity=1)
+    assert blobs.repair([ref], deep=True) == in_need_of_repair(blobs, [ref]) == []
+    assert fleet.holders(ref) == [fleet.nodes[3]]
+    fleet.nodes[3].file(ref).unlink()
+    assert find_lost(blobs, [ref], list) == [ref]
 
 
 def test_scratch_is_deleted_from_a_worker_that_has_not_heard_of_a_new_one(fleet: Stores) -> None:

@@ -98,13 +98,21 @@ class StepFunction(Generic[P, R]):
     """What `step` makes of a function. Calling it adds the step to a plan."""
 
     def __init__(
-        self, function: Callable[..., object], stage: Stage, per: Per, *, threaded: bool, saved: bool
+        self,
+        function: Callable[..., object],
+        stage: Stage,
+        per: Per,
+        *,
+        threaded: bool,
+        saved: bool,
+        one_copy: bool,
     ) -> None:
         self.function = function
         self.stage = stage
         self.per = per
         self.threaded = threaded
         self.saved = saved
+        self.one_copy = one_copy
         self.__doc__ = function.__doc__
         self._signature = inspect.signature(partial(function, None))  # The task is not the plan's to pass.
         hint = get_type_hints(function, include_extras=True)["return"]
@@ -114,6 +122,8 @@ class StepFunction(Generic[P, R]):
         if self.may_replan and per != "run":
             raise PlanError(f"{function.__name__} may return Replan, so it must run once, and not per {per}")
         self.fields = outputs.fields_of(self.result)
+        if one_copy and (saved or any(each.kept for each in self.fields)):
+            raise PlanError(f"{function.__name__} keeps an output, so one copy will not do")
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         arguments = self._signature.bind(*args, **kwargs).arguments
@@ -124,6 +134,8 @@ class StepFunction(Generic[P, R]):
                     f"{call.name} runs once per {self.per}, and {given.call.name} does not, so no part of "
                     "that output is its own: pass every(...), joined(...) or total(...) of it"
                 )
+            if self.one_copy and given.call.step.one_copy and given.field.blob:
+                raise PlanError(f"{call.name} reads {given.call.name}, so only one of them may have one copy")
         placeholders = []
         for each in self.fields:
             is_shared = self.per == "run" or is_a(each.kind, Shuffle, Lookup)
@@ -132,14 +144,18 @@ class StepFunction(Generic[P, R]):
 
 
 def step(
-    stage: Stage, *, per: Per, threaded: bool = False, saved: bool = False
+    stage: Stage, *, per: Per, threaded: bool = False, saved: bool = False, one_copy: bool = False
 ) -> Callable[[Callable[Concatenate[Task, P], R | Refused | Replan]], StepFunction[P, R]]:
     """Declare a step, which is named after its function. `threaded` says that it can use several cores.
 
     `saved` marks the one step whose tasks, once they have a receipt, are never repeated.
+    With `one_copy` its scratch stays on one machine, and if that goes, its tasks there are done again.
+    That suits a step that is cheap for its bytes, and whose inputs have two copies.
     The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.
     """
-    return lambda function: StepFunction(function, stage, per, threaded=threaded, saved=saved)
+    return lambda function: StepFunction(
+        function, stage, per, threaded=threaded, saved=saved, one_copy=one_copy
+    )
 
 
 def every(output: R) -> Sequence[R]:
@@ -212,6 +228,7 @@ def _as_step(call: StepCall, tasks: int) -> Step:
         keeps=tuple(output.name for output in call.step.fields if output.kept),
         threaded=call.step.threaded,
         saved=call.step.saved,
+        one_copy=call.step.one_copy,
     )
 
 

@@ -12,7 +12,7 @@ from collections.abc import Collection, Iterable, Sequence
 
 from graphquilt.dataflow.tasks import Result, Step
 from graphquilt.runs.records import RunRecord, TaskId
-from graphquilt.storage.blobs import SCRATCH, BlobRef
+from graphquilt.storage.formats import ONE_COPY, SCRATCH, BlobRef
 
 
 class StepState:
@@ -21,7 +21,7 @@ class StepState:
     def __init__(self, step: Step, run: RunRecord) -> None:
         self.step = step
         is_precious = step.keeps or step.saved
-        self.space = run.space_of(step.name) + ("" if is_precious else SCRATCH)
+        self.space = run.space_of(step.name) + ("" if is_precious else ONE_COPY if step.one_copy else SCRATCH)
         """A task writes all its outputs here, so they are all precious if one of them is."""
         self.results: dict[int, Result] = {}
         self.due = set(range(step.tasks))
@@ -40,6 +40,10 @@ class StepState:
         return [self.results[number] for number in range(self.step.tasks)]
 
     @property
+    def sources(self) -> list["StepState"]:
+        return [*self.reads_all.values(), *self.reads_own.values()]
+
+    @property
     def has_shared_inputs(self) -> bool:
         return not any(source.due for source in self.reads_all.values())
 
@@ -51,6 +55,11 @@ class StepState:
     def is_protected(self, output: str) -> bool:
         """Whether this output is kept or saved. We never free it, and if it goes missing we wait for it."""
         return output in self.step.keeps or self.step.saved
+
+    def backs_up(self, output: str) -> bool:
+        """Whether scratch that has only one copy would be made again from this output."""
+        readers = (*self.all_readers.get(output, ()), *self.own_readers[output])
+        return any(reader.step.one_copy and any(reader.stored.values()) for reader in readers)
 
     def needed(self, output: str, numbers: Collection[int]) -> set[int]:
         """Those of the tasks whose output is still needed."""
@@ -124,7 +133,8 @@ class Backlog:
                 reader.candidates.add(task.number)
         if state.due:
             return self._free(state.reads_own.values(), only=task.number)
-        return self._free([state, *state.reads_all.values(), *state.reads_own.values()])
+        backups = [backup for source in state.sources if source.step.one_copy for backup in source.sources]
+        return self._free([state, *state.sources, *backups])
 
     def lose(self, lost: Collection[BlobRef]) -> None:
         """Mark as due the tasks that can restore these blobs, and the tasks of any inputs that were freed.
@@ -204,6 +214,8 @@ class Backlog:
             if state.due:  # One of its tasks may be writing the same bytes at this moment.
                 continue
             for output, stored in state.stored.items():
+                if state.backs_up(output):
+                    continue
                 numbers = set(stored) if only is None else stored.keys() & {only}
                 for number in sorted(numbers - state.needed(output, numbers)):
                     unneeded.append(stored.pop(number))

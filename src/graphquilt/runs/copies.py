@@ -13,6 +13,7 @@ from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
+from graphquilt.storage.formats import copies_wanted
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
@@ -85,13 +86,17 @@ def _problems(blobs: Blobs, refs: list[BlobRef], absent: Collection[str]) -> lis
 def short_of_copies(blobs: Blobs, refs: list[BlobRef], *, quick: bool = False) -> list[BlobRef]:
     """The blobs that have too few copies. This asks the stores what they have, and reads no data."""
     copies = blobs.audit(refs, deep=False, quick=quick)
-    return [ref for ref, found in zip(refs, copies, strict=True) if found < blobs.copies]
+    return [
+        ref for ref, found in zip(refs, copies, strict=True) if found < copies_wanted(ref.space, blobs.copies)
+    ]
 
 
 def in_need_of_repair(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
     """The blobs of which the likely holders have too few copies, or one that is known to be corrupt."""
     examined = zip(refs, blobs.examine(refs, deep=False, quick=True), strict=True)
-    return [ref for ref, (sound, corrupt) in examined if sound < blobs.copies or corrupt]
+    return [
+        ref for ref, (sound, corrupt) in examined if sound < copies_wanted(ref.space, blobs.copies) or corrupt
+    ]
 
 
 def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[BlobRef]]) -> list[BlobRef]:

@@ -26,10 +26,16 @@ SCRATCH = ".scratch"
 """The end of the name of every space that holds scratch."""
 CACHED = f"-cached{SCRATCH}"
 """Added to the name of a precious space, this names the scratch space that holds copies of its blobs."""
+ONE_COPY = f"-single{SCRATCH}"
+"""The end of the name of a space whose scratch is so cheap to make again that it has no second copy."""
 
 
 def is_scratch(space: str) -> bool:
     return space.endswith(SCRATCH)
+
+
+def copies_wanted(space: str, usual: int) -> int:
+    return 1 if space.endswith(ONE_COPY) else usual
 
 
 def step_space(space: str) -> str:

@@ -17,6 +17,7 @@ from graphquilt.storage.decisions import Decision
 from graphquilt.storage.disk import Condition, Copies, Disk, check_space
 from graphquilt.storage.disk_list import ListedDisk
 from graphquilt.storage.fetch import fetch
+from graphquilt.storage.formats import copies_wanted
 from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.ownership import WrongOwnerError
 from graphquilt.storage.placement import COPIES, Ring
@@ -97,11 +98,12 @@ class ReplicatedBlobs(Blobs):
     def put(self, blob: Sealed) -> BlobRef:
         check_space(blob.ref.space)
         # With no third machine to turn to, scratch does not wait for the second, since it can be made again.
-        least = 1 if is_scratch(blob.ref.space) and len(self._ring.everyone) <= COPIES else self.copies
+        copies = copies_wanted(blob.ref.space, self.copies)
+        least = 1 if is_scratch(blob.ref.space) and len(self._ring.everyone) <= COPIES else copies
         nodes = self._writable(blob.ref)
-        if least < self.copies and len(silent := self._stores.silent() & set(self._ring.everyone)) == 1:
+        if least < copies and len(silent := self._stores.silent() & set(self._ring.everyone)) == 1:
             nodes = (node for node in nodes if node not in silent)
-        self._store(blob, nodes, self.copies, least=least)
+        self._store(blob, nodes, copies, least=least)
         crash_point("put-before-return")
         return blob.ref
 
@@ -321,7 +323,7 @@ class ReplicatedBlobs(Blobs):
         self._stores.broadcast((node, request) for node, request in requests if node not in silent)
 
     def _repair(self, surveyed: Sequence[Findings]) -> list[BlobRef]:
-        damaged = [findings for findings in surveyed if len(findings.sound) < self.copies or findings.corrupt]
+        damaged = [findings for findings in surveyed if findings.lacking(self.copies) > 0 or findings.corrupt]
         with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
             alive = list(pool.map(self._repair_one, damaged))
         return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
@@ -337,14 +339,14 @@ class ReplicatedBlobs(Blobs):
         failing = {node for node, found in others.items() if found is not Condition.MISSING}
         unfit = self._stores.silent() | sound | failing
         spares = [node for node in self._writable(ref) if node not in unfit]
-        is_short = len(sound) < self.copies
+        is_short = findings.lacking(self.copies) > 0
         # A store that has just refused to replace a copy is left alone for a while, unless it is needed.
         corrupt = findings.corrupt - (set() if is_short and not spares else self._stores.suspects())
         if sound and not corrupt and not (is_short and spares):
             return True
         try:
             blob = self.read_whole(ref)
-            if (lacking := self.copies - len(sound) - self._overwrite(blob, corrupt)) > 0:
+            if (lacking := findings.lacking(self.copies) - self._overwrite(blob, corrupt)) > 0:
                 self._store(blob, iter(spares), lacking)
         except BlobLostError:
             return False

@@ -11,6 +11,7 @@ from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.connections import StoreConnections
 from graphquilt.storage.disk import Condition
 from graphquilt.storage.disk_list import ListedDisk
+from graphquilt.storage.formats import copies_wanted
 from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 
@@ -29,6 +30,9 @@ class Findings(NamedTuple):
     @property
     def corrupt(self) -> set[str]:
         return {node for node, found in self.others.items() if found.copies.corrupt}
+
+    def lacking(self, usual_copies: int) -> int:
+        return copies_wanted(self.ref.space, usual_copies) - len(self.sound)
 
 
 def survey(
@@ -56,7 +60,7 @@ def survey(
     for asked, reach in pairwise(reaches):
         # A precious blob may have a third copy, to be mended if it is corrupt, and otherwise removed.
         seeks_spares = asked < LIKELY_HOLDERS
-        short = (b for b in blobs if len(b.sound) < COPIES or (seeks_spares and not is_scratch(b.ref.space)))
+        short = (b for b in blobs if b.lacking(COPIES) > 0 or (seeks_spares and not is_scratch(b.ref.space)))
         pairs = ((node, blob) for blob in short for node in islice(ring.order(blob.ref), asked, reach))
         requests = _requests(pairs, skipping=silent, deep=deep)
         silent |= stores.broadcast(requests, deep=deep, least_progress=0 if deep else _TRICKLE_BYTES)
