@@ -54,3 +54,14 @@ Thirteen kinds of damage, most of them new, were carried through to publication 
 - On a fresh night a frame of noise still passes. It cost 1% of that rank, and a frame of two directions 3%, on graphs so small that the stitch can mend nearly anything. It was not tried on a large one.
 - With 85% of one partition's nodes turned, the old gate refused two of twelve nights, and the new one two others. Those that it published lost under 1.5%.
 - Anchors that were noise or turned passed the old gate where the landmarks were hubs, and are now refused.
+
+## The frame of a fresh night
+
+Each round of the diffusion is now judged by the task that writes it, on up to 1,024 landmarks, as they are read back. They must lie near the mix of the vectors that they are linked to, and keep half of its directions.
+That is true of any graph, since it asks nothing of the graph's structure. A refusal is tried again on another machine, so a faulty one costs only time.
+
+On 15 shapes at 6 sizes, with 3 to 7,756 landmarks, sound rounds scored at most .42, against the threshold of .85. A last round of noise scored .87 or more, except .79 in two graphs of three landmarks or fewer. Frames of two directions scored .80 or more, and passed only with a handful of landmarks.
+A shuffle passed only where the landmarks have nearly one vector.
+
+Judging only the finished frame by its links was not built: a frame that has collapsed agrees with them perfectly, as a star's does. Comparing offsets from the mean, in place of whitening the sample, passed the same sweep,
+but by arithmetic it scores about .7 on two tight clumps, which is too near.

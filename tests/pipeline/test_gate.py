@@ -101,6 +101,29 @@ def test_a_continued_night_is_refused_if_its_frame_is_wrong_at_the_source(sound,
         assert "does not align" in run(spec, sound.blobs, until="train").refusal
 
 
+FRAME_SPOILS = SPOILS | {"two directions": lambda vectors: vectors * (np.arange(vectors.shape[1]) < 2)}
+
+
+@pytest.mark.parametrize("spoil", FRAME_SPOILS)
+@pytest.mark.parametrize("step", ["start_piece", "diffuse-2", "diffuse-5"])
+def test_a_fresh_night_is_refused_if_its_frame_is_wrong_at_the_source(sound, spoil, step):
+    write = frame_steps._write_round
+
+    def spoiled(task, piece, vectors):
+        return write(task, piece, FRAME_SPOILS[spoil](vectors))
+
+    with mock.patch.object(frame_steps, "_write_round", spoiled):
+        night = sound.again(step, until=step)
+    assert "the frame does not follow the landmarks' links" in night.finish().refusal
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize(("nodes", "nodes_per_landmark"), [(12, None), (1000, None), (3000, 1000)])
+def test_the_frame_of_a_graph_of_any_shape_passes(tmp_path, shape, nodes, nodes_per_landmark):
+    edges = edge_table(*SHAPES[shape](nodes))
+    assert embed(tmp_path, edges, nodes_per_landmark=nodes_per_landmark, until="diffuse-5").refusal is None
+
+
 @pytest.mark.parametrize("shape", ["pairs", "chain", "islands", "stars"])
 def test_the_gate_is_not_blind_where_landmarks_seldom_meet(tmp_path, shape):
     packed = embed(tmp_path, edge_table(*SHAPES[shape](5000)), partitions=4, until="pack")

@@ -13,15 +13,37 @@ from graphquilt.kernels import elementary, fixed_point
 from graphquilt.kernels.columns import F32, I8, I64, Mask
 from graphquilt.kernels.linalg import cross_products, multiply, row_dots, svd, unit
 from graphquilt.kernels.randomness import random_vectors
-from graphquilt.method import handles, tuning
+from graphquilt.method import handles, procrustes, tuning, witnesses
 from graphquilt.method.arcs import Arcs
-from graphquilt.settings import DIMENSION
+from graphquilt.settings import DIMENSION, USUAL_ALIGNMENT_LIMIT
+
+_JUDGED_LANDMARKS = 1024
 
 
 def diffuse(turn: int, arcs: Arcs, table: I8) -> F32:
     """One round, counted from 1. Some rounds whiten the vectors, so that they do not all converge to one."""
     mixed = _mixed(arcs, table, tuning.OWN_WEIGHT_IN_DIFFUSION)
     return _whitened(mixed) if turn % tuning.DIFFUSIONS_PER_WHITENING == 0 else mixed
+
+
+def error_of_round(arcs: Arcs, table: I8, vectors: F32) -> float:
+    """Whether the vectors follow from the `table` of the round before, over the links. Chance scores 1.
+
+    In any graph, each lies near the mix of its old vector and its neighbours', or near where whitening takes
+    that. And whitening loses no direction.
+    """
+    rows = np.arange(0, arcs.nodes, arcs.nodes // _JUDGED_LANDMARKS + 1, dtype=np.int32)
+    if not len(rows):
+        return 0.0
+    own = np.float32(tuning.OWN_WEIGHT_IN_DIFFUSION) * fixed_point.as_floats(table[rows])
+    before = unit(unit(arcs.of_nodes(rows).sums(table)) + own)
+    after = unit(vectors[rows])
+    if procrustes.directions(after) < procrustes.directions(before) / 2:
+        return 1.0
+    error = witnesses.distance(after, before)
+    if error > USUAL_ALIGNMENT_LIMIT / 2:
+        return min(error, witnesses.distance(after, _whitened(before)), 1.0)
+    return error
 
 
 def blur(arcs: Arcs, table: I8, nodes: I64) -> F32:

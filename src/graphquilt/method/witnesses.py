@@ -45,14 +45,14 @@ class Witnesses(NamedTuple):
         else:
             now = unit(fixed_point.as_floats(fixed_point.from_coarse(theirs)))
         errors = [
-            min(_distance(now[group], self.own[group]), _distance(now[group], self.around[group]))
+            min(distance(now[group], self.own[group]), distance(now[group], self.around[group]))
             for group in (self.has_arcs, ~self.has_arcs)
             if group.any()
         ]
         return max(errors, default=0)
 
 
-def _distance(vectors: F32, before: F32) -> float:
+def distance(vectors: F32, before: F32) -> float:
     """How far the vectors are from their own rows of `before`, where those of the others would score 1."""
     count = len(vectors)
     matched = row_dots(vectors, before).sum(dtype=np.float64)

@@ -7,7 +7,7 @@ pieces. In each round it gathers the vectors at their far ends, in four bits a n
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Facts, Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, I8, I32, Columns, Mask
 from graphquilt.kernels.grouping import bounds_of, ranges
@@ -29,6 +29,7 @@ from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
 from graphquilt.pipeline.index.numbering import Cooccurrences
 from graphquilt.pipeline.layout import layout
+from graphquilt.settings import USUAL_ALIGNMENT_LIMIT
 
 
 class LastNight(Columns):
@@ -92,6 +93,19 @@ def _write_round(task: Task, piece: Piece, vectors: F32) -> Round:
     )
 
 
+def _diffuse(task: Task, turn: int, piece: Piece, table: I8) -> Round | Refused:
+    """The gate judges a partition against the frame, so the frame itself is judged here, as it is written."""
+    written = _write_round(task, piece, diffusion.diffuse(turn, piece.arcs, table))
+    error = diffusion.error_of_round(piece.arcs, table, quantization.decode(written.vectors.read().codes))
+    if error <= USUAL_ALIGNMENT_LIMIT:
+        return written
+    reason = (
+        f"the frame does not follow the landmarks' links: in round {turn}, the error of piece {task.index} "
+        f"was {error:.2f}, and the threshold is {USUAL_ALIGNMENT_LIMIT}"
+    )
+    return Refused(Facts(), reason)
+
+
 class Agreement(Facts):
     """How well last night's vectors suit tonight's links: see `diffusion.agreement`."""
 
@@ -113,7 +127,7 @@ class Started(Round):
 @step("frame", per="piece")
 def start_piece(
     task: Task, links: Lookup[Links], offered: Lookup[Nodes], last_night: Lookup[LastNight]
-) -> Started:
+) -> Started | Refused:
     """Turn the piece's links into arcs, and start from last night's vectors or with one round of diffusion.
 
     That round needs no exchange, because any task can make any landmark's random vector.
@@ -136,18 +150,20 @@ def start_piece(
     )
 
     seed = derive(task.spec.settings.seed, "frame")
+    written: Round | Refused
     if task.spec.continues:
         before = look_up(last_night, nodes)
         table = fixed_point.table_of(unit(quantization.decode(before.codes)))
         is_new = diffusion.newcomers(arcs, table, before.changed[: arcs.nodes] > 0)
-        vectors = diffusion.place_newcomers(arcs, table, nodes, is_new, seed)
+        written = _write_round(task, piece, diffusion.place_newcomers(arcs, table, nodes, is_new, seed))
         agreement = diffusion.agreement(arcs, table, nodes)
     else:
         table = fixed_point.table_of(unit(random_vectors(seed, handles.numbers(nodes))))
-        vectors = diffusion.diffuse(1, arcs, table)
+        written = _diffuse(task, 1, piece, table)
         is_new = np.ones(arcs.nodes, np.bool_)
         agreement = 0.0
-    written = _write_round(task, piece, vectors)
+    if isinstance(written, Refused):
+        return written
     return Started(
         vectors=written.vectors,
         coarse=written.coarse,
@@ -159,9 +175,9 @@ def start_piece(
 
 
 @step("frame", per="piece")
-def diffuse(task: Task, turn: int, piece: Piece, last: Lookup[CoarseVectors]) -> Round:
+def diffuse(task: Task, turn: int, piece: Piece, last: Lookup[CoarseVectors]) -> Round | Refused:
     """Mix each landmark's vector with those that it is linked to."""
-    return _write_round(task, piece, diffusion.diffuse(turn, piece.arcs, piece.table(last)))
+    return _diffuse(task, turn, piece, piece.table(last))
 
 
 @step("frame", per="piece")
