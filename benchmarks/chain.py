@@ -1,0 +1,143 @@
+"""What does each night of a lake cost in CPU time, in bytes sent and in barriers, step by step?
+
+    python -m benchmarks chain --edges 20e6 --partitions 32 --nights 2
+
+It moves `synth --lake` on, and runs each night's steps with no engine and no network. The bytes are those
+that a large fleet would send: the blobs' second copies, and every read of a blob that a task with another
+number wrote. The input does not count. `traffic` checks such figures on a real cluster.
+
+A *barrier* is a wait for every task of a step. Steps that run side by side share theirs, so this counts them
+along the longest path through the plan. `halo` is how many rows a full gather fetches for each node.
+"""
+
+import multiprocessing
+import subprocess
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+
+from benchmarks.common import GRAPHQUILT, make_parser, print_table
+from graphquilt.dataflow.tasks import Step
+from graphquilt.storage.blobs import SCRATCH, BlobRef, Sealed
+from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.readings import Reading, Sections, TableRows
+from support.inprocess import Run, prepare
+
+_BYTES_TO_ASK_FOR_A_ROW = 1.3
+_sent = multiprocessing.get_context("fork").Value("d")
+
+
+class CountedBlobs(FolderBlobs):
+    reader = 0
+    copies_sent = 1
+
+    def put(self, blob: Sealed) -> BlobRef:
+        count(blob.ref.size * self.copies_sent)
+        return super().put(blob)
+
+    def read(self, reading: Reading) -> None:
+        super().read(reading)
+        remote = (ref.space != "input" and ref.affinity != self.reader for ref in reading.refs)
+        count(sum(size_of(reading, item) for item, is_remote in enumerate(remote) if is_remote))
+
+
+class CountedRun(Run):
+    def perform(self, step, index, work=None):
+        CountedBlobs.reader = index
+        CountedBlobs.copies_sent = 0 if self.steps[step].one_copy else 1
+        return super().perform(step, index, work)
+
+
+def count(size: float) -> None:
+    with _sent.get_lock():
+        _sent.value += size
+
+
+def size_of(reading: Reading, item: int) -> float:
+    if isinstance(reading, Sections):
+        return len(reading.sections[item])
+    if isinstance(reading, TableRows):
+        return len(reading.indices(item)) * (reading.refs[item].width + _BYTES_TO_ASK_FOR_A_ROW)
+    return reading.refs[item].size
+
+
+def barriers(steps: Sequence[Step]) -> int:
+    waits: dict[str, int] = {}
+    for step in steps:
+        after_all = (waits[read.step] + 1 for read in step.reads_all)
+        waits[step.name] = max([0, *after_all, *(waits[read.step] for read in step.reads_own)])
+    return max(waits.values()) + 1
+
+
+def finish(run: Run) -> dict[str, float]:
+    """Run step after step, and return the bytes that each sent. A replan starts the count again."""
+    sent: dict[str, float] = {}
+    while step := next((name for name in run.steps if name not in run.results), None):
+        spec = run.spec
+        _sent.value = 0
+        run.finish(until=step)
+        assert run.refusal is None, run.refusal
+        sent[step] = _sent.value
+        if run.spec != spec:
+            print(f"{step} started the run again")
+            run.results.clear()
+            sent.clear()
+    return sent
+
+
+def free_scratch(run: Run) -> None:
+    named = [(step, result.blobs) for step in run.steps.values() for result in run.results[step.name]]
+    run.blobs.sweep(run.space, keep=[blobs[name] for step, blobs in named for name in step.keeps])
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    parser.add_argument("--edges", default="20e6")
+    parser.add_argument("--nights", type=int, default=2, help="how many follow the fresh one")
+    parser.add_argument("--partitions", type=int)
+    parser.add_argument("--processes", type=int, default=8)
+    parser.add_argument("--steps", action="store_true", help="list the steps of the first and last nights")
+    options = parser.parse_args()
+
+    nights = []
+    with tempfile.TemporaryDirectory() as scratch:
+        store = Path(scratch, "blobs")
+        # The first chain only loads the kernels, which the forked processes then inherit.
+        for edges, last, processes in (("5e4", 1, 1), (options.edges, options.nights, options.processes)):
+            lake = Path(scratch, f"lake-{edges}")
+            previous = None
+            for night in range(last + 1):
+                synth = ["synth", lake, "--lake", f"--edges={edges}", f"--night={night}"]
+                subprocess.run(
+                    [*GRAPHQUILT, *synth, f"--threads={processes}"], check=True, capture_output=True
+                )
+                spec, _ = prepare(lake, store, previous, partitions=options.partitions)
+                run = CountedRun(spec, CountedBlobs(store), f"night-{night}{SCRATCH}", processes)
+                sent = finish(run)
+                previous = run.manifest
+                if edges == options.edges:
+                    nights.append({"night": night, **describe(run, sent)})
+                    if options.steps and night in (0, last):
+                        print_table([{"step": step, **costs(run, sent, [step])} for step in sent])
+                free_scratch(run)
+    print_table(nights)
+
+
+def costs(run: Run, sent: dict[str, float], steps: Sequence[str]) -> dict[str, object]:
+    rows = run.spec.snapshot.edge_rows
+    return {
+        "CPU us a row": round(1e6 * sum(sum(run.seconds[step]) for step in steps) / rows, 3),
+        "bytes a row": round(sum(sent[step] for step in steps) / rows, 1),
+    }
+
+
+def describe(run: Run, sent: dict[str, float]) -> dict[str, object]:
+    facts = run.results["write_manifest"][0].facts
+    rows = sum(len(run.output("pack", index, "graph").handles) for index in range(facts["partitions"]))
+    return {
+        **costs(run, sent, list(sent)),
+        "barriers": barriers(list(run.steps.values())),
+        "steps": len(run.steps),
+        "halo": round(rows / facts["nodes"] - 1, 3),
+        "recall": facts["holdout"]["recall"],
+    }
