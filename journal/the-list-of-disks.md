@@ -58,3 +58,18 @@ while any blob has no copy, no old ID is dropped, so a restart of any store take
 
 An abandoned upload is likewise deleted only after the leader's pass, since a snapshot could lack its confirmation. A test with no leader had demanded that at once, and now takes that pass.
 That only delays it: the pass counts the blobs that the catalog knows, and a restored one does not know a later upload. So a restore and two snapshots can still delete one.
+
+## A disk that goes back with no restart
+
+Two disks that were rolled back under their running stores, or two machines that were resumed from snapshots, kept their IDs and proved later blobs lost.
+
+| Option | Verdict |
+|---|---|
+| A serial number on the disk and in memory | A snapshot with memory has both |
+| The leader records each disk's serial | A window of 5 s, and commits that grow with the fleet |
+| "Missing" never counts without an operator | A file that was really deleted twice would stall every night |
+| **A disk notes each precious blob that it takes, and as many disks as there are copies must remember it** | Taken. The note goes back with the blob, so there is no window |
+
+The earlier guess that such a ledger costs a second sync was wrong. A lost line only makes a run wait, so it is one unsynced append, and a store notes all that it has at each start.
+A repair tells its sources of the new holder, and a trim tells the trimmed disk of the others. Otherwise two disks that really lost a copy would speak for a third that has forgotten its own.
+`cluster write-off` now leaves a note for each blob that has no copy at that moment, so it says nothing of later blobs.

@@ -59,7 +59,7 @@ def main(path: Path) -> None:
     cluster.wait_until_ready(*stores)
     with closing(cluster.home.blobs()) as blobs:
         # No run keeps that blob, so the leader drops the first disks by itself.
-        eventually(lambda: blobs.surely_lost([ref], overdue=False) == [ref])
+        eventually(lambda: blobs.surely_lost([ref], overdue=False, were_stored=False) == [ref])
         blobs.put_sections("run", [b"the new disks take this"])
 
 

@@ -235,6 +235,7 @@ def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores
     assert blobs.surely_lost([ref], overdue=True) == [], "a snapshot from before the blob looks the same"
     for store, present in blobs.disks().items():
         disk_list.write_off(stores.catalog, store, present=present)
+        blobs.write_off([store], [ref])
     assert blobs.surely_lost([ref], overdue=False) == [ref]
 
 
@@ -267,8 +268,10 @@ def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(
     assert blobs.surely_lost([ref], overdue=True) == []
     assert real_disks <= disk_list.listed_disks(stores.catalog), "or only the restart keeps the blob"
     disk_list.write_off(stores.catalog, first.folder.name, present=blobs.disks()[first.folder.name])
+    blobs.write_off([first.folder.name], [ref])
     assert blobs.surely_lost([ref], overdue=True) == []
     disk_list.write_off(stores.catalog, second.folder.name, present=blobs.disks()[second.folder.name])
+    blobs.write_off([second.folder.name], [ref])
     assert blobs.surely_lost([ref], overdue=True) == [ref]
 
     for node in holders:
@@ -295,6 +298,72 @@ def test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing(store
     assert blobs.surely_lost([ref], overdue=True) == []
     disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
     assert blobs.surely_lost([ref], overdue=True) == []
+
+
+def take_snapshots(stores: Stores) -> None:
+    for node in stores.nodes:
+        shutil.copytree(node.folder, node.folder.with_suffix(".snapshot"))
+
+
+def roll_back(node: Store) -> None:
+    """A store remembers no write, so this is also its machine being resumed from a snapshot."""
+    node.folder.rename(node.folder.with_suffix(".away"))
+    node.folder.with_suffix(".snapshot").rename(node.folder)
+
+
+@pytest.mark.parametrize("the_other", ["goes back too", "loses its copy", "rots"])
+def test_a_disk_that_goes_back_under_its_running_store_proves_no_loss(stores: Stores, the_other: str) -> None:
+    put_some(blobs := stores.client(timing=PATIENT), count=3)
+    take_snapshots(stores)
+    ref = blobs.put_sections("later", [b"confirmed"])
+    first, second = stores.holders(ref)
+    roll_back(first)
+    if the_other == "goes back too":
+        roll_back(second)
+    elif the_other == "rots":
+        flip_byte(second.file(ref), 30)
+    else:
+        second.file(ref).unlink()
+    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
+    assert blobs.surely_lost([ref], overdue=True) == []
+    blobs.write_off([first.folder.name], [ref])
+    assert blobs.surely_lost([ref], overdue=True) == ([] if the_other == "goes back too" else [ref])
+    blobs.write_off([second.folder.name], [ref])
+    assert blobs.surely_lost([ref], overdue=True) == [ref]
+
+
+@pytest.mark.parametrize("is_trimmed", [False, True])
+def test_a_disk_that_goes_back_to_before_a_repair_proves_no_loss(stores: Stores, is_trimmed: bool) -> None:
+    (ref,) = put_some(blobs := stores.client(timing=PATIENT), count=1)
+    first, second, third = (stores.nodes[int(name[-1])] for name in Ring(stores.urls).order(ref))
+    if is_trimmed:  # The first store got its copy last, by a late put.
+        shutil.copytree(first.folder / ref.space, third.folder / ref.space, dirs_exist_ok=True)
+        third.restart()
+        blobs.trim([ref], lambda: True)
+        assert not third.file(ref).exists()
+        shutil.rmtree(first.folder / ref.space)
+        (first.folder / ".holders").unlink(missing_ok=True)
+    else:
+        take_snapshots(stores)
+        first.file(ref).unlink()
+        blobs.avoid([first.folder.name])
+        blobs.repair([ref], deep=False)
+        assert third.file(ref).exists()
+        roll_back(third)
+    disk_list.reconcile(stores.catalog, blobs.disks, lambda: True)
+    flip_byte(second.file(ref), 100)
+    assert blobs.surely_lost([ref], overdue=True) == []
+
+
+def test_a_store_remembers_the_blobs_that_an_earlier_version_gave_it(stores: Stores) -> None:
+    (ref,) = put_some(stores.client(timing=PATIENT), count=1)
+    for node in stores.holders(ref):
+        (node.folder / ".holders").unlink()
+        node.restart()
+    blobs = stores.client(timing=PATIENT)
+    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
+    blobs.sweep(ref.space)
+    assert blobs.surely_lost([ref], overdue=False) == [ref]
 
 
 def test_stores_that_have_restarted_can_tell_of_a_loss_once_they_have_caught_up(stores: Stores) -> None:

@@ -101,7 +101,8 @@ def write_off(
     home: FolderOption,
 ) -> None:
     """Stop waiting for these stores' earlier disks. Runs then do without whatever only those held."""
-    from graphquilt.runs.copies import LONG_PING_SECONDS
+    from graphquilt.runs.copies import LONG_PING_SECONDS, Inventory
+    from graphquilt.runs.ledger import Ledger
     from graphquilt.storage import disk_list
 
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
@@ -115,6 +116,7 @@ def write_off(
                 raise UnavailableError(f"{store} does not answer: start it, or take it out of cluster.toml")
         for store in stores:
             disk_list.write_off(catalog, store, present=present.get(store, ""))
+        blobs.write_off(stores, Inventory(Ledger(catalog), blobs).refs())
     echo(f"Nothing waits for an earlier disk of {', '.join(stores)}.")
 
 

@@ -211,7 +211,9 @@ class StoredGraphs:
         refs = [_confirmation(space).ref for space in begun]
         found = self._blobs.examine(refs, deep=False)
         unfound = [ref for ref, copies in zip(refs, found, strict=True) if not any(copies)]
-        return set(begun) - {ref.space for ref in self._blobs.surely_lost(unfound, overdue=False)}
+        return set(begun) - {
+            ref.space for ref in self._blobs.surely_lost(unfound, overdue=False, were_stored=False)
+        }
 
     def confirmations(self) -> list[BlobRef]:
         """Those that are there to be repaired. A part has none if 0.3 stored it, or its upload was killed."""

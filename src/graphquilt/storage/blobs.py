@@ -115,13 +115,20 @@ class Blobs(Protocol):
         """Bring each blob back to `copies` sound copies if it can, and return those that showed none."""
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
 
-    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+    def surely_lost(
+        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
+    ) -> list[BlobRef]:
         """The blobs of which every disk that could hold a copy has said that it has none, or a corrupt one.
 
-        A disk that is missing, does not answer, or cannot tell, may have a sound one. So may one that fails
-        to read that very file, until the blob is `overdue`.
+        A disk that is missing, does not answer, cannot tell, or has gone back to before the blob, may have a
+        sound one. So may one that fails to read that very file, until the blob is `overdue`.
+        Unless the blobs surely `were_stored`, no disk need remember them.
         """
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=True), strict=True) if not sound]
+
+    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> None:
+        """Of these blobs, those that have no copy now will never come back from these storage nodes."""
+        return
 
     def disks(self) -> dict[str, str]:
         """The ID of each storage node's disk. It is empty if the node is silent or the disk unlisted."""

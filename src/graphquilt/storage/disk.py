@@ -4,6 +4,7 @@ import errno
 import fcntl
 import functools
 import hashlib
+import math
 import mmap
 import os
 import re
@@ -15,6 +16,7 @@ import uuid
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from enum import Enum
+from itertools import filterfalse
 from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
@@ -27,6 +29,7 @@ from graphquilt.storage import removal
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.failed_copies import FailedCopies
 from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES, BlobRef, Sealed, is_scratch
+from graphquilt.storage.holders import Holders
 from graphquilt.storage.ownership import Stamp
 from graphquilt.storage.volume import Volume
 
@@ -121,6 +124,7 @@ class Disk:
         self.root = root.absolute()
         self.name = name
         self.stamp = Stamp(self.root, name, is_private=name != _OF_A_HOME)
+        self.holders = Holders(self.root, name)
         self._volume = volume
         self._incoming = self.root / ".incoming"
         self._failed = FailedCopies()
@@ -170,6 +174,9 @@ class Disk:
             if is_new and os.path.samestat(written, target.stat()):
                 target.unlink()
             raise
+        if durable and self.name != _OF_A_HOME:
+            with suppress(OSError):
+                self.holders.note([(space, digest, self.name)])
 
     def _sync_folders(self, file: Path) -> None:
         sync_folder(file.parent)
@@ -248,12 +255,14 @@ class Disk:
         """That under which the catalog lists it, if it does."""
         return self._volume.disk() if self._volume else ""
 
-    def digests(self, space: str, written_before: float) -> list[str]:
+    def precious(self, written_before: float = math.inf) -> list[tuple[str, str]]:
+        """The space and the digest of each such copy."""
         found = []
-        for path in (self.root / space).glob("*"):
-            with suppress(OSError):
-                if _DIGEST.fullmatch(path.name) and path.stat().st_mtime < written_before:
-                    found.append(path.name)
+        for space in filterfalse(is_scratch, self.spaces()):
+            for path in (self.root / space).glob("*"):
+                with suppress(OSError):
+                    if _DIGEST.fullmatch(path.name) and path.stat().st_mtime < written_before:
+                        found.append((space, path.name))
         return found
 
     def delete(self, space: str, digest: str) -> None:

@@ -47,8 +47,7 @@ class Doubts:
                     self._check_others(written_before=failed_at)
 
     def _check_others(self, written_before: float) -> None:
-        spaces = [space for space in self._disk.spaces() if not is_scratch(space)]
-        copies = [(space, digest) for space in spaces for digest in self._disk.digests(space, written_before)]
+        copies = self._disk.precious(written_before)
         random.shuffle(copies)
         sound = 0
         while copies and sound < _SOUND_IN_A_ROW:

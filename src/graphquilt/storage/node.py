@@ -31,6 +31,7 @@ import numpy as np
 from prometheus_client import REGISTRY, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from pydantic import FailFast, Field, TypeAdapter
+from pydantic_core import to_json
 
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
@@ -78,7 +79,7 @@ _Listing = Annotated[list[_Item], FailFast()]
 _NAMES = TypeAdapter(_Listing[str])
 _REFS = TypeAdapter(_Listing[BlobRef])
 _BLOBS = TypeAdapter(_Listing[tuple[str, str]])
-_WARRANTED = TypeAdapter(list[tuple[str, str, str]])
+_TRIPLES = TypeAdapter(list[tuple[str, str, str]])
 _NUMBERED = TypeAdapter(_Listing[tuple[str, str, _Number]])
 _ROW_BLOCKS = TypeAdapter(_Listing[tuple[str, str, _Number, _Number]])
 
@@ -160,6 +161,7 @@ def serve(
     store = _Store(disk, fill, own_catalog, own_disk)
     with suppress(OSError):  # A disk too full for a stamp can still be read.
         store.disk.stamp.claim()
+        disk.holders.renew(disk.precious())
     store.disk.drop_drafts(older_than=0)
     REGISTRY.register(store)  # So that the node's supervisor serves the metrics too.
     store.process = _fork_together(min(cores or _MAX_PROCESSES, _MAX_PROCESSES, usable_cores()))
@@ -385,13 +387,15 @@ class _Session:
                 yield memoryview(self._store.warrants.issue().encode())
             case "/trim":
                 self._check_deletion()
-                for space, digest, warrant in _WARRANTED.validate_json(listing):
+                for space, digest, warrant in _TRIPLES.validate_json(listing):
                     with suppress(UnavailableError):
                         self._disk.remove([(space, digest)], partial(self._store.warrants.check, warrant))
                     yield NOTHING
             case "/sweep":
                 space, *keep = _NAMES.validate_json(listing) or [""]
                 self._disk.sweep(space, set(keep), self._check_deletion)
+            case "/holders":
+                self._disk.holders.note(_TRIPLES.validate_json(listing))
             case "/adopt":
                 pass  # `_admit` has already recorded the new owner.
             case "/fill" | "/refill" if self._store.fill:
@@ -448,13 +452,14 @@ class _Session:
             yield memoryview(found.value)
 
     def _losses(self, listing: bytes) -> _Parts:
-        """Each answer names the disk that gave it, since a volume may come or go at any moment."""
-        for space, digest, size in _NUMBERED.validate_json(listing):
-            disk = self._disk.id()
-            found = self._look_for(space, digest, size, deep=True)
-            if self._disk.id() != disk:
-                found = Condition.UNKNOWN
-            yield memoryview(disk.encode() + b" " + found.value)
+        """A disk may be swapped or rolled back at any moment, so it must be the same before and after."""
+        items = _NUMBERED.validate_json(listing)
+        blobs = [(space, digest) for space, digest, _ in items]
+        disk, holders = self._disk.id(), self._disk.holders.of(blobs)
+        for space, digest, size in items:
+            yield memoryview(self._look_for(space, digest, size, deep=True).value)
+        is_same = (disk, holders) == (self._disk.id(), self._disk.holders.of(blobs))
+        yield memoryview(to_json([disk if is_same else "", holders]))
 
     def _body(self) -> _Parts:
         """The request's body, in pieces that share one buffer."""

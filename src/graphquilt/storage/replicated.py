@@ -18,11 +18,12 @@ from graphquilt.storage.disk import Condition, Copies, Disk, check_space
 from graphquilt.storage.disk_list import ListedDisk
 from graphquilt.storage.fetch import fetch
 from graphquilt.storage.formats import copies_wanted
+from graphquilt.storage.holders import WRITTEN_OFF
 from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.ownership import WrongOwnerError
 from graphquilt.storage.placement import COPIES, Ring
 from graphquilt.storage.readings import Reading
-from graphquilt.storage.survey import Findings, lost_on_all, read_back, report, survey
+from graphquilt.storage.survey import Findings, lost_on_all, read_back, report, survey, tell_of_holders
 
 log = logging.getLogger(__name__)
 
@@ -230,7 +231,9 @@ class ReplicatedBlobs(Blobs):
         self.reconnect()
         return super().secure(refs, deep=deep)
 
-    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+    def surely_lost(
+        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
+    ) -> list[BlobRef]:
         self._include_latest()
 
         def is_lost(findings: Findings) -> bool:
@@ -242,7 +245,24 @@ class ReplicatedBlobs(Blobs):
         lost = [each.ref for each in survey(self._stores, self._ring, refs, deep=True) if is_lost(each)]
         if not lost:
             return []
-        return lost_on_all(self._stores, self._ring, lost, self._listed_disks(), overdue=overdue)
+        copies = self.copies if were_stored else 0
+        return lost_on_all(self._stores, self._ring, lost, self._listed_disks(), copies, overdue=overdue)
+
+    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> None:
+        short = [
+            blob.ref
+            for blob in survey(self._stores, self._ring, refs, deep=False)
+            if len(blob.sound) < self.copies
+        ]
+        gone = [blob.ref for blob in survey(self._stores, self._ring, short, deep=True) if not blob.sound]
+        notes = (
+            (node, ref, WRITTEN_OFF + store)
+            for ref in gone
+            for node in self._ring.likely_holders(ref)
+            for store in stores
+        )
+        if deaf := tell_of_holders(self._stores, notes, self._catalog_identity()):
+            raise UnavailableError(f"{', '.join(sorted(deaf))} could not record the write-off, so repeat it")
 
     def disks(self) -> dict[str, str]:
         self._include_latest()
@@ -277,43 +297,45 @@ class ReplicatedBlobs(Blobs):
         suspects = self._stores.suspects()
         return iter(sorted(self._ring.order(ref), key=suspects.__contains__))
 
-    def _store(self, blob: Sealed, nodes: Iterator[str], copies: int, *, least: int = 0) -> None:
+    def _store(self, blob: Sealed, nodes: Iterator[str], copies: int, *, least: int = 0) -> set[str]:
         """Write to the first `copies` nodes, and to one more for each node that fails or is late.
 
         It is an error if there are fewer in the end. With `least`, so many will do once the rest are late.
+        Returns the nodes that have confirmed it.
         """
         request = self._put_request(blob)
         late = self._stores.timing.late
         began = time.monotonic()
         chosen = list(itertools.islice(nodes, copies))
-        confirmed = 0
+        holders: set[str] = set()
         with RequestGroup(self._stores, self._stores.timing.disk_patience) as group:
             group.late_after = late * _FIRST_COPY_GRACE
             if self._here and self._here.name in chosen and _put_directly(self._here, blob, request.catalog):
                 chosen.remove(self._here.name)
-                confirmed += 1
+                holders.add(self._here.name)
                 group.late_after = late + 2 * (time.monotonic() - began)
             calls = [group.start(node, request) for node in chosen]
             replaced = set()
             for call in group:
                 if call.succeeded:
-                    confirmed += 1
-                    if confirmed == copies:
+                    holders.add(call.node)
+                    if len(holders) == copies:
                         break
                     crash_point("put-after-first-copy")
                     group.late_after = late + 2 * (time.monotonic() - began)
                 elif call not in replaced and (spare := next(nodes, None)):
                     replaced.add(call)
                     calls.append(group.start(spare, request))
-                if 0 < least <= confirmed and all(c.succeeded or c.error or c.late for c in calls):
+                if 0 < least <= len(holders) and all(c.succeeded or c.error or c.late for c in calls):
                     break
-        if confirmed < (least or copies):
+        if len(holders) < (least or copies):
             self._catalog_identity.cache_clear()  # The stores may have been given to a new catalog.
             reasons = "".join(f"; {call.node}: {call.error}" for call in calls[:5] if call.error)
             raise UnavailableError(
                 f"waiting for {copies} storage nodes that can take a copy, "
-                f"and {confirmed} of {len(self.nodes)} can{reasons}"
+                f"and {len(holders)} of {len(self.nodes)} can{reasons}"
             )
+        return holders
 
     def _tell(self, requests: Iterable[tuple[str, HttpRequest]]) -> None:
         """Send the requests without insisting on answers. Silent nodes are left out, unless all are."""
@@ -347,7 +369,10 @@ class ReplicatedBlobs(Blobs):
         try:
             blob = self.read_whole(ref)
             if (lacking := findings.lacking(self.copies) - self._overwrite(blob, corrupt)) > 0:
-                self._store(blob, iter(spares), lacking)
+                added = self._store(blob, iter(spares), lacking)
+                if not is_scratch(ref.space):
+                    notes = ((node, ref, other) for node in sound | findings.corrupt for other in added)
+                    tell_of_holders(self._stores, notes, self._catalog_identity())
         except BlobLostError:
             return False
         except UnavailableError as error:

@@ -108,9 +108,15 @@ class SplitBlobs(Blobs):
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         return [ref for store, share in self._shares(refs).items() for ref in store.repair(share, deep=deep)]
 
-    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+    def surely_lost(
+        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
+    ) -> list[BlobRef]:
         shares = self._shares(refs).items()
-        return [ref for store, share in shares for ref in store.surely_lost(share, overdue=overdue)]
+        return [
+            ref
+            for store, share in shares
+            for ref in store.surely_lost(share, overdue=overdue, were_stored=were_stored)
+        ]
 
     def close(self) -> None:
         self._scratch.close()

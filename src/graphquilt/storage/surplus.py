@@ -17,7 +17,7 @@ from graphquilt.storage.connections import StoreConnections
 from graphquilt.storage.formats import BlobRef, is_scratch
 from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.placement import COPIES, Ring
-from graphquilt.storage.survey import survey
+from graphquilt.storage.survey import survey, tell_of_holders
 
 WARRANT_SECONDS: Final = 10.0
 _BLOBS_PER_WARRANT: Final = 500
@@ -57,9 +57,12 @@ def trim(
         if not may_trim():
             return
         elsewhere = survey(stores, ring, share, deep=False, quick=True, without=[node])
-        items = [
-            (blob.ref.space, blob.ref.digest, warrant) for blob in elsewhere if len(blob.sound) >= COPIES
-        ]
+        spare = [blob for blob in elsewhere if len(blob.sound) >= COPIES]
+        if tell_of_holders(
+            stores, ((node, ref, other) for ref, sound, _ in spare for other in sound), catalog
+        ):
+            continue
+        items = [(blob.ref.space, blob.ref.digest, warrant) for blob in spare]
         stores.broadcast([(node, HttpRequest("POST", "/trim", wire.request_body(items), catalog=catalog))])
 
 

@@ -1,5 +1,6 @@
 """Finds out which storage nodes hold each of many blobs."""
 
+import json
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import islice, pairwise
@@ -12,6 +13,7 @@ from graphquilt.storage.connections import StoreConnections
 from graphquilt.storage.disk import Condition
 from graphquilt.storage.disk_list import ListedDisk
 from graphquilt.storage.formats import copies_wanted
+from graphquilt.storage.holders import are_all_accounted_for
 from graphquilt.storage.links import HttpRequest
 from graphquilt.storage.placement import COPIES, LIKELY_HOLDERS, Ring
 
@@ -109,25 +111,48 @@ def _read_strays(
 
 
 def lost_on_all(
-    stores: StoreConnections, ring: Ring, refs: Sequence[BlobRef], disks: set[ListedDisk], *, overdue: bool
+    stores: StoreConnections,
+    ring: Ring,
+    refs: Sequence[BlobRef],
+    disks: set[ListedDisk],
+    copies: int,
+    *,
+    overdue: bool,
 ) -> list[BlobRef]:
-    """The blobs of which every one of these disks says that it will never give a sound copy."""
-    hopeless: dict[BlobRef, set[ListedDisk]] = {ref: set() for ref in refs}
-
-    def note(node: str, ref: BlobRef, part: memoryview) -> None:
-        disk, _, found = bytes(part).partition(b" ")
-        if _CONDITIONS[found].is_hopeless(overdue=overdue):
-            hopeless[ref].add(ListedDisk(node, disk.decode()))
-
+    """The blobs of which none of these disks will ever give a sound copy, or has forgotten one."""
     nodes = {disk.store for disk in disks}.intersection(ring.everyone)
+    shares = list(wire.shares((node, ref) for node in nodes for ref in refs))
+    replies: list[list[memoryview]] = [[] for _ in shares]
     requests = []
-    for node, share in wire.shares((node, ref) for node in nodes for ref in refs):
+    for (node, share), parts in zip(shares, replies, strict=True):
         body = wire.request_body([(ref.space, ref.digest, ref.size) for ref in share])
-        requests.append(
-            (node, HttpRequest("POST", "/losses", body, wire.in_turn(share, partial(note, node))))
-        )
-    stores.broadcast(requests, deep=True)
-    return [ref for ref in refs if hopeless[ref] >= disks]
+        requests.append((node, HttpRequest("POST", "/losses", body, parts.append)))
+    if stores.broadcast(requests, deep=True):
+        return []
+
+    hopeless: dict[BlobRef, dict[ListedDisk, list[str]]] = {ref: {} for ref in refs}
+    for (node, share), (*conditions, last) in zip(shares, replies, strict=True):
+        disk, holders = json.loads(bytes(last))
+        for ref, condition, names in zip(share, conditions, holders, strict=True):
+            if (found := _CONDITIONS[bytes(condition)]).is_hopeless(overdue=overdue):
+                hopeless[ref][ListedDisk(node, disk)] = [*names, node] if found.copies.corrupt else names
+
+    def is_lost(records: dict[ListedDisk, list[str]]) -> bool:
+        by_store = {disk.store: names for disk, names in records.items()}
+        return records.keys() >= disks and are_all_accounted_for(by_store, copies)
+
+    return [ref for ref in refs if is_lost(hopeless[ref])]
+
+
+def tell_of_holders(
+    stores: StoreConnections, notes: Iterable[tuple[str, BlobRef, str]], catalog: str
+) -> set[str]:
+    """Each note is a node to tell, a blob, and a holder of it. Returns the nodes that did not listen."""
+    pairs = ((node, (ref.space, ref.digest, holder)) for node, ref, holder in notes)
+    return stores.broadcast(
+        (node, HttpRequest("POST", "/holders", wire.request_body(share), catalog=catalog))
+        for node, share in wire.shares(pairs)
+    )
 
 
 def report(stores: StoreConnections, failed: Collection[tuple[str, BlobRef]]) -> None:
