@@ -19,8 +19,8 @@ from pathlib import Path
 from benchmarks.common import GRAPHQUILT, make_parser, print_table
 from graphquilt.dataflow.tasks import Step
 from graphquilt.storage.blobs import SCRATCH, BlobRef, Sealed
-from graphquilt.storage.folder import FolderBlobs
-from graphquilt.storage.readings import Reading, Sections, TableRows
+from graphquilt.storage.blobs.folder import FolderBlobs
+from graphquilt.storage.blobs.readings import Reading, Sections, TableRows
 from support.inprocess import Run, prepare
 
 _BYTES_TO_ASK_FOR_A_ROW = 1.3

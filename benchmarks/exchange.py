@@ -18,7 +18,7 @@ from benchmarks.common import make_parser, print_table
 from benchmarks.storage import processor_seconds
 from graphquilt.storage import formats
 from graphquilt.storage.blobs import BlobRef, Sealed
-from graphquilt.storage.placement import Ring
+from graphquilt.storage.transport.placement import Ring
 from support.services import Authority, Stores
 
 SECTIONS = 16

@@ -29,7 +29,7 @@ from graphquilt.pipeline.history import Changes
 from graphquilt.pipeline.index.numbering import NodeCounts
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 from support.inprocess import Run
 
 EDGES_PER_NODE = 19

@@ -13,12 +13,12 @@ PERIOD_SECONDS = 0.5
 TICKS = os.sysconf("SC_CLK_TCK")
 _STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 _ROLES = {
-    b"cluster.nursery": "tasks",
+    b"cluster.fork_server": "tasks",
     b"role_process\0store": "store",
     b"role_process\0worker": "worker",
     b"role_process\0coordinator": "coordinator",
     b"graphquilt\0node": "supervisor",
-    b"membership/door.py": "etcd",
+    b"membership/proxy.py": "etcd",
 }
 
 

@@ -18,7 +18,7 @@ import psutil
 
 from benchmarks.common import make_parser
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.replicated import ReplicatedBlobs
+from graphquilt.storage.transport.replicated import ReplicatedBlobs
 from support.services import Authority, Stores
 
 BLOBS = 256

@@ -32,7 +32,7 @@ from graphquilt.pipeline.plan import layout, plan
 from graphquilt.published.format import Manifest, published_vectors, read_shard
 from graphquilt.settings import InputSettings, RunSettings
 from graphquilt.storage.blobs import SCRATCH, BlobRef, Blobs
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 
 Work = Callable[..., Any]
 """Stands in for a step's function."""

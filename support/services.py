@@ -20,21 +20,21 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.connections import Timing
-from graphquilt.storage.disk import Disk
-from graphquilt.storage.disk_list import listed_disks
-from graphquilt.storage.folder_catalog import FolderCatalog
-from graphquilt.storage.replicated import ReplicatedBlobs
+from graphquilt.storage.blobs.disk import Disk
+from graphquilt.storage.catalog.disk_list import listed_disks
+from graphquilt.storage.catalog.folder_catalog import FolderCatalog
+from graphquilt.storage.transport.connections import Timing
+from graphquilt.storage.transport.replicated import ReplicatedBlobs
+from graphquilt.storage.transport.wire import READER, WRITER, Keys
 from graphquilt.storage.volume import Volume
-from graphquilt.storage.wire import READER, WRITER, Keys
 
 NODE = """
 import pathlib, ssl, sys
-from graphquilt.storage.disk_list import OwnDisk
-from graphquilt.storage.folder_catalog import FolderCatalog
-from graphquilt.storage.node import serve
+from graphquilt.storage.catalog.disk_list import OwnDisk
+from graphquilt.storage.catalog.folder_catalog import FolderCatalog
+from graphquilt.storage.transport.node import serve
 from graphquilt.storage.volume import Volume
-from graphquilt.storage.wire import listen
+from graphquilt.storage.transport.wire import listen
 name, folder, port, ca, identity, cores = sys.argv[1:]
 tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
 tls.load_cert_chain(identity)
@@ -45,8 +45,8 @@ serve(name, folder, listener, tls, cores=int(cores), own_disk=own_disk)
 """
 PUT = """
 import json, pathlib, sys
-from graphquilt.storage.replicated import ReplicatedBlobs
-from graphquilt.storage.wire import Keys
+from graphquilt.storage.transport.replicated import ReplicatedBlobs
+from graphquilt.storage.transport.wire import Keys
 urls, ca, identity = sys.argv[1:]
 pem = pathlib.Path(identity).read_bytes()
 keys = Keys(trusted=pathlib.Path(ca).read_bytes(), certificate=pem, key=pem)

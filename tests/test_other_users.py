@@ -24,8 +24,8 @@ from graphquilt.inputs.table_formats import delta_files
 from graphquilt.inputs.tables import name_of
 from graphquilt.paths import close_to_others
 from graphquilt.published.export.options import place_named
+from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.disk import Disk
 from tests.conftest import s3_environment
 
 ROOT = Path(__file__).parents[1]

@@ -40,7 +40,7 @@ from graphquilt.runs.records import RunRecord
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import CatalogReplacedError, Lease
-from graphquilt.storage.commit_log import NotWrittenError
+from graphquilt.storage.catalog.commit_log import NotWrittenError
 
 log = logging.getLogger(__name__)
 

@@ -19,7 +19,7 @@ from typing import Literal, NamedTuple
 from graphquilt.cluster.marks import Mark, highest_head
 from graphquilt.cluster.membership.panel import Panel
 from graphquilt.home.description import quorum_of
-from graphquilt.storage.head import Head
+from graphquilt.storage.catalog.head import Head
 
 Chain = str
 """One letter for each commit."""

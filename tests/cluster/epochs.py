@@ -13,7 +13,7 @@ from graphquilt.cluster.backup import Backup
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs.patience import patiently
-from graphquilt.storage.ownership import Epoch
+from graphquilt.storage.catalog.ownership import Epoch
 from tests.local_cluster import LocalCluster, eventually
 
 

@@ -14,7 +14,7 @@ from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Port
 from graphquilt.home.setup import create_cluster
-from graphquilt.storage.etcd import EtcdCatalog
+from graphquilt.storage.catalog.etcd import EtcdCatalog
 from tests.local_cluster import LocalCluster, eventually
 
 A, B, C, D = (f"catalog-{number}" for number in range(4))

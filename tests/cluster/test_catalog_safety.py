@@ -17,8 +17,8 @@ from graphquilt.cluster.membership.etcd import Admin
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.home import Port
 from graphquilt.runs.patience import patiently
-from graphquilt.storage import etcd
-from graphquilt.storage.head import HEAD_KEY, Head
+from graphquilt.storage.catalog import etcd
+from graphquilt.storage.catalog.head import HEAD_KEY, Head
 from support.services import flip_in_place
 from tests.cluster.members import (
     MEMBERS,

@@ -23,7 +23,7 @@ from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.home import Home, Port
 from graphquilt.runs.copies import verify
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage.disk import Disk
+from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.formats import seal_sections
 from tests.local_cluster import LocalCluster, eventually
 from tests.runs import toy

@@ -16,7 +16,7 @@ from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableErr
 from graphquilt.home import Home, Port
 from graphquilt.home.setup import create_cluster, create_reader
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage.etcd import EtcdCatalog
+from graphquilt.storage.catalog.etcd import EtcdCatalog
 from support.services import Authority, Etcd, flip_in_place
 from tests.local_cluster import LocalCluster, eventually
 from tests.published_runs import publish, random_nodes

@@ -14,7 +14,7 @@ import pytest
 from graphquilt.cluster import reports
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.home import Port
-from graphquilt.storage import wire
+from graphquilt.storage.transport import wire
 from tests.cluster.members import A, assert_whole, disk_of, members, write
 from tests.local_cluster import LocalCluster, eventually
 
@@ -104,11 +104,11 @@ def answers(http: httpx.Client, url: str) -> bool:
     return False
 
 
-def test_a_member_whose_door_dies_starts_again(members: LocalCluster) -> None:
+def test_a_member_whose_proxy_dies_starts_again(members: LocalCluster) -> None:
     children = {child.name(): child for child in psutil.Process(members.pgid(A)).children()}
     etcd = children.pop("etcd")
-    (door,) = children.values()
-    door.kill()
+    (proxy,) = children.values()
+    proxy.kill()
     eventually(lambda: not etcd.is_running())
     write(members, "afterwards", through=A)
     assert_whole(members, {"afterwards"})

@@ -27,10 +27,10 @@ from graphquilt.runs.ledger import Ledger, queue_key, run_key
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import Cost, HistoryEntry, Progress, Receipt, TaskId
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.disk import Copies
-from graphquilt.storage.folder import FolderBlobs
-from graphquilt.storage.folder_catalog import FolderCatalog
-from graphquilt.storage.surplus import WARRANT_SECONDS
+from graphquilt.storage.blobs.disk import Copies
+from graphquilt.storage.blobs.folder import FolderBlobs
+from graphquilt.storage.catalog.folder_catalog import FolderCatalog
+from graphquilt.storage.transport.surplus import WARRANT_SECONDS
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.driver.simulation import Simulation
 from tests.driver.test_late_commits import unanswered

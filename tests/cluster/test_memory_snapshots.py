@@ -15,7 +15,7 @@ from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.cluster.membership.witnesses import MARK_PATH
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Port
-from graphquilt.storage.head import Head
+from graphquilt.storage.catalog.head import Head
 from tests.cluster.members import (
     MEMBERS,
     A,

@@ -54,11 +54,11 @@ def running(script, cluster):
 
 
 def test_a_dropped_worker_returns_even_if_it_is_slow_to_close(cli, cluster):
-    """Its nursery is stopped, so the worker is still closing when it notices that it has been dropped."""
+    """Its fork server is stopped, so the worker is still closing when it notices that it has been dropped."""
     children = psutil.Process(cluster.pgid("worker-0")).children()
     [worker] = [child for child in children if "worker" in child.cmdline()]
-    [nursery] = worker.children()
-    nursery.send_signal(signal.SIGSTOP)
+    [fork_server] = worker.children()
+    fork_server.send_signal(signal.SIGSTOP)
     with running(DROP, cluster) as drop:
         assert drop.wait() == 0
     eventually(lambda: not worker.is_running())

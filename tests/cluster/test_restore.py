@@ -20,9 +20,9 @@ from graphquilt.home import Home, Port
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.retention import _sweep_orphans
-from graphquilt.storage import wire
-from graphquilt.storage.holds import Holds
-from graphquilt.storage.ownership import Epoch
+from graphquilt.storage.catalog.holds import Holds
+from graphquilt.storage.catalog.ownership import Epoch
+from graphquilt.storage.transport import wire
 from support.services import flip_in_place
 from tests.cluster.epochs import (
     answers_nothing,

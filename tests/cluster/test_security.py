@@ -23,9 +23,9 @@ from graphquilt.errors import AccessDeniedError, GraphquiltError
 from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
 from graphquilt.home.setup import create_reader
-from graphquilt.storage import handshakes, wire
-from graphquilt.storage.etcd_members import Members
-from graphquilt.storage.handshakes import HANDSHAKE_SECONDS
+from graphquilt.storage.catalog.etcd_members import Members
+from graphquilt.storage.transport import handshakes, wire
+from graphquilt.storage.transport.handshakes import HANDSHAKE_SECONDS
 from support.services import eventually
 from tests.local_cluster import LocalCluster
 
@@ -151,11 +151,11 @@ def test_readers_can_take_only_so_many_holds(cluster: LocalCluster, monkeypatch:
         monkeypatch.setattr(gateway, "MAX_HOLDS", len(catalog.scan("holds/")) + 2)
     url = cluster.description.node("catalog-0").url(Port.SUPERVISOR)
     with closing(Members([url], cluster.home.credentials.client_context(), patience=60)) as member:
-        door = gateway.Gateway(member.call)
-        _, granted = door.forward("/v3/lease/grant", b'{"TTL": 3600, "ID": 7}')
+        entrance = gateway.Gateway(member.call)
+        _, granted = entrance.forward("/v3/lease/grant", b'{"TTL": 3600, "ID": 7}')
         requests = (json.dumps(holds(b"holds/run-%d/7" % number)).encode() for number in range(3))
-        statuses = [door.forward("/v3/kv/txn", request)[0] for request in requests]
-        door.forward("/v3/lease/revoke", b'{"ID": 7}')
+        statuses = [entrance.forward("/v3/kv/txn", request)[0] for request in requests]
+        entrance.forward("/v3/lease/revoke", b'{"ID": 7}')
     assert (json.loads(granted)["TTL"], statuses) == ("600", [200, 200, 429])
 
 

@@ -25,9 +25,9 @@ from graphquilt.errors import LONGEST_MESSAGE, UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import TaskId
-from graphquilt.storage import connections
 from graphquilt.storage.formats import seal_sections
-from graphquilt.storage.wire import Keys
+from graphquilt.storage.transport import connections
+from graphquilt.storage.transport.wire import Keys
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.local_cluster import eventually
 from tests.runs import toy
@@ -38,7 +38,7 @@ STEPPED_CLOCK = """
 import os, time
 real, folder = time.time, os.environ["CLOCK_STEPS"]
 command = open("/proc/self/cmdline").read().split("\\0")
-steps = {"coordinator": -7200, "worker": -3600, "graphquilt.cluster.nursery": 7200}
+steps = {"coordinator": -7200, "worker": -3600, "graphquilt.cluster.fork_server": 7200}
 step = sum(seconds for word, seconds in steps.items() if word in command)
 time.time = lambda: real() + (step if os.path.exists(folder + "/stepped") else 0)
 """
@@ -119,7 +119,7 @@ def test_a_hung_fork_server_is_replaced(tmp_path, monkeypatch):
     monkeypatch.setattr(task_processes, "WARM_AGAIN_SECONDS", 0)
 
     with closing(TaskProcesses(Workplace(name="local", home=str(tmp_path)))) as processes:
-        processes._nursery.send_signal(signal.SIGSTOP)
+        processes._fork_server.send_signal(signal.SIGSTOP)
         processes.warm((tries := []).append)
     hung, replaced = tries
     assert "stopped by a signal" in hung.problem

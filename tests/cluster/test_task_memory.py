@@ -11,7 +11,7 @@ from graphquilt.engines.task_processes import _ENVIRONMENT
 
 SCRIPT = """
 import multiprocessing, numpy, psutil
-from graphquilt.cluster.nursery import serve_then_release_heap
+from graphquilt.cluster.fork_server import serve_then_release_heap
 
 def answer(request):
     if request == b"work":

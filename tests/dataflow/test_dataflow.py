@@ -27,7 +27,7 @@ from graphquilt.dataflow.planning import PlanError
 from graphquilt.dataflow.tasks import Output
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Ragged, Weights, Width
 from graphquilt.settings import Frozen
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 
 TASKS = {"shard": 3, "partition": 2}
 

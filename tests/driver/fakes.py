@@ -17,7 +17,7 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.runs.records import Cost, RunRecord
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.disk import Copies
+from graphquilt.storage.blobs.disk import Copies
 
 COST = Cost(started=1, seconds=1, cpu_seconds=1)
 

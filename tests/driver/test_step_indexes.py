@@ -5,7 +5,7 @@ import pytest
 from graphquilt.dataflow.tasks import Result
 from graphquilt.driver.requests import RESULTS_PER_PAGE, read_step_index, write_step_index
 from graphquilt.errors import BlobLostError
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 from tests.driver.bench import ref
 
 OUTPUTS = ["a", None, "b"]

@@ -206,7 +206,7 @@ def task_processes(workers: list[Json]) -> list[psutil.Process]:
     found = []
     for process in signals.processes(workers):
         with suppress(psutil.NoSuchProcess):
-            if "cluster.nursery" in " ".join(process.cmdline()):
+            if "cluster.fork_server" in " ".join(process.cmdline()):
                 found.append(process)
     return found
 

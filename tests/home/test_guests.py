@@ -22,11 +22,11 @@ from graphquilt.home import Home, guest
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import WorkerStore, guest_blobs, invite
 from graphquilt.runs.ledger import LEADER, Ledger
-from graphquilt.storage import replicated
-from graphquilt.storage.connections import Timing
-from graphquilt.storage.disk import Disk
+from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.formats import CACHED
-from graphquilt.storage.links import Links
+from graphquilt.storage.transport import replicated
+from graphquilt.storage.transport.connections import Timing
+from graphquilt.storage.transport.links import Links
 from support.services import eventually, flip_byte
 
 STEP = "run-1-step"

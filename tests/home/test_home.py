@@ -15,7 +15,7 @@ from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Port
 from graphquilt.home.description import expand
 from graphquilt.home.setup import create_cluster, create_reader
-from graphquilt.storage.etcd_members import Members
+from graphquilt.storage.catalog.etcd_members import Members
 
 
 def test_settings_have_defaults_which_the_file_overrides(tmp_path: Path) -> None:

@@ -11,7 +11,7 @@ from graphquilt.inputs.rows import by_table, check_tallies, read_split
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.settings import InputSettings, validated
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 from tests.inputs.reading import all_rows, upload
 
 

@@ -13,10 +13,10 @@ from graphquilt.inputs.files import bucket_errors
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.stored import Part, StoredGraphs, _confirmation
 from graphquilt.settings import InputSettings
+from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.catalog import value_of
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.catalog.ownership import IDENTITY_KEY
 from graphquilt.storage.object_stores import locate
-from graphquilt.storage.ownership import IDENTITY_KEY
 from graphquilt.tools.synth import Recipe, store_part, write_graph
 from graphquilt.tools.synth import edges as synth_edges
 from tests.inputs.reading import all_rows, edges, rows_by_split, write

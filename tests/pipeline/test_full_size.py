@@ -21,7 +21,7 @@ from graphquilt.published.format import (
 )
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 
 SHARDS = 4096
 

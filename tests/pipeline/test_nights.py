@@ -9,7 +9,7 @@ import pytest
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.layout import layout
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.tools.synth.recipe import Recipe
 from graphquilt.tools.synth.writing import write_graph
 from support import shapes

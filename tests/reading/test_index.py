@@ -7,7 +7,7 @@ import pytest
 import graphquilt
 from graphquilt.published import index
 from graphquilt.published.scan import vectors_of
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 
 SHOPPERS, AISLES, PRODUCTS_IN_AN_AISLE, EDGES = 6000, 40, 500, 200_000
 

@@ -15,7 +15,7 @@ from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage import holds
+from graphquilt.storage.catalog import holds
 from tests.local_cluster import eventually
 from tests.published_runs import publish, random_nodes
 

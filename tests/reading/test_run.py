@@ -12,8 +12,8 @@ from graphquilt.home import Home
 from graphquilt.published import lookup
 from graphquilt.published.scan import vectors_of
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage.folder import FolderBlobs
-from graphquilt.storage.holds import Holds
+from graphquilt.storage.blobs.folder import FolderBlobs
+from graphquilt.storage.catalog.holds import Holds
 from tests.published_runs import bias_of, degree_of, publish, random_nodes
 
 NODES = random_nodes(

@@ -4,7 +4,7 @@ from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.runs.checks import concerns
 from graphquilt.settings import CheckSettings, InputSettings, RunSettings
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 from support.inprocess import run
 from support.nights import figures
 

@@ -27,9 +27,8 @@ from graphquilt.home import Home
 from graphquilt.published.scan import vectors_of
 from graphquilt.runs import backups
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage import generations
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import CatalogReplacedError
+from graphquilt.storage.catalog import CatalogReplacedError, generations
 from graphquilt.storage.object_stores import locate
 from support.services import flip_byte
 

@@ -11,8 +11,8 @@ from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.runs.ledger import Ledger, run_key
 from graphquilt.runs.records import Progress, RunOptions
 from graphquilt.runs.retention import clean_up
-from graphquilt.storage.folder import FolderBlobs
-from graphquilt.storage.folder_catalog import FolderCatalog
+from graphquilt.storage.blobs.folder import FolderBlobs
+from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.driver.simulation import Simulation
 

@@ -20,7 +20,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Cost, Receipt, TaskId
 from graphquilt.runs.retention import make_room
 from graphquilt.storage.blobs import SCRATCH
-from graphquilt.storage.folder_catalog import FolderCatalog
+from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from tests.published_runs import publish, random_nodes
 
 

@@ -17,7 +17,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.status import status
 from graphquilt.runs.submission import Submission, Submitter
-from graphquilt.storage.holds import space_key
+from graphquilt.storage.catalog.holds import space_key
 from tests.runs.nights import FULL, HALF
 from tests.runs.test_catalog_races import before_next_commit
 

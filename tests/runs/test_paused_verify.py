@@ -3,7 +3,7 @@
 import pytest
 
 from graphquilt.runs import copies
-from graphquilt.storage.holds import Holds
+from graphquilt.storage.catalog.holds import Holds
 
 
 @pytest.fixture

@@ -16,7 +16,7 @@ from graphquilt.errors import AccessDeniedError, BlobLostError
 from graphquilt.home import Home
 from graphquilt.runs import ledger
 from graphquilt.runs.retention import clean_up
-from graphquilt.storage.holds import Holds
+from graphquilt.storage.catalog.holds import Holds
 from tests.local_cluster import eventually
 from tests.published_runs import publish, random_nodes
 from tests.runs.commands import Commands

@@ -21,7 +21,7 @@ from graphquilt.pipeline.index import row_sample
 from graphquilt.pipeline.index.parse import list_labels
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings, InputSettings, RunSettings
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 from support.inprocess import Run
 from support.shapes import edge_table
 

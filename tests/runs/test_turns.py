@@ -23,8 +23,8 @@ from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.ledger import Ledger, clock_key
 from graphquilt.runs.retention import make_room
 from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.disk import Disk
 from tests.export.looking import exported_run
 from tests.local_cluster import eventually
 from tests.runs.commands import Commands, toy_environment

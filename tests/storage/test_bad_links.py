@@ -14,15 +14,15 @@ import psutil
 import pytest
 
 from graphquilt.errors import BlobLostError
-from graphquilt.storage import connections, links
 from graphquilt.storage.blobs import Blobs
-from graphquilt.storage.connections import RequestGroup, StoreCall, StoreConnections, Timing
-from graphquilt.storage.disk import Disk
+from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.formats import seal_sections
-from graphquilt.storage.links import Address, HttpRequest, Links, Transfer
-from graphquilt.storage.placement import Ring
-from graphquilt.storage.replicated import ReplicatedBlobs
-from graphquilt.storage.wire import READER, WRITER, request_body
+from graphquilt.storage.transport import connections, links
+from graphquilt.storage.transport.connections import RequestGroup, StoreCall, StoreConnections, Timing
+from graphquilt.storage.transport.links import Address, HttpRequest, Links, Transfer
+from graphquilt.storage.transport.placement import Ring
+from graphquilt.storage.transport.replicated import ReplicatedBlobs
+from graphquilt.storage.transport.wire import READER, WRITER, request_body
 from support.services import Authority, Stores, eventually
 from tests.storage.test_replicated_faults import FOREVER, put_some, read_back
 

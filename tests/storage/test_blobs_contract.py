@@ -12,8 +12,8 @@ import pytest
 from graphquilt.errors import BlobLostError, UsageError
 from graphquilt.home import Home
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.folder import FolderBlobs
 from support.services import flip_byte
 
 

@@ -9,11 +9,10 @@ import pytest
 from obstore import exceptions
 
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
-from graphquilt.storage import bucket_catalog
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.bucket_catalog import BucketCatalog
-from graphquilt.storage.catalog import ABSENT, Entry
-from graphquilt.storage.commit_log import Commit, Listing
+from graphquilt.storage.catalog import ABSENT, Entry, bucket_catalog
+from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
+from graphquilt.storage.catalog.commit_log import Commit, Listing
 from support.services import eventually
 from tests.bucket_proxy import Trouble
 from tests.conftest import S3_READER_KEY

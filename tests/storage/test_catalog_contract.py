@@ -10,9 +10,9 @@ import pytest
 
 from graphquilt.home import Home
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry
-from graphquilt.storage.etcd import EtcdCatalog
+from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
+from graphquilt.storage.catalog.etcd import EtcdCatalog
 from support.services import Authority, Etcd, eventually
 from tests.bucket_proxy import BucketProxy, Trouble
 from tests.conftest import S3_BUCKET, s3_environment

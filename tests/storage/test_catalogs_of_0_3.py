@@ -25,12 +25,11 @@ from graphquilt.cli import app
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage import folder_files, sqlite
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import Entry
-from graphquilt.storage.folder_catalog import FolderCatalog
-from graphquilt.storage.folder_files import FolderFiles
-from graphquilt.storage.ownership import Stamp, WrongOwnerError
+from graphquilt.storage.catalog import Entry, folder_files, sqlite
+from graphquilt.storage.catalog.folder_catalog import FolderCatalog
+from graphquilt.storage.catalog.folder_files import FolderFiles
+from graphquilt.storage.catalog.ownership import Stamp, WrongOwnerError
 
 
 @pytest.fixture

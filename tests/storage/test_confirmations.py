@@ -9,8 +9,8 @@ from graphquilt.home import Home
 from graphquilt.inputs.stored import StoredGraphs, _confirmation
 from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage import disk_list
-from graphquilt.storage.holds import BEGUN
+from graphquilt.storage.catalog import disk_list
+from graphquilt.storage.catalog.holds import BEGUN
 from support.services import Stores, eventually
 from tests.storage.test_failing_disks import PATIENT
 

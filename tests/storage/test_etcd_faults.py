@@ -10,7 +10,7 @@ import pytest
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.storage.catalog import ABSENT
-from graphquilt.storage.etcd import EtcdCatalog
+from graphquilt.storage.catalog.etcd import EtcdCatalog
 from support.services import Authority, Etcd, eventually, flip_in_place
 
 

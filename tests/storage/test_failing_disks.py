@@ -12,13 +12,13 @@ import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.runs.copies import short_of_copies
-from graphquilt.storage import disk, disk_list
-from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.connections import RequestGroup, Timing
-from graphquilt.storage.folder import FolderBlobs
-from graphquilt.storage.placement import Ring
-from graphquilt.storage.replicated import ReplicatedBlobs
-from graphquilt.storage.wire import READER
+from graphquilt.storage.blobs import BlobRef, disk
+from graphquilt.storage.blobs.folder import FolderBlobs
+from graphquilt.storage.catalog import disk_list
+from graphquilt.storage.transport.connections import RequestGroup, Timing
+from graphquilt.storage.transport.placement import Ring
+from graphquilt.storage.transport.replicated import ReplicatedBlobs
+from graphquilt.storage.transport.wire import READER
 from support.services import NODE, Authority, Store, Stores, eventually, flip_byte
 from tests.storage.test_replicated_faults import FOREVER, put_some, read_back
 

@@ -10,11 +10,10 @@ from typer.testing import CliRunner
 from graphquilt.cli import app
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError
 from graphquilt.home import Home
-from graphquilt.storage import bucket_catalog
 from graphquilt.storage.bucket import Bucket, Listed
-from graphquilt.storage.bucket_catalog import BucketCatalog
-from graphquilt.storage.catalog import CatalogDamagedError
-from graphquilt.storage.commit_log import Listing, is_copy
+from graphquilt.storage.catalog import CatalogDamagedError, bucket_catalog
+from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
+from graphquilt.storage.catalog.commit_log import Listing, is_copy
 
 SHORT_LOG = 3
 

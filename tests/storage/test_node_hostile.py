@@ -11,9 +11,9 @@ import numpy as np
 import pytest
 
 from graphquilt.errors import UsageError
-from graphquilt.storage import wire
 from graphquilt.storage.formats import seal_sections, seal_table
-from graphquilt.storage.replicated import ReplicatedBlobs
+from graphquilt.storage.transport import wire
+from graphquilt.storage.transport.replicated import ReplicatedBlobs
 from support.services import Authority, Store, Stores
 
 SECTIONS = seal_sections("run", [b"abc"])

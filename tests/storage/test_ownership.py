@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from graphquilt.errors import UnavailableError
-from graphquilt.storage.ownership import Stamp, WrongOwnerError
-from graphquilt.storage.replicated import ReplicatedBlobs
+from graphquilt.storage.catalog.ownership import Stamp, WrongOwnerError
+from graphquilt.storage.transport.replicated import ReplicatedBlobs
 from support.services import NODE, Stores, flip_byte
 from tests.storage.test_failing_disks import FAULT, PATIENT
 

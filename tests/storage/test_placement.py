@@ -2,7 +2,7 @@ import hashlib
 from collections import Counter
 
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.placement import Ring
+from graphquilt.storage.transport.placement import Ring
 
 REFS = [BlobRef("space", hashlib.sha256(b"%d" % n).hexdigest(), 1, 0, 1, 0) for n in range(30_000)]
 NAMES = [f"store{n}" for n in range(60)]

@@ -17,12 +17,12 @@ from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.retention import sweeper
-from graphquilt.storage import bucket_catalog, removal
+from graphquilt.storage.blobs import removal
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import CatalogReplacedError
-from graphquilt.storage.commit_log import Listing
+from graphquilt.storage.catalog import CatalogReplacedError, bucket_catalog
+from graphquilt.storage.catalog.commit_log import Listing
+from graphquilt.storage.catalog.ownership import catalog_identity
 from graphquilt.storage.formats import seal_sections
-from graphquilt.storage.ownership import catalog_identity
 
 SHORT_LOG = 4
 PRECIOUS = seal_sections("run-1", [b"precious"]).ref

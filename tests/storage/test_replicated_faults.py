@@ -12,8 +12,8 @@ import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.connections import RequestGroup, Timing
-from graphquilt.storage.placement import Ring
+from graphquilt.storage.transport.connections import RequestGroup, Timing
+from graphquilt.storage.transport.placement import Ring
 from support.services import Authority, Stores, eventually, flip_byte
 
 FOREVER = 1e6

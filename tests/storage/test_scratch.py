@@ -12,10 +12,10 @@ import pytest
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.runs.copies import find_lost, in_need_of_repair
 from graphquilt.storage.blobs import SCRATCH
-from graphquilt.storage.connections import Timing
-from graphquilt.storage.folder import FolderBlobs
+from graphquilt.storage.blobs.folder import FolderBlobs
+from graphquilt.storage.catalog.ownership import Stamp
 from graphquilt.storage.formats import ONE_COPY
-from graphquilt.storage.ownership import Stamp
+from graphquilt.storage.transport.connections import Timing
 from support.services import Authority, Stores, eventually
 
 SPACE = "run" + SCRATCH

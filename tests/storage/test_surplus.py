@@ -9,7 +9,7 @@ import pytest
 
 from graphquilt.runs.copies import in_need_of_repair
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.connections import StoreConnections
+from graphquilt.storage.transport.connections import StoreConnections
 from support.services import NODE, Authority, Stores, eventually, flip_byte
 from tests.storage.test_failing_disks import PATIENT, afflict
 
@@ -45,7 +45,9 @@ def test_a_third_copy_is_removed_only_while_two_others_are_sound(stores: Stores)
 def test_a_trim_that_comes_late_removes_nothing(stores: Stores, monkeypatch, meanwhile: str) -> None:
     ref, broadcast, trims = put_thrice(stores, b"a"), StoreConnections.broadcast, []
     for node in stores.nodes if meanwhile == "its time passes" else ():
-        node.command[2] = "from graphquilt.storage import surplus; surplus.WARRANT_SECONDS = 0" + NODE
+        node.command[2] = (
+            "from graphquilt.storage.transport import surplus; surplus.WARRANT_SECONDS = 0" + NODE
+        )
         node.restart()
 
     def delay_trims(connections, requests, **options):

@@ -8,11 +8,12 @@ from pathlib import Path
 import pytest
 
 from graphquilt.errors import UnavailableError
-from graphquilt.storage import disk_list, volume
-from graphquilt.storage.disk import Disk
-from graphquilt.storage.disk_list import OwnDisk
+from graphquilt.storage import volume
+from graphquilt.storage.blobs.disk import Disk
+from graphquilt.storage.catalog import disk_list
+from graphquilt.storage.catalog.disk_list import OwnDisk
+from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.durable import write_checked
-from graphquilt.storage.folder_catalog import FolderCatalog
 from graphquilt.storage.volume import Volume
 from tests import namespaces
 

@@ -103,7 +103,7 @@ def write_off(
     """Stop waiting for these stores' earlier disks. Runs then do without whatever only those held."""
     from graphquilt.runs.copies import LONG_PING_SECONDS, Inventory
     from graphquilt.runs.ledger import Ledger
-    from graphquilt.storage import disk_list
+    from graphquilt.storage.catalog import disk_list
 
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
         silent = blobs.unreachable(LONG_PING_SECONDS)

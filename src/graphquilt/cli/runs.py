@@ -253,7 +253,7 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
     from graphquilt.progress import say
     from graphquilt.runs import copies
     from graphquilt.runs.status import chosen_run
-    from graphquilt.storage.commit_log import NotWrittenError
+    from graphquilt.storage.catalog.commit_log import NotWrittenError
 
     home = Home(home.location, is_reader=True)
     verdicts: dict[str, copies.Verdict] = {}

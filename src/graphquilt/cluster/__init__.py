@@ -8,7 +8,7 @@ membership/    the role that runs etcd, and the rules for when its disk may be t
 backup         `graphquilt cluster backup`, and how a catalog's keys are read out of etcd and into it
 restore        `graphquilt cluster restore`, which begins a new epoch; `restore_steps` has a member's part
 gateway        the few calls of etcd that readers may make
-nursery        the process that forks the processes in which tasks run, on any engine
+fork_server    the process that forks the processes in which tasks run, on any engine
 reports        what each node says about itself
 health         `graphquilt cluster status`
 local          `graphquilt cluster up`: a whole cluster on one machine

@@ -19,11 +19,11 @@ from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
+from graphquilt.storage.catalog.etcd import FORMING, key_span
+from graphquilt.storage.catalog.head import HEAD_KEY, Head
+from graphquilt.storage.catalog.holds import BEGUN, HOLD_SECONDS, space_key
+from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 from graphquilt.storage.durable import replace_file
-from graphquilt.storage.etcd import FORMING, key_span
-from graphquilt.storage.head import HEAD_KEY, Head
-from graphquilt.storage.holds import BEGUN, HOLD_SECONDS, space_key
-from graphquilt.storage.ownership import IDENTITY_KEY, Epoch
 
 _PAGE: Final = 1000
 _PAGE_SECONDS: Final = 20

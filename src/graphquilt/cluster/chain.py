@@ -13,9 +13,9 @@ from typing import Final, NamedTuple
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.storage.catalog import ABSENT
-from graphquilt.storage.etcd import as_text
-from graphquilt.storage.etcd_members import Json
-from graphquilt.storage.head import HEAD_KEY, Head, new_nonce
+from graphquilt.storage.catalog.etcd import as_text
+from graphquilt.storage.catalog.etcd_members import Json
+from graphquilt.storage.catalog.head import HEAD_KEY, Head, new_nonce
 
 HEAD: Final = {"key": as_text(HEAD_KEY.encode())}
 """The request that reads the head."""

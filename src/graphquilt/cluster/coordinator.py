@@ -13,8 +13,8 @@ from typing import TYPE_CHECKING, Final, NoReturn
 from prometheus_client import REGISTRY, Counter, Gauge
 
 from graphquilt.cluster import dask_setup, processes, reports
+from graphquilt.cluster.failover import PULSE_SECONDS, Announcer, Failovers, Standby
 from graphquilt.cluster.handicaps import LOSS_METRIC, METER_SECONDS, Handicaps, LossMeter, lossy_machines
-from graphquilt.cluster.relief import PULSE_SECONDS, Announcer, Reliefs, Standby
 from graphquilt.cluster.reports import RoleState
 from graphquilt.cluster.scheduler import Scheduler
 from graphquilt.driver import chores, election
@@ -38,10 +38,9 @@ from graphquilt.runs.ledger import COUNTED, FAILING, LEADER, REASONS, SCRUB, SHO
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
-from graphquilt.storage import disk_list
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
-from graphquilt.storage.catalog import value_of
-from graphquilt.storage.surplus import WARRANT_SECONDS
+from graphquilt.storage.catalog import disk_list, value_of
+from graphquilt.storage.transport.surplus import WARRANT_SECONDS
 
 if TYPE_CHECKING:
     from graphquilt.engines.dask import DaskEngine
@@ -102,20 +101,20 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     Jobs().repeat(handicaps.count_workers, COUNT_WORKERS_SECONDS)
     handicaps.own_loss.start()
     while True:
-        term, reliefs = _win_election(ledger, node.name, address, scheduler, state, handicaps)
+        term, failovers = _win_election(ledger, node.name, address, scheduler, state, handicaps)
         home.tell_of_new_stores(blobs)  # The last leader may have used them a moment ago.
         engine = DaskEngine(
             address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, term=term, security=tls
         )
         health = Health(machines=len(home.require_cluster().having("worker")))
-        for name in reliefs.names[-1:]:  # If that machine is a worker too, its tasks will probably stall.
+        for name in failovers.names[-1:]:  # If that machine is a worker too, its tasks will probably stall.
             health.strike(name, None, "it was relieved as the leader", time.monotonic())
-        pulse = reliefs.pulse_for(node.name, has_standby=has_standby)
+        pulse = failovers.pulse_for(node.name, has_standby=has_standby)
         fleet = Fleet(engine, ledger, blobs, Permits(home), term, health, pulse)
         leader = Leader(home, fleet)
         with closing(Jobs()) as jobs:
             jobs.repeat(partial(_rest_lossy_machines, home, engine, health), METER_SECONDS)
-            _take_term(leader, fleet, reliefs, scheduler, state, handicaps.own_loss)
+            _take_term(leader, fleet, failovers, scheduler, state, handicaps.own_loss)
         gc.collect()
         time.sleep(STAND_ASIDE_SECONDS if leader.stood_aside else 0)
 
@@ -123,13 +122,13 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
 def _take_term(
     leader: "Leader",
     fleet: Fleet,
-    reliefs: Reliefs,
+    failovers: Failovers,
     scheduler: Scheduler,
     state: RoleState,
     own_loss: LossMeter,
 ) -> None:
     """Lead until the term ends."""
-    announcer = Announcer(fleet.ledger, fleet.term, fleet.pulse, reliefs)
+    announcer = Announcer(fleet.ledger, fleet.term, fleet.pulse, failovers)
 
     def announce() -> None:
         unreachable = len(state.seconds_unreachable()) if leader.is_idle else 0
@@ -188,7 +187,7 @@ def _win_election(
     scheduler: Scheduler,
     state: RoleState,
     handicaps: Handicaps | None = None,
-) -> tuple[Term, Reliefs]:
+) -> tuple[Term, Failovers]:
     catalog = ledger.catalog
     standby = Standby(catalog, name, handicaps=handicaps)
 
@@ -210,7 +209,7 @@ def _win_election(
             term = election.campaign(catalog, name, address, seconds=LEASE_SECONDS, is_dead=must_go)
             state.waiting_for = None
             if term:
-                return term, Reliefs.read(catalog)
+                return term, Failovers.read(catalog)
         except UnavailableError:
             state.waiting_for = "the election"
             if term:

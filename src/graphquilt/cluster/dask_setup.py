@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Final
 from graphquilt import logs
 from graphquilt.home import Credentials, Home, Node, Port
 from graphquilt.paths import private_folder
-from graphquilt.storage import handshakes
+from graphquilt.storage.transport import handshakes
 
 if TYPE_CHECKING:
     from distributed import Security

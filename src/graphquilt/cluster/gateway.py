@@ -19,8 +19,8 @@ from pydantic import AfterValidator, Base64Bytes, Field, ValidationError, Valida
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.settings import Frozen
-from graphquilt.storage.etcd import key_span
-from graphquilt.storage.etcd_members import UNKNOWN, Json, LeaseEndedError, Members
+from graphquilt.storage.catalog.etcd import key_span
+from graphquilt.storage.catalog.etcd_members import UNKNOWN, Json, LeaseEndedError, Members
 
 _LAST_READER_LEASE: Final = 2**32
 """The IDs that etcd picks for nodes' leases are far larger, so a reader cannot name one of those."""

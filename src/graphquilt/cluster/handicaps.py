@@ -1,6 +1,6 @@
 """A leader that lacks most workers, or whose link loses packets, makes progress, but far too little.
 
-The next leader may have the same *handicap*. So each relief that does no good doubles the wait for another.
+The next leader may have the same *handicap*. So each failover that does no good doubles the wait for another.
 A worker or a store whose link loses packets slows every step, but fails no task. So the leader rests it.
 """
 
@@ -117,7 +117,7 @@ class Handicaps:
             self._few_workers.seconds += passed
 
     def note_loss(self, share: float | None, passed: float) -> None:
-        """The share is None while a relief would cost more than it could gain."""
+        """The share is None while a failover would cost more than it could gain."""
         is_lossy = share is not None and _is_lossy(share, self.own_loss.share)
         self._lossy.seconds = self._lossy.seconds + passed if is_lossy else 0
         if share is not None:
@@ -131,7 +131,7 @@ class Handicaps:
             return "too few workers"
         return "lost packets" if self._lossy.is_over else ""
 
-    def note_relief(self) -> None:
+    def note_failover(self) -> None:
         for patience in (self._few_workers, self._lossy):
             patience.tries += patience.is_over
             patience.seconds = 0

@@ -17,8 +17,8 @@ from graphquilt.home import Home, Node, Port, Role
 from graphquilt.runs.ledger import COUNTED, RELIEVED, SHORT, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import value_of
-from graphquilt.storage.disk_list import listed_disks
-from graphquilt.storage.ownership import IDENTITY_KEY, Epoch
+from graphquilt.storage.catalog.disk_list import listed_disks
+from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 
 _LEADER_SECONDS = 2.0
 _CUT_OFF_SECONDS: Final = 30.0

@@ -9,8 +9,8 @@ from graphquilt.cluster.marks import Mark, highest_head
 from graphquilt.cluster.membership.panel import Panel
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.home import ClusterDescription
-from graphquilt.storage.etcd import FORMING
-from graphquilt.storage.ownership import Epoch
+from graphquilt.storage.catalog.etcd import FORMING
+from graphquilt.storage.catalog.ownership import Epoch
 
 _TOLD_TO_USERS: Final = ("runs/", "receipts/", "graphs/", "current")
 

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from graphquilt.storage.head import Head
+from graphquilt.storage.catalog.head import Head
 
 
 class Mark(NamedTuple):

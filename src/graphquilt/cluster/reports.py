@@ -13,7 +13,7 @@ from pydantic import Field, ValidationError
 from graphquilt.cluster.marks import Mark
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.settings import Frozen
-from graphquilt.storage.ownership import Epoch
+from graphquilt.storage.catalog.ownership import Epoch
 
 REPORT_PATH: Final = "/report"
 NO_CATALOG: Final = (

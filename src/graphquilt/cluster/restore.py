@@ -23,7 +23,7 @@ from graphquilt.cluster.reports import NodeReport
 from graphquilt.cluster.restore_steps import HALT_SECONDS, IS_HALTED, RESTORE_PATH, Request
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
-from graphquilt.storage.ownership import Epoch
+from graphquilt.storage.catalog.ownership import Epoch
 
 _STEP_SECONDS: Final = 600
 _HALTING_SECONDS: Final = 5
@@ -112,7 +112,7 @@ def _await_forming(home: Home, members: Sequence[Node], epoch: Epoch) -> None:
 
 def _fence(home: Home, epoch: Epoch) -> None:
     """A store that misses this asks for the epoch before it next deletes a precious blob."""
-    from graphquilt.storage.replicated import ReplicatedBlobs
+    from graphquilt.storage.transport.replicated import ReplicatedBlobs
 
     with closing(home.blobs(catalog_identity=lambda: str(epoch))) as blobs:
         if isinstance(blobs, ReplicatedBlobs):

@@ -12,7 +12,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
-from graphquilt.storage.ownership import Epoch
+from graphquilt.storage.catalog.ownership import Epoch
 
 log = logging.getLogger(__name__)
 

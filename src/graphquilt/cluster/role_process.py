@@ -63,9 +63,9 @@ def main() -> None:
     processes.end_with_any_thread()
     threading.Thread(target=_tell_supervisor, args=[state], daemon=True).start()
     if role == "store":
-        from graphquilt.storage.disk_list import OwnDisk
-        from graphquilt.storage.node import serve
-        from graphquilt.storage.wire import listen
+        from graphquilt.storage.catalog.disk_list import OwnDisk
+        from graphquilt.storage.transport.node import serve
+        from graphquilt.storage.transport.wire import listen
 
         tls = home.credentials.server_context()
         cores = None if "store" in node.roles else node.slots

@@ -32,9 +32,9 @@ from graphquilt.cluster.role_process import RoleProcess
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.paths import close_to_others
-from graphquilt.storage import handshakes, wire
-from graphquilt.storage.etcd_members import ALIKE_HEADER, MEMBERS_HEADER
-from graphquilt.storage.ownership import Stamp
+from graphquilt.storage.catalog.etcd_members import ALIKE_HEADER, MEMBERS_HEADER
+from graphquilt.storage.catalog.ownership import Stamp
+from graphquilt.storage.transport import handshakes, wire
 
 log = logging.getLogger(__name__)
 

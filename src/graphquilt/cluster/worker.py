@@ -22,7 +22,7 @@ from graphquilt.engines.task_processes import HOME_VARIABLE
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
 from graphquilt.runs.ledger import LEADER
-from graphquilt.storage import wire
+from graphquilt.storage.transport import wire
 
 log = logging.getLogger(__name__)
 

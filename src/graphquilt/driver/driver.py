@@ -89,14 +89,14 @@ class Driver:
             except Exception as error:
                 log.exception("cannot drive the run")
                 reason = describe(error)
-        self._await_relief(reason)
+        self._await_failover(reason)
         return End("failed", f"the driver failed: {reason}", GraphquiltError.exit_code)
 
-    def _await_relief(self, reason: str) -> None:
+    def _await_failover(self, reason: str) -> None:
         """The fault may be this machine's, so a standby gets the chance to take over before the run fails."""
         pulse = self._fleet.pulse
         pulse.error = reason
-        give_up = time.monotonic() + pulse.relief_seconds
+        give_up = time.monotonic() + pulse.failover_seconds
         while time.monotonic() < give_up:
             self._check_term()
             time.sleep(WATCH_SECONDS)

@@ -13,7 +13,7 @@ from graphquilt.engines import Engine
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.storage.blobs import Blobs
-from graphquilt.storage.ownership import catalog_identity
+from graphquilt.storage.catalog.ownership import catalog_identity
 
 
 @dataclass

@@ -1,4 +1,4 @@
-"""A driver's signs of life. On a cluster of our own, `cluster.relief` shows them to the standbys."""
+"""A driver's signs of life. On a cluster of our own, `cluster.failover` shows them to the standbys."""
 
 import time
 
@@ -7,7 +7,7 @@ class Pulse:
     """The driver's thread writes this, and another may read it."""
 
     def __init__(
-        self, *, lost_seconds: float = 0, relief_seconds: float = 0, has_second_opinion: bool = False
+        self, *, lost_seconds: float = 0, failover_seconds: float = 0, has_second_opinion: bool = False
     ) -> None:
         """There is a second opinion if another coordinator's driver has just met an unexpected error."""
         self.turned_at = time.monotonic()
@@ -27,13 +27,13 @@ class Pulse:
         self._began = time.monotonic()
         self._lost_seconds = lost_seconds
         """For how long earlier leaders have been held up since the last advance."""
-        self._relief_seconds = relief_seconds
+        self._failover_seconds = failover_seconds
         self._has_second_opinion = has_second_opinion
 
     @property
-    def relief_seconds(self) -> float:
+    def failover_seconds(self) -> float:
         """How long to wait for a standby to take over, before an unexpected error fails a run."""
-        return 0 if self._has_second_opinion else self._relief_seconds
+        return 0 if self._has_second_opinion else self._failover_seconds
 
     @property
     def quiet_seconds(self) -> float:

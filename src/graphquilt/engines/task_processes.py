@@ -1,7 +1,7 @@
 """The long-lived processes in which a machine's tasks run.
 
 A task that holds the GIL, leaks memory or is killed for using too much then harms only its own process, and
-never the engine's worker. The processes are forked from a *nursery* that has already loaded the pipeline, so
+never the engine's worker. The processes are forked from a *fork server* that has loaded the pipeline, so
 starting one takes only milliseconds.
 """
 
@@ -26,7 +26,7 @@ from graphquilt.paths import PYTHON
 from graphquilt.settings import Frozen
 
 WORKPLACE_VARIABLE: Final = "GRAPHQUILT_WORKPLACE"
-"""How a nursery learns its `Workplace`. That may hold keys, which anyone could read on a command line."""
+"""How a fork server learns its `Workplace`. That may hold keys, which anyone could read on a command line."""
 HOME_VARIABLE: Final = "GRAPHQUILT_HOME"
 _POLL_SECONDS: Final = 0.2
 _CLOSE_SECONDS: Final = 10.0
@@ -71,7 +71,7 @@ class _TaskProcess(NamedTuple):
 
 
 class TaskProcesses:
-    """Starts its nursery at once. Safe to share between threads."""
+    """Starts its fork server at once. Safe to share between threads."""
 
     def __init__(self, workplace: Workplace, store: WorkerStore | None = None) -> None:
         self.name = workplace.name
@@ -83,9 +83,9 @@ class TaskProcesses:
         self._store = store
         self._code_version = ""
         self._idle: list[_TaskProcess] = []
-        self._nursery_lock = threading.Lock()
+        self._fork_server_lock = threading.Lock()
         self._closed = threading.Event()
-        self._start_nursery()
+        self._start_fork_server()
 
     @classmethod
     def as_guest(cls, invitation_json: str, *, name: str, host: str, folder: Path) -> "TaskProcesses":
@@ -136,14 +136,14 @@ class TaskProcesses:
             cancelled.set()
 
     def close(self, *, remove_scratch: bool = False) -> None:
-        """The nursery kills its children and ends when its socket closes, as it also does if we die."""
+        """The fork server kills its children and ends when its socket closes, as it also does if we die."""
         self._closed.set()
         self._socket.close()
         if self._code_version:  # Otherwise it is still loading, and has no children to stop.
             with suppress(subprocess.TimeoutExpired):
-                self._nursery.wait(_CLOSE_SECONDS)
-        self._nursery.kill()
-        self._nursery.wait()
+                self._fork_server.wait(_CLOSE_SECONDS)
+        self._fork_server.kill()
+        self._fork_server.wait()
         while self._idle:
             self._idle.pop().line.close()
         if self._store:
@@ -175,7 +175,7 @@ class TaskProcesses:
     def _cause_of_death(self, pid: int, cancelled: threading.Event) -> str:
         exit_code = 0
         with suppress(TaskProcessError):
-            answer, line = self._ask_nursery(cancelled, dead=pid)
+            answer, line = self._ask_fork_server(cancelled, dead=pid)
             line.close()
             exit_code = int(answer)
         if exit_code == -signal.SIGKILL:
@@ -185,36 +185,36 @@ class TaskProcesses:
         return "its process died; see its log"
 
     def _fork(self, cancelled: threading.Event) -> _TaskProcess:
-        greeting, line = self._ask_nursery(cancelled)
+        greeting, line = self._ask_fork_server(cancelled)
         pid, self._code_version = greeting.split(" ", 1)
         return _TaskProcess(int(pid), line)
 
-    def _ask_nursery(self, cancelled: threading.Event, *, dead: int = 0) -> tuple[str, Connection]:
+    def _ask_fork_server(self, cancelled: threading.Event, *, dead: int = 0) -> tuple[str, Connection]:
         """Ask for a new process, or for a dead one's exit code. The answer comes on a line of its own."""
         ours, theirs = Pipe()
-        with self._nursery_lock:
-            if self._nursery.poll() is not None and not self._closed.is_set():
+        with self._fork_server_lock:
+            if self._fork_server.poll() is not None and not self._closed.is_set():
                 self._socket.close()
-                self._start_nursery()
+                self._start_fork_server()
             with theirs, suppress(OSError):
                 socket.send_fds(self._socket, [b"%d" % dead], [theirs.fileno()])
             try:
-                return _receive(ours, self._nursery_hangs, cancelled), ours
+                return _receive(ours, self._fork_server_hangs, cancelled), ours
             except HungError as error:
-                self._nursery.kill()
+                self._fork_server.kill()
                 with suppress(subprocess.TimeoutExpired):  # A process that is stuck in the kernel lingers.
-                    self._nursery.wait(1)
+                    self._fork_server.wait(1)
                 raise TaskProcessError(f"the process that starts tasks {error}, and was killed") from None
             except (EOFError, OSError):
                 raise TaskProcessError("no process could be started for tasks; see its log") from None
 
-    def _start_nursery(self) -> None:
+    def _start_fork_server(self) -> None:
         environment = os.environ | _ENVIRONMENT | {WORKPLACE_VARIABLE: self._workplace.model_dump_json()}
-        command = [*PYTHON, "-m", "graphquilt.cluster.nursery", self.name]
+        command = [*PYTHON, "-m", "graphquilt.cluster.fork_server", self.name]
         self._socket, theirs = socket.socketpair()
         with theirs:
-            self._nursery = subprocess.Popen(command, stdin=theirs.fileno(), env=environment)
-        self._nursery_hangs = HangDetector(self._nursery.pid)
+            self._fork_server = subprocess.Popen(command, stdin=theirs.fileno(), env=environment)
+        self._fork_server_hangs = HangDetector(self._fork_server.pid)
 
 
 Setup: TypeAlias = Callable[..., TaskProcesses]

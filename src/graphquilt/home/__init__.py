@@ -32,17 +32,16 @@ from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
 from graphquilt.paths import local_path, private_folder, refuse_secrets
 from graphquilt.settings import parse_toml, read_toml
-from graphquilt.storage import ownership
-from graphquilt.storage.catalog import Catalog, CatalogDamagedError, CatalogReplacedError
-from graphquilt.storage.disk_list import ListedDisk, listed_disks
+from graphquilt.storage.catalog import Catalog, CatalogDamagedError, CatalogReplacedError, ownership
+from graphquilt.storage.catalog.disk_list import ListedDisk, listed_disks
 from graphquilt.storage.object_stores import is_object_url, tidy_url
 from graphquilt.storage.volume import Volume
 
 if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
     from graphquilt.storage.bucket import Bucket
-    from graphquilt.storage.bucket_catalog import BucketCatalog
-    from graphquilt.storage.commit_log import Files
+    from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
+    from graphquilt.storage.catalog.commit_log import Files
 
 __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
 
@@ -124,20 +123,20 @@ class Home:
         """The one that was in use when we first looked. What was decided in it must never reach the next."""
         if self._given_generation is not None or self.cluster:
             return self._given_generation or ""
-        from graphquilt.storage.generations import lineage
+        from graphquilt.storage.catalog.generations import lineage
 
         return lineage(self.top())[-1]
 
     @property
     def root(self) -> str:
         """The folder or the prefix that has this generation's catalog and blobs."""
-        from graphquilt.storage.generations import prefix_of
+        from graphquilt.storage.catalog.generations import prefix_of
 
         return f"{self.location}/{prefix_of(self.generation)}".rstrip("/")
 
     def top(self) -> "Files":
         """The home's own files, which are above any later generation."""
-        from graphquilt.storage.folder_files import FolderFiles
+        from graphquilt.storage.catalog.folder_files import FolderFiles
 
         return self._bucket or FolderFiles(self.path)
 
@@ -247,8 +246,8 @@ class Home:
             return log
 
     def new_log(self) -> "BucketCatalog":
-        from graphquilt.storage.bucket_catalog import BucketCatalog
-        from graphquilt.storage.folder_catalog import FolderCatalog
+        from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
+        from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 
         if self._bucket:
             return BucketCatalog(self.files())
@@ -256,7 +255,7 @@ class Home:
 
     def catalog_through(self, gateways: Sequence[Node], *, believes_one: bool = False) -> Catalog:
         """A client that `believes_one` member costs the catalog least, but its reads are only hints."""
-        from graphquilt.storage.etcd import EtcdCatalog
+        from graphquilt.storage.catalog.etcd import EtcdCatalog
 
         cluster = self.require_cluster()
         if cluster.etcd and self.credentials.is_node:
@@ -294,9 +293,9 @@ class Home:
             return self._with_local_scratch(self.precious_blobs(catalog_identity), for_tasks=here is not None)
         if self.cluster is None:
             return self.precious_blobs(catalog_identity)
-        from graphquilt.storage.connections import Timing
-        from graphquilt.storage.disk import Disk
-        from graphquilt.storage.replicated import ReplicatedBlobs
+        from graphquilt.storage.blobs.disk import Disk
+        from graphquilt.storage.transport.connections import Timing
+        from graphquilt.storage.transport.replicated import ReplicatedBlobs
 
         stores, workers = _store_urls(self.cluster)
         return ReplicatedBlobs(
@@ -317,14 +316,14 @@ class Home:
 
     def tell_of_new_stores(self, blobs: "Blobs") -> None:
         """A client that knows only some of the stores would take the blobs on the others for lost."""
-        from graphquilt.storage.replicated import ReplicatedBlobs
+        from graphquilt.storage.transport.replicated import ReplicatedBlobs
 
         if isinstance(blobs, ReplicatedBlobs):
             blobs.include(*_store_urls(self.latest_cluster()))
 
     def stores_used_by(self, blobs: "Blobs") -> list[Node]:
         """Without those that have moved since this client learnt of them, whose old machines it asks."""
-        from graphquilt.storage.replicated import ReplicatedBlobs
+        from graphquilt.storage.transport.replicated import ReplicatedBlobs
 
         stores = self.latest_cluster().having("store")
         if not isinstance(blobs, ReplicatedBlobs):
@@ -338,10 +337,10 @@ class Home:
     def precious_blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
         """The blobs that lie in the home itself. A cluster's home has none."""
         if self._bucket:
-            from graphquilt.storage.bucket_blobs import BucketBlobs
+            from graphquilt.storage.blobs.bucket_blobs import BucketBlobs
 
             return BucketBlobs(self.files(), catalog_identity)
-        from graphquilt.storage.folder import FolderBlobs
+        from graphquilt.storage.blobs.folder import FolderBlobs
 
         return FolderBlobs(Path(self.root, "blobs"), catalog_identity, has_catalog=self._has_catalog_files)
 
@@ -350,9 +349,9 @@ class Home:
         return Path(self.root, "catalog").is_dir() or Path(self.root, "catalog.sqlite").exists()
 
     def _with_local_scratch(self, precious: "Blobs", *, for_tasks: bool) -> "Blobs":
-        from graphquilt.storage.disk import Disk
-        from graphquilt.storage.folder import FolderBlobs
-        from graphquilt.storage.split import SplitBlobs, fill_from
+        from graphquilt.storage.blobs.disk import Disk
+        from graphquilt.storage.blobs.folder import FolderBlobs
+        from graphquilt.storage.blobs.split import SplitBlobs, fill_from
 
         folder = _local_folder(self.config.scratch.folder or self.path.parent, self.location) / "scratch"
         fill = fill_from(precious, Disk(folder)) if for_tasks else None

@@ -20,7 +20,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from graphquilt.home.credentials import Credentials
 from graphquilt.storage.durable import replace_file
-from graphquilt.storage.wire import READER, WRITER
+from graphquilt.storage.transport.wire import READER, WRITER
 
 _LIFETIME = timedelta(days=3650)
 _CLOCK_SKEW = timedelta(days=1)

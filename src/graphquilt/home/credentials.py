@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from graphquilt.errors import UsageError
-from graphquilt.storage.wire import Keys
+from graphquilt.storage.transport.wire import Keys
 
 
 class Credentials:

@@ -31,13 +31,13 @@ from graphquilt.home.authority import self_signed
 from graphquilt.home.config import ScratchSettings
 from graphquilt.paths import PYTHON, private_folder
 from graphquilt.settings import Frozen
-from graphquilt.storage import wire
 from graphquilt.storage.blobs import Blobs
-from graphquilt.storage.disk import Disk
-from graphquilt.storage.guest_blobs import GuestBlobs
-from graphquilt.storage.node import serve
-from graphquilt.storage.replicated import ReplicatedBlobs
-from graphquilt.storage.split import fill_from
+from graphquilt.storage.blobs.disk import Disk
+from graphquilt.storage.blobs.split import fill_from
+from graphquilt.storage.transport import wire
+from graphquilt.storage.transport.guest_blobs import GuestBlobs
+from graphquilt.storage.transport.node import serve
+from graphquilt.storage.transport.replicated import ReplicatedBlobs
 
 _LONGEST_NAME: Final = 100
 _RESTART_SECONDS: Final = 1.0

@@ -28,9 +28,9 @@ from graphquilt.inputs.files import InputFile, Metadata, Put, SourceFile, copy_f
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.catalog import ABSENT, Catalog
-from graphquilt.storage.decisions import Decision
+from graphquilt.storage.catalog.decisions import Decision
+from graphquilt.storage.catalog.holds import BEGUN, Holds, hold_key, space_key
 from graphquilt.storage.formats import seal_sections
-from graphquilt.storage.holds import BEGUN, Holds, hold_key, space_key
 
 SCHEME = "store://"
 SPACE_PREFIX = "graph-"

@@ -18,12 +18,11 @@ from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import SETTINGS_FILE, Home
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage import bucket_blobs, generations
-from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed, is_scratch
+from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed, bucket_blobs, is_scratch
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import ABSENT, Catalog, CatalogDamagedError, Entry
-from graphquilt.storage.commit_log import State
-from graphquilt.storage.ownership import IDENTITY_KEY
+from graphquilt.storage.catalog import ABSENT, Catalog, CatalogDamagedError, Entry, generations
+from graphquilt.storage.catalog.commit_log import State
+from graphquilt.storage.catalog.ownership import IDENTITY_KEY
 
 _BLOBS_AT_ONCE: Final = 8
 _DIGEST_LENGTH: Final = 64

@@ -11,7 +11,7 @@ past/ID                        a PastRun, from when the ID is first submitted
 rejected/MARK                  present if a rollback rejected this input, until a run of it is current again
 queue/ID                       present while the run's state is "running"
 leader                         the elected driver, whose every commit expects this key's revision
-pulse                          rewritten while a cluster's leader makes progress; see `cluster.relief`
+pulse                          rewritten while a cluster's leader makes progress; see `cluster.failover`
 reliefs                        the leaders that were replaced for lack of it, since a run last advanced
 relieved                       for an hour, the last of those, if its successor did better
 unsaved                        the partitions that may be trained now
@@ -69,7 +69,7 @@ from graphquilt.runs.records import (
 )
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Catalog, Lease, readable_values, value_of
-from graphquilt.storage.holds import FREED, Holds, space_key
+from graphquilt.storage.catalog.holds import FREED, Holds, space_key
 
 CURRENT: Final = "current"
 SUCCESSION: Final = "succession"
@@ -77,7 +77,7 @@ ORDER: Final = "order"
 ROLLBACK: Final = "rollback"
 LEADER: Final = "leader"
 PULSE: Final = "pulse"
-RELIEFS: Final = "reliefs"
+FAILOVERS: Final = "reliefs"
 RELIEVED: Final = "relieved"
 UNSAVED: Final = "unsaved"
 FAILING: Final = "failing"

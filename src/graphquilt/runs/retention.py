@@ -24,8 +24,8 @@ from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, run_key
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
-from graphquilt.storage.decisions import Decision
-from graphquilt.storage.holds import FREED, space_key
+from graphquilt.storage.catalog.decisions import Decision
+from graphquilt.storage.catalog.holds import FREED, space_key
 
 log = logging.getLogger(__name__)
 

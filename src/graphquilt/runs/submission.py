@@ -35,7 +35,7 @@ from graphquilt.runs.windows import Input, bounded, find_end
 from graphquilt.settings import CheckSettings, RunSettings
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import ABSENT, Lease
-from graphquilt.storage.holds import hold_key
+from graphquilt.storage.catalog.holds import hold_key
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)

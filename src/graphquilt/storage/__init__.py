@@ -1,8 +1,8 @@
 """The two kinds of storage. Each has a contract, and an implementation for each kind of home.
 
-                           a folder           a bucket           our own cluster
-blobs: large, immutable    `folder`           `bucket_blobs`     `replicated`, over storage nodes (`node`)
-catalog: small, changing   `folder_catalog`   `bucket_catalog`   `etcd`
+                             a folder           a bucket           our own cluster
+`blobs`: large, immutable    `folder`           `bucket_blobs`     the package `transport`
+`catalog`: small, changing   `folder_catalog`   `bucket_catalog`   `etcd`
 
-`split` keeps precious blobs in a home and scratch elsewhere. `guest_blobs` puts that scratch on any workers.
+`transport` builds on `blobs`, and that on `catalog`. The modules beside them are shared by all three.
 """

@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 
 from graphquilt.pipeline.layout import layout_for
 from graphquilt.settings import RunSettings
-from graphquilt.storage.placement import COPIES
+from graphquilt.storage.transport.placement import COPIES
 
 EDGES_PER_NODE: Final = 19
 """The shape of the reference graph."""

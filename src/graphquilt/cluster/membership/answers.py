@@ -6,10 +6,10 @@ from typing import Final
 from graphquilt.cluster.chain import HEAD, NO_KEY, Chain, Link
 from graphquilt.cluster.membership.witnesses import Marker
 from graphquilt.home import Home, Node, Port
-from graphquilt.storage.etcd import FORMING, as_text
-from graphquilt.storage.etcd_members import Json, Members
-from graphquilt.storage.head import Head
-from graphquilt.storage.ownership import Epoch
+from graphquilt.storage.catalog.etcd import FORMING, as_text
+from graphquilt.storage.catalog.etcd_members import Json, Members
+from graphquilt.storage.catalog.head import Head
+from graphquilt.storage.catalog.ownership import Epoch
 
 _ETCD_SECONDS: Final = 10
 _QUORUM_SECONDS: Final = 1.5

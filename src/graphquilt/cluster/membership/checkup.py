@@ -15,7 +15,7 @@ from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
 from graphquilt.cluster.membership.witnesses import UnheardError
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
-from graphquilt.storage.etcd import FORMING
+from graphquilt.storage.catalog.etcd import FORMING
 
 log = logging.getLogger(__name__)
 

@@ -18,7 +18,7 @@ import httpx
 from pydantic import AliasChoices, AliasPath, BaseModel, Field
 
 from graphquilt.cluster import processes, reports
-from graphquilt.cluster.membership import door
+from graphquilt.cluster.membership import proxy
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
@@ -70,21 +70,21 @@ def find_etcd() -> str:
 def running_etcd(
     home: Home, node: Node, folder: Path, *, slot: str, peers: Mapping[str, str]
 ) -> Iterator[Process]:
-    """etcd, behind its door. `peers` has the other members' URLs, and matters only if the slot is empty."""
+    """etcd, behind its proxy. `peers` has the other members' URLs, and matters only if the slot is empty."""
     with _spare_port() as for_clients, _spare_port() as for_peers:
         ports = {node.port_of(Port.CATALOG): for_clients, node.port_of(SLOTS[slot]): for_peers}
         command = _command(_flags(home, node, folder, slot, peers), for_clients, for_peers)
         # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
         with (
-            processes.child(door.command(node.listen, ports)) as its_door,
+            processes.child(proxy.command(node.listen, ports)) as its_proxy,
             processes.child(command, env={}) as etcd,
         ):
 
-            def end_with_the_door() -> None:
-                its_door.wait()
+            def end_with_the_proxy() -> None:
+                its_proxy.wait()
                 etcd.kill()
 
-            threading.Thread(target=end_with_the_door, name="door", daemon=True).start()
+            threading.Thread(target=end_with_the_proxy, name="proxy", daemon=True).start()
             yield etcd
 
 
@@ -102,7 +102,7 @@ def etcd_alone(home: Home, node: Node, folder: Path, *, slot: str, is_a_copy: bo
         reports.client(home, _ALONE_SECONDS) as http,
     ):
         admin = Admin(
-            http, node.model_copy(update={"host": door.LOOPBACK, "port": for_clients - Port.CATALOG})
+            http, node.model_copy(update={"host": proxy.LOOPBACK, "port": for_clients - Port.CATALOG})
         )
         deadline = time.monotonic() + _ALONE_SECONDS
         while etcd.poll() is None and time.monotonic() < deadline:
@@ -121,7 +121,7 @@ def _spare_port() -> Iterator[int]:
     """etcd can listen on it, and meanwhile it is given to nobody else."""
     with socket.socket() as holder:
         holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        holder.bind((door.LOOPBACK, 0))
+        holder.bind((proxy.LOOPBACK, 0))
         yield holder.getsockname()[1]
 
 
@@ -129,8 +129,8 @@ def _command(flags: Mapping[str, object], for_clients: int, for_peers: int) -> l
     return [
         find_etcd(),
         *(f"--{flag}={value}" for flag, value in flags.items()),
-        f"--listen-client-urls=https://{door.LOOPBACK}:{for_clients}",
-        f"--listen-peer-urls=https://{door.LOOPBACK}:{for_peers}",
+        f"--listen-client-urls=https://{proxy.LOOPBACK}:{for_clients}",
+        f"--listen-peer-urls=https://{proxy.LOOPBACK}:{for_peers}",
     ]
 
 

@@ -17,8 +17,8 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
 from graphquilt.storage.catalog import value_of
-from graphquilt.storage.etcd import FORMING
-from graphquilt.storage.head import HEAD_KEY, Head
+from graphquilt.storage.catalog.etcd import FORMING
+from graphquilt.storage.catalog.head import HEAD_KEY, Head
 
 CATCHING_UP: Final = "its copy to catch up"
 _COMPARISONS: Final = 3

@@ -25,9 +25,9 @@ from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
+from graphquilt.storage.catalog.etcd_members import Json
+from graphquilt.storage.catalog.ownership import Epoch
 from graphquilt.storage.durable import sync_folder
-from graphquilt.storage.etcd_members import Json
-from graphquilt.storage.ownership import Epoch
 
 log = logging.getLogger(__name__)
 

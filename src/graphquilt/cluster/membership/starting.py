@@ -16,7 +16,7 @@ from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.panel import Panel
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.home import Home, Node
-from graphquilt.storage.ownership import Epoch
+from graphquilt.storage.catalog.ownership import Epoch
 
 log = logging.getLogger(__name__)
 

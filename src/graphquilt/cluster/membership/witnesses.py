@@ -21,9 +21,9 @@ from graphquilt.cluster.membership.member_disk import MemberDisk, OwnMark
 from graphquilt.cluster.membership.panel import Panel
 from graphquilt.errors import UnavailableError
 from graphquilt.home import ClusterDescription, Node, Port
+from graphquilt.storage.catalog.head import Head
+from graphquilt.storage.catalog.ownership import Epoch
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
-from graphquilt.storage.head import Head
-from graphquilt.storage.ownership import Epoch
 
 MARK_PATH: Final = "/mark"
 WITNESSES: Final = "its witnesses to hear of its commits"

@@ -1,0 +1,125 @@
+"""The process that loads the pipeline once, and forks a task process for each socket that it is sent.
+
+`graphquilt.engines.task_processes` starts it, as `python -m graphquilt.cluster.fork_server NAME`. Each
+socket comes with a number. Zero asks for a new process, and the ID of one that has died asks how it ended.
+"""
+
+import ctypes
+import gc
+import os
+import signal
+import socket
+import sys
+import time
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Final
+
+from graphquilt import logs
+from graphquilt.driver.executor import Executor
+from graphquilt.driver.permits import Permits
+from graphquilt.engines.task_processes import WORKPLACE_VARIABLE, Workplace
+from graphquilt.home import DATA_DIR_VARIABLE, Config, Home
+from graphquilt.home.guest import guest_blobs
+from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
+from graphquilt.storage.blobs.disk import Disk
+
+KEEP_HEAP_SECONDS: Final = 60.0
+"""Pages that were given back must be cleared again. The value matters little: ten seconds cost the same."""
+_LONGEST_MESSAGE: Final = 16
+
+
+def main() -> None:
+    """Serve the process whose socket is our standard input, and kill our children when it closes."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Our parent decides what Ctrl-C means.
+    workplace = Workplace.model_validate_json(os.environ.pop(WORKPLACE_VARIABLE))
+    invitation = workplace.invitation
+    home = invitation.open_home() if invitation else Home(workplace.home, generation=workplace.generation)
+    if workplace.scratch:
+        home.config = Config(scratch=workplace.scratch)
+    logs.configure(None if workplace.invitation else home.log_file, node=workplace.name, role="task")
+    pipeline = load_pipeline()
+    gc.freeze()  # Otherwise each child's garbage collector would touch, and so copy, every page.
+    parent = socket.socket(fileno=sys.stdin.fileno())
+    children: set[int] = set()
+    exit_codes: dict[int, int] = {}
+    while True:
+        message, descriptors, _, _ = socket.recv_fds(parent, _LONGEST_MESSAGE, 1)
+        if not descriptors:
+            break
+        dead = int(message)
+        for pid in list(children):
+            has_ended, status = os.waitpid(pid, 0 if pid == dead else os.WNOHANG)
+            if has_ended:
+                children.remove(pid)
+                exit_codes[pid] = os.waitstatus_to_exitcode(status)
+        with Connection(descriptors[0]) as line:
+            if dead:
+                with suppress(ConnectionError):
+                    line.send_bytes(b"%d" % exit_codes.pop(dead, 0))
+                continue
+            if pid := os.fork():
+                children.add(pid)
+                continue
+            try:
+                _serve(line, home, workplace, pipeline)
+            except (EOFError, ConnectionError):
+                pass
+            except BaseException:
+                traceback.print_exc()
+            os._exit(0)
+    for pid in children:
+        os.kill(pid, signal.SIGKILL)
+    for pid in children:
+        os.waitpid(pid, 0)
+    os._exit(0)  # We skip the orderly exit, since unloading the compiler is slow and our parent waits.
+
+
+def _serve(line: Connection, home: Home, workplace: Workplace, pipeline: Pipeline) -> None:
+    """The life of a task process: say who we are, and then answer one request after another."""
+    with suppress(OSError):
+        # When memory runs out, the kernel should take the task, and not the engine's worker.
+        Path("/proc/self/oom_score_adj").write_text("1000")
+    # Tasks get the lowest priority, because other machines wait for this one's store and heartbeats.
+    os.nice(19)
+
+    def catalog_identity() -> str:
+        return executor.catalog or home.catalog_identity()
+
+    if workplace.invitation and workplace.store_folder:
+        log_folder = Path(os.environ.get(DATA_DIR_VARIABLE) or workplace.store_folder)
+        here = Disk(workplace.store_folder, workplace.name)
+        blobs = guest_blobs(workplace.invitation, here=here, catalog_identity=catalog_identity)
+    else:
+        log_folder = home.data_dir(workplace.name)
+        blobs = home.blobs(here=workplace.name, catalog_identity=catalog_identity)
+    with suppress(OSError):
+        log_folder.mkdir(parents=True, exist_ok=True)
+    executor: Executor = Executor(pipeline, blobs, Permits(home), log_folder)
+    line.send_bytes(f"{os.getpid()} {pipeline.CODE_VERSION}".encode())
+    while True:
+        serve_then_release_heap(line, executor.answer)
+
+
+def serve_then_release_heap(
+    line: Connection, answer: Callable[[bytes], bytes], seconds: float = KEEP_HEAP_SECONDS
+) -> None:
+    """Answer requests for so many seconds, and then give the heap's free pages back to the machine.
+
+    The heap keeps them from task to task. If it did so for good, each process would hold what the largest
+    step had needed, and leave that much less to the page cache.
+    """
+    line.poll(None)
+    until = time.monotonic() + seconds
+    while (left := until - time.monotonic()) > 0 and line.poll(left):
+        line.send_bytes(answer(line.recv_bytes()))
+    gc.collect()
+    with suppress(AttributeError):  # Only glibc has this function.
+        ctypes.CDLL(None).malloc_trim(0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,194 @@
+"""The contract of a blob store.
+
+A blob is immutable, named by the SHA-256 of its bytes, and has one of two shapes:
+
+* *sections*: a list of byte strings, each read whole. A shuffle writes one section for each reader.
+* *table*: rows of one width, of which a reader gathers just those that it needs.
+
+Every section and every row carries a checksum that is bound to its blob and its position and is checked
+by the reader, so a partial read is as safe as a whole one.
+
+The name of a blob's space says how well the blob must be kept. *Scratch* can be recomputed, so it may lie
+on a worker and is never synced to the disk. Every other blob is *precious*.
+"""
+
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphquilt.errors import BlobLostError
+from graphquilt.storage import formats
+from graphquilt.storage.blobs.disk import Copies
+from graphquilt.storage.blobs.readings import Reading, Sections, TableRows, Whole
+from graphquilt.storage.catalog.decisions import Decision
+from graphquilt.storage.formats import SCRATCH, BlobRef, Bytes, Sealed, is_scratch
+
+__all__ = ["SCRATCH", "BlobRef", "Blobs", "Sealed", "is_scratch"]
+
+DIRECTIONS = "directions-"
+"""The start of the name of every space in which a driver keeps its `Blobs.directions`."""
+
+
+class Blobs(Protocol):
+    """Safe to share between threads.
+
+    A put returns once the blob has all its copies, which are durable unless it is scratch, and raises
+    `UnavailableError` if they cannot be made. A read returns sound bytes, or raises `BlobLostError` or
+    `UnavailableError`. Reads take lists so that thousands of small parts cost one request for each node.
+
+    The bodies that are given here suit a store that has no nodes.
+    """
+
+    def put_sections(self, space: str, sections: Sequence[Bytes], affinity: int | None = None) -> BlobRef:
+        return self.put(formats.seal_sections(space, sections, affinity))
+
+    def put_table(self, space: str, rows: NDArray[np.uint8], affinity: int | None = None) -> BlobRef:
+        """`rows` is (count, width), with a width that is a multiple of 4."""
+        return self.put(formats.seal_table(space, rows, affinity))
+
+    def put(self, blob: Sealed) -> BlobRef:
+        """Store a blob that `formats` has already sealed."""
+
+    def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
+        reading = Sections(wanted)
+        self.read(reading)
+        return reading.sections
+
+    def gather_rows(self, wanted: Sequence[tuple[BlobRef, NDArray[np.uint32]]]) -> NDArray[np.uint8]:
+        """The given rows of one or more tables of one width, in the order asked, as (rows, width)."""
+        reading = TableRows(wanted)
+        self.read(reading)
+        return reading.words.view(np.uint8)
+
+    def read_whole(self, ref: BlobRef) -> Sealed:
+        reading = Whole([ref])
+        self.read(reading)
+        return Sealed(ref, reading.data)
+
+    def read(self, reading: Reading) -> None:
+        """Get the parts that the reading still lacks."""
+
+    def delete(self, refs: Sequence[BlobRef]) -> None:
+        """Delete the copies that can be reached. A later sweep takes the others."""
+
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
+        """Delete every blob in the space except `keep`. It is safe to repeat, and skips nodes that are down.
+
+        Nothing is deleted if the catalog that `decided_by` read has been replaced or restored since.
+        """
+
+    def adopt(self) -> list[str]:
+        """Make this catalog the owner of every storage node, and return the nodes that did not answer."""
+        return []
+
+    def spaces(self) -> set[str]: ...
+
+    def unreachable(self, seconds: float) -> list[str]:
+        """The nodes that do not answer within this time."""
+        return []
+
+    def avoid(self, nodes: Collection[str]) -> None:
+        """Until the next call, read from and write to these nodes only when no others will do."""
+        return
+
+    def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
+        """How many sound copies each blob has."""
+        return [copies.sound for copies in self.examine(refs, deep=deep, quick=quick)]
+
+    def examine(
+        self,
+        refs: Sequence[BlobRef],
+        *,
+        deep: bool = True,
+        quick: bool = False,
+        without: Collection[str] = (),
+    ) -> list[Copies]:
+        """Count each blob's copies, on all nodes except those in `without`.
+
+        Only a `deep` examination reads the bytes. A `quick` one asks only the few nodes that are likely to
+        hold a blob, so it may count too few.
+        """
+
+    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
+        """Bring each blob back to `copies` sound copies if it can, and return those that showed none."""
+        return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
+
+    def surely_lost(
+        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
+    ) -> list[BlobRef]:
+        """The blobs of which every disk that could hold a copy has said that it has none, or a corrupt one.
+
+        A disk that is missing, does not answer, cannot tell, or has gone back to before the blob, may have a
+        sound one. So may one that fails to read that very file, until the blob is `overdue`.
+        Unless the blobs surely `were_stored`, no disk need remember them.
+        """
+        return [ref for ref, sound in zip(refs, self.audit(refs, deep=True), strict=True) if not sound]
+
+    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> None:
+        """Of these blobs, those that have no copy now will never come back from these storage nodes."""
+        return
+
+    def disks(self) -> dict[str, str]:
+        """The ID of each storage node's disk. It is empty if the node is silent or the disk unlisted."""
+        return {}
+
+    def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
+        """Like `repair`, but it raises `UnavailableError` unless all the others end up with all their copies.
+
+        Nobody repairs a blob until the catalog names it. So a writer calls this just before that commit.
+        """
+        lost = set(self.repair(refs, deep=deep))
+        others = [ref for ref in refs if ref not in lost]
+        for ref, sound in zip(others, self.audit(others, deep=False), strict=True):
+            try:
+                if sound < self.copies:
+                    self.put(self.read_whole(ref))
+            except BlobLostError:
+                lost.add(ref)
+        return [ref for ref in refs if ref in lost]
+
+    def reconnect(self) -> None:
+        """Give up the connections that are open, since a host's name may now mean another machine."""
+        return
+
+    def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
+        """Remove one copy of each blob that has too many.
+
+        `may_trim` must be True only if no other call has been told so within `surplus.WARRANT_SECONDS`.
+        """
+        return
+
+    def note_stores(self, urls: Mapping[str, str]) -> None:
+        """On the driver: these are now the workers' stores, by name. A fixed cluster already knows."""
+        return
+
+    def roster_of(self, space: str) -> Sequence[str]:
+        """On the driver, before a space's first task: fix its *roster* of workers for good, and return it.
+
+        A blob with affinity p prefers worker number p, modulo their number. So that is the best machine
+        for task number p, if it is still there. This is empty if no machine is better than another.
+        """
+        return ()
+
+    def directions(self) -> str:
+        """On the driver: a short text from which a task learns the present stores and rosters."""
+        return ""
+
+    def follow(self, directions: str) -> None:
+        """In a task process, before each task."""
+        return
+
+    @property
+    def nodes(self) -> Sequence[str]:
+        """The storage nodes that hold precious blobs, unless the home holds those itself."""
+        return ()
+
+    @property
+    def copies(self) -> int:
+        """How many copies a put makes."""
+        return 1
+
+    def close(self) -> None:
+        return

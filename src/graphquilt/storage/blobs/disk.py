@@ -1,0 +1,417 @@
+"""Keeps one copy of each blob as a file. Both a storage node and the embedded store are built on this."""
+
+import errno
+import fcntl
+import functools
+import hashlib
+import math
+import mmap
+import os
+import re
+import shutil
+import struct
+import tempfile
+import time
+import uuid
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from enum import Enum
+from itertools import filterfalse
+from pathlib import Path
+from typing import Final, NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import UsageError
+from graphquilt.storage.blobs import removal
+from graphquilt.storage.blobs.failed_copies import FailedCopies
+from graphquilt.storage.blobs.holders import Holders
+from graphquilt.storage.catalog.ownership import OF_A_HOME, Stamp
+from graphquilt.storage.durable import make_folder, sync_folder
+from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES, BlobRef, Sealed, is_scratch
+from graphquilt.storage.volume import Volume
+
+_SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
+_DIGEST = re.compile(r"[0-9a-f]{64}")
+_SPAN = struct.Struct("<QQ")
+_ONE_READ = 1 << 30
+_BLOCK_BYTES = 256 << 10
+"""Linux may read megabytes ahead in each file of a shuffle, and then evict them before they are wanted."""
+_PARTS_AHEAD = 4
+_LARGE_BYTES = 1 << 20
+ABANDONED_SECONDS = 600
+"""Other processes write to the folder too, so a draft must be this old to count as abandoned."""
+_RESERVE_BYTES = 256 << 20
+"""Blobs leave this much free, or a fifth of a tiny disk. A catalog that shares the disk must be able to
+record a failure, a cancellation or a reader's hold.
+"""
+_DENSE = 2
+"""If at least one row in so many is wanted, a gather reads all from its first to its last."""
+_MOST_TABLES = 4096
+"""Each mapped table holds a file descriptor."""
+NOTHING = memoryview(b"")
+"""What a read gives for a part that is missing or malformed. No stored part is empty."""
+OVERLOADED: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+"""These errors are the process's, and say nothing about any file."""
+_DAMAGED: Final = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EISDIR)
+_ABSENT: Final = (FileNotFoundError, NotADirectoryError)
+_HASHED_AT_ONCE: Final = 4 << 20
+
+
+class Copies(NamedTuple):
+    """How many copies of a blob were found."""
+
+    sound: int
+    corrupt: int
+
+
+MISSING = Copies(sound=0, corrupt=0)
+SOUND = Copies(sound=1, corrupt=0)
+CORRUPT = Copies(sound=0, corrupt=1)
+
+
+class Condition(Enum):
+    """What a disk says of one copy, as the bytes of an audit's answer."""
+
+    MISSING = b"\0"
+    SOUND = b"\1"
+    CORRUPT = b"\2"
+    UNREADABLE = b"\2\1"
+    """The disk fails to read this file, though it can read another. That may pass."""
+    UNKNOWN = b"\2\2"
+    """The store or its whole disk is in trouble, so it cannot tell."""
+
+    @property
+    def copies(self) -> Copies:
+        is_corrupt = self in (Condition.CORRUPT, Condition.UNREADABLE)
+        return Copies(sound=int(self is Condition.SOUND), corrupt=int(is_corrupt))
+
+    def is_hopeless(self, *, overdue: bool) -> bool:
+        """Whether a deep inspection that found this shows that the disk will never give a sound copy."""
+        return self in (Condition.MISSING, Condition.CORRUPT) or (overdue and self is Condition.UNREADABLE)
+
+
+class Fill(Protocol):
+    def __call__(self, refs: Sequence[BlobRef], *, deep: bool) -> None:
+        """Fetch from the home those of these cached copies that are missing or, if `deep`, corrupt."""
+
+
+def check_space(space: str) -> None:
+    if not _SPACE.fullmatch(space):
+        raise UsageError(f"a space's name must match {_SPACE.pattern}, and {space[:200]!r} does not")
+
+
+def _check_digest(digest: str) -> None:
+    if not _DIGEST.fullmatch(digest):
+        raise UsageError(f"{digest[:200]!r} is not a SHA-256 digest")
+
+
+class Disk:
+    """Files at `root/space/digest`. Safe to share between threads and between processes.
+
+    Reads return the stored bytes unchecked: the checksums are for whoever finally uses them. They raise
+    `OSError` if a file that may be there cannot be read.
+    """
+
+    def __init__(
+        self, root: Path, name: str = OF_A_HOME, *, cache_tables: bool = False, volume: Volume | None = None
+    ) -> None:
+        """`name` is that of the store whose disk it is."""
+        self.root = root.absolute()
+        self.name = name
+        self.stamp = Stamp(self.root, name, is_private=name != OF_A_HOME)
+        self.holders = Holders(self.root, name)
+        self._volume = volume
+        self._incoming = self.root / ".incoming"
+        self._failed = FailedCopies()
+        self._open_table = _cached_table if cache_tables else _map_table
+
+    def put(self, blob: Sealed, catalog: str) -> None:
+        self.stamp.claim(catalog)
+        self.write(blob.ref.space, blob.ref.digest, [blob.data])
+
+    def write(self, space: str, digest: str, chunks: Iterable[memoryview]) -> None:
+        """Store a blob over any copy that is there. If `chunks` raises, nothing is stored.
+
+        Scratch is not synced. Much of it is deleted before the kernel has written it out, and a file that a
+        power cut has torn fails its checksums, as a corrupt one does.
+        """
+        durable = not is_scratch(space)
+        target = Path(self._path(space, digest))
+        make_folder(self._incoming)
+        draft = self._incoming / uuid.uuid4().hex
+        try:
+            with draft.open("xb") as file:
+                for chunk in chunks:
+                    self._check_room(chunk.nbytes)
+                    file.write(chunk)
+                file.flush()
+                self._check_room(0)  # Others may have been writing too.
+                crash_point("blob-before-fsync")
+                if durable:
+                    os.fsync(file.fileno())
+                written = os.fstat(file.fileno())
+            crash_point("blob-after-fsync")
+            # A copy on a bare mount point would be hidden when the volume returns.
+            if durable and self._volume and not self.id():
+                raise OSError(errno.ENODEV, "the catalog does not list this disk yet")
+            is_new = durable and not target.exists()
+            while not _move(draft, target):
+                pass
+        except BaseException:
+            draft.unlink(missing_ok=True)
+            raise
+        try:
+            if durable:
+                self._sync_folders(target)
+        except OSError:
+            # No audit may count this copy. One that has replaced another is better than none, so it stays.
+            self._failed.add(written)
+            if is_new and os.path.samestat(written, target.stat()):
+                target.unlink()
+            raise
+        if durable and self.name != OF_A_HOME:
+            with suppress(OSError):
+                self.holders.note([(space, digest, self.name)])
+
+    def _sync_folders(self, file: Path) -> None:
+        sync_folder(file.parent)
+        # The root is always synced, because whoever made the space's folder may not have done so yet.
+        sync_folder(self.root)
+
+    def section(self, space: str, digest: str, index: int) -> memoryview:
+        try:
+            fd = os.open(self._path(space, digest), os.O_RDONLY)
+        except _ABSENT:
+            return NOTHING
+        try:
+            os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)
+            start, end = _SPAN.unpack(os.pread(fd, _SPAN.size, HEADER.size + OFFSET.size * index))
+            # A corrupt offset must not make us allocate terabytes. Small reads skip the check of the size.
+            if end <= start or (end - start > _LARGE_BYTES and end > os.fstat(fd).st_size):
+                return NOTHING
+            stored = _read(fd, start, end)
+            return stored if len(stored) == end - start else NOTHING
+        except (OverflowError, struct.error):
+            return NOTHING
+        except OSError as error:
+            if error.errno in (errno.EINVAL, errno.EOVERFLOW):  # A corrupt offset.
+                return NOTHING
+            raise
+        finally:
+            os.close(fd)
+
+    def rows(self, space: str, digest: str, width: int, indices: NDArray[np.uint32]) -> memoryview:
+        path = self._path(space, digest)
+        try:
+            first = int(indices.min())
+            count = int(indices.max()) + 1 - first
+            if count <= _DENSE * len(indices):
+                table = _read_table(path, width, first, count)
+                indices = indices - first
+            else:
+                # Huge pages are for a gather that would bring nearly every block from the disk anyway.
+                table = self._open_table(path, width, huge=count * width <= _BLOCK_BYTES * len(indices))
+            return table.take(indices, axis=0).reshape(-1).data
+        except (*_ABSENT, ValueError, IndexError):
+            return NOTHING
+
+    def whole(self, space: str, digest: str) -> memoryview:
+        try:
+            return memoryview(Path(self._path(space, digest)).read_bytes())
+        except _ABSENT:
+            return NOTHING
+
+    def inspect(self, space: str, digest: str, size: int | None = None, *, deep: bool) -> Condition:
+        """Only a `deep` inspection reads the copy. If that fails, so does every other until it is mended."""
+        path = Path(self._path(space, digest))
+        file = None
+        try:
+            file = path.stat()
+            if size not in (None, file.st_size):
+                return Condition.CORRUPT
+            if not deep:
+                return Condition.CORRUPT if file in self._failed else Condition.SOUND
+            if _sha256(path, from_disk=not is_scratch(space)) != digest:
+                self._failed.add(file)
+                return Condition.CORRUPT
+            if file in self._failed:
+                self._sync_folders(path)  # That may be what failed.
+                self._failed.discard(file)
+        except _ABSENT:
+            return Condition.MISSING
+        except OSError as error:
+            if file and error.errno not in OVERLOADED:
+                self._failed.add(file)
+            is_this_file = error.errno in _DAMAGED and self.stamp.is_readable()
+            return Condition.UNREADABLE if is_this_file else Condition.UNKNOWN
+        return Condition.SOUND
+
+    def id(self) -> str:
+        """That under which the catalog lists it, if it does."""
+        return self._volume.disk() if self._volume else ""
+
+    def precious(self, written_before: float = math.inf) -> list[tuple[str, str]]:
+        """The space and the digest of each such copy."""
+        found = []
+        for space in filterfalse(is_scratch, self.spaces()):
+            for path in (self.root / space).glob("*"):
+                with suppress(OSError):
+                    if _DIGEST.fullmatch(path.name) and path.stat().st_mtime < written_before:
+                        found.append((space, path.name))
+        return found
+
+    def delete(self, space: str, digest: str) -> None:
+        with suppress(OSError):
+            Path(self._path(space, digest)).unlink()
+
+    def remove(self, blobs: Iterable[tuple[str, str]], confirm: Callable[[], None]) -> None:
+        """Delete these, by space and digest. The precious ones stay if `confirm` raises: see `removal`."""
+        precious = []
+        for space, digest in blobs:
+            if is_scratch(space):
+                self.delete(space, digest)
+            else:
+                precious.append(Path(self._path(space, digest)))
+        removal.remove(precious, confirm)
+
+    def sweep(self, space: str, keep: Collection[str], confirm: Callable[[], None] | None = None) -> None:
+        check_space(space)
+        folder = self.root / space
+        if confirm and not is_scratch(space):
+            removal.remove_all_but(folder, keep, confirm)
+        else:
+            with suppress(OSError):
+                for path in folder.iterdir():
+                    if path.name not in keep:
+                        path.unlink(missing_ok=True)
+        with suppress(OSError):
+            folder.rmdir()
+        self.drop_drafts(older_than=ABANDONED_SECONDS)
+
+    def spaces(self) -> set[str]:
+        return {path.name for path in self.root.glob("*/") if _SPACE.fullmatch(path.name)}
+
+    @contextmanager
+    def locked(self, digest: str) -> Iterator[None]:
+        """Take turns at a blob with other threads and processes. The lock's file goes with the drafts."""
+        _check_digest(digest)
+        make_folder(self._incoming)
+        with (self._incoming / digest).open("a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
+
+    def drop_drafts(self, *, older_than: float) -> None:
+        """Remove what writers that crashed have left behind."""
+        for draft in self._incoming.glob("*"):
+            with suppress(OSError):
+                if not older_than or self._now() - draft.stat().st_mtime >= older_than:
+                    draft.unlink()
+
+    def _now(self) -> float:
+        """The earlier of our clock and the files', since other machines may share the folder."""
+        with suppress(OSError), tempfile.TemporaryFile(dir=self._incoming) as probe:
+            return min(time.time(), os.fstat(probe.fileno()).st_mtime)
+        return time.time()
+
+    def _check_room(self, size: int) -> None:
+        usage = shutil.disk_usage(self._incoming)
+        if usage.total and usage.free - size < min(_RESERVE_BYTES, usage.total // 5):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def _path(self, space: str, digest: str) -> str:
+        check_space(space)
+        _check_digest(digest)
+        # A string, because joining Paths would take longer than reading a small section.
+        return f"{self.root}/{space}/{digest}"
+
+
+def _read(fd: int, start: int, end: int) -> memoryview:
+    """The blocks that follow a small part are read ahead, because the next tasks will ask for them."""
+    if end - start < _BLOCK_BYTES:
+        soon = end + min(_PARTS_AHEAD * (end - start), _BLOCK_BYTES)
+        os.posix_fadvise(fd, start, soon - start + _BLOCK_BYTES - soon % _BLOCK_BYTES, os.POSIX_FADV_WILLNEED)
+    elif end - start > _LARGE_BYTES:
+        os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_NORMAL)
+    if end - start <= _ONE_READ:
+        return memoryview(os.pread(fd, end - start, start))
+    # Linux reads less than 2 GiB at a time.
+    pieces = [os.pread(fd, min(_ONE_READ, end - at), at) for at in range(start, end, _ONE_READ)]
+    return memoryview(b"".join(pieces))
+
+
+def _sha256(path: Path, *, from_disk: bool) -> str:
+    """The page cache would hide a bad sector, so `from_disk` goes around it where the file system can."""
+    if from_disk:
+        try:
+            return _sha256_with(path, os.O_DIRECT)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+    return _sha256_with(path, 0)
+
+
+def _sha256_with(path: Path, flags: int) -> str:
+    running = hashlib.sha256()
+    descriptor = os.open(path, os.O_RDONLY | flags)
+    try:
+        left = os.fstat(descriptor).st_size
+        aligned = memoryview(mmap.mmap(-1, _HASHED_AT_ONCE, flags=mmap.MAP_PRIVATE))
+        while left > 0 and (got := os.readv(descriptor, [aligned[: left + -left % _BLOCK_BYTES]])):
+            running.update(aligned[:got])
+            left -= got
+    finally:
+        os.close(descriptor)
+    return running.hexdigest()
+
+
+def _move(draft: Path, target: Path) -> bool:
+    """Rename the draft, or make its folder and return False. Sweeps remove empty folders at any time."""
+    try:
+        draft.replace(target)
+    except FileNotFoundError:
+        if not draft.exists():
+            raise
+        with suppress(FileExistsError):
+            target.parent.mkdir()
+        return False
+    return True
+
+
+def _read_table(path: str, width: int, first: int, count: int) -> NDArray[np.uint8]:
+    """Only these rows. A map would read megabytes around them from the disk, for every task that asks."""
+    stride = width + ROW_CHECKSUM_BYTES
+    start = HEADER.size + first * stride
+    with open(path, "rb", buffering=0) as file:  # noqa: PTH123  # A Path would take longer than a few rows.
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        stored = _read(file.fileno(), start, start + count * stride)
+    return np.frombuffer(stored, np.uint8).reshape(count, stride)
+
+
+def _map_table(path: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
+    """The rows that the file has now, each with its checksum. The map ends when the array is dropped."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        mapped = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+    finally:
+        os.close(descriptor)
+    if huge:
+        # By default an evicted table comes back in small pages, which every later map pays for one by one.
+        with suppress(OSError):
+            mapped.madvise(mmap.MADV_HUGEPAGE)
+    stride = width + ROW_CHECKSUM_BYTES
+    return np.ndarray(((len(mapped) - HEADER.size) // stride, stride), np.uint8, mapped, HEADER.size)
+
+
+def _cached_table(path: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
+    """Thousands of tasks each gather a few rows. Through a new map, nearly every one costs a page fault."""
+    # The file may have been deleted, repaired or cut short, and reading past its end would kill us.
+    status = os.stat(path)  # noqa: PTH116  # A Path would take longer than reading the rows.
+    return map_table_once(path, width, (status.st_ino, status.st_size), huge=huge)
+
+
+@functools.lru_cache(_MOST_TABLES)
+def map_table_once(path: str, width: int, _version: tuple[int, int], *, huge: bool) -> NDArray[np.uint8]:
+    return _map_table(path, width, huge=huge)

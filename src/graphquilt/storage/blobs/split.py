@@ -1,0 +1,151 @@
+"""Blobs in two places: precious ones in the home, and scratch on the disks of the machines that run tasks.
+
+Every task of an exchange reads a little of every blob, which no object store could serve. So tasks read
+precious blobs from *cached* copies, which lie among the scratch and are made again from the home if lost.
+"""
+
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+
+from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
+from graphquilt.storage.blobs.disk import Condition, Copies, Disk, Fill
+from graphquilt.storage.blobs.readings import Reading
+from graphquilt.storage.catalog.decisions import Decision
+from graphquilt.storage.formats import CACHED
+from graphquilt.storage.grouping import grouped
+
+
+def fill_from(home: Blobs, disk: Disk) -> Fill:
+    def fill(refs: Sequence[BlobRef], *, deep: bool) -> None:
+        def lacks(ref: BlobRef) -> bool:
+            return disk.inspect(ref.space, ref.digest, ref.size, deep=deep) is not Condition.SOUND
+
+        for ref in filter(lacks, refs):
+            original = ref._replace(space=ref.space.removesuffix(CACHED))
+            # Thousands of tasks may miss the same blob at once, and only the first is to fetch it.
+            with disk.locked(ref.digest), suppress(BlobLostError):
+                if lacks(ref):
+                    disk.write(ref.space, ref.digest, [home.read_whole(original).data])
+
+    return fill
+
+
+class SplitBlobs(Blobs):
+    """Only tasks use the cache, and for them `fill` makes the cached copies that are missing.
+
+    A blob that is in the home counts as having all its copies.
+    """
+
+    def __init__(self, *, home: Blobs, scratch: Blobs, fill: Fill | None) -> None:
+        self._home = home
+        self._scratch = scratch
+        self._fill = fill
+        self._filled: set[BlobRef] = set()
+
+    @property
+    def copies(self) -> int:
+        return self._scratch.copies
+
+    def put(self, blob: Sealed) -> BlobRef:
+        self._store_of(blob.ref.space).put(blob)
+        if self._fill and not is_scratch(blob.ref.space):
+            with suppress(UnavailableError):
+                self._scratch.put(blob._replace(ref=_cached(blob.ref)))
+        return blob.ref
+
+    def read(self, reading: Reading) -> None:
+        originals = reading.refs
+        precious = {item for item, ref in enumerate(originals) if not is_scratch(ref.space)}
+        if not precious:
+            self._scratch.read(reading)
+            return
+        if self._fill:
+            reading.refs = [_cached(ref) for ref in originals]
+            self._read_cached(reading, precious, self._fill)
+            reading.refs = originals
+        self._home.read(reading)
+
+    def delete(self, refs: Sequence[BlobRef]) -> None:
+        self._home.delete([ref for ref in refs if not is_scratch(ref.space)])
+        self._scratch.delete([_cached(ref) for ref in refs])
+
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
+        if is_scratch(space):
+            self._scratch.sweep(space, keep)
+        else:
+            self._home.sweep(space, keep, decided_by=decided_by)
+            self._scratch.sweep(space + CACHED)
+
+    def adopt(self) -> list[str]:
+        return self._home.adopt()
+
+    def spaces(self) -> set[str]:
+        return self._home.spaces() | {space.removesuffix(CACHED) for space in self._scratch.spaces()}
+
+    def unreachable(self, seconds: float) -> list[str]:
+        return self._scratch.unreachable(seconds)
+
+    def avoid(self, nodes: Collection[str]) -> None:
+        self._scratch.avoid(nodes)
+
+    def examine(
+        self,
+        refs: Sequence[BlobRef],
+        *,
+        deep: bool = True,
+        quick: bool = False,
+        without: Collection[str] = (),
+    ) -> list[Copies]:
+        found = {}
+        for store, share in self._shares(refs).items():
+            worth = self.copies if store is self._home else 1
+            examined = store.examine(share, deep=deep, quick=quick, without=without)
+            for ref, copies in zip(share, examined, strict=True):
+                found[ref] = copies._replace(sound=copies.sound * worth)
+        return [found[ref] for ref in refs]
+
+    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
+        return [ref for store, share in self._shares(refs).items() for ref in store.repair(share, deep=deep)]
+
+    def surely_lost(
+        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
+    ) -> list[BlobRef]:
+        shares = self._shares(refs).items()
+        return [
+            ref
+            for store, share in shares
+            for ref in store.surely_lost(share, overdue=overdue, were_stored=were_stored)
+        ]
+
+    def close(self) -> None:
+        self._scratch.close()
+        self._home.close()
+
+    def _store_of(self, space: str) -> Blobs:
+        return self._scratch if is_scratch(space) else self._home
+
+    def _shares(self, refs: Sequence[BlobRef]) -> dict[Blobs, list[BlobRef]]:
+        return grouped((self._store_of(ref.space), ref) for ref in refs)
+
+    def _read_cached(self, reading: Reading, precious: set[int], fill: Fill) -> None:
+        """Read all the scratch, and as many of the `precious` items as can be cached."""
+        unfilled = {reading.refs[item] for item in precious} - self._filled
+        for deep in (False, True):
+            try:
+                fill(list(unfilled), deep=deep)
+                self._filled |= unfilled
+                self._scratch.read(reading)
+            except BlobLostError:
+                if not reading.missing <= precious:
+                    raise
+                unfilled = {reading.refs[item] for item in reading.missing}
+                continue
+            except (UnavailableError, OSError) as error:
+                if not reading.missing <= precious:
+                    raise UnavailableError(f"waiting for the workers' disks: {error}") from error
+            return
+
+
+def _cached(ref: BlobRef) -> BlobRef:
+    return ref if is_scratch(ref.space) else ref._replace(space=ref.space + CACHED)

@@ -1,0 +1,169 @@
+"""The cluster's catalog, in etcd's JSON protocol: through our gateways, or in an etcd of the user's own."""
+
+import ssl
+import time
+from base64 import b64decode, b64encode
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from typing import Final
+
+from graphquilt.errors import OutcomeUnknownError, UnavailableError
+from graphquilt.storage.catalog import ABSENT, Entry
+from graphquilt.storage.catalog.etcd_members import Json, LeaseEndedError, Members, UnconfirmedError
+
+FORMING: Final = "forming"
+"""This key is there until every member of a new catalog votes. Meanwhile nothing can be committed."""
+_LASTING: Final = ("runs/", "receipts/", "graphs/", "identity")
+"""The keys whose loss would undo something that a user was told. Any other is made again."""
+_FORMING_SECONDS: Final = 60
+_READ_TRIES: Final = 4
+"""If one member has answered, there is a quorum. The others follow once a sick leader has stood down."""
+_PAGE: Final = 5000
+
+
+class EtcdCatalog:
+    """Implements `Catalog`. Every key is stored under `prefix`. See `Members` for the other options.
+
+    A gateway `confirms` each commit itself: see `cluster.chain`.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        tls: ssl.SSLContext,
+        *,
+        prefix: str = "",
+        patience: float = 10,
+        alike: int | None = None,
+        answering: list[str] | None = None,
+        confirms: bool = False,
+    ) -> None:
+        self._members = Members(
+            endpoints, tls, patience=patience, alike=alike, answering=answering, are_gateways=confirms
+        )
+        self._confirms = confirms
+        self._prefix = prefix
+
+    def get(self, key: str) -> Entry | None:
+        return self._entries(self._read({"key": self._key(key)})).get(key)
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        request: Json = {**key_span(self._prefix + prefix), "limit": _PAGE}
+        found: dict[str, Entry] = {}
+        while True:
+            page = self._read(request)
+            found |= self._entries(page)
+            if not page.get("more"):
+                return found
+            after = as_text(b64decode(page["kvs"][-1]["key"]) + b"\0")
+            request = request | {"key": after, "revision": page["header"]["revision"]}
+
+    def commit(
+        self,
+        *,
+        expect: Mapping[str, int],
+        put: Mapping[str, bytes] | None = None,
+        delete: Sequence[str] = (),
+        lease: int | None = None,
+    ) -> int | None:
+        compare = self._comparisons({**expect, FORMING: ABSENT})
+        put = put or {}
+        # etcd refuses a transaction that touches a key twice.
+        deletions = [{"request_delete_range": {"key": self._key(key)}} for key in delete if key not in put]
+        puts = [
+            {"request_put": {"key": self._key(key), "value": as_text(value), "lease": lease or 0}}
+            for key, value in put.items()
+        ]
+        request = {"compare": compare, "success": [*deletions, *puts]}
+        try:
+            if not self._confirms and (lasting := [key for key in put if key.startswith(_LASTING)]):
+                return self._transact_for_good(request, lasting[0])
+            return self._transact(request)
+        except LeaseEndedError:
+            return None
+
+    def delete_prefix(self, prefix: str, fence: Mapping[str, int] | None = None) -> None:
+        deletion = {"request_delete_range": key_span(self._prefix + prefix)}
+        self._members.call("kv/txn", {"compare": self._comparisons(fence or {}), "success": [deletion]})
+
+    def _comparisons(self, expect: Mapping[str, int]) -> list[Json]:
+        return [
+            {"key": self._key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+            for key, revision in expect.items()
+        ]
+
+    def grant(self, seconds: int) -> int:
+        # This is safe to repeat, because a lease that nobody heard about holds no keys and soon expires.
+        return int(self._members.call("lease/grant", {"TTL": seconds})["ID"])
+
+    def renew(self, lease: int) -> bool:
+        return self._members.renew(lease, key=self._key(FORMING))
+
+    def revoke(self, lease: int) -> None:
+        with suppress(LeaseEndedError):
+            self._members.call("lease/revoke", {"ID": lease})
+
+    def close(self) -> None:
+        self._members.close()
+
+    def _read(self, request: Json) -> Json:
+        for _ in range(_READ_TRIES - 1):
+            try:
+                return self._members.read(request)
+            except UnconfirmedError:
+                self._wait_if_forming()
+        return self._members.read(request)
+
+    def _transact_for_good(self, request: Json, key: str) -> int | None:
+        """Each member judges a commit by its own copy, so a second one must show that `key` was written."""
+        if (revision := self._transact(request)) is None:
+            return None
+        try:
+            written = self._read({"key": self._key(key), "revision": revision})
+        except UnavailableError as error:
+            raise OutcomeUnknownError(str(error)) from error
+        if [entry.revision for entry in self._entries(written).values()] != [revision]:
+            raise OutcomeUnknownError("one member of the catalog confirmed a commit that the others lack")
+        return revision
+
+    def _transact(self, request: Json) -> int | None:
+        reply = self._members.call("kv/txn", request, repeatable=False)
+        if not reply.get("succeeded") and self._wait_if_forming(at=reply["header"]["revision"]):
+            reply = self._members.call("kv/txn", request, repeatable=False)
+        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
+
+    def _wait_if_forming(self, at: int = 0) -> bool:
+        """Whether the catalog was forming at this revision, or else now. If so, it has since formed."""
+        request = {"key": self._key(FORMING)}
+        if "kvs" not in self._members.call("kv/range", request | {"revision": at}):
+            return False
+        deadline = time.monotonic() + _FORMING_SECONDS
+        while "kvs" in self._members.call("kv/range", request):
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    "waiting for every member to join the new catalog: see `graphquilt cluster status`"
+                )
+            time.sleep(0.2)
+        return True
+
+    def _key(self, key: str) -> str:
+        return as_text((self._prefix + key).encode())
+
+    def _entries(self, reply: Json) -> dict[str, Entry]:
+        """A key that is not UTF-8 is not ours, and must not stop us from reading the others."""
+        return {
+            b64decode(pair["key"]).decode(errors="backslashreplace").removeprefix(self._prefix): Entry(
+                b64decode(pair.get("value", "")), int(pair["mod_revision"])
+            )
+            for pair in reply.get("kvs", ())
+        }
+
+
+def key_span(prefix: str) -> Json:
+    """No UTF-8 text holds the byte 0xFF, so every key with the prefix sorts before the range's end."""
+    return {"key": as_text(prefix.encode() or b"\0"), "range_end": as_text(prefix.encode() + b"\xff")}
+
+
+def as_text(raw: bytes) -> str:
+    """As the protocol has each key and value."""
+    return b64encode(raw).decode()

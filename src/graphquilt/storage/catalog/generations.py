@@ -1,0 +1,78 @@
+"""A restore gives a folder or a bucket a new *generation*, whose names no earlier request can know.
+
+The first generation is the home's top, and each later one is `restored/NAME`, with a random name. A restore
+takes effect by one conditional write, of the *fence* at the end of the last generation's log. That names the
+next generation, and stops every client of the last. `pointers/NAME.follows.LAST` then says the same, so that
+the last generation may be deleted.
+"""
+
+import re
+import secrets
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from itertools import pairwise
+from typing import Final
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import UnavailableError
+from graphquilt.storage.catalog import CatalogDamagedError, commit_log
+from graphquilt.storage.catalog.commit_log import FENCE, Files
+
+FIRST: Final = ""
+FOLDER: Final = "restored"
+_POINTERS: Final = "pointers"
+_FOLLOWS: Final = ".follows."
+_NAME: Final = re.compile(rb"[0-9]{8}-[0-9]{6}-[0-9a-f]{16}")
+
+
+def new_name() -> str:
+    return f"{datetime.now(UTC):%Y%m%d-%H%M%S}-{secrets.token_hex(8)}"
+
+
+def prefix_of(generation: str) -> str:
+    return f"{FOLDER}/{generation}/" if generation else ""
+
+
+def fence_of(generation: str) -> str:
+    return f"{prefix_of(generation)}{commit_log.FOLDER}/{FENCE}"
+
+
+def lineage(home: Files) -> list[str]:
+    """The home's generations in turn, of which the last is in use."""
+    pointers = home.list(_POINTERS)
+    found = [FIRST]
+    while True:
+        named = _successors(pointers, found[-1])
+        if len(named) == 1:  # A second is a late request's, from before the home was emptied.
+            found.append(named[0])
+            continue
+        fence = home.get(fence_of(found[-1]))
+        if fence is None and not named:
+            return found
+        if not _NAME.fullmatch(fence or b""):
+            advice = f"write into it the name of the folder in {FOLDER}/ that came next"
+            raise CatalogDamagedError(f"{home.url}/{fence_of(found[-1])} is damaged: {advice}")
+        found.append(bytes(fence or b"").decode())
+
+
+def _successors(pointers: Iterable[str], generation: str) -> list[str]:
+    parts = (name.partition(_FOLLOWS) for name in pointers)
+    return [later for later, follows, last in parts if follows and last == (generation or "first")]
+
+
+def switch(home: Files, earlier: list[str], generation: str) -> bool:
+    """Make this generation follow the `earlier` ones. Returns False if another restore was first."""
+    fence = fence_of(earlier[-1])
+    name = generation.encode()
+    if not home.create(fence, name) and bytes(home.get(fence) or b"") != name:
+        return False
+    if set(_successors(home.list(_POINTERS), earlier[-1])) - {generation}:
+        return False  # Its fence was deleted with the last generation, and its pointer outranks ours.
+    crash_point("restore-after-switch")
+    try:
+        home.make_folder(_POINTERS)
+        for last, later in pairwise([*earlier, generation]):  # An earlier restore may have been killed here.
+            home.create(f"{_POINTERS}/{later}{_FOLLOWS}{last or 'first'}", b"")
+    except UnavailableError as error:
+        raise UnavailableError(f"the home is restored, but delete nothing in it: {error}") from error
+    return True

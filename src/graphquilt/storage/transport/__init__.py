@@ -1,0 +1,1 @@
+"""Blobs on storage nodes: the server, the client, and what passes between them."""

@@ -1,0 +1,395 @@
+"""Sends requests to many storage nodes at once, when some of them may be dead, paused or slow.
+
+Each request has two timeouts. After the short one it is *late*: its node becomes a suspect and the caller may
+ask another, but the request keeps running, because the node may only be busy. It fails only after the long
+one, which is called its *patience*.
+
+The short one runs only while the caller's other requests are stuck too. In a fleet that is busy everywhere,
+second requests, probes and relays would add to the load, and so make still more requests late.
+
+A node that answers no probe may be alive, with only the link to it dead. So a worker then tries to reach it
+through a relay, which is another node, and keeps that route until the node answers directly again.
+"""
+
+import logging
+import random
+import socket
+import threading
+import time
+from collections import deque
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from http import HTTPStatus
+from typing import NamedTuple, Self
+from urllib.parse import urlsplit
+
+from graphquilt.errors import UsageError
+from graphquilt.storage.transport import wire
+from graphquilt.storage.transport.links import Address, HttpRequest, Links, StatusError, Transfer
+from graphquilt.storage.transport.wire import Keys
+
+log = logging.getLogger(__name__)
+
+_IN_FLIGHT = 64
+_FEWEST_IN_FLIGHT = 8
+_BYTES_IN_FLIGHT = 4 << 20
+"""Large replies from many nodes at once overflow the queue before a slow link, and are then sent twice."""
+_DEEP_IN_FLIGHT = 2048
+"""Such a request keeps a node busy for long and has a tiny answer, so all the nodes are asked at once."""
+_TICK_SECONDS = 0.1
+_LEAST_PROGRESS_BYTES = 2 << 20
+_PROBE_SECONDS = 0.5
+_UNUSED_SECONDS = 30.0
+"""Probing rests once nobody has asked for its findings for this long. Or a hung task would look busy."""
+_PENALTY_SECONDS = 15.0
+_LIFETIME_SECONDS = 300
+"""Or a busy connection would go on for good to a machine whose name has been given to another."""
+_LOOKUP_SECONDS = 1.0
+_DNS_PATIENCE_SECONDS = 60.0
+_RELAYS_TRIED = 2
+_PING = HttpRequest("POST", "/audit", wire.request_body([]))
+_FULL_PING = _PING._replace(body=wire.request_body([], tail=bytes(2000)))
+"""A link with the wrong MTU passes only small packets."""
+
+
+class Timing(NamedTuple):
+    """The timeouts of a request, in seconds."""
+
+    late: float = 2.0
+    patience: float = 15.0
+    """How long a node may be completely silent before a read fails."""
+    disk_patience: float = 60.0
+    """The same, for requests in which the node must first sync or hash a whole blob."""
+
+
+def _look_up(url: str) -> set[object]:
+    """The IP addresses of its host, or none if DNS does not give them."""
+    try:
+        return {address[0] for *_, address in socket.getaddrinfo(urlsplit(url).hostname, None)}
+    except (OSError, UnicodeError):
+        return set()
+
+
+class StoreConnections:
+    """One client's connections, and what it has learnt about each node. Threads may share it."""
+
+    def __init__(self, urls: Mapping[str, str], keys: Keys, timing: Timing) -> None:
+        wire.allow_many_sockets()
+        self.urls = dict(urls)
+        self.timing = timing
+        self.avoided: Collection[str] = ()
+        """The nodes that other clients have found to be slow."""
+        self.routes: dict[str, str] = {}
+        """The relay for each node that cannot be reached directly."""
+        self._relays: set[str] = set()
+        self._unrouted: set[str] = set()
+        """The nodes that a request has missed since a route to them was last looked for."""
+        self.keys = keys
+        self._idle: list[Links] = []
+        self._to_keep: set[Links] = set()
+        """Those in use that were borrowed since the last `reconnect`."""
+        self.peers: set[tuple[str, str]] = set()
+        """The URLs that have answered since then, each with the IP address that it led to."""
+        self._renewed_at = time.monotonic()
+        self._renewal = threading.Thread()
+        self._silent: set[str] = set()
+        self._penalised_until: dict[str, float] = {}
+        self._lock = threading.Lock()
+        self._closed = threading.Event()
+        self._probing = False
+        self._probe_until = 0.0
+
+    def use(self, urls: Mapping[str, str], relays: Collection[str]) -> None:
+        """Forget the nodes that have left or moved. The `relays` may be asked to pass a connection on."""
+        with self._lock:
+            for node, _ in self.urls.items() - urls.items():
+                self._silent.discard(node)
+            # The old addresses stay, since a request that is under way may still turn to them.
+            self.urls |= urls
+            self._relays = set(relays)
+
+    def silent(self) -> set[str]:
+        """Nodes that failed or were late, and have not answered a probe since."""
+        with self._lock:
+            self._keep_probing()
+            return set(self._silent)
+
+    def suspects(self) -> set[str]:
+        """Nodes to read from and write to only when no others will do."""
+        now = time.monotonic()
+        with self._lock:
+            self._keep_probing()
+            penalised = (node for node, end in self._penalised_until.items() if now < end)
+            return self._silent.union(penalised, self.avoided)
+
+    def penalise(self, node: str) -> None:
+        """Avoid a slow or full node for a while. Probes cannot tell, since it answers them at once."""
+        with self._lock:
+            self._penalised_until[node] = time.monotonic() + _PENALTY_SECONDS
+
+    def mark_silent(self, node: str) -> None:
+        with self._lock:
+            self._silent.add(node)
+            self._unrouted.add(node)
+            self._keep_probing()
+
+    def broadcast(
+        self,
+        requests: Iterable[tuple[str, HttpRequest]],
+        *,
+        patient: bool = False,
+        deep: bool = False,
+        least_progress: int = 0,
+    ) -> set[str]:
+        """Send the requests, and return the nodes that did not answer in full.
+
+        Late nodes are waited for only if `patient`. `deep` allows time for a node to hash whole blobs.
+        Nodes that together send no more than `least_progress` bytes in that time are late too.
+        """
+        with RequestGroup(self, self.timing.disk_patience if deep else self.timing.patience) as group:
+            group.least_progress = least_progress
+            group.in_flight = _DEEP_IN_FLIGHT if deep else _IN_FLIGHT
+            group.late_after = self.timing.patience if deep else self.timing.late
+            calls = [group.start(node, request) for node, request in requests]
+            for _ in group if patient else group.until_late():
+                pass
+        return {call.node for call in calls if not call.succeeded}
+
+    def ping(self, nodes: Iterable[str], seconds: float) -> list[str]:
+        """Those of the nodes that do not answer within this time."""
+        with RequestGroup(self, seconds) as group:
+            calls = [group.start(node, _FULL_PING) for node in nodes]
+            for _ in group:
+                pass
+        return [call.node for call in calls if not call.succeeded]
+
+    def borrow(self) -> Links:
+        if time.monotonic() - self._renewed_at > _LIFETIME_SECONDS:
+            self.renew()
+        with self._lock:
+            links = self._idle.pop() if self._idle else Links(self.keys)
+            self._to_keep.add(links)
+            return links
+
+    def give_back(self, links: Links) -> None:
+        with self._lock:
+            if links in self._to_keep:
+                self._to_keep.remove(links)
+                self._idle.append(links)
+            else:
+                links.close()
+
+    def reconnect(self) -> None:
+        """Later requests look up the hosts' names afresh, and make new connections."""
+        with self._lock:
+            self._to_keep.clear()
+            self.peers.clear()
+            while self._idle:
+                self._idle.pop().close()
+
+    def await_dns(self, wanted: Iterable[str]) -> None:
+        """Wait for a while if one of these URLs has answered, but its name no longer resolves."""
+        urls = {url for url, _ in self.peers.copy()}.intersection(wanted)
+        give_up_at = time.monotonic() + _DNS_PATIENCE_SECONDS
+        while not all(map(_look_up, urls)) and time.monotonic() < give_up_at:
+            time.sleep(1)
+
+    def renew(self) -> None:
+        """Reconnect, unless DNS is down. If that is slow to find out, it goes on in the background."""
+        with self._lock:
+            self._renewed_at = time.monotonic()
+            if not self._renewal.is_alive():
+                self._renewal = threading.Thread(target=self._renew, name="look-up-stores", daemon=True)
+                self._renewal.start()
+            renewal = self._renewal
+        renewal.join(_LOOKUP_SECONDS)
+
+    def _renew(self) -> None:
+        """A name that has been deleted for good must not keep us from following another that has moved."""
+        found = [(peer, _look_up(url)) for url, peer in self.peers.copy()]
+        has_moved = any(addresses and peer not in addresses for peer, addresses in found)
+        if has_moved or all(addresses for _, addresses in found):
+            self.reconnect()
+
+    def close(self) -> None:
+        self._closed.set()
+        self.reconnect()
+
+    def _keep_probing(self) -> None:
+        """The caller holds the lock."""
+        self._probe_until = time.monotonic() + _UNUSED_SECONDS
+        if self._silent and not self._probing:
+            self._probing = True
+            threading.Thread(target=self._probe, name="probe-stores", daemon=True).start()
+
+    def _probe(self) -> None:
+        """In the background, ping the silent nodes until every one of them answers again."""
+        while not self._closed.wait(_PROBE_SECONDS / 2):
+            with self._lock:
+                silent = list(self._silent)
+                if not silent or time.monotonic() > self._probe_until:
+                    self._probing = False
+                    return
+            for call in self._answered((node, None) for node in silent):
+                with self._lock:
+                    self._silent.discard(call.node)
+                    self._unrouted.discard(call.node)
+                    self.routes.pop(call.node, None)
+            self._find_routes(silent)
+
+    def _find_routes(self, probed: Collection[str]) -> None:
+        """Try a few relays for each node that is needed and has just missed a direct probe."""
+        with self._lock:
+            nodes = self._unrouted.intersection(probed)
+            self._unrouted -= nodes
+            relays = list(self._relays.difference(self._silent, self.avoided))
+        chosen = random.sample(relays, min(_RELAYS_TRIED, len(relays)))
+        for call in self._answered((node, relay) for node in nodes for relay in chosen):
+            if call.relay and call.node in nodes:
+                nodes.remove(call.node)
+                self.routes[call.node] = call.relay
+
+    def _answered(self, routes: Iterable[tuple[str, str | None]]) -> Iterator["StoreCall"]:
+        """Ping each node by the given relay, or directly, and yield the calls that are answered in time."""
+        with RequestGroup(self, self.timing.patience, is_probe=True) as group:
+            for node, relay in routes:
+                group.start(node, _PING).relay = relay
+            yield from (call for call in group.until_late() if call.succeeded)
+
+
+@dataclass(eq=False)
+class StoreCall:
+    node: str
+    request: HttpRequest
+    relay: str | None = None
+    """The node that relays it, if any."""
+    late: bool = False
+    succeeded: bool = False
+    error: OSError | None = None
+
+
+class RequestGroup:
+    """Requests that run concurrently in the calling thread.
+
+    Iterating yields each call when it becomes late and when it ends, and more calls may be started meanwhile.
+    Leaving the `with` block abandons those that are still running.
+    """
+
+    def __init__(self, stores: StoreConnections, patience: float, *, is_probe: bool = False) -> None:
+        """A probe blames no node, and borrows no connections, which a task would then have to make again."""
+        self.late_after = stores.timing.late
+        self.in_flight = _IN_FLIGHT
+        """How many calls may run at once, besides those that are late."""
+        self.least_progress = _LEAST_PROGRESS_BYTES
+        """The calls must move this many bytes in all to count as progress, so a trickle is late too."""
+        self._stores = stores
+        self._patience = patience
+        self._is_probe = is_probe
+        self._links = Links(stores.keys) if is_probe else stores.borrow()
+        self._waiting: deque[StoreCall] = deque()
+        self._active: dict[StoreCall, Transfer] = {}
+        self._progressed_at = 0.0
+        self._moved_since = 0
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for transfer in self._active.values():
+            self._links.drop(transfer)
+        if self._is_probe:
+            self._links.close()
+        else:
+            self._stores.give_back(self._links)
+
+    def start(self, node: str, request: HttpRequest) -> StoreCall:
+        self._waiting.append(StoreCall(node, request, self._stores.routes.get(node)))
+        return self._waiting[-1]
+
+    def expect(self, reply_bytes: int) -> None:
+        """The calls that have been started will bring so much in all. The larger, the fewer run at once."""
+        fitting = len(self._waiting) * _BYTES_IN_FLIGHT // max(reply_bytes, 1)
+        self.in_flight = min(max(fitting, _FEWEST_IN_FLIGHT), _IN_FLIGHT)
+
+    def __iter__(self) -> Iterator[StoreCall]:
+        while self._waiting or self._active:
+            yield from self._advance()
+
+    def until_late(self) -> Iterator[StoreCall]:
+        """Like iterating, but it stops once only late calls are left."""
+        while self._waiting or self._count_punctual():
+            yield from self._advance()
+
+    def _count_punctual(self) -> int:
+        return sum(not call.late for call in self._active)
+
+    def _advance(self) -> list[StoreCall]:
+        """Run the calls for a moment, and return those that have ended or become late."""
+        for _ in range(min(len(self._waiting), self.in_flight - self._count_punctual())):
+            self._begin(self._waiting.popleft())
+            self._note_progress()
+        # Timeouts are judged by the time before the poll, so no node is blamed for our own slowness.
+        now = time.monotonic()
+        self._moved_since += self._links.advance(_TICK_SECONDS)
+        changed = [call for call, transfer in self._active.items() if transfer.ended]
+        if changed or self._moved_since > self.least_progress:
+            self._note_progress()
+        for call in changed:
+            self._finish(call, self._active[call].error)
+
+        is_stuck = now - self._progressed_at > self.late_after
+        for call, transfer in list(self._active.items()):
+            if now - transfer.heard_at > self._patience:
+                self._finish(call, TimeoutError(f"silent for {self._patience:g} s"))
+                changed.append(call)
+            elif call.late:
+                self._follow_route(call)
+            elif is_stuck:
+                call.late = True
+                self._blame(call)
+                changed.append(call)
+        return changed
+
+    def _note_progress(self) -> None:
+        self._progressed_at = time.monotonic()
+        self._moved_since = 0
+
+    def _begin(self, call: StoreCall) -> None:
+        node = Address(call.node, self._stores.urls[call.node])
+        relay = Address(call.relay, self._stores.urls[call.relay]) if call.relay else None
+        self._active[call] = self._links.begin(node, call.request, relay)
+
+    def _follow_route(self, call: StoreCall) -> None:
+        """Send an unanswered request again if a new relay for its node has been found."""
+        relay = self._stores.routes.get(call.node, call.relay)
+        if relay != call.relay and not self._active[call].status and not self._is_probe:
+            call.relay = relay
+            self._links.drop(self._active[call])
+            self._begin(call)
+
+    def _finish(self, call: StoreCall, error: OSError | None) -> None:
+        transfer = self._active.pop(call)
+        if not (error or self._is_probe):
+            self._stores.peers.add((self._stores.urls[call.relay or call.node], transfer.peer))
+        self._links.drop(transfer)
+        call.error = error
+        call.succeeded = error is None
+        if error:
+            self._blame(call)
+
+    def _blame(self, call: StoreCall) -> None:
+        """Note a call that has failed or is late."""
+        if self._is_probe:
+            return
+        # Many nodes may be silent. Finding that out a few at a time would take minutes.
+        self.in_flight = max(self.in_flight, _IN_FLIGHT)
+        if not call.error:
+            log.info("%s is late to answer %s", call.node, call.request.path)
+        status = call.error.status if isinstance(call.error, StatusError) else None
+        if status == HTTPStatus.FORBIDDEN:
+            raise UsageError(f"{call.node} does not allow this: {call.error}")
+        # If another store answers at a node's address, then the node itself is as good as silent.
+        if status in (None, HTTPStatus.MISDIRECTED_REQUEST):
+            self._stores.mark_silent(call.node)
+        if status or call.late:
+            self._stores.penalise(call.node)

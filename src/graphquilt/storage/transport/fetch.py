@@ -1,0 +1,108 @@
+"""Completes a reading from whichever storage nodes turn out to have its parts."""
+
+import random
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+
+import numpy as np
+
+from graphquilt.errors import UnavailableError
+from graphquilt.storage.blobs.readings import Reading, TableRows
+from graphquilt.storage.formats import BlobRef
+from graphquilt.storage.transport import wire
+from graphquilt.storage.transport.connections import RequestGroup, StoreCall, StoreConnections
+from graphquilt.storage.transport.links import HttpRequest
+from graphquilt.storage.transport.placement import Ring
+
+_FEW_FOR_EACH_NODE = 4
+
+
+def fetch(
+    reading: Reading, stores: StoreConnections, ring: Ring, on_bad_part: Callable[[tuple[str, BlobRef]], None]
+) -> None:
+    """Each item tries its blob's nodes in order, and moves on when one lacks it, fails or is late.
+
+    The items for a node gather until it has answered what it was asked before, and a node that has failed is
+    asked nothing more. So a silent node costs one request, however many items turn to it.
+    """
+    suspects = stores.suspects()
+    tries = [0] * len(reading.refs)
+    unsettled: dict[StoreCall, list[int]] = {}
+    running: Counter[str] = Counter()
+    gathered: defaultdict[str, list[int]] = defaultdict(list)
+    stalled: set[str] = set()
+    """The nodes that are late or have failed. No item waits for them before it tries the next."""
+    failures: dict[str, str] = {}
+    # The first copies of many blobs are spread evenly, and leaving the second copies unread keeps them
+    # from crowding the page cache. The readers of only a few blobs share the load between both copies.
+    second_copy_first = len(reading.refs) < _FEW_FOR_EACH_NODE * len(ring.names) and random.random() < 0.5
+
+    def next_nodes(item: int) -> Sequence[str]:
+        ref = reading.refs[item]
+        tried = tries[item]
+        tries[item] += 1
+        likely = [node for node in ring.likely_holders(ref) if node not in suspects]
+        if tried >= len(likely):
+            # Ask all the other nodes at once, since a miss costs almost nothing and a suspect may not answer.
+            return [node for node in ring.order(ref) if node not in likely] if tried == len(likely) else ()
+        if second_copy_first:
+            likely[:2] = reversed(likely[:2])
+        return [likely[tried]]
+
+    def move_on(items: Iterable[int]) -> None:
+        for item in items:
+            while item in reading.missing and (nodes := next_nodes(item)):
+                for node in nodes:
+                    if node not in failures:
+                        gathered[node].append(item)
+                if not stalled.issuperset(nodes):
+                    break
+
+    def receive(node: str, item: int, part: memoryview) -> None:
+        if not reading.offer(item, part) and part:
+            on_bad_part((node, reading.refs[item]))
+
+    def ask(group: RequestGroup) -> None:
+        idle = [node for node in gathered if not running[node]]
+        pairs = ((node, item) for node in idle for item in gathered.pop(node) if item in reading.missing)
+        for node, share in wire.shares(pairs, reading.items_per_request):
+            on_part = wire.in_turn(share, partial(receive, node))
+            request = HttpRequest("POST", reading.route, _body(reading, share), on_part=on_part)
+            unsettled[group.start(node, request)] = share
+            running[node] += 1
+
+    anyone_answered = False
+    with RequestGroup(stores, stores.timing.patience) as group:
+        move_on(sorted(reading.missing))
+        ask(group)
+        group.expect(reading.expected_bytes())
+        for call in group:
+            node = call.node
+            items = unsettled.pop(call, [])
+            anyone_answered |= call.succeeded
+            if call.succeeded or call.error:
+                running[node] -= 1
+            if not call.succeeded and node not in stalled:
+                stalled.add(node)
+                items = items + gathered.get(node, [])
+            if call.error:
+                failures[node] = f"{node}: {call.error}"
+                gathered.pop(node, None)
+            move_on(items)
+            ask(group)
+            # A prompt reply is read to its very end, so that its connection can be kept.
+            # But a suspect may never answer.
+            if not reading.missing and all(other.node in suspects for other in unsettled):
+                break
+    if reading.missing and not anyone_answered:
+        failure = next(reversed(failures.values()), None)
+        raise UnavailableError(f"waiting for any of {len(ring.names)} storage node(s); {failure}")
+    reading.check_complete(unreached=failures)
+
+
+def _body(reading: Reading, items: list[int]) -> memoryview:
+    tail = b""
+    if isinstance(reading, TableRows):
+        tail = wire.pack_indices(np.concatenate([reading.indices(item) for item in items]))
+    return wire.request_body(reading.listing(items), tail)

@@ -1,0 +1,404 @@
+"""The cluster's blob store: the client writes each blob to two nodes, and reads from either."""
+
+import functools
+import itertools
+import logging
+import time
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
+from graphquilt.storage.blobs.disk import Condition, Copies, Disk, check_space
+from graphquilt.storage.blobs.holders import WRITTEN_OFF
+from graphquilt.storage.blobs.readings import Reading
+from graphquilt.storage.catalog.decisions import Decision
+from graphquilt.storage.catalog.disk_list import ListedDisk
+from graphquilt.storage.catalog.ownership import WrongOwnerError
+from graphquilt.storage.formats import copies_wanted
+from graphquilt.storage.transport import surplus, wire
+from graphquilt.storage.transport.connections import RequestGroup, StoreConnections, Timing
+from graphquilt.storage.transport.fetch import fetch
+from graphquilt.storage.transport.links import HttpRequest
+from graphquilt.storage.transport.placement import COPIES, Ring
+from graphquilt.storage.transport.survey import (
+    Findings,
+    lost_on_all,
+    read_back,
+    report,
+    survey,
+    tell_of_holders,
+)
+
+log = logging.getLogger(__name__)
+
+_PARALLEL_REPAIRS = 4
+_FIRST_COPY_GRACE = 5
+"""A put waits this many times longer for its first copy. If both nodes are slow, a third would be too."""
+
+
+class ReplicatedBlobs(Blobs):
+    """`stores` and `workers` map names to URLs, and the names decide where blobs go."""
+
+    def __init__(
+        self,
+        stores: Mapping[str, str],
+        keys: wire.Keys,
+        catalog_identity: Callable[[], str],
+        timing: Timing | None = None,
+        *,
+        workers: Mapping[str, str] | None = None,
+        here: Disk | None = None,
+        uses_relays: bool = False,
+        latest: Callable[[], tuple[Mapping[str, str], Mapping[str, str]]] | None = None,
+        listed_disks: Callable[[], set[ListedDisk]] = set,
+        is_reader: bool = False,
+    ) -> None:
+        """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker.
+
+        A worker always uses relays where its own link to a store is dead. `latest` gives the stores and the
+        workers as they are now, if they can change. `listed_disks` reads the catalog's list of disks.
+        """
+        workers = workers or {}
+        self._catalog_identity = functools.cache(catalog_identity)
+        self._stores = StoreConnections({}, keys, timing or Timing())
+        self._here = here
+        self._latest = latest
+        self._listed_disks = listed_disks
+        self._is_reader = is_reader
+        self._uses_relays = uses_relays or here is not None
+        self._former_rings: list[Ring] = []
+        """Workers write by these until they are restarted."""
+        self.use({**workers, **stores}, Ring(stores, workers))
+
+    def use(self, urls: Mapping[str, str], ring: Ring) -> None:
+        """From now on, these are the stores."""
+        others = urls.keys() - {self._here.name} if self._here else urls.keys()
+        self._stores.use(urls, relays=others if self._uses_relays else ())
+        self._ring = ring
+        self._urls = dict(urls)
+
+    def include(self, stores: Mapping[str, str], workers: Mapping[str, str]) -> None:
+        """Use these nodes too. Those that we know keep their roles and addresses."""
+        ring = self._ring
+        if stores.keys() - ring.names or workers.keys() - ring.workers:
+            wider = Ring({*ring.names, *stores}, {*ring.workers, *workers})
+            self._former_rings.append(ring)
+            self.use({**workers, **stores, **self._urls}, wider)
+
+    def _include_latest(self) -> None:
+        if self._latest:
+            self.include(*self._latest())
+
+    def url_of(self, node: str) -> str | None:
+        return self._urls.get(node)
+
+    @property
+    def nodes(self) -> Sequence[str]:
+        return self._ring.names
+
+    @property
+    def copies(self) -> int:
+        return 1 if len(self.nodes) == 1 else COPIES
+
+    def put(self, blob: Sealed) -> BlobRef:
+        check_space(blob.ref.space)
+        # With no third machine to turn to, scratch does not wait for the second, since it can be made again.
+        copies = copies_wanted(blob.ref.space, self.copies)
+        least = 1 if is_scratch(blob.ref.space) and len(self._ring.everyone) <= COPIES else copies
+        nodes = self._writable(blob.ref)
+        if least < copies and len(silent := self._stores.silent() & set(self._ring.everyone)) == 1:
+            nodes = (node for node in nodes if node not in silent)
+        self._store(blob, nodes, copies, least=least)
+        crash_point("put-before-return")
+        return blob.ref
+
+    def read(self, reading: Reading) -> None:
+        failed = self._read_here(self._here, reading) if self._here else set()
+        try:
+            if reading.missing:
+                self._fetch(reading, on_bad_part=failed.add)
+        except BlobLostError as error:
+            if self._is_reader and error.unreached:
+                raise BlobUnreachedError(error.digests, error.unreached) from None
+            raise
+        finally:
+            report(self._stores, failed)
+
+    def _fetch(self, reading: Reading, on_bad_part: Callable[[tuple[str, BlobRef]], None]) -> None:
+        """What our stores lack may lie on some that were added since we began, or on their new machines."""
+        ring = self._ring
+        try:
+            fetch(reading, self._stores, ring, on_bad_part)
+        except (BlobLostError, UnavailableError):
+            self._stores.renew()
+            self._include_latest()
+            if self._ring is ring:
+                raise
+            fetch(reading, self._stores, self._ring, on_bad_part)
+
+    def _read_here(self, here: Disk, reading: Reading) -> set[tuple[str, BlobRef]]:
+        """Take what is on our own disk, and return the precious copies there that gave a bad part."""
+        failed = set()
+        for item in sorted(reading.missing):
+            if here.name in self._ring.likely_holders(ref := reading.refs[item]):
+                with suppress(OSError):
+                    if reading.offer(item, reading.stored_on(here, item)):
+                        continue
+                if not is_scratch(ref.space):
+                    failed.add(ref)
+        present = (
+            ref for ref in failed if here.inspect(ref.space, ref.digest, deep=False) is Condition.SOUND
+        )
+        return {(here.name, ref) for ref in present}
+
+    def fill(self, refs: Sequence[BlobRef], *, deep: bool) -> None:
+        """Have the first store that will fetch each of these cached blobs from the home, unless it has it."""
+        route = "/refill" if deep else "/fill"
+        failed: set[str] = set()
+        while refs:
+            suspects = self._stores.suspects()
+            pairs = []
+            for ref in refs:
+                if holders := [node for node in self._ring.likely_holders(ref) if node not in failed]:
+                    pairs.append((min(holders, key=suspects.__contains__), ref))
+            failed |= self._stores.broadcast(
+                (node, self._change(route, share)) for node, share in wire.shares(pairs)
+            )
+            refs = [ref for node, ref in pairs if node in failed]
+
+    def delete(self, refs: Sequence[BlobRef]) -> None:
+        def holders(ref: BlobRef) -> Iterable[str]:
+            rings = (self._ring, *self._former_rings)
+            return dict.fromkeys(node for ring in rings for node in ring.likely_holders(ref))
+
+        pairs = ((node, (ref.space, ref.digest)) for ref in refs for node in holders(ref))
+        with suppress(UnavailableError):
+            self._tell((node, self._change("/delete", share)) for node, share in wire.shares(pairs))
+
+    def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
+        check_space(space)
+        # A sweep deletes blobs without naming them, so it checks afresh which catalog it is acting for.
+        self._catalog_identity.cache_clear()
+        request = self._change("/sweep", [space, *{ref.digest for ref in keep}])
+        if decided_by:
+            decided_by.confirm(request.catalog)
+        self._tell((node, request) for node in self._ring.everyone)  # A worker may once have been a store.
+
+    def announce_epoch(self) -> None:
+        """Any request from a later epoch has a store follow its catalog, and refuse earlier epochs."""
+        self._tell((node, self._change("/delete", [])) for node in self._ring.everyone)
+
+    def adopt(self) -> list[str]:
+        request = self._change("/adopt", [])
+        return sorted(self._stores.broadcast(((node, request) for node in self._ring.everyone), patient=True))
+
+    def spaces(self) -> set[str]:
+        found: set[str] = set()
+        request = HttpRequest(
+            "POST", "/spaces", wire.request_body([]), lambda name: found.add(str(name, "ascii"))
+        )
+        self._tell((node, request) for node in self._ring.everyone)
+        return found
+
+    def unreachable(self, seconds: float) -> list[str]:
+        return self._stores.ping(self.nodes, seconds)
+
+    def avoid(self, nodes: Collection[str]) -> None:
+        self._stores.avoided = nodes
+
+    def roster_of(self, space: str) -> Sequence[str]:
+        return self._ring.workers
+
+    def examine(
+        self,
+        refs: Sequence[BlobRef],
+        *,
+        deep: bool = True,
+        quick: bool = False,
+        without: Collection[str] = (),
+    ) -> list[Copies]:
+        surveyed = survey(self._stores, self._ring, refs, deep=deep, quick=quick, without=without)
+        return [Copies(sound=len(findings.sound), corrupt=len(findings.corrupt)) for findings in surveyed]
+
+    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
+        refs = list(dict.fromkeys(refs))
+        if not deep:  # What can be copied at once must not wait for the search on a slow or silent node.
+            refs = self._repair(survey(self._stores, self._ring, refs, deep=False, patient=False))
+        return self._repair(survey(self._stores, self._ring, refs, deep=deep))
+
+    def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
+        """A store that has moved or been taken out may still answer, but nobody else will look there."""
+        self._stores.await_dns((self._latest()[0] if self._latest else self._stores.urls).values())
+        if self._latest:
+            stores, workers = self._latest()
+            self.use({**workers, **stores}, Ring(stores, workers))
+        self.reconnect()
+        return super().secure(refs, deep=deep)
+
+    def surely_lost(
+        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
+    ) -> list[BlobRef]:
+        self._include_latest()
+
+        def is_lost(findings: Findings) -> bool:
+            answers = (
+                findings.others.get(node, Condition.UNKNOWN) for node in self._ring.order(findings.ref)
+            )
+            return all(found.is_hopeless(overdue=overdue) for found in answers)
+
+        lost = [each.ref for each in survey(self._stores, self._ring, refs, deep=True) if is_lost(each)]
+        if not lost:
+            return []
+        copies = self.copies if were_stored else 0
+        return lost_on_all(self._stores, self._ring, lost, self._listed_disks(), copies, overdue=overdue)
+
+    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> None:
+        short = [
+            blob.ref
+            for blob in survey(self._stores, self._ring, refs, deep=False)
+            if len(blob.sound) < self.copies
+        ]
+        gone = [blob.ref for blob in survey(self._stores, self._ring, short, deep=True) if not blob.sound]
+        notes = (
+            (node, ref, WRITTEN_OFF + store)
+            for ref in gone
+            for node in self._ring.likely_holders(ref)
+            for store in stores
+        )
+        if deaf := tell_of_holders(self._stores, notes, self._catalog_identity()):
+            raise UnavailableError(f"{', '.join(sorted(deaf))} could not record the write-off, so repeat it")
+
+    def disks(self) -> dict[str, str]:
+        self._include_latest()
+        found = dict.fromkeys(self.nodes, "")
+
+        def note(node: str, part: memoryview) -> None:
+            found[node] = str(part, "ascii")
+
+        body = wire.request_body([])
+        self._tell(
+            (node, HttpRequest("POST", "/disk", body, functools.partial(note, node))) for node in found
+        )
+        return found
+
+    def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
+        surplus.trim(self._stores, self._ring, refs, self._catalog_identity(), may_trim)
+
+    def reconnect(self) -> None:
+        self._stores.reconnect()
+
+    def close(self) -> None:
+        self._stores.close()
+
+    def _change(self, route: str, items: Sequence[object]) -> HttpRequest:
+        return HttpRequest("POST", route, wire.request_body(items), catalog=self._catalog_identity())
+
+    def _put_request(self, blob: Sealed) -> HttpRequest:
+        path = f"/blobs/{blob.ref.space}/{blob.ref.digest}"
+        return HttpRequest("PUT", path, blob.data, catalog=self._catalog_identity())
+
+    def _writable(self, ref: BlobRef) -> Iterator[str]:
+        suspects = self._stores.suspects()
+        return iter(sorted(self._ring.order(ref), key=suspects.__contains__))
+
+    def _store(self, blob: Sealed, nodes: Iterator[str], copies: int, *, least: int = 0) -> set[str]:
+        """Write to the first `copies` nodes, and to one more for each node that fails or is late.
+
+        It is an error if there are fewer in the end. With `least`, so many will do once the rest are late.
+        Returns the nodes that have confirmed it.
+        """
+        request = self._put_request(blob)
+        late = self._stores.timing.late
+        began = time.monotonic()
+        chosen = list(itertools.islice(nodes, copies))
+        holders: set[str] = set()
+        with RequestGroup(self._stores, self._stores.timing.disk_patience) as group:
+            group.late_after = late * _FIRST_COPY_GRACE
+            if self._here and self._here.name in chosen and _put_directly(self._here, blob, request.catalog):
+                chosen.remove(self._here.name)
+                holders.add(self._here.name)
+                group.late_after = late + 2 * (time.monotonic() - began)
+            calls = [group.start(node, request) for node in chosen]
+            replaced = set()
+            for call in group:
+                if call.succeeded:
+                    holders.add(call.node)
+                    if len(holders) == copies:
+                        break
+                    crash_point("put-after-first-copy")
+                    group.late_after = late + 2 * (time.monotonic() - began)
+                elif call not in replaced and (spare := next(nodes, None)):
+                    replaced.add(call)
+                    calls.append(group.start(spare, request))
+                if 0 < least <= len(holders) and all(c.succeeded or c.error or c.late for c in calls):
+                    break
+        if len(holders) < (least or copies):
+            self._catalog_identity.cache_clear()  # The stores may have been given to a new catalog.
+            reasons = "".join(f"; {call.node}: {call.error}" for call in calls[:5] if call.error)
+            raise UnavailableError(
+                f"waiting for {copies} storage nodes that can take a copy, "
+                f"and {len(holders)} of {len(self.nodes)} can{reasons}"
+            )
+        return holders
+
+    def _tell(self, requests: Iterable[tuple[str, HttpRequest]]) -> None:
+        """Send the requests without insisting on answers. Silent nodes are left out, unless all are."""
+        silent = self._stores.silent()
+        if silent.issuperset(self.nodes):
+            silent.clear()
+        self._stores.broadcast((node, request) for node, request in requests if node not in silent)
+
+    def _repair(self, surveyed: Sequence[Findings]) -> list[BlobRef]:
+        damaged = [findings for findings in surveyed if findings.lacking(self.copies) > 0 or findings.corrupt]
+        with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
+            alive = list(pool.map(self._repair_one, damaged))
+        return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
+
+    def _repair_one(self, findings: Findings) -> bool:
+        """Replace a blob's missing and corrupt copies. Returns False if no sound one can be read.
+
+        A copy that has failed once may be readable again, so one is tried even if there is no other.
+        """
+        ref, sound, others = findings
+        if not (sound or findings.corrupt):
+            return False
+        failing = {node for node, found in others.items() if found is not Condition.MISSING}
+        unfit = self._stores.silent() | sound | failing
+        spares = [node for node in self._writable(ref) if node not in unfit]
+        is_short = findings.lacking(self.copies) > 0
+        # A store that has just refused to replace a copy is left alone for a while, unless it is needed.
+        corrupt = findings.corrupt - (set() if is_short and not spares else self._stores.suspects())
+        if sound and not corrupt and not (is_short and spares):
+            return True
+        try:
+            blob = self.read_whole(ref)
+            if (lacking := findings.lacking(self.copies) - self._overwrite(blob, corrupt)) > 0:
+                added = self._store(blob, iter(spares), lacking)
+                if not is_scratch(ref.space):
+                    notes = ((node, ref, other) for node in sound | findings.corrupt for other in added)
+                    tell_of_holders(self._stores, notes, self._catalog_identity())
+        except BlobLostError:
+            return False
+        except UnavailableError as error:
+            log.warning("cannot yet repair %s/%s: %s", ref.space, ref.digest, error)
+            return bool(sound)
+        return True
+
+    def _overwrite(self, blob: Sealed, nodes: Collection[str]) -> int:
+        """Replace these nodes' copies, and return how many are then sound. A dying disk may take writes."""
+        request = self._put_request(blob)
+        failed = self._stores.broadcast(((node, request) for node in nodes), deep=True)
+        return len(read_back(self._stores, blob.ref, [node for node in nodes if node not in failed]))
+
+
+def _put_directly(disk: Disk, blob: Sealed, catalog: str) -> bool:
+    """Write our own copy with no TLS or second hash. False if the disk is full, broken or another's."""
+    try:
+        disk.put(blob, catalog)
+    except (OSError, WrongOwnerError) as error:
+        log.warning("cannot store %s/%s: %s", blob.ref.space, blob.ref.digest, error)
+        return False
+    return True

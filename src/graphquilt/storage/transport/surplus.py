@@ -1,0 +1,72 @@
+"""Removes the third copies that a late put, or a store's short absence, leaves behind.
+
+A request to delete may arrive long after it was decided, when that copy has become one of the last. So the
+store gives a *warrant* first, and deletes only within `WARRANT_SECONDS` of that, by its own clock. With the
+warrant in hand, the caller checks that it alone may trim, and that two other stores have the blob. So
+whenever a copy goes, two others were there moments before, and nobody else was removing either.
+"""
+
+import secrets
+import time
+from collections.abc import Callable, Sequence
+from typing import Final
+
+from graphquilt.errors import UnavailableError
+from graphquilt.storage.formats import BlobRef, is_scratch
+from graphquilt.storage.transport import wire
+from graphquilt.storage.transport.connections import StoreConnections
+from graphquilt.storage.transport.links import HttpRequest
+from graphquilt.storage.transport.placement import COPIES, Ring
+from graphquilt.storage.transport.survey import survey, tell_of_holders
+
+WARRANT_SECONDS: Final = 10.0
+_BLOBS_PER_WARRANT: Final = 500
+
+
+class Warrants:
+    """A store's side. Its processes must fork after this is made. No warrant outlasts a restart."""
+
+    def __init__(self) -> None:
+        self._issuer = secrets.token_hex(8)
+
+    def issue(self) -> str:
+        return f"{self._issuer} {time.clock_gettime(time.CLOCK_BOOTTIME)}"
+
+    def check(self, warrant: str) -> None:
+        issuer, _, issued = warrant.partition(" ")
+        now = time.clock_gettime(time.CLOCK_BOOTTIME)
+        if not (issuer == self._issuer and now - float(issued) < WARRANT_SECONDS):
+            raise UnavailableError("the warrant has expired")
+
+
+def trim(
+    stores: StoreConnections, ring: Ring, refs: Sequence[BlobRef], catalog: str, may_trim: Callable[[], bool]
+) -> None:
+    """Remove the least preferred copy of each precious blob that has too many."""
+    refs = [ref for ref in dict.fromkeys(refs) if not is_scratch(ref.space)]
+    listed = survey(stores, ring, refs, deep=False, quick=True)
+    plentiful = [blob.ref for blob in listed if len(blob.sound) > COPIES]
+    surplus = [
+        ([node for node in ring.likely_holders(blob.ref) if node in blob.sound][-1], blob.ref)
+        for blob in survey(stores, ring, plentiful, deep=True, quick=True)
+        if len(blob.sound) > COPIES
+    ]
+    for node, share in wire.shares(surplus, _BLOBS_PER_WARRANT):
+        if not (warrant := _take_warrant(stores, node, catalog)):
+            continue
+        if not may_trim():
+            return
+        elsewhere = survey(stores, ring, share, deep=False, quick=True, without=[node])
+        spare = [blob for blob in elsewhere if len(blob.sound) >= COPIES]
+        if tell_of_holders(
+            stores, ((node, ref, other) for ref, sound, _ in spare for other in sound), catalog
+        ):
+            continue
+        items = [(blob.ref.space, blob.ref.digest, warrant) for blob in spare]
+        stores.broadcast([(node, HttpRequest("POST", "/trim", wire.request_body(items), catalog=catalog))])
+
+
+def _take_warrant(stores: StoreConnections, node: str, catalog: str) -> str:
+    parts: list[memoryview] = []
+    stores.broadcast([(node, HttpRequest("POST", "/warrant", wire.request_body([]), parts.append, catalog))])
+    return b"".join(parts).decode()

@@ -1,0 +1,192 @@
+"""Finds out which storage nodes hold each of many blobs."""
+
+import json
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from functools import partial
+from itertools import islice, pairwise
+from typing import NamedTuple
+
+from graphquilt.errors import UnavailableError
+from graphquilt.storage.blobs import BlobRef, is_scratch
+from graphquilt.storage.blobs.disk import Condition
+from graphquilt.storage.blobs.holders import are_all_accounted_for
+from graphquilt.storage.catalog.disk_list import ListedDisk
+from graphquilt.storage.formats import copies_wanted
+from graphquilt.storage.transport import wire
+from graphquilt.storage.transport.connections import StoreConnections
+from graphquilt.storage.transport.links import HttpRequest
+from graphquilt.storage.transport.placement import COPIES, LIKELY_HOLDERS, Ring
+
+_CONDITIONS = {condition.value: condition for condition in Condition}
+_BLOBS_ASKED_OF_ALL = 5_000
+_TRICKLE_BYTES = 200 * (wire.LENGTH.size + 1)
+"""A disk that gives fewer answers than these in the time after which a node is late must hold up nobody."""
+
+
+class Findings(NamedTuple):
+    ref: BlobRef
+    sound: set[str]
+    others: dict[str, Condition]
+    """What each of the other nodes that answered said."""
+
+    @property
+    def corrupt(self) -> set[str]:
+        return {node for node, found in self.others.items() if found.copies.corrupt}
+
+    def lacking(self, usual_copies: int) -> int:
+        return copies_wanted(self.ref.space, usual_copies) - len(self.sound)
+
+
+def survey(
+    stores: StoreConnections,
+    ring: Ring,
+    refs: Sequence[BlobRef],
+    *,
+    deep: bool,
+    quick: bool = False,
+    patient: bool = True,
+    without: Collection[str] = (),
+) -> list[Findings]:
+    """Ask each blob's preferred nodes, and then more and more nodes about those that are short of copies.
+
+    We wait for silent nodes only if we are `patient` and a blob would otherwise be declared lost, since
+    that may make the driver recompute it. The nodes in `without` are never asked. A `quick` survey asks only
+    each blob's likely holders.
+    """
+    blobs = [Findings(ref, sound=set(), others={}) for ref in refs]
+    silent = set(without) if deep else stores.silent().union(without)
+
+    reaches = [0, LIKELY_HOLDERS] if deep else [0, COPIES, LIKELY_HOLDERS]
+    if not quick:
+        reaches.append(len(ring.everyone))
+    for asked, reach in pairwise(reaches):
+        # A precious blob may have a third copy, to be mended if it is corrupt, and otherwise removed.
+        seeks_spares = asked < LIKELY_HOLDERS
+        short = (b for b in blobs if b.lacking(COPIES) > 0 or (seeks_spares and not is_scratch(b.ref.space)))
+        pairs = ((node, blob) for blob in short for node in islice(ring.order(blob.ref), asked, reach))
+        requests = _requests(pairs, skipping=silent, deep=deep)
+        silent |= stores.broadcast(requests, deep=deep, least_progress=0 if deep else _TRICKLE_BYTES)
+
+    if deep and not quick:
+        _read_strays(stores, ring, blobs, skipping=silent | stores.silent())
+
+    unheard = silent.difference(without)
+    unfound = [blob for blob in blobs if not blob.sound]
+    if deep and not unheard.issuperset(ring.names):
+        # A deep survey has already waited as long as a reader does, and scratch is not worth more.
+        unfound = [blob for blob in unfound if not is_scratch(blob.ref.space)]
+    if unfound and patient and not quick:
+        pairs = ((node, blob) for blob in unfound for node in ring.order(blob.ref) if node in unheard)
+        if stores.broadcast(_requests(pairs, deep=deep), patient=True, deep=deep).issuperset(ring.names):
+            raise UnavailableError(f"waiting for any of {len(ring.names)} storage node(s)")
+    return blobs
+
+
+def _read_strays(
+    stores: StoreConnections, ring: Ring, blobs: Sequence[Findings], *, skipping: set[str]
+) -> None:
+    """Once stores have been added, a precious blob may have a further copy on any of the old ones.
+
+    Nearly every answer is a miss, so all the stores get the same request, and no miss is remembered.
+    """
+    if len(ring.names) <= LIKELY_HOLDERS:
+        return
+    whole = [blob for blob in blobs if len(blob.sound) >= COPIES and not is_scratch(blob.ref.space)]
+    strays: list[tuple[str, Findings]] = []
+
+    def note(node: str, blob: Findings, part: memoryview) -> None:
+        if not (bytes(part) == Condition.MISSING.value or node in blob.sound or node in blob.others):
+            strays.append((node, blob))
+
+    nodes = set(ring.names) - skipping
+    for start in range(0, len(whole), _BLOBS_ASKED_OF_ALL):
+        share = whole[start : start + _BLOBS_ASKED_OF_ALL]
+        body = wire.request_body([(ref.space, ref.digest, ref.size) for ref, _, _ in share])
+        requests = [
+            (node, HttpRequest("POST", "/audit", body, wire.in_turn(share, partial(note, node))))
+            for node in nodes
+        ]
+        nodes -= stores.broadcast(requests, least_progress=_TRICKLE_BYTES)
+    stores.broadcast(_requests(strays, deep=True), deep=True)
+
+
+def lost_on_all(
+    stores: StoreConnections,
+    ring: Ring,
+    refs: Sequence[BlobRef],
+    disks: set[ListedDisk],
+    copies: int,
+    *,
+    overdue: bool,
+) -> list[BlobRef]:
+    """The blobs of which none of these disks will ever give a sound copy, or has forgotten one."""
+    nodes = {disk.store for disk in disks}.intersection(ring.everyone)
+    shares = list(wire.shares((node, ref) for node in nodes for ref in refs))
+    replies: list[list[memoryview]] = [[] for _ in shares]
+    requests = []
+    for (node, share), parts in zip(shares, replies, strict=True):
+        body = wire.request_body([(ref.space, ref.digest, ref.size) for ref in share])
+        requests.append((node, HttpRequest("POST", "/losses", body, parts.append)))
+    if stores.broadcast(requests, deep=True):
+        return []
+
+    hopeless: dict[BlobRef, dict[ListedDisk, list[str]]] = {ref: {} for ref in refs}
+    for (node, share), (*conditions, last) in zip(shares, replies, strict=True):
+        disk, holders = json.loads(bytes(last))
+        for ref, condition, names in zip(share, conditions, holders, strict=True):
+            if (found := _CONDITIONS[bytes(condition)]).is_hopeless(overdue=overdue):
+                hopeless[ref][ListedDisk(node, disk)] = [*names, node] if found.copies.corrupt else names
+
+    def is_lost(records: dict[ListedDisk, list[str]]) -> bool:
+        by_store = {disk.store: names for disk, names in records.items()}
+        return records.keys() >= disks and are_all_accounted_for(by_store, copies)
+
+    return [ref for ref in refs if is_lost(hopeless[ref])]
+
+
+def tell_of_holders(
+    stores: StoreConnections, notes: Iterable[tuple[str, BlobRef, str]], catalog: str
+) -> set[str]:
+    """Each note is a node to tell, a blob, and a holder of it. Returns the nodes that did not listen."""
+    pairs = ((node, (ref.space, ref.digest, holder)) for node, ref, holder in notes)
+    return stores.broadcast(
+        (node, HttpRequest("POST", "/holders", wire.request_body(share), catalog=catalog))
+        for node, share in wire.shares(pairs)
+    )
+
+
+def report(stores: StoreConnections, failed: Collection[tuple[str, BlobRef]]) -> None:
+    """Have each node check the precious copy that gave a reader a bad part, unless it knows already.
+
+    It remembers what it finds, so the next audit has that copy replaced.
+    """
+    pairs = [
+        (node, Findings(ref, sound=set(), others={})) for node, ref in failed if not is_scratch(ref.space)
+    ]
+    if pairs:
+        stores.broadcast(_requests(pairs, deep=False))
+        stores.broadcast(_requests(((node, blob) for node, blob in pairs if blob.sound), deep=True))
+
+
+def read_back(stores: StoreConnections, ref: BlobRef, nodes: Collection[str]) -> set[str]:
+    """Those of the nodes whose disks give a sound copy."""
+    blob = Findings(ref, sound=set(), others={})
+    stores.broadcast(_requests(((node, blob) for node in nodes), deep=True), deep=True)
+    return blob.sound
+
+
+def _requests(
+    pairs: Iterable[tuple[str, Findings]], *, deep: bool, skipping: Collection[str] = ()
+) -> Iterator[tuple[str, HttpRequest]]:
+    for node, blobs in wire.shares(pairs):
+
+        def note(blob: Findings, part: memoryview, node: str = node) -> None:
+            if (found := _CONDITIONS[bytes(part)]) is Condition.SOUND:
+                blob.sound.add(node)
+                blob.others.pop(node, None)
+            else:
+                blob.others[node] = found
+
+        if node not in skipping:
+            body = wire.request_body([(ref.space, ref.digest, ref.size) for ref, _, _ in blobs])
+            yield node, HttpRequest("POST", "/scrub" if deep else "/audit", body, wire.in_turn(blobs, note))
