@@ -41,7 +41,7 @@ def synth(
     ] = False,
     home: OptionalHome = None,
     part: Annotated[str, Option(help="With store://NAME: make only part I/N, counting from 0.")] = "0/1",
-    threads: Annotated[int | None, Option(min=1)] = None,
+    threads: Annotated[int | None, Option(min=1, help="How many cores to use; by default up to 32.")] = None,
 ) -> None:
     """Generate a retail graph with planted communities, a hub and fraud rings."""
     from graphquilt.inputs.stored import is_stored

@@ -8,6 +8,7 @@ import itertools
 import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Executor
 from functools import partial
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -32,7 +33,7 @@ from graphquilt.tools.synth.events import (
 from graphquilt.tools.synth.keyed_random import KeyedRandom
 from graphquilt.tools.synth.population import TYPE_SHARES
 from graphquilt.tools.synth.recipe import Recipe
-from graphquilt.tools.synth.writing import Written, encode, labels_of, thread_pool
+from graphquilt.tools.synth.writing import Written, encode, labels_of, worker_count, worker_pool
 
 COMPACTION_NIGHT: Final = 5
 """On this night, and on every tenth after it, the day that is a week old gets one file for each hour."""
@@ -80,7 +81,7 @@ def write_lake(
     if missing or dropped:
         for name in _SCORING_TRUTH:
             (root / "truth" / name).unlink(missing_ok=True)
-    with thread_pool(recipe, threads) as pool:
+    with _pool_for(missing, threads) as pool:
         list(pool.map(partial(_write_files, folder, recipe), _batches(missing)))
     for path in dropped:
         path.unlink()
@@ -103,7 +104,7 @@ def write_lake_truth(
     rows = 0
     nodes: list[pa.Table] = []
     held_out = []
-    with thread_pool(recipe, threads) as pool:
+    with _pool_for(_files(recipe, hour), threads) as pool:
         for count, ends, out_of_batch in pool.map(partial(_survey, recipe), _batches(_files(recipe, hour))):
             rows += count
             nodes.append(ends)
@@ -123,6 +124,10 @@ def write_lake_truth(
     filled = {name: labels[name].fill_null(-1) for name in ("community", "department")}
     _save_truth(root, recipe, "labels", pa.table({"type": labels["type"], "id": labels["id"], **filled}))
     return Written(nodes=len(known), edges=rows)
+
+
+def _pool_for(files: Iterable[File], asked: int | None) -> Executor:
+    return worker_pool(worker_count(sum(len(file.events) for file in files) // edges.EDGES_PER_CHUNK, asked))
 
 
 def _claim(out: str | os.PathLike[str], recipe: Recipe, hour: int) -> Path:

@@ -1,10 +1,13 @@
 """Writing the synthetic market as Parquet: to a folder with its truth, or straight into storage."""
 
+import multiprocessing
 import os
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from functools import lru_cache, partial
 from pathlib import Path
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -21,11 +24,9 @@ from graphquilt.tools.synth.population import RING_SLOTS, Market
 from graphquilt.tools.synth.recipe import Recipe
 
 ROWS_PER_GROUP = 250_000
-MOST_THREADS = 16
-"""Each thread holds one chunk in memory, so this bounds the generator's memory."""
+MOST_PROCESSES = 32
+"""Each process holds one chunk in memory, so this bounds the generator's memory."""
 _EXPECTED_OUT = "a generated graph goes to a local folder or to store://NAME"
-
-Save: TypeAlias = Callable[[FileKind, str, memoryview], object]
 
 
 class Written(NamedTuple):
@@ -38,39 +39,41 @@ def write_graph(out: str | os.PathLike[str], recipe: Recipe, threads: int | None
     root = local_path(out, _EXPECTED_OUT)
     if (root / "edges").exists():
         raise UsageError(f"{root} already holds a graph: remove it, or choose another folder")
-    folders = {"edges": root / "edges.partial", "nodes": root / "nodes"}
+    folders: dict[FileKind, Path] = {"edges": root / "edges.partial", "nodes": root / "nodes"}
     for folder in folders.values():
         folder.mkdir(parents=True, exist_ok=True)
         if any(folder.iterdir()):
             raise UsageError(f"{folder} is not empty: remove it, or choose another folder")
-    written = _write(
-        root, recipe, threads, lambda holds, name, data: (folders[holds] / name).write_bytes(data)
-    )
+    written = _write(root, recipe, threads, folders)
     folders["edges"].rename(root / "edges")
     return written
 
 
 def write_truth(out: str | os.PathLike[str], recipe: Recipe, threads: int | None = None) -> Written:
     """Write truth/ alone, to score a graph that was generated straight into storage."""
-    return _write(local_path(out, _EXPECTED_OUT), recipe, threads, save=None)
+    return _write(local_path(out, _EXPECTED_OUT), recipe, threads, folders={})
 
 
 def store_part(
     graphs: StoredGraphs, url: str, recipe: Recipe, index: int = 0, of: int = 1, threads: int | None = None
 ) -> Written:
     """Put one part of the graph into storage. All the parts hold the very files that `write_graph` makes."""
-    market = Market(recipe)
+    own = chunks(_market(recipe))[index::of]
+    workers = worker_count(len(own), threads)
     counts: list[Written] = []
 
     def generate(copy: Copy) -> list[StoredFile]:
         files: list[StoredFile] = []
 
-        def save(holds: FileKind, name: str, data: memoryview) -> None:
-            files.extend(copy([SourceFile.of_bytes(f"{holds}/{name}", holds, data)]))
+        def store(chunk: Chunk) -> Written:
+            written, encoded = pool.submit(_encode_chunk, recipe, chunk).result()
+            for holds, data in encoded.items():
+                file = SourceFile.of_bytes(f"{holds}/{_file_name(chunk)}", holds, memoryview(data))
+                files.extend(copy([file]))
+            return written
 
-        own = chunks(market)[index::of]
-        with thread_pool(recipe, threads) as pool:
-            counts[:] = pool.map(lambda chunk: _generate(market, chunk, save).written, own)
+        with worker_pool(workers) as pool, ThreadPoolExecutor(workers) as uploads:
+            counts[:] = uploads.map(store, own)
         return sorted(files, key=lambda kept: kept.file.name)
 
     graphs.add_part(url, Part(index=index, of=of, origin=recipe.model_dump_json()), generate)
@@ -83,15 +86,16 @@ class _ChunkResult(NamedTuple):
     held_out: pa.Table
 
 
-def _write(root: Path, recipe: Recipe, threads: int | None, save: Save | None) -> Written:
-    market = Market(recipe)
+def _write(root: Path, recipe: Recipe, threads: int | None, folders: Mapping[FileKind, Path]) -> Written:
+    market = _market(recipe)
     truth = root / "truth"
     truth.mkdir(parents=True, exist_ok=True)
     counts = []
     held_out = []
     schema = labels_of(market, Chunk(number=0, of=2**62)).schema  # This chunk has one node of each type.
-    with thread_pool(recipe, threads) as pool, pq.ParquetWriter(truth / "labels.parquet", schema) as labels:
-        for made in pool.map(lambda chunk: _generate(market, chunk, save), chunks(market)):
+    pool = worker_pool(worker_count(len(chunks(market)), threads))
+    with pool, pq.ParquetWriter(truth / "labels.parquet", schema) as labels:
+        for made in pool.map(partial(_write_chunk, recipe, folders), chunks(market)):
             labels.write_table(made.labels)
             counts.append(made.written)
             held_out.append(made.held_out)
@@ -100,23 +104,57 @@ def _write(root: Path, recipe: Recipe, threads: int | None, save: Save | None) -
     return _total(counts)
 
 
-def thread_pool(recipe: Recipe, threads: int | None) -> ThreadPoolExecutor:
-    """On small arrays, threads only fight over the interpreter's lock."""
-    return ThreadPoolExecutor(threads or min(usable_cores(), MOST_THREADS, len(chunks(Market(recipe)))))
+def worker_count(jobs: int, asked: int | None) -> int:
+    return max(1, min(jobs, asked or min(usable_cores(), MOST_PROCESSES)))
+
+
+def worker_pool(workers: int) -> Executor:
+    """Threads would queue for the interpreter's lock between NumPy's many short calls."""
+    if workers == 1:
+        return ThreadPoolExecutor(1)
+    # The other ways to start a process would import from the current folder, which may be anyone's.
+    return ProcessPoolExecutor(workers, multiprocessing.get_context("fork"), initializer=_end_with_parent)
+
+
+def _end_with_parent() -> None:
+    """A pool's processes would wait for ever for a parent that was killed."""
+
+    def watch() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    threading.Thread(target=watch, daemon=True).start()
+
+
+_market = lru_cache(maxsize=1)(Market)
 
 
 def _total(counts: Sequence[Written]) -> Written:
     return Written(sum(count.nodes for count in counts), sum(count.edges for count in counts))
 
 
-def _generate(market: Market, chunk: Chunk, save: Save | None) -> _ChunkResult:
-    kept, held_out = draw(market, chunk)
-    labels = labels_of(market, chunk)
-    if save:
-        name = f"part-{chunk.number:05}.parquet"
-        save("edges", name, encode(kept))
-        save("nodes", name, encode(labels.select(["type", "id"])))
-    return _ChunkResult(Written(len(labels), len(kept)), labels, held_out)
+def _generate(recipe: Recipe, chunk: Chunk) -> tuple[_ChunkResult, dict[FileKind, pa.Table]]:
+    kept, held_out = draw(_market(recipe), chunk)
+    labels = labels_of(_market(recipe), chunk)
+    made = _ChunkResult(Written(len(labels), len(kept)), labels, held_out)
+    return made, {"edges": kept, "nodes": labels.select(["type", "id"])}
+
+
+def _write_chunk(recipe: Recipe, folders: Mapping[FileKind, Path], chunk: Chunk) -> _ChunkResult:
+    made, tables = _generate(recipe, chunk)
+    for holds, folder in folders.items():
+        (folder / _file_name(chunk)).write_bytes(encode(tables[holds]))
+    return made
+
+
+def _encode_chunk(recipe: Recipe, chunk: Chunk) -> tuple[Written, dict[FileKind, bytes]]:
+    made, tables = _generate(recipe, chunk)
+    return made.written, {holds: bytes(encode(table)) for holds, table in tables.items()}
+
+
+def _file_name(chunk: Chunk) -> str:
+    return f"part-{chunk.number:05}.parquet"
 
 
 def encode(table: pa.Table) -> memoryview:
