@@ -54,9 +54,10 @@ def embed(
     date: "str | datetime.date | None" = None,
     window: "str | datetime.timedelta | None" = None,
     backfill: bool = False,
-    # `Submission` says what these two gain, why they are off and when to turn them on.
+    # `Submission` says what these three gain, why they are off and when to turn them on.
     fresh: bool = False,
     incremental: bool = False,
+    reread: bool = False,
     promote: bool = True,
     deadline: str | None = None,
     scheduler: "str | Client | None" = None,
@@ -82,6 +83,7 @@ def embed(
         backfill: Use nothing that is later than the date, and leave the current run alone.
         fresh: Ignore the previous run.
         incremental: Train only the nodes that are new or changed, as a quick refresh between nights.
+        reread: Read every file, and use no graph kept from the last run. The vectors are the same.
         promote: If false, the run is held, and readers do not get it until `graphquilt promote`.
         deadline: Fail the run after so long, such as "6h" or "90m".
         scheduler: A Dask scheduler's address, a Dask `Client`, or `ray://ADDRESS`. That cluster then does the
@@ -114,6 +116,7 @@ def embed(
         overrides=settings,
         fresh=fresh or not (named or incremental or backfill),
         incremental=incremental,
+        reread=reread,
         promote=promote,
         date=None if date is None else parse_date(date),
         window=None if window is None else parse_window(window),

@@ -20,6 +20,7 @@ from graphquilt.errors import (
 from graphquilt.home import Config, Home
 from graphquilt.progress import say, showing_progress
 from graphquilt.published.export.options import ExportOptions
+from graphquilt.runs.copies import SNAPSHOT_LOST
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportStatus
 from graphquilt.runs.ledger import Ledger
@@ -101,17 +102,27 @@ def carried_out(
             if caller:
                 caller.carry_out(record)
             record = submitter.wait(record.id)
-            while caller and record.state == "failed" and (record.reason or "").startswith(INTERRUPTED):
-                say("this process was paused or cut off, and was taken for gone; it resumes its run")
+            while why := _reason_to_resume(record, is_ours=caller is not None):
+                say(f"{why}; it resumes its run")
                 record = submitter.resume(request)
                 exported = exports.request_with(record, export)
-                caller.carry_out(record)
+                if caller:
+                    caller.carry_out(record)
                 record = submitter.wait(record.id)
         if record.facts and record.facts.census:
             for line in record.facts.census.skipped:
                 say(line)
         current = submitter.current()
         yield Outcome(record, current, wait_for_export=lambda: exports.wait(exported) if exported else None)
+
+
+def _reason_to_resume(record: RunRecord, *, is_ours: bool) -> str | None:
+    reason = record.reason or "" if record.state == "failed" else ""
+    if is_ours and reason.startswith(INTERRUPTED):
+        return "this process was paused or cut off, and was taken for gone"
+    if record.borrows_from and reason.endswith(SNAPSHOT_LOST):
+        return "an earlier night's copy of a file is damaged, so this process copies the input again"
+    return None
 
 
 def once_reached(job: Callable[[], T], deadline: float | None = None) -> T:

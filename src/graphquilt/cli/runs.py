@@ -50,10 +50,13 @@ def run(
     seed: Annotated[int | None, Option(help="Seeds every random choice.")] = None,
     max_alignment_error: Annotated[float | None, Option(help="The gate's threshold.")] = None,
     as_of: Annotated[str | None, Option(help="Reckon the ages of edges from this date.")] = None,
-    # `Submission` says what these two gain, why they are off and when to turn them on.
+    # `Submission` says what these three gain, why they are off and when to turn them on.
     fresh: Annotated[bool, Option("--fresh", help="Ignore the previous run.")] = False,
     incremental: Annotated[
         bool, Option("--incremental", help="Train only new and changed nodes, as a quick refresh.")
+    ] = False,
+    reread: Annotated[
+        bool, Option("--reread", help="Read every file, and use no graph kept from the last run.")
     ] = False,
     # Lets someone look at a run before readers get it; the gain was not measured. Off, because each night
     # would wait for a person. Give it for a trial. See journal/which-run-becomes-current.md.
@@ -108,6 +111,7 @@ def run(
         overrides={name: value for name, value in flags.items() if value is not None},
         fresh=fresh,
         incremental=incremental,
+        reread=reread,
         promote=not no_promote,
         date=None if date is None else parse_date(date),
         window=None if window is None else parse_window(window),

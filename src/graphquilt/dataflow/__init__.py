@@ -35,12 +35,13 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from graphquilt.dataflow.outputs import Kept, Outputs, Refused
+    from graphquilt.dataflow.outputs import Cached, Kept, Outputs, Refused
     from graphquilt.dataflow.planning import build, every, joined, own, step, total
     from graphquilt.dataflow.tasks import Facts, Replan, Task
     from graphquilt.dataflow.transport import Lookup, Shuffle
 
 __all__ = [
+    "Cached",
     "Facts",
     "Kept",
     "Lookup",

@@ -1,7 +1,7 @@
 """Turning what a step returns into a `Result`, and results back into what a step takes."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import (
     Annotated,
     Any,
@@ -20,11 +20,14 @@ from graphquilt.dataflow.transport import Lookup, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.formats import FOR_NEXT_RUN, step_space
 
 T = TypeVar("T")
 
 Kept: TypeAlias = Annotated[T, "kept"]
 """Marks an output that stays for as long as the run does. Any other is freed once its readers are done."""
+Cached: TypeAlias = Annotated[T, "cached"]
+"""Marks one of several outputs as left for the next run: see `dataflow.cache`."""
 
 _SOLE_OUTPUT = "result"
 
@@ -51,6 +54,7 @@ class Field(NamedTuple):
     name: str
     kind: Any
     kept: bool
+    cached: bool
 
     @property
     def blob(self) -> str | None:
@@ -68,7 +72,7 @@ def fields_of(result: Any) -> list[Field]:
     fields = []
     for name, hint in hints.items():
         kind, *marks = get_args(hint) if get_origin(hint) is Annotated else (hint,)
-        fields.append(Field(name, kind, kept="kept" in marks))
+        fields.append(Field(name, kind, kept="kept" in marks, cached="cached" in marks))
     if sum(field.blob is None for field in fields) > 1:
         raise TypeError(f"{result.__name__} has more than one field of facts")
     return fields
@@ -88,7 +92,11 @@ def store(task: Task, returned: object) -> Result:
     if isinstance(returned, Refused):
         return Result(facts=returned.facts.model_dump(mode="json"), refusal=returned.reason)
     values = vars(returned) if isinstance(returned, Outputs) else {_SOLE_OUTPUT: returned}
-    blobs = {name: _write(task, value) for name, value in values.items() if not isinstance(value, Facts)}
+    caching = replace(task, space=step_space(task.space) + FOR_NEXT_RUN)
+    writers = {field.name: caching if field.cached else task for field in fields_of(type(returned))}
+    blobs = {
+        name: _write(writers[name], value) for name, value in values.items() if not isinstance(value, Facts)
+    }
     facts = (value.model_dump(mode="json") for value in values.values() if isinstance(value, Facts))
     return Result(blobs=blobs, facts=next(facts, {}))
 

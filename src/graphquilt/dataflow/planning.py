@@ -39,8 +39,8 @@ R = TypeVar("R")
 AnyColumns = TypeVar("AnyColumns", bound=Columns)
 Document = TypeVar("Document", bound=Frozen)
 
-Per: TypeAlias = Literal["split", "shard", "piece", "partition", "run"]
-"""What a step has one task for. A step per "run" has a single task."""
+Per: TypeAlias = Literal["split", "kept", "shard", "piece", "partition", "run"]
+"""What a step has one task for. A step per "run" has a single task. "kept" is a part of the cache."""
 Reading: TypeAlias = Literal["own", "every", "joined", "total"]
 
 
@@ -226,6 +226,7 @@ def _as_step(call: StepCall, tasks: int) -> Step:
         reads_all=tuple(each.output for each in call.inputs() if each.reading != "own"),
         reads_own=tuple(each.output for each in call.inputs() if each.reading == "own"),
         keeps=tuple(output.name for output in call.step.fields if output.kept),
+        caches=tuple(output.name for output in call.step.fields if output.cached),
         threaded=call.step.threaded,
         saved=call.step.saved,
         one_copy=call.step.one_copy,

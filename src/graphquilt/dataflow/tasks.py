@@ -27,6 +27,16 @@ def _as_named_today(continuation: object) -> object:
     return "full" if continuation == "brief" else continuation
 
 
+class CacheUse(Frozen):
+    """What a run takes from the cache of the one that it continues. It decides the plan, and no bit."""
+
+    index: BlobRef
+    new_splits: int
+    """Only so many of the snapshot's splits are read."""
+    parts: int
+    """The other splits' edges are kept in so many parts."""
+
+
 class RunSpec(Frozen):
     """Everything that a run's result depends on."""
 
@@ -49,6 +59,7 @@ class RunSpec(Frozen):
     """How many nodes the graph has, if a step has counted them and found that they change the layout."""
     failed_inspections: dict[int, tuple[float, ...]] = Field(default_factory=dict)
     """By partition, its error each time that it failed as it would be published. It then tries harder."""
+    cache: CacheUse | None = None
 
     @property
     def continues(self) -> bool:
@@ -82,7 +93,10 @@ class Replan:
     reason: str
     """Completes the sentence "the run was started again because ..."."""
     keeps_saved: bool = False
-    """Whether only the steps after the saved one are done again. `spec` must then change no other's bytes."""
+    """Whether only the steps after the saved one are done again. `spec` must then change no other's bytes.
+
+    If it gives up the cache, the steps before the saved one are done again too.
+    """
 
 
 class Facts(Frozen):
@@ -137,6 +151,8 @@ class Step:
     """Outputs needed only from the earlier step's task with the same index."""
     keeps: tuple[str, ...] = ()
     """Blobs that stay for as long as the run does. The rest are scratch, freed once nothing needs them."""
+    caches: tuple[str, ...] = ()
+    """Blobs that are left for the next run: see `dataflow.cache`."""
     threaded: bool = False
     """Whether a task gains from more than one core."""
     saved: bool = False

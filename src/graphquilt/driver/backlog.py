@@ -214,7 +214,7 @@ class Backlog:
             if state.due:  # One of its tasks may be writing the same bytes at this moment.
                 continue
             for output, stored in state.stored.items():
-                if state.backs_up(output):
+                if state.backs_up(output) or output in state.step.caches:
                     continue
                 numbers = set(stored) if only is None else stored.keys() & {only}
                 for number in sorted(numbers - state.needed(output, numbers)):

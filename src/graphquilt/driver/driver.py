@@ -17,7 +17,7 @@ from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
 from graphquilt.driver.schedule import Retraction, Schedule
 from graphquilt.errors import GraphquiltError, UnavailableError, describe
-from graphquilt.runs import promotion
+from graphquilt.runs import caches, promotion
 from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -112,6 +112,10 @@ class Driver:
         if self._run.code_version != version:
             self._patiently(self._require_version)
             self._restart(self._run.spec, f"with code version {version} in place of {self._run.code_version}")
+        elif (
+            self._run.continues and not self._patiently(partial(self._fleet.ledger.progress, self._run)).steps
+        ):
+            self._run = self._patiently(partial(self._recorder().revise, self._with_cache(self._run.spec)))
         while not isinstance(ending := self._follow_plan(), End):
             if isinstance(ending, Retraction):
                 log.warning("a result was contradicted, and is made again", extra={"task": str(ending.task)})
@@ -130,7 +134,16 @@ class Driver:
             if self._run.restarts >= MAX_RESTARTS:
                 raise GraphquiltError(f"after {MAX_RESTARTS} restarts, a step asked for another {why}")
             self._restart(ending.spec, why)
-        return ending
+        return ending._replace(cache=self._patiently(self._leave_cache)) if ending.manifest else ending
+
+    def _with_cache(self, spec: RunSpec) -> RunSpec:
+        run = self._run.changed(spec=spec, code_version=self._fleet.code_version)
+        return self._patiently(partial(caches.offered_to, run, self._fleet.ledger, self._fleet.blobs))
+
+    def _leave_cache(self) -> BlobRef | None:
+        assert self._schedule is not None
+        results = [(state.step, state.all_results()) for state in self._schedule.backlog.steps.values()]
+        return caches.leave(self._fleet.blobs, self._run, results)
 
     def _require_version(self) -> None:
         """Return only if the run may start again under our code version."""
@@ -155,6 +168,7 @@ class Driver:
         raise UnavailableError(reason)
 
     def _restart(self, spec: RunSpec, why: str) -> None:
+        spec = self._with_cache(spec)
         self._run = self._patiently(partial(self._recorder().restart, spec, self._fleet.code_version, why))
         log.warning("restarted", extra={"reason": self._run.restarted})
         abandoned = self.stored()
@@ -164,10 +178,11 @@ class Driver:
     def _retry(self, replan: Replan) -> None:
         """Do all that follows the saved partitions again. The receipts go first, or a new driver would count
         the attempt as made."""
-        log.warning("the steps after training are done again", extra={"reason": replan.reason})
-        steps = itertools.dropwhile(lambda step: not step.saved, load_pipeline().plan(self._run.spec))
-        _saved, *later = steps
-        first, *others = (TaskId(step.name, number) for step in later for number in range(step.tasks))
+        log.warning("steps are done again", extra={"reason": replan.reason})
+        steps = load_pipeline().plan(self._run.spec)
+        if replan.spec.cache == self._run.spec.cache:
+            steps = list(itertools.dropwhile(lambda step: not step.saved, steps))
+        first, *others = (TaskId(s.name, number) for s in steps if not s.saved for number in range(s.tasks))
         self._patiently(partial(self._recorder().retract, first, others))
         self._run = self._patiently(partial(self._recorder().revise, replan.spec))
 

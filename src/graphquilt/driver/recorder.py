@@ -30,6 +30,7 @@ from graphquilt.runs.ledger import (
 )
 from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State, TaskId
 from graphquilt.runs.submission import continuing
+from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Entry
 
 
@@ -41,6 +42,7 @@ class End(NamedTuple):
     exit_code: int = 0
     manifest: Result | None = None
     bad_input: bool = False
+    cache: BlobRef | None = None
 
     @classmethod
     def by(cls, error: GraphquiltError) -> Self:
@@ -168,19 +170,22 @@ class Recorder:
                 stored = self.running()
             except EndedError as ended:
                 return ended.state
-            state = self._complete(stored, end.manifest) if end.manifest else self._stop(stored, end)
+            state = (
+                self._complete(stored, end.manifest, end.cache) if end.manifest else self._stop(stored, end)
+            )
             if state:
                 crash_point("after-publication")
                 return state
             self._check_leading()
 
-    def _complete(self, stored: Stored, result: Result) -> State | None:
+    def _complete(self, stored: Stored, result: Result, cache: BlobRef | None) -> State | None:
         """Publish a run that has all its vectors, or hold it back. Returns None if the commit failed."""
         pointer = self._ledger.pointer()
         current = pointer.run.record if pointer.run else None
         run = stored.record.changed(
             manifest=result.blobs["manifest"],
             facts=RunFacts.model_validate(result.facts, extra="ignore"),
+            cache=cache,
             compared_with=current.id if current else None,
         )
         concerns = promotion.concerns(self._ledger, run, current)

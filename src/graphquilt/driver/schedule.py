@@ -23,8 +23,10 @@ from graphquilt.driver.opinions import Opinion
 from graphquilt.driver.recorder import End
 from graphquilt.driver.requests import Outcome, TaskFailure, TaskRequest, TaskSuccess, write_step_index
 from graphquilt.errors import GraphquiltError, RefusedError, brief
+from graphquilt.runs import caches
 from graphquilt.runs.copies import (
     SHORT_PING_SECONDS,
+    SNAPSHOT_LOST,
     find_lost,
     found_again,
     is_of_previous_run,
@@ -479,13 +481,14 @@ class Schedule:
         fleet = self._fleet
 
         def audit() -> Replan | None:
-            if is_of_previous_run(self.run, fleet.ledger, digests):
+            if replan := caches.plan_without_lost_cache(self.run, fleet.blobs, digests):
+                return replan
+            if is_of_previous_run(self.run, fleet.ledger, fleet.blobs, digests):
                 return plan_without_lost_blobs(self.run, fleet.ledger, fleet.blobs, digests, overdue=overdue)
             # With no storage node that could return, a loss that is sure needs no wait.
             is_final = confirmed and not fleet.blobs.nodes
             if overdue or (is_final and is_snapshot_lost(self.run, fleet.blobs, digests)):
-                advice = "It is of the snapshot, which repeating the command puts back"
-                raise GraphquiltError(f"{reason}. {advice}")
+                raise GraphquiltError(f"{reason}. {SNAPSHOT_LOST}")
             return None
 
         def on_audited(replan: Replan | None) -> None:

@@ -10,9 +10,11 @@ table_formats  finds the files of Delta, Iceberg and tables in memory
 iceberg        opens an Iceberg table without obeying its properties
 deletions      records the rows that those have deleted without rewriting a file
 files          reads a file's bytes from a disk, a bucket or blobs, and copies them into blobs
+known          spares it the files that the last snapshot had
 stored         keeps a graph's files in the home, for many runs
 schema         decides which of a file's columns supplies each value
 id_kinds       decides whether the ids in text are integers
+spans          tells what a window on time does to rows that are not read
 splits         divides the rows among tasks
 snapshot       does all of the above, in order
 

@@ -6,6 +6,7 @@ An object is pinned by its ETag. Any other file could change unnoticed, so it is
 import io
 import math
 import os
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -15,7 +16,7 @@ from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias
 
 import xxhash
 from obstore import exceptions
-from pydantic import Field
+from pydantic import ConfigDict, Field
 
 from graphquilt.errors import (
     AccessDeniedError,
@@ -26,6 +27,7 @@ from graphquilt.errors import (
 )
 from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.id_kinds import Spellings
+from graphquilt.inputs.spans import Span
 from graphquilt.settings import Frozen, InputColumn
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
@@ -37,6 +39,7 @@ if TYPE_CHECKING:
 SECTION_BYTES = 1 << 18
 """A copy of a file is cut into sections this long, so a reader fetches little more than it needs."""
 BLOB_BYTES = 64 * SECTION_BYTES
+_LONGEST_TICK_SECONDS = 0.05
 
 PARQUET_SUFFIXES = (".parquet", ".pq", ".parq")
 TEXT_SUFFIXES = (".csv", ".tsv", ".txt", ".edges", ".edgelist")
@@ -57,6 +60,12 @@ class Extent(NamedTuple):
     stop: int
     blob: BlobRef
     first_section: int
+
+    @property
+    def sections(self) -> range:
+        return range(
+            self.first_section, self.first_section + math.ceil((self.stop - self.start) / SECTION_BYTES)
+        )
 
 
 class InputFile(Frozen):
@@ -103,6 +112,8 @@ def span_of(blocks: Mapping[int, Block]) -> tuple[int, int]:
 class Metadata(Frozen):
     """A file's columns and blocks of rows, taken from its Parquet footer or from a scan of its text."""
 
+    model_config = ConfigDict(ser_json_bytes="base64", val_json_bytes="base64")
+
     columns: dict[str, str]
     """The kind of each: "integer", "string", "float", "decimal", "timestamp", or a type that is of no use."""
     blocks: tuple[Block, ...]
@@ -114,7 +125,11 @@ class Metadata(Frozen):
     """The character between the fields of a text file. It is None for Parquet."""
     positional: bool = False
     """Whether this is text with no header, in which case the columns are named "1", "2" and so on."""
-    spellings: dict[InputColumn, dict[str, Spellings]] = Field(default_factory=dict, exclude=True)
+    times: dict[str, tuple[Span | None, ...]] = Field(default_factory=dict)
+    """For some columns of times, each block's. It is None if that is not known, or if a row has none."""
+    widths: dict[str, float] = Field(default_factory=dict)
+    """For Parquet's columns of strings, the bytes in each row once they are uncompressed."""
+    spellings: dict[InputColumn, dict[str, Spellings]] = Field(default_factory=dict)
     """How a text file writes its ids, by their types. Without a column of types, they are under ""."""
 
     @property
@@ -147,7 +162,7 @@ class SourceFile:
     size: int
     read: ReadRange
     pinned: InputFile | None = None
-    """This is set for a file that needs no copy: an object with an ETag, or a file of a stored graph."""
+    """This is set for a file that needs no copy: an object with an ETag, or one that the home has already."""
     metadata: Metadata | None = None
     """This is set if it is known without reading the file."""
     constants: Mapping[str, object] = field(default_factory=dict)
@@ -162,6 +177,8 @@ class SourceFile:
     """That of its Delta or Iceberg table."""
     written: float = 0
     """When it was last modified, in seconds since the epoch, if that is known."""
+    stamp: str = ""
+    """Where it is, and something that changes whenever its bytes do. It is empty if nothing does."""
 
     @property
     def is_text(self) -> bool:
@@ -207,7 +224,17 @@ def open_local(path: Path, name: str, holds: FileKind) -> SourceFile:
             raise BadInputError(f"{name}: it changed while the snapshot was being taken")
         return memoryview(data)
 
-    return SourceFile(name, holds, listed.st_size, read, written=listed.st_mtime)
+    stamp = f"{path.absolute()} {_version_of(listed)}" if _shows_changes(listed) else ""
+    return SourceFile(name, holds, listed.st_size, read, written=listed.st_mtime, stamp=stamp)
+
+
+def _shows_changes(found: os.stat_result) -> bool:
+    """Whether any later write would give the file another `_version_of`.
+
+    One within the same tick of the clock would not. Images and mounted buckets make up a time of change,
+    in whole seconds.
+    """
+    return bool(found.st_ctime_ns % 10**9) and time.time() - found.st_ctime > _LONGEST_TICK_SECONDS
 
 
 def failure_to_read(message: str, cause: Exception) -> GraphquiltError:
@@ -223,7 +250,9 @@ def _version_of(found: os.stat_result) -> tuple[int, ...]:
 def open_object(url: str, listed: "ObjectMeta", name: str, holds: FileKind) -> SourceFile:
     pinned = InputFile(name=name, holds=holds, size=listed["size"], checksum=listed["e_tag"] or "", url=url)
     read = partial(_read_object, url, pinned.checksum)
-    return SourceFile(name, holds, pinned.size, read, pinned, written=listed["last_modified"].timestamp())
+    written = listed["last_modified"].timestamp()
+    stamp = f"{url} {pinned.size} {written} {pinned.checksum}" if pinned.checksum else ""
+    return SourceFile(name, holds, pinned.size, read, pinned, written=written, stamp=stamp)
 
 
 def _read_object(url: str, etag: str, start: int, stop: int) -> memoryview:
@@ -336,7 +365,7 @@ def copy_files(files: Sequence[SourceFile], put: Put | None) -> list[InputFile]:
             hashes[file].update(digest)
             if blob:
                 extents[file].append(Extent(start, stop, blob, first_section=section))
-            section += math.ceil((stop - start) / SECTION_BYTES)
+                section = extents[file][-1].sections.stop
     return [
         InputFile(name=f.name, holds=f.holds, size=f.size, checksum=hash_.hexdigest(), extents=tuple(placed))
         for f, hash_, placed in zip(files, hashes, extents, strict=True)

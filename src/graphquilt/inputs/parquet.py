@@ -1,13 +1,12 @@
 """Reading Parquet files. The snapshot reads each file's footer, and a task reads some of its rows."""
 
-import operator
+import json
 import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from graphquilt.inputs.files import (
@@ -21,8 +20,8 @@ from graphquilt.inputs.files import (
     span_of,
 )
 from graphquilt.inputs.schema import LABELS, as_bad_input
+from graphquilt.inputs.spans import Span
 from graphquilt.inputs.splits import Excerpt
-from graphquilt.settings import InputSettings
 
 FOOTER_PROBE_BYTES = 1 << 16
 """Arrow reads this much of a file's end, however short the footer is."""
@@ -32,6 +31,8 @@ _TRAILER_BYTES = 8
 """The footer is followed by its length and the format's magic number."""
 _FIELD_ID = b"PARQUET:field_id"
 _MAGIC_BYTES = 64
+_DAY = 86_400
+_TICKS_PER_SECOND = {"milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
 _DECLARE_TEXT = "give its --csv-delimiter or csv_delimiter, or name it like a.csv or a.csv.gz"
 _OTHER_FORMATS = {
     rb"PARE": "it is encrypted. Write the table without that",
@@ -60,9 +61,15 @@ def read_metadata(file: SourceFile) -> Metadata:
         blocks = tuple(_block(footer.row_group(index), size) for index in range(footer.num_row_groups))
         if sum(block.rows for block in blocks) != footer.num_rows:
             raise ValueError("its row groups do not add up to its number of rows")
+    kinds = {field.name: _kind(field.type) for field in schema}
     return Metadata(
-        columns={field.name: _kind(field.type) for field in schema},
+        columns=kinds,
         blocks=blocks,
+        times={name: tuple(map(_span, some)) for name, some in _chunks(footer, kinds, "timestamp").items()},
+        widths={
+            name: sum(chunk.total_uncompressed_size for chunk in some) / max(footer.num_rows, 1)
+            for name, some in _chunks(footer, kinds, "string").items()
+        },
         field_ids={f.name: int(f.metadata[_FIELD_ID]) for f in schema if _FIELD_ID in (f.metadata or ())},
         tail_bytes=min(max(footer.serialized_size + _TRAILER_BYTES, FOOTER_PROBE_BYTES), size),
     )
@@ -135,20 +142,24 @@ def _kind(type_: pa.DataType) -> str:
     return "float" if pa.types.is_floating(type_) else str(type_)
 
 
-def groups_in_window(file: SourceFile, column: str, settings: InputSettings) -> set[int]:
-    """The row groups that, by the statistics in the footer, may have rows within the window on time."""
-    import pyarrow.dataset as ds  # It is slow to load, and only a window needs it.
+def _chunks(
+    footer: pq.FileMetaData, kinds: dict[str, str], kind: str
+) -> dict[str, list[pq.ColumnChunkMetaData]]:
+    """Each row group's chunk of each column of this kind."""
+    groups = [footer.row_group(index) for index in range(footer.num_row_groups)]
+    places = {leaf.path: at for at, leaf in enumerate(footer.schema) if kinds.get(leaf.path) == kind}
+    return {name: [group.column(at) for group in groups] for name, at in places.items()}
 
-    fragment = ds.ParquetFileFormat().make_fragment(pa.PythonFile(RangeFile(file.read, file.size), "r"))
-    time_type = fragment.physical_schema.field(column).type
-    may_be_wanted = ds.scalar(True)
-    for bound, compare in ((settings.since, operator.ge), (settings.until, operator.le)):
-        with suppress(pa.ArrowInvalid):  # A bound may lie beyond what nanoseconds can express.
-            if bound:
-                rounded_down = pc.CastOptions(time_type, allow_time_truncate=True)
-                may_be_wanted &= compare(ds.field(column), pc.cast(pa.scalar(bound), options=rounded_down))
-    # A null time must still be refused, or counted as a bad row.
-    return {group.id for group in fragment.subset(may_be_wanted | ds.field(column).is_null()).row_groups}
+
+def _span(chunk: pq.ColumnChunkMetaData) -> Span | None:
+    known = chunk.statistics
+    if not (known and known.has_min_max and known.has_null_count) or known.null_count:
+        return None
+    described = json.loads(known.logical_type.to_json())
+    if described["Type"] == "Date":
+        return Span(known.min_raw * _DAY, known.max_raw * _DAY)
+    ticks = _TICKS_PER_SECOND.get(described.get("timeUnit"))
+    return Span(known.min_raw * 10**6 // ticks / 1e6, known.max_raw * 10**6 // ticks / 1e6) if ticks else None
 
 
 def names_in(file: SourceFile, metadata: Metadata, column: str) -> set[str]:

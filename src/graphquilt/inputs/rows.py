@@ -12,6 +12,7 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs import parquet, text, values
 from graphquilt.inputs.files import ReadRange
 from graphquilt.inputs.schema import ENDS, as_bad_input, how_to_name
+from graphquilt.inputs.spans import Span
 from graphquilt.inputs.splits import Declared, Excerpt, Snapshot, Split
 from graphquilt.settings import IGNORED, Frozen, InputColumn
 from graphquilt.storage.blobs import Blobs
@@ -49,6 +50,8 @@ class CheckedRows(NamedTuple):
     Weights are finite and not negative, and times are whole seconds since the epoch. Both are float64.
     """
     tally: Tally
+    times: Span | None
+    """Of the excerpt's rows, within the window or not."""
 
 
 def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[CheckedRows]:
@@ -81,13 +84,14 @@ def checked_rows(read: ReadRange, excerpt: Excerpt) -> CheckedRows:
                 column, given[column], integer_ids=field.kind == "integer", settings=excerpt.settings
             )
     kept, tally = _choose_rows(excerpt, given, usable, malformed)
+    times = Span.of(usable["time"]) if "time" in usable else None
     if "time" in usable:
         usable["time"] = pc.floor(usable["time"])
     columns = {}
     for column, field in excerpt.binding.items():
         with as_bad_input(name, field.name):
             columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
-    return CheckedRows(excerpt, columns, tally)
+    return CheckedRows(excerpt, columns, tally, times)
 
 
 def _choose_rows(

@@ -13,6 +13,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import datetime
 from functools import partial
+from itertools import compress
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -31,8 +32,19 @@ from graphquilt.inputs.files import (
     copy_files,
     span_of,
 )
+from graphquilt.inputs.known import KnownFile, KnownFiles, write_known
 from graphquilt.inputs.rows import CheckedRows, checked_rows, read_excerpt
-from graphquilt.inputs.splits import Declared, Excerpt, RowRange, Snapshot, Split, divide
+from graphquilt.inputs.spans import Span, Window
+from graphquilt.inputs.splits import (
+    IDENTITIES,
+    Declared,
+    Excerpt,
+    FileOutline,
+    RowRange,
+    Snapshot,
+    Split,
+    divide,
+)
 from graphquilt.inputs.table_formats import memory_file
 from graphquilt.inputs.tables import Graph, canonical, location, tables_of
 from graphquilt.settings import InputColumn, InputSettings
@@ -103,21 +115,29 @@ def take_snapshot(
     settings: InputSettings,
     catalog: Catalog | None = None,
     published_strings: Callable[[], set[str]] = set,
+    known_files: BlobRef | None = None,
 ) -> Snapshot:
     """Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
 
     The values themselves are checked later, by `read_split`. `published_strings` lists the types whose ids
-    the home's readers know as strings.
+    the home's readers know as strings. The `known_files` of an earlier snapshot are not read or copied again.
     """
-    files, remarks = _inspect(graph, settings, blobs, catalog, published_strings)
+    files, remarks, listed = _inspect(graph, settings, blobs, catalog, published_strings, known_files)
     pinned = _pin(files, partial(blobs.put_sections, space))
+    divided = _divide(files)
     splits = [
         Split(excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges))
-        for ranges in divide([file.metadata.blocks for file in files])
+        for ranges in divided
     ]
     copies = list(dict.fromkeys(extent.blob for file in pinned for extent in file.extents))
     sections = [split.model_dump_json(exclude_defaults=True).encode() for split in splits]
-    sections.append(json.dumps(copies).encode())
+    sections += json.dumps(copies).encode(), IDENTITIES.dump_json([split.identity for split in splits])
+    pin_of = {(file.table, file.source.name): pin for file, pin in zip(files, pinned, strict=True)}
+    known = [
+        KnownFile.of(source, table.settings, metadata, pin_of.get((table, source.name)))
+        for table, source, metadata, _, _ in listed
+        if source.stamp
+    ]
     tables = dict.fromkeys(file.table for file in files)
     timed = [file.table.settings for file in files if "time" in file.binding]
     return Snapshot(
@@ -126,10 +146,11 @@ def take_snapshot(
         asked=brief(", ".join(table.asked for table in tables)),
         fingerprint=_fingerprint(files, pinned),
         content=_content(files, pinned),
-        edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, splits),
+        edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, files, divided, splits),
         node_rows=_rows(files, "nodes"),
         splits=len(splits),
         listing=blobs.put_sections(space, sections),
+        known_files=write_known(blobs, space, known),
         written=_written(files),
         remarks=tuple(remarks),
         has_times=bool(timed),
@@ -142,7 +163,7 @@ def fingerprint(
     graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> str:
     """Return the fingerprint that a snapshot would have now. Only a stored graph needs the storage."""
-    files, _ = _inspect(graph, settings, blobs, catalog)
+    files = _inspect(graph, settings, blobs, catalog).files
     return _fingerprint(files, _pin(files, put=None))
 
 
@@ -150,12 +171,12 @@ def count_rows(
     graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> tuple[int, int]:
     """Count the rows of edges and the rows of listed nodes, without copying anything."""
-    files, _ = _inspect(graph, settings, blobs, catalog)
+    files = _inspect(graph, settings, blobs, catalog).files
     return _rows(files, "edges"), _rows(files, "nodes")
 
 
 def has_times(graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog) -> bool:
-    files, _ = _inspect(graph, settings, blobs, catalog)
+    files = _inspect(graph, settings, blobs, catalog).files
     return any("time" in file.binding for file in files)
 
 
@@ -163,8 +184,8 @@ def read_rows(
     graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
 ) -> Iterator[CheckedRows]:
     """Read a graph in this process, as a run would, but with no snapshot and no limit on the bad rows."""
-    files, _ = _inspect(graph, settings, blobs, catalog)
-    for ranges in divide([file.metadata.blocks for file in files]):
+    files = _inspect(graph, settings, blobs, catalog).files
+    for ranges in _divide(files):
         for rows in ranges:
             source = files[rows.file].source
             unpinned = InputFile(name=source.name, holds=source.holds, size=source.size, checksum="")
@@ -177,14 +198,23 @@ def snapshot_blobs(blobs: Blobs, snapshot: Snapshot) -> list[BlobRef]:
     return [snapshot.listing, *(BlobRef(*fields) for fields in json.loads(bytes(section)))]
 
 
+class _Inspected(NamedTuple):
+    files: list[_BoundFile]
+    """Those that have rows to read, in order."""
+    remarks: list[str]
+    """On their ids."""
+    listed: list[_BoundFile]
+    """All that have rows, before any window was applied."""
+
+
 def _inspect(
     graph: Graph,
     settings: InputSettings,
     blobs: Blobs | None,
     catalog: Catalog | None,
     published_strings: Callable[[], set[str]] = set,
-) -> tuple[list[_BoundFile], list[str]]:
-    """List the files that have rows to read, in order, and the remarks on their ids."""
+    known_files: BlobRef | None = None,
+) -> _Inspected:
     described = tables_of(graph, settings)
     is_alone = len(described) == 1
     tables = []
@@ -197,9 +227,7 @@ def _inspect(
             files = [file]
             where = f"memory:{xxhash.xxh3_64_hexdigest(file.read(0, file.size))}"
         elif not stored.is_stored(where):
-            files = sources.find_files(where, holds, table.version)
-            if own_settings.csv_delimiter:
-                files = in_parallel(text.declared, files)
+            files = sources.list_files(where, holds, table.version)
             name = where if is_alone else f"{name} ({where})"
         elif blobs and catalog and is_alone:
             files = [
@@ -213,13 +241,29 @@ def _inspect(
             raise UsageError(f"{where} can be read only by itself, and with the home that stores it")
         declared = Declared(name=table.name or "", is_state=table.kind == "state")
         tables.append(_FoundTable(name, where, own_settings, files, table.version, declared))
-    return _with_kinds_of_ids(_apply_windows(_bind(tables)), published_strings)
+    known = KnownFiles()
+    if blobs and known_files:
+        present = [(file, table.settings) for table in tables for file in table.files]
+        known = KnownFiles.among(present, blobs, known_files)
+    for found in tables:
+        found.files[:] = in_parallel(partial(_readable, settings=found.settings, known=known), found.files)
+    listed = _bind(tables)
+    return _Inspected(*_with_kinds_of_ids(_apply_windows(listed), published_strings), listed)
+
+
+def _readable(file: SourceFile, settings: InputSettings, known: KnownFiles) -> SourceFile:
+    if file.pinned and file.pinned.extents:  # It is of a stored graph.
+        return file
+    if recalled := known.recall(file, settings):
+        return recalled
+    file = text.decompressed(file)
+    return text.declared(file) if settings.csv_delimiter else file
 
 
 def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
-    if file.is_text:
-        return text.read_metadata(file, settings)
-    return file.metadata or parquet.read_metadata(file)
+    return file.metadata or (
+        text.read_metadata(file, settings) if file.is_text else parquet.read_metadata(file)
+    )
 
 
 def _bind(tables: Sequence[_FoundTable]) -> list[_BoundFile]:
@@ -333,7 +377,7 @@ def _apply_windows(files: list[_BoundFile]) -> list[_BoundFile]:
                 f"{file.source.name}: it has no times, unlike the table's other files, so the window cannot "
                 "apply to it. To keep it whole, give it as a table of its own"
             )
-    kept = [file for file in in_parallel(_within_window, files) if file.metadata.rows]
+    kept = [file for file in map(_within_window, files) if file.metadata.rows]
     left = {(file.table, file.source.holds) for file in kept}
     for file in windowed:
         if (file.table, file.source.holds) not in left:
@@ -343,23 +387,26 @@ def _apply_windows(files: list[_BoundFile]) -> list[_BoundFile]:
     return kept
 
 
-def _within_window(file: _BoundFile) -> _BoundFile:
-    """Drop the blocks that a partition's time, or a row group's statistics, show to be outside the window."""
+def _spans(file: _BoundFile) -> Sequence[Span | None]:
+    """Those of the blocks' times, if a window applies to the file."""
     settings = file.table.settings
     field = file.binding.get("time")
     if field is None or not settings.has_window:
-        return file
+        return ()
+    if field.stored_as is not None:
+        return file.metadata.times.get(field.stored_as) or [None] * len(file.metadata.blocks)
     with schema.as_bad_input(file.source.name, field.name):
-        if field.stored_as is None:
-            given = pa.chunked_array([values.repeated(field.constant, rows=1)])
-            seconds = values.usable("time", given, integer_ids=False, settings=settings)
-            if not values.outside_window(seconds, settings).all():
-                return file
-            wanted = set()
-        elif field.kind == "timestamp":
-            wanted = parquet.groups_in_window(file.source, field.stored_as, settings)
-        else:
-            return file
+        given = pa.chunked_array([values.repeated(field.constant, rows=1)])
+        seconds = values.usable("time", given, integer_ids=False, settings=settings)
+    return [Span.of(seconds)] * len(file.metadata.blocks)
+
+
+def _within_window(file: _BoundFile) -> _BoundFile:
+    """Drop the blocks that are known to be outside the window."""
+    if not (spans := _spans(file)):
+        return file
+    window = Window.of(file.table.settings)
+    wanted = {at for at, span in enumerate(spans) if not (span and span.is_outside(window))}
     blocks = tuple(block if at in wanted else NO_ROWS for at, block in enumerate(file.metadata.blocks))
     deleted = {at: rows for at, rows in file.deleted.items() if at in wanted}
     return file._replace(metadata=file.metadata.model_copy(update={"blocks": blocks}), deleted=deleted)
@@ -378,11 +425,30 @@ def _rows(files: Sequence[_BoundFile], holds: FileKind) -> int:
     )
 
 
-def _rows_outside_window(blobs: Blobs, splits: Sequence[Split]) -> int:
+def _divide(files: Sequence[_BoundFile]) -> list[list[RowRange]]:
+    def id_bytes(file: _BoundFile) -> float:
+        if file.metadata.delimiter:
+            return file.source.size / file.metadata.rows
+        columns = (file.binding[ids].stored_as for ids in schema.ENDS[file.source.holds])
+        return sum(file.metadata.widths.get(column or "", 0) for column in columns)
+
+    return divide([FileOutline(f.table.name, f.source.name, f.metadata.blocks, id_bytes(f)) for f in files])
+
+
+def _rows_outside_window(
+    blobs: Blobs, files: Sequence[_BoundFile], divided: list[list[RowRange]], splits: Sequence[Split]
+) -> int:
     """The run's layout follows from its number of edges, so it must not count those that are left out."""
+
+    def may_be_cut(rows: RowRange) -> bool:
+        file = files[rows.file]
+        window = Window.of(file.table.settings)
+        spans = _spans(file)
+        return bool(spans) and not all((span := spans[at]) and span.is_inside(window) for at in rows.blocks)
+
     windowed = [
-        [excerpt for excerpt in split.excerpts if excerpt.settings.has_window and "time" in excerpt.binding]
-        for split in splits
+        list(compress(split.excerpts, map(may_be_cut, ranges)))
+        for split, ranges in zip(splits, divided, strict=True)
     ]
     windowed = [excerpts for excerpts in windowed if excerpts]
     if not windowed:

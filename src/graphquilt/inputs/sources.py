@@ -27,6 +27,11 @@ from graphquilt.storage.object_stores import is_object_url, locate
 
 
 def find_files(source: str, holds: FileKind = "edges", version: int | None = None) -> list[SourceFile]:
+    """Like `list_files`, with compressed text unpacked."""
+    return in_parallel(text.decompressed, list_files(source, holds, version))
+
+
+def list_files(source: str, holds: FileKind, version: int | None) -> list[SourceFile]:
     """`source` is a file, a table of many files, or a graph with such tables named edges/ and nodes/.
 
     The files are in the order of their names, which begin with the name of the table's own folder.
@@ -46,7 +51,7 @@ def find_files(source: str, holds: FileKind = "edges", version: int | None = Non
                 f"{file.name}: the file is empty (0 bytes), as if its writer had failed or not finished. "
                 "Wait, or write it again. If it is meant to have no rows, remove it"
             )
-    return in_parallel(text.decompressed, sorted(files, key=lambda file: file.name))
+    return sorted(files, key=lambda file: file.name)
 
 
 def _find(source: str, holds: FileKind, version: int | None) -> list[SourceFile]:

@@ -1,24 +1,31 @@
 """The record of a snapshot, which divides the input's rows into *splits*. One task reads each split.
 
-The division depends only on the files' row counts, so it is the same wherever the files are kept.
+The division depends only on the files' names and row counts, so it is the same wherever the files are kept.
+A file that comes or goes changes only the splits beside it, so most of tonight's splits are last night's.
 """
 
+import operator
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import accumulate, pairwise, takewhile
+from typing import NamedTuple
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
-from pydantic import Field
+from pydantic import Field, TypeAdapter
 
 from graphquilt.inputs import schema
 from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import Block, InputFile
+from graphquilt.inputs.spans import Window
 from graphquilt.settings import Frozen, InputSettings
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import BlobRef, Blobs
 
 FILES_PER_SPLIT = 1000
 """Each file costs a request or two however few rows it has, so a split may hold only so many."""
+ID_BYTES_PER_SPLIT = 320 << 20
+"""With long ids a split has fewer rows, so that it fits in a task's memory."""
 
 
 class Snapshot(Frozen):
@@ -38,7 +45,9 @@ class Snapshot(Frozen):
     node_rows: int
     splits: int
     listing: BlobRef
-    """This blob has a section for each split, and a last one that lists the blobs which hold the files."""
+    """This blob has a section for each split, one that lists the files' blobs, and one of `Identity`s."""
+    known_files: BlobRef | None = None
+    """For the next snapshot: see `known`."""
     written: int = 0
     """When its newest file was last modified, in seconds since the epoch, or 0 if that is not known."""
     remarks: tuple[str, ...] = ()
@@ -88,8 +97,46 @@ class Excerpt(Frozen):
         return ~np.concatenate(masks)[self.skip : self.skip + self.rows]
 
 
+class Identity(NamedTuple):
+    """Two splits with the same identity have the same rows."""
+
+    digest: str
+    """It is empty if a file has no checksum."""
+    window: Window
+
+
+IDENTITIES = TypeAdapter(list[Identity])
+
+
 class Split(Frozen):
     excerpts: tuple[Excerpt, ...]
+    """All are of one table."""
+
+    @property
+    def identity(self) -> Identity:
+        apart = {"settings": {"since", "until"}, "file": {"extents"}}
+        text = self.model_dump_json(exclude={"excerpts": {"__all__": apart}})
+        is_pinned = all(excerpt.file.checksum for excerpt in self.excerpts)
+        return Identity(
+            xxhash.xxh3_128_hexdigest(text.encode()) * is_pinned, Window.of(self.excerpts[0].settings)
+        )
+
+
+def read_identities(blobs: Blobs, snapshot: Snapshot) -> list[Identity]:
+    """A snapshot that version 0.4 took has none."""
+    listing = snapshot.listing
+    sections = blobs.read_sections([(listing, at) for at in range(snapshot.splits + 1, listing.count)])
+    return [identity for section in sections for identity in IDENTITIES.validate_json(bytes(section))]
+
+
+class FileOutline(NamedTuple):
+    """What `divide` needs to know of a file."""
+
+    table: str
+    name: str
+    blocks: Sequence[Block]
+    id_bytes: float = 0
+    """In each row."""
 
 
 @dataclass
@@ -106,36 +153,59 @@ def split_rows(total_rows: int) -> int:
     """How many rows a split should have.
 
     A small graph gets small splits, so that it still keeps many cores busy. A huge graph gets large ones,
-    because every shard reads a part of every split, and so pays for their number.
+    because every shard reads a part of every split, and so pays for their number. There are few sizes,
+    since a graph that passes from one to the next is read again.
     """
-    return 500_000 if total_rows < 50_000_000 else min(max(total_rows // 2048, 1_000_000), 4_000_000)
+    return 500_000 << sum(total_rows >= least for least in (50e6, 3e9, 6e9))
 
 
-def divide(files: Sequence[Sequence[Block]]) -> list[list[RowRange]]:
-    """Make splits of about `split_rows`. None has more than one and a half times as many."""
-    target = split_rows(sum(block.rows for blocks in files for block in blocks))
-    splits: list[list[RowRange]] = []
-    rows = 0
-    for added in _smallest_ranges(files, target):
-        overfull = rows + added.rows / 2 > target or rows + added.rows > 1.5 * target
-        if not splits or overfull or len(splits[-1]) == FILES_PER_SPLIT:
-            splits.append([])
-            rows = 0
-        split = splits[-1]
-        if split and split[-1].file == added.file:
-            split[-1].blocks |= added.blocks
-            split[-1].rows += added.rows
+def divide(files: Sequence[FileOutline]) -> list[list[RowRange]]:
+    """Make splits of up to one and a half times `split_rows`.
+
+    The list of files is cut where two neighbours share the fewest folders, with ties broken by a hash of
+    their names. Each part is cut likewise, until it is small enough or is a single file.
+    """
+    rows = [sum(block.rows for block in file.blocks) for file in files]
+    usual = split_rows(sum(rows))
+    targets = [max(min(usual, int(ID_BYTES_PER_SPLIT / max(file.id_bytes, 1))), 1) for file in files]
+    loads = [0, *accumulate(count * usual // target for count, target in zip(rows, targets, strict=True))]
+    bonds = [(0, 0), *(_bond(before, after) for before, after in pairwise(files))]
+
+    def cut(first: int, stop: int) -> Iterator[list[RowRange]]:
+        is_small = loads[stop] - loads[first] <= 1.5 * usual and stop - first <= FILES_PER_SPLIT
+        if is_small and files[first].table == files[stop - 1].table:
+            yield [RowRange(at, _filled(files[at]), 0, rows[at]) for at in range(first, stop) if rows[at]]
+        elif stop - first == 1:
+            yield from ([each] for each in _divide_file(first, _filled(files[first]), targets[first]))
         else:
-            split.append(added)
-        rows += added.rows
-    return splits
+            middle = min(range(first + 1, stop), key=bonds.__getitem__)
+            yield from cut(first, middle)
+            yield from cut(middle, stop)
+
+    return [split for split in cut(0, len(files)) if split]
 
 
-def _smallest_ranges(files: Sequence[Sequence[Block]], target: int) -> Iterator[RowRange]:
-    """Yield each block that has rows, whole, or in equal slices if it is too large for one split."""
-    for file, blocks in enumerate(files):
-        for index, block in enumerate(blocks):
-            slices = max((block.rows + target // 2) // target, 1)
-            for start, stop in pairwise(block.rows * at // slices for at in range(slices + 1)):
-                if start < stop:
-                    yield RowRange(file, {index: block}, skip=start, rows=stop - start)
+def _bond(before: FileOutline, after: FileOutline) -> tuple[int, int]:
+    """The name of the table's own folder has no part in this."""
+    paths = ([file.table, *file.name.split("/")] for file in (before, after))
+    shared = sum(takewhile(bool, map(operator.eq, *paths)))
+    return shared, xxhash.xxh3_64_intdigest(after.name.partition("/")[2].encode())
+
+
+def _filled(file: FileOutline) -> dict[int, Block]:
+    return {index: block for index, block in enumerate(file.blocks) if block.rows}
+
+
+def _divide_file(file: int, blocks: dict[int, Block], target: int) -> list[RowRange]:
+    """A block stays whole, or is cut into equal slices if it is too large for one split."""
+    ranges: list[RowRange] = []
+    for index, block in blocks.items():
+        slices = max((block.rows + target // 2) // target, 1)
+        for start, stop in pairwise(block.rows * at // slices for at in range(slices + 1)):
+            rows = stop - start
+            if ranges and ranges[-1].rows <= min(target - rows / 2, 1.5 * target - rows):
+                ranges[-1].blocks[index] = block
+                ranges[-1].rows += rows
+            else:
+                ranges.append(RowRange(file, {index: block}, skip=start, rows=rows))
+    return ranges

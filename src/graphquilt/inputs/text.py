@@ -5,6 +5,7 @@ import re
 import shutil
 import tempfile
 from codecs import BOM_UTF8
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import reduce
@@ -29,6 +30,7 @@ from graphquilt.inputs.files import (
     format_suffix,
 )
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input, how_to_name, partition_keys, shown
+from graphquilt.inputs.spans import Span
 from graphquilt.inputs.splits import Excerpt
 from graphquilt.settings import IGNORED, InputColumn, InputSettings
 
@@ -119,6 +121,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     ids = {column for column in found.values() if column} or set(columns[:2])
     unread = _unread(file, columns, settings) if header or len(columns) > len(ends) else set()
     spellings: dict[InputColumn, dict[str, id_kinds.Spellings]] = {end: {} for end in ends}
+    times = defaultdict[str, list[Span | None]](list)
     while start < file.size:
         lines = bytes(file.read(start, min(start + BLOCK_BYTES, file.size)))
         if start + len(lines) < file.size:
@@ -136,7 +139,9 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         blocks.append(Block(rows=len(table) + len(malformed), start=start, stop=start + len(lines)))
         start += len(lines)
         if settings.max_bad_rows or settings.has_window:
-            table = _rows_that_are_used(file, table, ids, settings)
+            table, spans = _rows_that_are_used(file, table, ids, settings)
+            for column, span in spans.items():
+                times[column].append(None if malformed else span)
         for end, label in ends.items():
             types = settings.columns.get(label, label)
             _note_ids(spellings[end], table, found[end], types if types != IGNORED else None)
@@ -145,6 +150,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         blocks=tuple(blocks),
         delimiter=delimiter,
         positional=not header,
+        times={column: tuple(spans) for column, spans in times.items()},
         spellings=spellings,
     )
 
@@ -284,7 +290,7 @@ def decompressed(file: SourceFile) -> SourceFile:
         unpacked.flush()
         with pa.memory_map(unpacked.name) as mapped:
             plain = SourceFile.of_bytes(file.name, file.holds, memoryview(mapped.read_buffer()))
-    return replace(plain, written=file.written, is_declared_text=file.is_declared_text)
+    return replace(plain, written=file.written, stamp=file.stamp, is_declared_text=file.is_declared_text)
 
 
 def _unread(file: SourceFile, columns: Sequence[str], settings: InputSettings) -> set[str]:
@@ -397,7 +403,7 @@ def _refuse_second_top(
     if not (marked := _MARKED_LINE.findall(lines)):
         return
     table, _ = _parse(file.name, b"\n".join(marked), layout.delimiter, layout.columns, settings)
-    table = _rows_that_are_used(file, table, ids, settings)
+    table, _ = _rows_that_are_used(file, table, ids, settings)
     firsts = table.columns[0].to_pylist()
     # A name such as #N/A beside integer ids is no comment.
     are_rows = (
@@ -415,8 +421,12 @@ def _refuse_second_top(
 
 def _rows_that_are_used(
     file: SourceFile, table: pa.Table, ids: set[str], settings: InputSettings
-) -> pa.Table:
-    """A row that is bad, or outside the window, must not decide whether the ids are integers."""
+) -> tuple[pa.Table, dict[str, Span | None]]:
+    """A row that is bad, or outside the window, must not decide whether the ids are integers.
+
+    This also returns the block's part of `Metadata.times`.
+    """
+    spans = {}
     given = {
         name: pa.chunked_array([values.repeated(constant, len(table))])
         for name, constant in partition_keys(file.name).items()
@@ -434,4 +444,5 @@ def _rows_that_are_used(
             used &= numbers.is_valid().to_numpy()
             if column == "time":
                 used &= ~values.outside_window(numbers, settings)
-    return table.filter(used)
+                spans[name] = None if numbers.null_count else Span.of(numbers)
+    return table.filter(used), spans

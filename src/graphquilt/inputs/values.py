@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphquilt.inputs.casts import cast_or_null, matching
+from graphquilt.inputs.spans import Window
 from graphquilt.inputs.times import times_in
 from graphquilt.settings import InputColumn, InputSettings, Label, TimeUnit, checked_name
 
@@ -64,8 +65,7 @@ def usable(
 def outside_window(seconds: pa.ChunkedArray, settings: InputSettings) -> NDArray[np.bool_]:
     """A null is not known to be outside."""
     times: NDArray[np.float64] = seconds.to_numpy()
-    since = settings.since.timestamp() if settings.since else -np.inf
-    until = settings.until.timestamp() if settings.until else np.inf
+    since, until = Window.of(settings).bounds
     return (times < since) | (times >= until)
 
 

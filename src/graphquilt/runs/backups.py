@@ -2,7 +2,7 @@
 
 Both read the catalog as of one moment, copy and check the blobs into a new generation of the target, and then
 switch to it. Neither changes its source, nor anything that the target had, however late it wakes. The copy
-has a new identity, and no leases.
+has a new identity, no leases and no cache.
 """
 
 import hashlib
@@ -89,8 +89,13 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
     ledger = Ledger(cast(Catalog, _Moment(state)))
     blobs = source.precious_blobs()
     done_without = {digest for run in ledger.runs() for digest in run.spec.lost}
-    needed = {_name(ref) for ref in Inventory(ledger, blobs).refs() if ref.digest not in done_without}
-    files = _precious_files(source.files(), blobs)
+    inventory = Inventory(ledger, blobs)
+    lasting = inventory.refs(with_caches=False)
+    needed = {_name(ref) for ref in lasting if ref.digest not in done_without}
+    cached = set(map(_name, set(inventory.refs()).difference(lasting)))
+    files = {
+        name: file for name, file in _precious_files(source.files(), blobs).items() if name not in cached
+    }
     if not allow_missing:
         _require_all(source, needed - files.keys(), "lacks")
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection
 from contextlib import suppress
+from functools import partial
 from itertools import compress
 from typing import Final, NamedTuple
 
@@ -10,6 +11,7 @@ from graphquilt.errors import BlobLostError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.runs import sharing
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
@@ -17,6 +19,7 @@ from graphquilt.storage.formats import copies_wanted
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
+SNAPSHOT_LOST: Final = "It is of the snapshot, which repeating the command puts back"
 _MOST_LOST_BLOBS: Final = 2000
 """The catalog could not hold a much longer list."""
 
@@ -36,7 +39,7 @@ def absent_stores(blobs: Blobs, say: Callable[[str], None]) -> list[str]:
 
 def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str] = ()) -> Verdict:
     """Read every copy of every blob that the run keeps. Copies on the `absent` nodes do not count."""
-    kept = ledger.kept(run)
+    kept = _lasting(ledger, blobs, run)
     snapshot = _kept_snapshot(blobs, run)
     problems = _problems(blobs, kept, absent)
     of_snapshot = _problems(blobs, snapshot, absent)
@@ -47,7 +50,15 @@ def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]
 
 
 def _keeps(run: RunRecord, snapshot: Snapshot) -> bool:
-    return run.is_resumable and not run.made_room and run.spec.snapshot == snapshot
+    return run.has_snapshot and run.spec.snapshot == snapshot
+
+
+def _lasting(ledger: Ledger, blobs: Blobs, run: RunRecord, *, saved_partitions: bool = True) -> list[BlobRef]:
+    """A lost manifest is among these, but what it shares with earlier runs is then unknown."""
+    refs = ledger.kept(run, saved_partitions=saved_partitions)
+    with suppress(BlobLostError):
+        refs += sharing.published_again(blobs, run)
+    return refs
 
 
 def _kept_snapshot(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
@@ -63,12 +74,17 @@ def _kept_snapshot(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
 def verify_the_rest(
     ledger: Ledger, blobs: Blobs, verified: Collection[BlobRef], absent: Collection[str] = ()
 ) -> Verdict:
-    """Likewise for all else that the home keeps."""
+    """Likewise for all else that the home keeps. A part of a cache that is gone has no copies to judge."""
     inventory = Inventory(ledger, blobs)
     refs = sorted(set(inventory.refs()).difference(verified))
+    cached = sorted(set(refs).difference(inventory.refs(with_caches=False)))
+    examined = zip(cached, blobs.examine(cached, deep=False, without=absent), strict=True)
+    gone = {ref for ref, copies in examined if not any(copies)}
+    refs = [ref for ref in refs if ref not in gone]
     problems = _problems(blobs, refs, absent)
     still_kept = set(inventory.refs() if problems else ())  # Nothing was held, so some may have been freed.
     notes = {digest: f" (run {run.id} did without it)" for run in ledger.runs() for digest in run.spec.lost}
+    notes |= {ref.digest: " (it is only cached, and a run with --reread replaces it)" for ref in cached}
     return Verdict(refs, [text + notes.get(ref.digest, "") for ref, text in problems if ref in still_kept])
 
 
@@ -128,14 +144,14 @@ def is_snapshot_lost(run: RunRecord, blobs: Blobs, missed: Collection[str]) -> b
     return bool(blobs.surely_lost(refs, overdue=False))
 
 
-def is_of_previous_run(run: RunRecord, ledger: Ledger, missed: Collection[str]) -> bool:
-    return any(ref.digest in missed for ref in _of_previous_run(run, ledger))
+def is_of_previous_run(run: RunRecord, ledger: Ledger, blobs: Blobs, missed: Collection[str]) -> bool:
+    return any(ref.digest in missed for ref in _of_previous_run(run, ledger, blobs))
 
 
-def _of_previous_run(run: RunRecord, ledger: Ledger) -> list[BlobRef]:
+def _of_previous_run(run: RunRecord, ledger: Ledger, blobs: Blobs) -> list[BlobRef]:
     """Tonight reads only what was published."""
     previous = ledger.stored(run.continues) if run.continues else None
-    return ledger.kept(previous.record, saved_partitions=False) if previous else []
+    return _lasting(ledger, blobs, previous.record, saved_partitions=False) if previous else []
 
 
 def plan_without_lost_blobs(
@@ -146,7 +162,7 @@ def plan_without_lost_blobs(
     Doing without them changes the vectors, so we wait while any disk may still have a copy. What is lost
     is written into the new spec, so that the run's tasks stay pure even if a lost blob turns up later.
     """
-    kept = _of_previous_run(run, ledger)
+    kept = _of_previous_run(run, ledger, blobs)
     suspects = [ref for ref in kept if ref.digest in missed]
     if not suspects or not blobs.surely_lost(suspects, overdue=overdue):
         return None
@@ -162,38 +178,39 @@ def plan_without_lost_blobs(
 
 
 class Inventory:
-    """Lists the blobs that the leader must keep repaired. It caches only lists that can never change."""
+    """Lists the blobs that the leader must keep repaired. It remembers only lists that can never change."""
 
     def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
         self._ledger = ledger
         self._blobs = blobs
-        self._of_ended_runs: dict[str, list[BlobRef]] = {}
-        self._of_snapshots: dict[BlobRef, list[BlobRef]] = {}
+        self._lists: dict[object, list[BlobRef]] = {}
 
-    def refs(self) -> list[BlobRef]:
+    def refs(self, *, with_caches: bool = True) -> list[BlobRef]:
         """All the precious blobs that the catalog names. A run's driver may already know of more."""
-        of_ended_runs = {}
-        of_snapshots = {}
-        needed = self._ledger.holds.spaces()
+        lists: dict[object, list[BlobRef]] = {}
         refs: list[BlobRef] = []
+
+        def add(name: object, read: Callable[[], list[BlobRef]]) -> None:
+            with suppress(BlobLostError):
+                lists[name] = self._lists.get(name) or read()
+                refs.extend(lists[name])
+
+        needed = self._ledger.holds.spaces()
         for run, _ in self._ledger.all_stored():
             if run.retired and run.space not in needed:
                 continue
-            if not run.is_resumable:
-                of_ended_runs[run.space] = self._of_ended_runs.get(run.space) or self._ledger.kept(run)
-                refs += of_ended_runs[run.space]
-                continue
-            refs += self._ledger.kept(run)  # It gains receipts with no change to its record.
-            if not run.made_room:
-                snapshot = run.spec.snapshot
-                listing = snapshot.listing
-                with suppress(BlobLostError):
-                    known = self._of_snapshots.get(listing)
-                    of_snapshots[listing] = known or snapshot_blobs(self._blobs, snapshot)
-                refs += of_snapshots.get(listing, [listing])
-        self._of_ended_runs = of_ended_runs
-        self._of_snapshots = of_snapshots
+            if run.is_resumable:
+                refs += self._ledger.kept(run)  # It gains receipts with no change to its record.
+            else:
+                add(run.space, partial(self._ledger.kept, run))
+                add(run.manifest, partial(sharing.published_again, self._blobs, run))
+            if run.has_snapshot:
+                refs.append(run.spec.snapshot.listing)
+                add(run.spec.snapshot.listing, partial(snapshot_blobs, self._blobs, run.spec.snapshot))
+            if with_caches:
+                add(run.cache, partial(sharing.cached, self._blobs, run))
+        self._lists = lists
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
         for url in graphs.urls():
             refs += graphs.blobs(url)
-        return refs + graphs.confirmations()
+        return list(dict.fromkeys(refs + graphs.confirmations()))

@@ -16,6 +16,9 @@ class Layout(Protocol):
     @property
     def partitions(self) -> int: ...
 
+    @property
+    def shards(self) -> int: ...
+
 
 class Pipeline(Protocol):
     CODE_VERSION: int | str

@@ -96,6 +96,8 @@ class RunOptions(Frozen):
 
     fresh: bool = False
     """Whether the run neither continues the current one nor is compared with it."""
+    reread: bool = False
+    """Whether it does without the last run's cache."""
     promote: bool = True
     date: str | None = None
     """As `--date` gave it."""
@@ -195,6 +197,8 @@ class RunRecord(Frozen):
     """The ID of the run that it was submitted to continue. It stays if a replan starts from nothing."""
     continued_lineage: str | None = None
     """That run's `lineage`."""
+    borrows_from: str | None = None
+    """The ID of the run whose copies of unchanged files its snapshot may use."""
     snapshot_cost: Cost
     terms: RunOptions = RunOptions()
 
@@ -214,6 +218,8 @@ class RunRecord(Frozen):
     ended: float | None = None
     manifest: BlobRef | None = None
     facts: RunFacts | None = None
+    cache: BlobRef | None = None
+    """The index of what it has left for the next run, until retention gives that up."""
     made_room: bool = False
     """It has failed, and has given up its scratch and its snapshot for another run."""
     rolled_back: bool = False
@@ -276,6 +282,10 @@ class RunRecord(Frozen):
     @property
     def is_resumable(self) -> bool:
         return self.state in ("running", "failed")
+
+    @property
+    def has_snapshot(self) -> bool:
+        return self.is_resumable and not self.made_room
 
     @property
     def input_order(self) -> int:
@@ -374,6 +384,8 @@ class RecordChanges(TypedDict, total=False):
     ended: float | None
     manifest: BlobRef
     facts: RunFacts
+    cache: BlobRef | None
+    borrows_from: None
     made_room: bool
     rolled_back: bool
     retired: bool

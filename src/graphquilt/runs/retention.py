@@ -12,13 +12,12 @@ import logging
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Final, TypeAlias
 
-from pydantic import ValidationError
-
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.runs import sharing
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, run_key
 from graphquilt.runs.receipt_batches import scratch_prefix
@@ -26,6 +25,7 @@ from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
 from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.catalog.holds import FREED, space_key
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
 
 log = logging.getLogger(__name__)
 
@@ -56,31 +56,63 @@ def clean_up(
     """
     sweep = sweeper(ledger, blobs)
     _retire(ledger, fence, keep_runs=keep_runs, keep_hours=keep_hours)
+    _give_up_caches(ledger, fence)
     if ledger.queue():
         make_room(ledger, blobs)
     spaces, runs, needed = _take_stock(ledger, blobs)
-    # A run's tasks leave cached copies of the run that it continues, and `spaces` does not show those.
-    cached = {
-        record.continues for record, _ in runs if record.state != "running" and _remakeable(record, spaces)
+    doomed = {
+        record.id for record, _ in runs if record.retired and not _is_read(ledger, record, needed, runs)
     }
+    try:
+        shared = sharing.by_space(blobs, (record for record, _ in runs if record.id not in doomed))
+    except (BlobLostError, UnavailableError):
+        log.warning("freeing only scratch, since what the runs share cannot be read")
+        shared, doomed, spaces = {}, set(), set(filter(is_scratch, spaces))
+    sweep = _sparing(shared, sweep)
+    # A run's tasks leave cached copies of the run that it continues, and `spaces` does not show those.
+    unswept = {record.id for record, _ in runs if _remakeable(record, spaces - shared.keys())}
+    unswept |= {run.continues or "" for run, _ in runs if run.state != "running" and run.id in unswept}
     for stored in runs:
         record = stored.record
         own = {space for space in spaces if record.owns(space)}
         spaces -= own
-        if record.retired:
-            is_marked = ledger.holds.is_marked(record.space)
-            if not (is_marked or _is_wanted(record, needed | ledger.holds.spaces(), runs)):
-                _empty(sweep, own)
-                Exports(ledger).erase(record, fence)
-                ledger.erase(stored, fence)
+        if record.id in doomed:
+            _empty(sweep, own)
+            Exports(ledger).erase(record, fence)
+            ledger.erase(stored, fence)
+        elif record.has_vectors and (record.retired or not (thorough or record.id in unswept)):
+            _empty(sweep, _remakeable(record, own))
+        elif record.retired:
+            continue
         elif record.made_room and record.state == "failed":
             if record.space not in ledger.holds.spaces():  # A store that was down may have come back.
                 _give_up_room(ledger, sweep, record, own)
         elif not record.is_resumable:
-            is_swept = record.has_vectors and record.id not in cached and not _remakeable(record, own)
-            if thorough or not is_swept:
-                _drop_scratch(ledger, blobs, sweep, stored, own, fence={LEADER: fence})
-    _sweep_orphans(ledger, blobs, sweep, spaces - needed)
+            _drop_scratch(ledger, blobs, sweep, stored, own, fence={LEADER: fence})
+    _sweep_orphans(ledger, blobs, sweep, spaces - needed, shared)
+
+
+def _sparing(shared: Mapping[str, Sequence[BlobRef]], sweep: Sweep) -> Sweep:
+    return lambda space, keep: sweep(space, [*keep, *shared.get(space, ())])
+
+
+def _is_read(ledger: Ledger, record: RunRecord, needed: set[str], runs: Sequence[Stored]) -> bool:
+    return ledger.holds.is_marked(record.space) or _is_wanted(record, needed | ledger.holds.spaces(), runs)
+
+
+def _give_up_caches(ledger: Ledger, fence: int) -> None:
+    """Keep those of the current run, of the latest if it is held, and of any that is being continued.
+
+    A run that borrows from a cache is queued only if that cache's record is unchanged.
+    """
+    current, pointer = ledger.pointer()
+    runs = ledger.all_stored()
+    complete = [run for run, _ in runs if run.has_vectors]
+    wanted = {run.continues for run, _ in runs if run.state == "running"}
+    wanted |= {run.id for run in complete[-1:] if run.state == "held"} | {current and current.record.id}
+    for stored in runs:
+        if stored.record.cache and stored.record.id not in wanted:
+            ledger.change(stored, expect={LEADER: fence, CURRENT: pointer}, cache=None)
 
 
 def _take_stock(ledger: Ledger, blobs: Blobs) -> tuple[set[str], list[Stored], set[str]]:
@@ -155,13 +187,13 @@ def _give_up_room(ledger: Ledger, sweep: Sweep, record: RunRecord, spaces: set[s
     Its scratch has the same spaces as before, so we stop. A sweep that is already on its way costs only time.
     """
     for space in _remakeable(record, spaces):
-        if not is_scratch(space) or ((now := ledger.stored(record.id)) and now.record.made_room):
+        if space in record.snapshot_spaces() or ((now := ledger.stored(record.id)) and now.record.made_room):
             sweep(space, ())
 
 
 def _remakeable(record: RunRecord, spaces: set[str]) -> set[str]:
-    """The run's snapshot and scratch. With only these deleted, its partitions are safe even if it resumes."""
-    scratch = {space for space in spaces if record.owns(space) and is_scratch(space)}
+    """The run's snapshot, scratch and cache. Without those, its partitions are safe even if it resumes."""
+    scratch = {space for space in spaces if record.owns(space) and space.endswith((SCRATCH, FOR_NEXT_RUN))}
     return scratch | (spaces & record.snapshot_spaces())
 
 
@@ -250,20 +282,16 @@ def _drop_scratch(
 
 
 def _named_by_manifest(blobs: Blobs, record: RunRecord) -> set[BlobRef] | None:
-    """The manifest and the blobs that it names, or None if it cannot be read now."""
-    if record.manifest is None:
-        return set()
-    from graphquilt.published.format import Manifest  # `cancel` has no need of Numba.
-
+    """The manifest and the run's own blobs that it names, or None if it cannot be read now."""
     try:
-        return {record.manifest, *Manifest.read(blobs, record.manifest).refs}
-    except ValidationError:  # It is another pipeline's.
-        return {record.manifest}
+        return {ref for ref in sharing.named_by_manifest(blobs, record) if record.owns(ref.space)}
     except (BlobLostError, UnavailableError):
         return None
 
 
-def _sweep_orphans(ledger: Ledger, blobs: Blobs, sweep: Sweep, orphans: set[str]) -> None:
+def _sweep_orphans(
+    ledger: Ledger, blobs: Blobs, sweep: Sweep, orphans: set[str], shared: Collection[str]
+) -> None:
     """Delete those `orphans`, which no record owns and nobody holds, that the catalog has a note about.
 
     It is not enough that the catalog does not know a space. The catalog may be new, or may have been restored
@@ -276,6 +304,8 @@ def _sweep_orphans(ledger: Ledger, blobs: Blobs, sweep: Sweep, orphans: set[str]
     if unknown:
         log.warning("keeping spaces that this catalog knows nothing of", extra={"spaces": len(unknown)})
     of_runs = [space for space in notes if not space.startswith(GRAPH_SPACE_PREFIX)]
+    # A deleted run's note is needed until the last blob goes that a later run shares.
+    of_runs = [space for space in of_runs if not any(other.startswith(space) for other in shared)]
     of_graphs = [space for space in notes if space.startswith(GRAPH_SPACE_PREFIX)]
     if old := (of_runs[:-NOTES_KEPT] + of_graphs[:-GRAPH_NOTES_KEPT])[:_PRUNED_AT_ONCE]:
         ledger.catalog.commit(expect={}, delete=[space_key(space) for space in old])
@@ -285,6 +315,7 @@ def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
     """The spaces of runs and stored graphs that the catalog has no record of."""
     spaces, runs, needed = _take_stock(ledger, blobs)
     known = needed | {run.space for run, _ in runs}
+    spaces -= sharing.by_space(blobs, (run for run, _ in runs)).keys()
     return sorted(space for space in spaces if not any(_is_within(space, other) for other in known))
 
 

@@ -33,7 +33,7 @@ from graphquilt.runs.records import SPACE_PREFIX, PastRun, RecordChanges, RunOpt
 from graphquilt.runs.retention import make_room
 from graphquilt.runs.windows import Input, bounded, find_end
 from graphquilt.settings import CheckSettings, RunSettings
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, Lease
 from graphquilt.storage.catalog.holds import hold_key
 
@@ -69,6 +69,9 @@ class Submission:
     # .004 on accounts that are taken over, and a full night .43. Turn it on for a quick refresh between
     # nights. See journal/every-node-every-night.md.
     incremental: bool = False
+    # Ignores the last run's cache, and so replaces it. It changes no bit. Off, because it reads every file
+    # again. Turn it on to check the cache, or if `verify` finds it damaged. See journal/the-cache.md.
+    reread: bool = False
     promote: bool = True
     date: Date | None = None
     window: int | None = None
@@ -86,6 +89,10 @@ class Submission:
 
 class _SnapshotLostError(Exception):
     """The hold on a snapshot ended before its run was recorded, so retention may have deleted it."""
+
+
+class _CacheGoneError(Exception):
+    """The cache from which a snapshot has borrowed was given up before its run was recorded."""
 
 
 class _GraphRemovedError(Exception):
@@ -228,6 +235,8 @@ class Submitter:
                 return record if record.space == space else None
             except _SnapshotLostError:
                 self._say("this process was paused for so long that its snapshot may have been freed")
+            except _CacheGoneError:
+                self._say("another run has become current, so the snapshot is taken again")
             except _GraphRemovedError:
                 self._say("the stored graph was removed while its snapshot was being taken")
         raise GraphquiltError(f"the snapshot was lost {SNAPSHOT_TRIES} times before the run could be queued")
@@ -249,10 +258,15 @@ class Submitter:
         self._ledger.holds.note_begun(space)
         make_room(self._ledger, self._blobs)
         terms = self._terms(request, settings)
-        snapshot = self._snapshot(self._input(request, terms), space)
+        pipeline = load_pipeline()
+        source = self._input(request, terms)
+        lender = None if request.reread or request.fresh else self._lender(str(pipeline.CODE_VERSION))
+        try:
+            snapshot = self._snapshot(source, space, lender.spec.snapshot.known_files if lender else None)
+        except BlobLostError:  # A borrowed copy is damaged.
+            snapshot = self._snapshot(source, space)
         continuation: Continuation = "incremental" if request.incremental else "full"
         spec = RunSpec(snapshot=snapshot, settings=settings, continuation=continuation)
-        pipeline = load_pipeline()
         return RunRecord(
             id=request.run_id,
             order=order,
@@ -260,13 +274,20 @@ class Submitter:
             spec=spec,
             code_version=str(pipeline.CODE_VERSION),
             partitions=pipeline.layout(spec).partitions,
+            borrows_from=lender.id if lender else None,
             snapshot_cost=self._stopwatch.cost(),
             terms=terms,
         )
 
+    def _lender(self, code_version: str) -> RunRecord | None:
+        """Another version may read files in another way."""
+        run = self._ledger.current()
+        return run if run and run.cache and run.code_version == code_version else None
+
     def _terms(self, request: Submission, settings: RunSettings) -> RunOptions:
         terms = RunOptions(
             fresh=request.fresh,
+            reread=request.reread,
             promote=request.promote and not request.backfill,
             date=str(request.date) if request.date else None,
             window=request.window,
@@ -292,10 +313,16 @@ class Submitter:
                 }
         return set()
 
-    def _snapshot(self, source: Input, space: str) -> Snapshot:
+    def _snapshot(self, source: Input, space: str, known_files: BlobRef | None = None) -> Snapshot:
         """This may take hours, in which stores may be replaced. So the copies are counted at the end."""
         snapshot = take_snapshot(
-            source.graph, self._blobs, space, source.settings, self._ledger.catalog, self._published_strings
+            source.graph,
+            self._blobs,
+            space,
+            source.settings,
+            self._ledger.catalog,
+            self._published_strings,
+            known_files,
         )
         try:
             lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])
@@ -318,6 +345,10 @@ class Submitter:
             if start := promotion.start_of(self._ledger, draft):
                 expect[run_key(start.run.record.id)] = start.run.revision
                 changes = continuing(draft, start)
+            if draft.borrows_from:
+                if not ((lender := self._ledger.stored(draft.borrows_from)) and lender.record.cache):
+                    raise _CacheGoneError
+                expect.setdefault(run_key(draft.borrows_from), lender.revision)
             put = {clock_key(draft): b"%f" % self._stopwatch.cost().seconds}
             if is_stored(draft.spec.snapshot.source):
                 expect |= self._graph_of(draft)
@@ -383,11 +414,11 @@ class Submitter:
         snapshot = self._snapshot(source, space)
         if _outline(snapshot) != _outline(old):
             raise GraphquiltError(f"the snapshot of run {record.id} is lost: use a new run ID")
-        snapshot = old.model_copy(update={"listing": snapshot.listing})
+        snapshot = old.model_copy(update={"listing": snapshot.listing, "known_files": snapshot.known_files})
         refs = snapshot_blobs(self._blobs, snapshot)
         if is_stored(snapshot.source) and not all(self._blobs.audit(refs, deep=True)):
             raise GraphquiltError(f"part of {snapshot.source} is lost: store it again, and then repeat this")
-        return record.changed(spec=record.spec.model_copy(update={"snapshot": snapshot}))
+        return record.changed(spec=record.spec.model_copy(update={"snapshot": snapshot}), borrows_from=None)
 
 
 def continuing(run: RunRecord, start: promotion.Start) -> RecordChanges:
@@ -396,6 +427,7 @@ def continuing(run: RunRecord, start: promotion.Start) -> RecordChanges:
     asked = "full" if run.spec.previous_is_later else run.spec.continuation
     changes = {
         "previous": previous.manifest,
+        "cache": None,
         "previous_end": previous.newest_edge,
         "previous_is_later": start.is_later,
         "continuation": "space" if start.is_later else asked,

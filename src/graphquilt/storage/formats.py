@@ -28,6 +28,8 @@ CACHED = f"-cached{SCRATCH}"
 """Added to the name of a precious space, this names the scratch space that holds copies of its blobs."""
 ONE_COPY = f"-single{SCRATCH}"
 """The end of the name of a space whose scratch is so cheap to make again that it has no second copy."""
+FOR_NEXT_RUN = ".cache"
+"""The end of the name of a precious space whose blobs only spare the next run some work."""
 
 
 def is_scratch(space: str) -> bool:
@@ -40,7 +42,7 @@ def copies_wanted(space: str, usual: int) -> int:
 
 def step_space(space: str) -> str:
     """The name that a step's precious, cached and scratch spaces have in common."""
-    return space.removesuffix(CACHED).removesuffix(SCRATCH)
+    return space.removesuffix(CACHED).removesuffix(SCRATCH).removesuffix(FOR_NEXT_RUN)
 
 
 class BlobRef(NamedTuple):

@@ -333,7 +333,7 @@ def codes_in(names: Iterable[str], names_by_split: list[list[str]]) -> tuple[I64
 
 
 def _type_uses(split: list[CheckedRows]) -> Iterator[TypeUse]:
-    for excerpt, columns, _ in split:
+    for excerpt, columns, _, _ in split:
         for ids, label in ENDS[excerpt.file.holds].items():
             field = excerpt.binding[ids]
             for name in columns[label].dictionary.to_pylist():

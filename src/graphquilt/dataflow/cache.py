@@ -1,0 +1,60 @@
+"""The blobs that a run leaves for the next one, to spare it work. No published bit depends on them.
+
+They are the outputs that are marked `Cached`, and the copies of the input's files. One blob, the *index*,
+names them all. It has a section for each, so a task reads only its own.
+"""
+
+import json
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain
+from typing import Any
+
+from graphquilt.dataflow.tasks import Result, Step, Task
+from graphquilt.storage.blobs import BlobRef, Blobs
+
+
+def write_index(
+    blobs: Blobs, space: str, results: Iterable[tuple[Step, Sequence[Result]]], copies: Sequence[BlobRef] = ()
+) -> BlobRef | None:
+    """Returns None if no step has cached anything."""
+    refs: list[BlobRef] = []
+    sections = {}
+    for step, of_step in results:
+        for output in step.caches:
+            sections[f"{step.name}.{output}"] = (1 + len(refs), 1 + len(refs) + step.tasks)
+            refs += [result.blobs[output] for result in of_step]
+    if not refs:
+        return None
+    return blobs.put_sections(space, [json.dumps(each).encode() for each in (sections, *refs, *copies)])
+
+
+def contents(blobs: Blobs, index: BlobRef) -> Mapping[str, range]:
+    """The sections of each output, by a name such as "collect.arcs"."""
+    [section] = blobs.read_sections([(index, 0)])
+    return {name: range(*bounds) for name, bounds in json.loads(bytes(section)).items()}
+
+
+def find(blobs: Blobs, index: BlobRef, output: str, part: int = 0) -> BlobRef:
+    return _read(blobs, index, [contents(blobs, index)[output][part]])[0]
+
+
+def left_for(task: Task, output: str) -> Any:
+    """The blob that the last run's task with this index cached.
+
+    A step may return it as an output of the same type, and later steps then read it like any other.
+    """
+    assert task.spec.cache is not None
+    return find(task.blobs, task.spec.cache.index, output, task.index)
+
+
+def outputs(blobs: Blobs, index: BlobRef) -> list[BlobRef]:
+    return _read(blobs, index, chain.from_iterable(contents(blobs, index).values()))
+
+
+def all_blobs(blobs: Blobs, index: BlobRef) -> list[BlobRef]:
+    return [index, *_read(blobs, index, range(1, index.count))]
+
+
+def _read(blobs: Blobs, index: BlobRef, sections: Iterable[int]) -> list[BlobRef]:
+    found = blobs.read_sections([(index, section) for section in sections])
+    return [BlobRef(*json.loads(bytes(section))) for section in found]

@@ -1,0 +1,60 @@
+"""The driver's side of the cache: which run may use one, what it leaves, and how it goes on without."""
+
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from typing import Final
+
+from graphquilt.dataflow import cache
+from graphquilt.dataflow.tasks import Replan, Result, RunSpec, Step
+from graphquilt.errors import BlobLostError
+from graphquilt.inputs.known import known_blobs
+from graphquilt.pipeline.index.origins import cache_use
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.pipeline_loader import load_pipeline
+from graphquilt.runs.records import RunRecord
+from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.formats import FOR_NEXT_RUN
+
+_SETTINGS_OF_THE_CACHE: Final = {"relation_weights"}
+"""A relation that weighs nothing has no kept edges. The other settings are applied anew by each run."""
+
+
+def offered_to(run: RunRecord, ledger: Ledger, blobs: Blobs) -> RunSpec:
+    """The run's spec, with the cache of the run that it continues if that suits it and is all there."""
+    use = None
+    previous = ledger.stored(run.continues) if run.continues and run.spec.continues else None
+    if previous and (index := previous.record.cache) and _suits(previous.record, run):
+        with suppress(BlobLostError):
+            if all(blobs.audit(cache.outputs(blobs, index), deep=False, quick=True)):
+                use = cache_use(run.spec, blobs, index)
+    return run.spec.model_copy(update={"cache": use})
+
+
+def _suits(previous: RunRecord, run: RunRecord) -> bool:
+    def terms(each: RunRecord) -> object:
+        settings = each.spec.settings.model_dump(include=_SETTINGS_OF_THE_CACHE)
+        return (
+            each.code_version,
+            load_pipeline().layout(each.spec).shards,
+            each.spec.snapshot.has_times,
+            settings,
+        )
+
+    return not run.terms.reread and terms(previous) == terms(run)
+
+
+def leave(blobs: Blobs, run: RunRecord, results: Sequence[tuple[Step, Sequence[Result]]]) -> BlobRef | None:
+    """Write the index of a complete run's cache."""
+    copies = known_blobs(blobs, run.spec.snapshot.known_files)
+    return cache.write_index(blobs, run.space_of("index") + FOR_NEXT_RUN, results, copies)
+
+
+def plan_without_lost_cache(run: RunRecord, blobs: Blobs, missed: Collection[str]) -> Replan | None:
+    """A replan if one of the `missed` digests is of the cache, and has no sound copy within reach."""
+    if run.spec.cache is None:
+        return None
+    with suppress(BlobLostError):
+        suspects = [ref for ref in cache.outputs(blobs, run.spec.cache.index) if ref.digest in missed]
+        if not blobs.repair(suspects, deep=True):
+            return None
+    return Replan(run.spec.model_copy(update={"cache": None}), "part of the cache is lost", keeps_saved=True)
