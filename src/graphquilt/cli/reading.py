@@ -134,8 +134,8 @@ def _edges_from(
         "csv_ids": "string",
     }
     lenient = settings.model_copy(update=only_the_ends)
-    rows = (each for table in _tables_in(path, settings) for each, _ in read_rows(table, lenient))
-    for excerpt, columns, tally in rows:
+    rows = (each for table in _tables_in(path, settings) for each in read_rows(table, lenient))
+    for excerpt, columns, tally, _ in rows:
         if excerpt.file.holds != "edges":
             continue
         if tally.skipped:

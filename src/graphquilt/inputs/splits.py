@@ -160,10 +160,10 @@ def split_rows(total_rows: int) -> int:
 
 
 def divide(files: Sequence[FileOutline]) -> list[list[RowRange]]:
-    """Make splits of up to one and a half times `split_rows`.
+    """Make splits of about `split_rows`. None has more than one and a half times as many.
 
-    The list of files is cut where two neighbours share the fewest folders, with ties broken by a hash of
-    their names. Each part is cut likewise, until it is small enough or is a single file.
+    The list of files is cut between two tables, or else where two neighbours share the fewest folders, with
+    ties broken by a hash of their names. Each part is cut likewise, until it is small or is one file.
     """
     rows = [sum(block.rows for block in file.blocks) for file in files]
     usual = split_rows(sum(rows))
@@ -178,7 +178,9 @@ def divide(files: Sequence[FileOutline]) -> list[list[RowRange]]:
         elif stop - first == 1:
             yield from ([each] for each in _divide_file(first, _filled(files[first]), targets[first]))
         else:
-            middle = min(range(first + 1, stop), key=bonds.__getitem__)
+            places = range(first + 1, stop)
+            lopsided = [min(loads[at] - loads[first], loads[stop] - loads[at]) < usual / 2 for at in places]
+            middle = min(places, key=lambda at: (bonds[at][0] > 0, lopsided[at - places.start], bonds[at]))
             yield from cut(first, middle)
             yield from cut(middle, stop)
 
