@@ -3,6 +3,7 @@ import random
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
@@ -224,3 +225,44 @@ def test_a_file_that_changes_while_it_is_copied_is_refused(graph):
     write(graph / "edges/a.parquet", edges(50))
     with pytest.raises(BadInputError, match=r"a\.parquet: it changed"):
         input_files.copy_files(found, put=None)
+
+
+@pytest.mark.usefixtures("small_splits")
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize("options", [{}, {"use_dictionary": False}, {"dictionary_pagesize_limit": 9000}])
+@pytest.mark.parametrize("huge", [5000, 50_000])
+def test_a_slice_of_a_row_group_decodes_no_earlier_page(graph, blobs, monkeypatch, version, options, huge):
+    monkeypatch.setattr(parquet, "HUGE_GROUP", huge)
+    ids = pa.array([None if row % 7 == 0 else f"id-{row}" for row in range(10_300)])
+    table = pa.table({"src": ids, "dst": ids[::-1].fill_null("x")})
+    paging = {"data_page_size": 1, "write_batch_size": 130, "data_page_version": version, **options}
+    path = graph / "edges/a.parquet"
+    write(path, table, row_group_size=10_000, write_page_checksum=True, **paging)
+    lenient = InputSettings(max_bad_rows=0.5)
+    sound = rows_by_split(blobs, take_snapshot(str(graph), blobs, "run", lenient))
+    assert [row[1] for split in sound for row in split] == ids.drop_null().to_pylist()
+
+    chunk = pq.read_metadata(path).row_group(0).column(0)
+    data = bytearray(path.read_bytes())
+    data[chunk.data_page_offset + 120] ^= 1
+    path.write_bytes(data)
+    damaged = take_snapshot(str(graph), blobs, "run", lenient)
+    with pytest.raises(BadInputError, match="CRC"):
+        read_split(blobs, damaged, 0)
+    [last] = read_split(blobs, damaged, damaged.splits - 1)
+    assert last.columns["src"].to_pylist() == [row[1] for row in sound[-1]]
+
+
+@pytest.mark.parametrize("name", ["plain.parquet", "dictionary.parquet", "text.csv"])
+def test_a_split_of_long_ids_has_fewer_rows(graph, blobs, monkeypatch, name):
+    monkeypatch.setattr("graphquilt.inputs.splits.ID_BYTES_PER_SPLIT", 1 << 20)
+    urls = pa.array([f"https://shop.example/{row % 10}/{'a' * 1000}" for row in range(5000)])
+    table = pa.table({"src": urls, "dst": urls[::-1]})
+    path = graph / "edges" / name
+    write(path, table, use_dictionary=name.startswith("dictionary"))
+    if name.endswith("csv"):
+        pyarrow.csv.write_csv(table, path)
+    snapshot = take_snapshot(str(graph), blobs, "run", InputSettings())
+    splits = [rows.columns for at in range(snapshot.splits) for rows in read_split(blobs, snapshot, at)]
+    assert sum(len(columns["src"]) for columns in splits) == len(table)
+    assert max(columns["src"].nbytes + columns["dst"].nbytes for columns in splits) < 1.5 * 2**20

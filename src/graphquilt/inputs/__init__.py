@@ -21,6 +21,7 @@ snapshot       does all of the above, in order
 Then each task reads its split:
 
 parquet, text  decode the two formats
+pages          starts in the middle of a large row group
 values         turns a column into ids, labels, weights or times, with `times` and `casts`
 rows           keeps the good rows, and counts the bad ones
 """

@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path, PurePosixPath
-from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias
 
 import xxhash
 from obstore import exceptions
@@ -101,6 +101,13 @@ class Block(NamedTuple):
     stop: int
 
 
+class Page(NamedTuple):
+    """Where one of Parquet's pages starts, within its row group and within the file."""
+
+    row: int
+    start: int
+
+
 NO_ROWS = Block(rows=0, start=0, stop=0)
 
 
@@ -129,6 +136,8 @@ class Metadata(Frozen):
     """For some columns of times, each block's. It is None if that is not known, or if a row has none."""
     widths: dict[str, float] = Field(default_factory=dict)
     """For Parquet's columns of strings, the bytes in each row once they are uncompressed."""
+    pages: dict[int, dict[str, list[Page]]] = Field(default_factory=dict)
+    """Some of those of each column of each huge row group."""
     spellings: dict[InputColumn, dict[str, Spellings]] = Field(default_factory=dict)
     """How a text file writes its ids, by their types. Without a column of types, they are under ""."""
 
@@ -321,7 +330,15 @@ class RangeFile(io.RawIOBase):
         self._position = origins[whence] + offset
         return self._position
 
+    def readinto(self, buffer: Any, /) -> int:
+        data = self.read(len(buffer)) if self._position < self._size else b""
+        buffer[: len(data)] = data
+        return len(data)
+
     def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
         return True
 
 

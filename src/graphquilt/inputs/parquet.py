@@ -19,6 +19,7 @@ from graphquilt.inputs.files import (
     SourceFile,
     span_of,
 )
+from graphquilt.inputs.pages import bounds_of_chunk, some_pages, without_first_rows
 from graphquilt.inputs.schema import LABELS, as_bad_input
 from graphquilt.inputs.spans import Span
 from graphquilt.inputs.splits import Excerpt
@@ -27,6 +28,9 @@ FOOTER_PROBE_BYTES = 1 << 16
 """Arrow reads this much of a file's end, however short the footer is."""
 PREFETCH_BYTES = 1 << 27
 """Row groups up to this size are fetched in one request. Larger ones are streamed."""
+HUGE_GROUP = 2_000_000
+HUGE_GROUP_OF_AN_OBJECT = 16_000_000
+"""With more rows, the snapshot notes where a group's pages are. For that it has to read most of them."""
 _TRAILER_BYTES = 8
 """The footer is followed by its length and the format's magic number."""
 _FIELD_ID = b"PARQUET:field_id"
@@ -61,13 +65,21 @@ def read_metadata(file: SourceFile) -> Metadata:
         blocks = tuple(_block(footer.row_group(index), size) for index in range(footer.num_row_groups))
         if sum(block.rows for block in blocks) != footer.num_rows:
             raise ValueError("its row groups do not add up to its number of rows")
+        most_rows = HUGE_GROUP_OF_AN_OBJECT if file.pinned else HUGE_GROUP
+        huge = {at: footer.row_group(at) for at, block in enumerate(blocks) if block.rows > most_rows}
+        flat = {leaf.path: at for at, leaf in enumerate(footer.schema) if leaf.path in schema.names}
+        pages = {
+            index: {name: some_pages(file.read, group.column(at)) for name, at in flat.items()}
+            for index, group in huge.items()
+        }
     kinds = {field.name: _kind(field.type) for field in schema}
     return Metadata(
         columns=kinds,
         blocks=blocks,
+        pages=pages,
         times={name: tuple(map(_span, some)) for name, some in _chunks(footer, kinds, "timestamp").items()},
         widths={
-            name: sum(chunk.total_uncompressed_size for chunk in some) / max(footer.num_rows, 1)
+            name: sum(map(_decoded_bytes, some)) / max(footer.num_rows, 1)
             for name, some in _chunks(footer, kinds, "string").items()
         },
         field_ids={f.name: int(f.metadata[_FIELD_ID]) for f in schema if _FIELD_ID in (f.metadata or ())},
@@ -120,12 +132,10 @@ def _check_chunks(footer: pq.FileMetaData, size: int) -> None:
 def _block(group: pq.RowGroupMetaData, size: int) -> Block:
     if group.num_rows == 0:
         return NO_ROWS
-    chunks = [group.column(index) for index in range(group.num_columns)]
-    starts = [min(c.dictionary_page_offset or c.data_page_offset, c.data_page_offset) for c in chunks]
-    stop = max(start + chunk.total_compressed_size for start, chunk in zip(starts, chunks, strict=True))
-    if group.num_rows < 0 or not 0 <= min(starts) < stop <= size:
+    starts, stops = zip(*(bounds_of_chunk(group.column(at)) for at in range(group.num_columns)), strict=True)
+    if group.num_rows < 0 or not 0 <= min(starts) < max(stops) <= size:
         raise ValueError("a row group lies outside the file")
-    return Block(rows=group.num_rows, start=min(starts), stop=stop)
+    return Block(rows=group.num_rows, start=min(starts), stop=max(stops))
 
 
 def _kind(type_: pa.DataType) -> str:
@@ -149,6 +159,13 @@ def _chunks(
     groups = [footer.row_group(index) for index in range(footer.num_row_groups)]
     places = {leaf.path: at for at, leaf in enumerate(footer.schema) if kinds.get(leaf.path) == kind}
     return {name: [group.column(at) for group in groups] for name, at in places.items()}
+
+
+def _decoded_bytes(chunk: pq.ColumnChunkMetaData) -> int:
+    """A dictionary holds each string once, so the least and the greatest must stand for them all."""
+    known = chunk.statistics
+    length = (len(known.min_raw) + len(known.max_raw)) // 2 if known and known.has_min_max else 0
+    return int(max(chunk.total_uncompressed_size, length * chunk.num_values))
 
 
 def _span(chunk: pq.ColumnChunkMetaData) -> Span | None:
@@ -186,8 +203,8 @@ def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.Chunk
     with as_bad_input(excerpt.file.name):
         footer = pq.ParquetFile(source, pre_buffer=False).metadata
         unfit = _not_for_dictionaries(footer, excerpt.blocks)
-        file = pq.ParquetFile(
-            source,
+        open_file = partial(
+            pq.ParquetFile,
             metadata=footer,
             read_dictionary=[label for label in labels if label and label not in unfit],
             pre_buffer=False,
@@ -195,14 +212,29 @@ def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.Chunk
             page_checksum_verification=True,
             coerce_int96_timestamp_unit="us",  # As nanoseconds, Spark's times would wrap around in 2262.
         )
+        file = open_file(source)
     # A request for each column of each group costs less than fetching a wide table's other columns.
     start, stop = span_of(excerpt.blocks)
     columns = sum(field.stored_as is not None for field in excerpt.binding.values())
     requests = len(excerpt.blocks) * columns
     is_wide = len(file.schema) > 2 * columns and stop - start > requests * SECTION_BYTES
-    if stop - start <= PREFETCH_BYTES and not is_wide:
+    is_sliced = excerpt.rows < sum(block.rows for block in excerpt.blocks.values())
+    if stop - start <= PREFETCH_BYTES and not (is_wide or is_sliced):
         source.prefetch(start, stop)
-    return partial(_read_column, file, excerpt)
+
+    def read_column(column: str) -> pa.ChunkedArray:
+        first, *others = excerpt.blocks
+        if not excerpt.skip:
+            return pa.chunked_array(_first_rows(file, [first, *others], column, excerpt.rows))
+        chunk = footer.row_group(first).column([leaf.path for leaf in footer.schema].index(column))
+        shortened = without_first_rows(read, chunk, most=excerpt.skip, near=excerpt.pages.get(column))
+        skip = excerpt.skip - shortened.rows
+        rows = min(excerpt.rows, excerpt.blocks[first].rows - excerpt.skip)
+        some = _first_rows(open_file(RangeFile(shortened.read, size)), [first], column, skip + rows)
+        rest = _first_rows(file, others, column, excerpt.rows - rows) if others else []
+        return pa.chunked_array(some + rest)[skip:]
+
+    return read_column
 
 
 def _not_for_dictionaries(footer: pq.FileMetaData, groups: Iterable[int]) -> set[str]:
@@ -211,15 +243,12 @@ def _not_for_dictionaries(footer: pq.FileMetaData, groups: Iterable[int]) -> set
     return {chunk.path_in_schema for chunk in chunks if any("DELTA" in each for each in chunk.encodings)}
 
 
-def _read_column(file: pq.ParquetFile, excerpt: Excerpt, column: str) -> pa.ChunkedArray:
-    """Arrow cannot seek within a row group, so the rows to skip are decoded and dropped as they come."""
-    end = excerpt.skip + excerpt.rows
+def _first_rows(file: pq.ParquetFile, groups: list[int], column: str, rows: int) -> list[pa.Array]:
     chunks = []
-    position = 0
-    for batch in file.iter_batches(excerpt.rows, list(excerpt.blocks), [column], use_threads=False):
-        if position + len(batch) > excerpt.skip:
-            chunks.append(batch.column(0)[max(excerpt.skip - position, 0) : end - position])
-        position += len(batch)
-        if position >= end:
-            return pa.chunked_array(chunks)
-    raise ValueError(f"it ends after {position} rows, where the footer promises {end}")
+    found = 0
+    for batch in file.iter_batches(rows, groups, [column], use_threads=False):
+        chunks.append(batch.column(0)[: rows - found])
+        found += len(batch)
+        if found >= rows:
+            return chunks
+    raise ValueError(f"it ends after {found} rows, where the footer promises {rows}")

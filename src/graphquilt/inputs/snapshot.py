@@ -524,6 +524,10 @@ def _excerpt(file: _BoundFile, pinned: InputFile, rows: RowRange) -> Excerpt:
         binding=file.binding,
         blocks=rows.blocks,
         deleted={at: file.deleted[at] for at in rows.blocks if at in file.deleted},
+        pages={
+            column: max(page for page in pages if page.row <= rows.skip)
+            for column, pages in metadata.pages.get(min(rows.blocks), {}).items()
+        },
         skip=rows.skip,
         rows=rows.rows,
         tail_bytes=metadata.tail_bytes,

@@ -17,14 +17,14 @@ from pydantic import Field, TypeAdapter
 
 from graphquilt.inputs import schema
 from graphquilt.inputs.deletions import Deleted
-from graphquilt.inputs.files import Block, InputFile
+from graphquilt.inputs.files import Block, InputFile, Page
 from graphquilt.inputs.spans import Window
 from graphquilt.settings import Frozen, InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 FILES_PER_SPLIT = 1000
 """Each file costs a request or two however few rows it has, so a split may hold only so many."""
-ID_BYTES_PER_SPLIT = 320 << 20
+ID_BYTES_PER_SPLIT = 192 << 20
 """With long ids a split has fewer rows, so that it fits in a task's memory."""
 
 
@@ -85,6 +85,8 @@ class Excerpt(Frozen):
     declared: Declared = Declared()
     deleted: dict[int, Deleted] = Field(default_factory=dict)
     """For those of the blocks that have such rows."""
+    pages: dict[str, Page] = Field(default_factory=dict)
+    """By column, one that starts shortly before the first row."""
 
     def present_rows(self) -> NDArray[np.bool_]:
         """Which of the rows have not been deleted."""

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from graphquilt.kernels.columns import I64
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of
+from graphquilt.kernels.simd import load_word, store_word
 
 Integers: TypeAlias = NDArray[Any]
 """An array of int64, int32 or uint8."""
@@ -36,6 +37,8 @@ _SHORT_COUNT_MASK = 0xFFFFFFFF
 _LEAST_SHIFT = 40
 _SHORT_LEAST_MASK = 0x7FFFFF
 _SHORT = -(1 << 63)
+_NARROW = 56
+"""A value of at most so many bits lies within the eight bytes from its first one."""
 
 
 @inline
@@ -61,12 +64,12 @@ def _measure(column: Integers, bounds: I64) -> I64:
     for group in range(len(bounds) - 1):
         values = column[bounds[group] : bounds[group + 1]]
         least = most = values[0] if len(values) else column.dtype.type(0)
-        for i in range(len(values)):
-            least = min(least, values[i])
-            most = max(most, values[i])
         runs = 1
-        for i in range(len(values) - 1):
-            runs += values[i] != values[i + 1]
+        later = values[1:]
+        for i in range(len(later)):
+            least = min(least, later[i])
+            most = max(most, later[i])
+            runs += values[i] != later[i]
         span = np.uint64(most) - np.uint64(least)
         width = 0
         while span:
@@ -107,6 +110,23 @@ def _leave_out_repeats(values: Integers, marks: I64, kept: Integers) -> int:
 
 
 @inline
+def _write_narrow(values: Integers, least: int, width: int, words: I64) -> None:
+    """Each store may reach into the word after the last, which is put back."""
+    size = _words(len(values) * width)
+    after = words[size]
+    words[size - 1] = 0
+    at = word = used = np.uint64(0)
+    for i in range(np.uint64(len(values))):
+        word |= (np.uint64(values[i]) - np.uint64(least)) << used
+        store_word(words, at, word)
+        used += np.uint64(width)
+        at += used >> np.uint64(3)
+        word >>= used & np.uint64(56)
+        used &= np.uint64(7)
+    words[size] = after
+
+
+@inline
 def _write_values(values: Integers, least: int, width: int, words: I64) -> None:
     """The word that is being filled is written after every value, because a branch would cost more."""
     at = word = np.uint64(0)
@@ -144,6 +164,8 @@ def _write(column: Integers, bounds: I64, shapes: I64, words: I64, cursors: I64)
             target = words[at:].view(np.uint8)
             for i in range(len(values)):
                 target[i] = values[i] - least
+        elif 0 < width <= _NARROW:
+            _write_narrow(values, least, width, words[at:])
         else:
             _write_values(values, least, width, words[at:])
         cursors[group] += size
@@ -180,6 +202,12 @@ def _read(words: I64, cursors: I64, column: Integers) -> None:
             source = words[at:].view(np.uint8)
             for i in range(len(values)):
                 values[i] = least + source[i]
+        elif 0 < width <= _NARROW:
+            position = np.uint64(64 * at)
+            for i in range(len(values)):
+                word = load_word(words, position >> np.uint64(3))
+                values[i] = least + (word >> (position & np.uint64(7)) & mask)
+                position += np.uint64(width)
         elif width:
             for i in range(len(values)):
                 values[i] = least + _bits_at(words, 64 * at + i * width, mask)
@@ -199,7 +227,7 @@ def pack(columns: Sequence[tuple[Integers, I64]]) -> list[I64]:
     columns = [(np.require(column, requirements=["C", "W"]), bounds) for column, bounds in columns]
     shapes = [_measure(column, bounds) for column, bounds in columns]
     starts = bounds_of(np.sum([sizes for _, _, sizes in shapes], axis=0))
-    words = np.empty(starts[-1], np.int64)
+    words = np.empty(starts[-1] + 1, np.int64)
     cursors = starts[:-1].copy()
     for (column, bounds), shape in zip(columns, shapes, strict=True):
         _write(column, bounds, shape, words, cursors)

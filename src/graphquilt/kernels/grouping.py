@@ -10,7 +10,7 @@ from typing import Any, TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.kernels.columns import I32, I64, U8
+from graphquilt.kernels.columns import I32, I64
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.randomness import mix
 from graphquilt.kernels.simd import prefetch, prefetch_item
@@ -131,25 +131,12 @@ def _table_size(rows: int) -> int:
     return size
 
 
-@inline
-def _same_text(text: U8, bounds: I64, row: int, other: int) -> bool:
-    """There is no early exit, so many bytes are compared at once. Strings with one hash seldom differ."""
-    a = text[bounds[row] : bounds[row + 1]]
-    b = text[bounds[other] : bounds[other + 1]]
-    differences = np.uint8(len(a) != len(b))
-    for at in range(min(len(a), len(b))):
-        differences = np.uint8(differences | (a[at] ^ b[at]))
-    return not differences
-
-
-@kernel("UniTuple(i4[::1], 2)(i8[::1], i4[::1], u1[::1], i8[::1], i8[::1])")
-def distinct_keys(words: I64, kinds: I32, text: U8, bounds: I64, groups: I64) -> tuple[I32, I32]:
+@kernel("UniTuple(i4[::1], 2)(i8[::1], i4[::1], i8[::1])")
+def distinct_keys(words: I64, kinds: I32, groups: I64) -> tuple[I32, I32]:
     """Return (firsts, codes): the first row of each distinct key, and each row's index into `firsts`.
 
-    A key has a 64-bit word. It also has a kind, unless `kinds` is empty, and the bytes
-    text[bounds[row]:bounds[row + 1]], unless `text` is empty. All three are compared, so two keys whose words
-    collide stay apart. Equal keys must lie in one of the ranges of rows that `groups` bounds. If those are
-    small, the hash table stays in the cache.
+    A key has a 64-bit word. It also has a kind, unless `kinds` is empty. Equal keys must lie in one of the
+    ranges of rows that `groups` bounds. If those are small, the hash table stays in the cache.
     """
     # A slot holds the word, and then the kind above 1 + the code. An empty slot is zero.
     slots = np.empty((_table_size(np.diff(groups).max()), 2), np.int64)
@@ -168,8 +155,7 @@ def distinct_keys(words: I64, kinds: I32, text: U8, bounds: I64, groups: I64) ->
             slot = mix(kind, word) & mask
             while slots[slot, 1]:
                 code = (slots[slot, 1] & _CODE_MASK) - 1
-                alike = slots[slot, 0] == word and slots[slot, 1] >> _KIND_SHIFT == kind
-                if alike and (len(text) == 0 or _same_text(text, bounds, firsts[code], row)):
+                if slots[slot, 0] == word and slots[slot, 1] >> _KIND_SHIFT == kind:
                     break
                 slot = (slot + 1) & mask
             else:
@@ -184,13 +170,7 @@ def distinct_keys(words: I64, kinds: I32, text: U8, bounds: I64, groups: I64) ->
 
 def distinct(words: I64) -> tuple[I32, I32]:
     """The same as `distinct_keys`, for keys that are plain integers."""
-    return distinct_keys(
-        words=words,
-        kinds=np.empty(0, np.int32),
-        text=np.empty(0, np.uint8),
-        bounds=np.empty(0, np.int64),
-        groups=np.array([0, len(words)]),
-    )
+    return distinct_keys(words, np.empty(0, np.int32), np.array([0, len(words)]))
 
 
 def renumber(first: I64, others: I64) -> tuple[I64, I32]:

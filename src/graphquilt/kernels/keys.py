@@ -6,13 +6,15 @@ from typing import Self
 import numpy as np
 import pyarrow as pa
 
-from graphquilt.kernels.columns import I32, I64, U8, Columns, Ragged
-from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask, Ragged
+from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of, distinct_keys, inverse, scatter, spread, take
 from graphquilt.kernels.randomness import below, derive, mix
+from graphquilt.kernels.simd import load_word, prefetch_item, store_word
 
-_TOGETHER = 8
-"""A hash must wait for each byte before the next, so this many strings are hashed in turn."""
+_TOGETHER = 128
+"""A hash must wait for each byte before the next, so this many strings are hashed in SIMD lanes."""
+_AHEAD = 24
 
 
 @kernel("i8[::1](u1[::1], i8[::1])")
@@ -20,12 +22,22 @@ def _hash_texts(text: U8, bounds: I64) -> I64:
     """Of each text[bounds[i]:bounds[i + 1]]. Published runs hold these hashes, so they must never change."""
     lengths = np.diff(bounds)
     words = lengths.copy()
+    eights = np.zeros(_TOGETHER, np.uint64)
     for first in range(0, len(words), _TOGETHER):
-        last = min(first + _TOGETHER, len(words))
-        for at in range(lengths[first:last].max()):
-            for row in range(np.uint64(first), np.uint64(last)):
-                if at < lengths[row]:
-                    words[row] = mix(words[row], text[np.uint64(bounds[row] + at)] + 1)
+        some = words[first : first + _TOGETHER]
+        sizes = lengths[first : first + _TOGETHER]
+        for at in range(sizes.max()):
+            for row in range(0 if at % 8 else len(some)):
+                start = bounds[first + row] + at
+                if start + 8 <= len(text):
+                    eights[row] = load_word(text, start)
+                else:
+                    for byte in range(len(text) - 1, start - 1, -1):
+                        eights[row] = eights[row] << np.uint64(8) | np.uint64(text[byte])
+            shift = np.uint64(at % 8 * 8)
+            for row in range(len(some)):
+                mixed = mix(some[row], (eights[row] >> shift & np.uint64(255)) + np.uint64(1))
+                some[row] = mixed if at < sizes[row] else some[row]
     return words
 
 
@@ -46,12 +58,52 @@ def hash_ranges(hashes: I64, count: int) -> I32:
     return result
 
 
+@inline
+def _prefetch_text(text: U8, starts: I64, lengths: I32, row: int) -> None:
+    ahead = min(row + _AHEAD, len(starts) - 1)
+    prefetch_item(text, starts[ahead])
+    prefetch_item(text, starts[ahead] + lengths[ahead])
+
+
+@kernel("u1[::1](u1[::1], i8[::1], i4[::1])")
+def _gather_texts(text: U8, starts: I64, lengths: I32) -> U8:
+    """Eight bytes are moved at a time, and the next string overwrites those that were too many."""
+    gathered = np.empty(lengths.sum() + 8, np.uint8)
+    done = 0
+    for row, start in enumerate(starts):
+        _prefetch_text(text, starts, lengths, row)
+        if start + lengths[row] + 8 <= len(text):
+            for at in range(0, lengths[row], 8):
+                store_word(gathered, done + at, load_word(text, start + at))
+        else:
+            for at in range(lengths[row]):
+                gathered[done + at] = text[start + at]
+        done += lengths[row]
+    return gathered[:done]
+
+
+@kernel("b1[::1](u1[::1], i4[::1], i8[::1], i4[::1])")
+def _differ(text: U8, lengths: I32, other_starts: I64, other_lengths: I32) -> Mask:
+    """Whether each string differs from another in the same text, which does not come after it."""
+    differs = lengths != other_lengths
+    start = 0
+    for row, other in enumerate(other_starts):
+        _prefetch_text(text, other_starts, other_lengths, row)
+        length = 0 if differs[row] else lengths[row]
+        for at in range(0, length - 7, 8):
+            differs[row] |= load_word(text, start + at) != load_word(text, other + at)
+        for at in range(length & ~7, length):
+            differs[row] |= text[np.uint64(start + at)] != text[np.uint64(other + at)]
+        start += lengths[row]
+    return differs  # type: ignore[no-any-return]
+
+
 def _bytes_of(strings: pa.Array) -> tuple[I64, U8]:
     """Return (bounds, text), where string i is text[bounds[i]:bounds[i + 1]]."""
     _, offsets, data = strings.buffers()
     bounds = np.frombuffer(offsets, np.int64)[strings.offset : strings.offset + len(strings) + 1]
     text = np.frombuffer(data or b"", np.uint8)[bounds[0] : bounds[-1]]
-    return bounds - bounds[0], text.copy()
+    return bounds - bounds[0], np.require(text, requirements="W")
 
 
 class Keys(Columns):
@@ -109,18 +161,14 @@ class Keys(Columns):
         words = take(self.words, rows)
         if not len(self.text):
             return Keys(types, words, np.zeros(len(rows), np.int32), self.text)
-        bounds, text = _bytes_of(self.ids(textual=True).take(rows))
-        return Keys(types, words, np.diff(bounds).astype(np.int32), text)
-
-    def distinct(self, groups: I64 | None = None) -> tuple[I32, I32]:
-        """The first row of each distinct key, and each row's index among those. See `distinct_keys`."""
-        return distinct_keys(
-            words=self.words,
-            kinds=self.types,
-            text=self.text,
-            bounds=bounds_of(self.lengths if len(self.text) else []),
-            groups=np.array([0, len(self)]) if groups is None else groups,
+        lengths = take(self.lengths, rows)
+        return Keys(
+            types, words, lengths, _gather_texts(self.text, take(bounds_of(self.lengths), rows), lengths)
         )
+
+    def distinct(self) -> tuple[I32, I32]:
+        """The first row of each distinct key, and each row's index among those."""
+        return self._distinct(np.zeros(len(self), np.int32), 1)
 
     def distinct_by(self, labels: I32, groups: int) -> tuple["Keys", I64, I32]:
         """Return (keys, bounds, codes): the distinct keys in order of label, and each row's index among them.
@@ -128,15 +176,32 @@ class Keys(Columns):
         Equal keys must have the same label. keys[bounds[g]:bounds[g + 1]] have the label g, and are in the
         order in which they first occur.
         """
+        firsts, codes = self._distinct(labels, groups)
+        return (
+            self.take(firsts),
+            np.searchsorted(take(labels, firsts), np.arange(groups + 1, dtype=np.int32)),
+            codes,
+        )
+
+    def _distinct(self, labels: I32, groups: int) -> tuple[I32, I32]:
+        """Keys are first told apart by their words. If two strings then share one, they get a kind each."""
         positions, bounds = spread(labels, groups)
-        if len(self.text):
-            grouped = self.take(inverse(positions))
-        else:
-            grouped = Keys(
-                scatter(self.types, positions), scatter(self.words, positions), self.lengths, self.text
-            )
-        firsts, codes = grouped.distinct(bounds)
-        return grouped.take(firsts), np.searchsorted(firsts, bounds.astype(np.int32)), take(codes, positions)
+
+        def by_words(kinds: I32) -> tuple[I32, I32]:
+            firsts, codes = distinct_keys(scatter(self.words, positions), scatter(kinds, positions), bounds)
+            return take(inverse(positions), firsts), take(codes, positions)
+
+        firsts, codes = by_words(self.types)
+        if not len(self.text):
+            return firsts, codes
+        starts = take(take(bounds_of(self.lengths), firsts), codes)
+        lengths = take(take(self.lengths, firsts), codes)
+        if not len(colliding := np.flatnonzero(_differ(self.text, self.lengths, starts, lengths))):
+            return firsts, codes
+        texts = self.take(colliding).ids(textual=True).dictionary_encode()
+        kinds = self.types.copy()
+        kinds[colliding] += (texts.indices.to_numpy() + 1) * (self.types.max() + 1)
+        return by_words(kinds)
 
     def find(self, wanted: "Keys") -> I32:
         """The row of each wanted key, or -1 if it is absent. These keys must be distinct."""

@@ -192,6 +192,22 @@ def store_bytes(builder, matrix, row, column, value):
     _store(builder, matrix(row, column), builder.trunc(builder.fptosi(value, _INTS), _integers(8)))
 
 
+@_operation(types.uint64)
+def load_word(builder, values, byte):
+    """The eight bytes that begin so many bytes into a one-dimensional array."""
+    return builder.load(_word_at(builder, values, byte), align=1)
+
+
+@_operation(types.void)
+def store_word(builder, values, byte, word):
+    builder.store(word, _word_at(builder, values, byte), align=1)
+
+
+def _word_at(builder, values, byte):
+    start = builder.bitcast(values(byte.type(0)), cgutils.voidptr_t)
+    return builder.bitcast(builder.gep(start, [byte]), ir.IntType(64).as_pointer())
+
+
 def _prefetch(builder, address):
     pointer = builder.bitcast(address, cgutils.voidptr_t)
     _call(builder, "prefetch.p0", ir.VoidType(), pointer, _INT(0), _INT(2), _INT(1))
