@@ -17,6 +17,7 @@ import pytest
 import graphquilt
 from graphquilt.errors import UnavailableError
 from graphquilt.inputs.table_formats import rereadable
+from graphquilt.kernels.compiling import load_kernels
 from graphquilt.runs import submission
 from graphquilt.runs.pipeline_loader import load_pipeline
 
@@ -73,7 +74,8 @@ def test_a_failure_raises_the_error_that_has_its_exit_code():
 
 
 def test_it_leaves_the_callers_logging_alone_and_can_be_silent(capfd, caplog):
-    load_pipeline()  # It may have to say that it is compiling.
+    load_pipeline()
+    load_kernels()  # It may have to say that it is compiling.
     caplog.clear()
     caplog.set_level(logging.INFO)
     handlers = list(logging.root.handlers)

@@ -2,12 +2,14 @@
 
 import errno
 import itertools
+import os
 import signal
 import subprocess
 import sys
 import threading
 import time
 from contextlib import closing, suppress
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -406,14 +408,18 @@ def test_in_a_slow_bucket_a_command_ends_within_a_minute_of_its_deadline(cli, s3
     assert threads.count(threading.current_thread()) * seconds_a_request <= 60
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
-def test_the_time_that_it_takes_to_compile_counts_towards_the_deadline(cli, ledger, toy, monkeypatch):
-    monkeypatch.setattr("graphquilt.embedding.load_pipeline", lambda: time.sleep(2))
-    monkeypatch.setattr(caller.Caller, "carry_out", lambda *_: sys.exit())
-    with pytest.raises(SystemExit):
-        embed(cli.graph, cli.home.path, run_id="a", deadline="1h", progress=False)
-    run = ledger.run("a")
-    assert ledger.seconds_used(run) >= run.snapshot_cost.seconds + 2
+def test_the_time_that_it_takes_to_compile_counts_towards_the_deadline(tmp_path):
+    (edges := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+    command = [*one_core, sys.executable, "-m", "graphquilt", "run", edges, "--home", tmp_path / "home"]
+    cold = {"NUMBA_CACHE_DIR": str(tmp_path / "kernels"), "GRAPHQUILT_PIPELINE": "graphquilt.pipeline.plan"}
+    done = subprocess.run([*command, "--deadline=10s"], env=os.environ | cold, capture_output=True, text=True)
+    assert done.returncode == 1
+    assert "deadline of 0:00:10 passed" in done.stderr
+    kernels = sum(
+        file.read_text().count("\n@kernel(") for file in Path(caller.__file__).parents[1].rglob("*.py")
+    )
+    assert len(list(tmp_path.glob("kernels/*/*.nbi"))) < kernels / 2, "it did not wait for the compiler"
 
 
 def test_a_deadline_passes_while_the_command_is_busy_with_something_slow(cli, ledger, toy, monkeypatch):

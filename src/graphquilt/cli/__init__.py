@@ -12,6 +12,9 @@ from typing import Annotated
 
 import typer
 
+# Otherwise importing NumPy starts a thread for each core, and each spins for a tenth of a second.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
 from graphquilt.cli import backups, cluster, graphs, reading, runs, tools
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 
@@ -54,8 +57,6 @@ app.add_typer(cluster.app, name="cluster", rich_help_panel="Operating")
 
 
 def main() -> None:
-    # Otherwise importing NumPy starts a thread for each core, and each spins for a tenth of a second.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     atexit.register(gc.freeze)  # A last collection of the compiler's objects would take half a second.
     try:
         app(prog_name="graphquilt")

@@ -30,6 +30,8 @@ from graphquilt.storage.blobs.disk import Disk
 KEEP_HEAP_SECONDS: Final = 60.0
 """Pages that were given back must be cleared again. The value matters little: ten seconds cost the same."""
 _LONGEST_MESSAGE: Final = 16
+_UNWANTED_MODULES: Final = ("pandas", "scipy")
+"""Arrow and Numba import these wherever they are installed, which takes each process half a second."""
 
 
 def main() -> None:
@@ -40,9 +42,11 @@ def main() -> None:
     home = invitation.open_home() if invitation else Home(workplace.home, generation=workplace.generation)
     if workplace.scratch:
         home.config = Config(scratch=workplace.scratch)
-    logs.configure(None if workplace.invitation else home.log_file, node=workplace.name, role="task")
-    pipeline = load_pipeline()
-    gc.freeze()  # Otherwise each child's garbage collector would touch, and so copy, every page.
+    log_file = None if invitation else home.log_file
+    if not log_file:
+        logs.configure(None, node=workplace.name, role="task")
+    pipeline = _load()  # If it must compile, the user of an embedded run is told on the terminal.
+    logs.configure(log_file, node=workplace.name, role="task")
     parent = socket.socket(fileno=sys.stdin.fileno())
     children: set[int] = set()
     exit_codes: dict[int, int] = {}
@@ -76,6 +80,19 @@ def main() -> None:
     for pid in children:
         os.waitpid(pid, 0)
     os._exit(0)  # We skip the orderly exit, since unloading the compiler is slow and our parent waits.
+
+
+def _load() -> Pipeline:
+    """Load all that tasks need, so that no child has to, and nothing else."""
+    sys.modules.update(dict.fromkeys(_UNWANTED_MODULES))  # type: ignore[arg-type]
+    gc.disable()  # Nearly all that is made here lasts, and would be visited again and again.
+    from graphquilt.kernels.compiling import load_kernels
+
+    pipeline = load_pipeline()
+    load_kernels()
+    gc.freeze()  # Otherwise each child's garbage collector would touch, and so copy, every page.
+    gc.enable()
+    return pipeline
 
 
 def _serve(line: Connection, home: Home, workplace: Workplace, pipeline: Pipeline) -> None:

@@ -39,8 +39,8 @@ Function = TypeVar("Function", bound=Callable[..., object])
 log = logging.getLogger(__name__)
 
 _LOCK_SECONDS = 180
-_MOST_HELPERS: Final = 8
-"""The slowest kernel takes a tenth of the whole, so more processes would gain little."""
+_MOST_HELPERS: Final = 16
+"""The slowest kernel takes as long as such a share of the rest, so more processes would gain little."""
 _HELPER: Final = (
     "import sys, graphquilt.kernels.compiling as it; it._compile_unclaimed(sys.argv[1], sys.argv[2:])"
 )
@@ -158,20 +158,24 @@ def _try_lock(descriptor: int) -> bool:
 def _compile_in_helpers() -> None:
     """Numba compiles on one thread, so other processes fill the cache. Whatever they miss is left to us."""
     modules = {kernel.function.__module__ for kernel in _kernels} - {"__main__"}
-    with tempfile.TemporaryDirectory() as claims, ExitStack() as helpers:
+    command = [*PYTHON, "-c", _HELPER, str(os.getpid()), *sorted(modules)]
+    with tempfile.TemporaryFile() as claims, ExitStack() as helpers:
         for _ in range(min(usable_cores(), _MOST_HELPERS)):
-            command = [*PYTHON, "-c", _HELPER, claims, *sorted(modules)]
-            helpers.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+            helpers.enter_context(subprocess.Popen(command, stdin=claims, stderr=subprocess.DEVNULL))
 
 
-def _compile_unclaimed(claims: str, modules: Sequence[str]) -> None:
+def _compile_unclaimed(parent: str, modules: Sequence[str]) -> None:
+    """A helper claims a kernel by locking one byte of its standard input, which all of them share."""
     for module in modules:
         importlib.import_module(module)
     # The long ones go first, so that the helpers end together.
-    for kernel in sorted(_kernels, key=lambda kernel: -len(kernel.function.__code__.co_code)):
-        with suppress(FileExistsError):
-            Path(claims, f"{kernel.function.__module__}.{kernel.function.__name__}").touch(exist_ok=False)
+    for number, kernel in enumerate(sorted(_kernels, key=lambda each: -len(each.function.__code__.co_code))):
+        if os.getppid() != int(parent):
+            break
+        with suppress(BlockingIOError):
+            fcntl.lockf(sys.stdin, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, number)
             _ = kernel.compiled
+    os._exit(0)  # Unloading the compiler is slow.
 
 
 @cache

@@ -29,10 +29,6 @@ class Pipeline(Protocol):
 
 
 def load_pipeline() -> Pipeline:
-    """Import it, and compile its kernels, so that no task has to."""
-    from graphquilt.kernels.compiling import load_kernels  # Commands that only read the catalog avoid Numba.
-
+    """Import it. Its kernels are loaded when they are first called, or by `load_kernels`."""
     name = os.environ.get(PIPELINE_VARIABLE, "graphquilt.pipeline.plan")
-    pipeline = cast(Pipeline, importlib.import_module(name))
-    load_kernels()
-    return pipeline
+    return cast(Pipeline, importlib.import_module(name))

@@ -22,7 +22,6 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
 from graphquilt.inputs.tables import Graph, canonical, name_of
 from graphquilt.published.export.options import ExportOptions
-from graphquilt.published.format import Manifest
 from graphquilt.runs import promotion, undated
 from graphquilt.runs.dates import Date, date_of_id
 from graphquilt.runs.exporting.records import ExportRecord, require_relation
@@ -306,6 +305,8 @@ class Submitter:
 
     def _published_strings(self) -> set[str]:
         """The types whose ids are strings in the current run."""
+        from graphquilt.published.format import Manifest  # Numba must not delay the task processes' start.
+
         if (current := self._ledger.current()) and current.manifest:
             with suppress(BlobLostError):
                 return {
