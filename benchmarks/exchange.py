@@ -1,18 +1,23 @@
-"""What does one part of a production-sized exchange cost, in the reader and in the stores?
+"""What does a production-sized exchange cost one pair of machines: in CPU time, requests and connections?
 
-    python -m benchmarks exchange --blobs 8192 --stores 32
+    python -m benchmarks exchange --stores 120 --slots 8
 
-Each read takes one section, or a few rows, from every blob, as each task of a shuffle or a stitch does.
-The stores run on this machine, and are reached over loopback.
+One machine's tasks run in its slots, and each takes one section, or a few rows, from every blob, as in a
+shuffle or a stitch. Each store is a process on this machine, and holds what as many tasks wrote.
 """
 
+import ctypes
+import http.client
+import re
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from benchmarks.common import make_parser, print_table
 from benchmarks.storage import processor_seconds
@@ -21,9 +26,11 @@ from graphquilt.storage.blobs import BlobRef, Sealed
 from graphquilt.storage.transport.placement import Ring
 from support.services import Authority, Stores
 
-SECTIONS = 16
 ROW_BYTES = 132
-READS = 12
+TASKS = 14
+"""Production has 8,192 tasks on 600 machines."""
+
+reads: dict[str, Callable[[int], object]] = {}
 
 
 def plant(stores: Stores, blobs: int, seal: Callable[[int], Sealed]) -> list[BlobRef]:
@@ -39,45 +46,87 @@ def plant(stores: Stores, blobs: int, seal: Callable[[int], Sealed]) -> list[Blo
     return refs
 
 
-def measure(stores: Stores, name: str, parts: int, read: Callable[[int], object]) -> dict[str, object]:
+def read(name: str, task: int) -> None:
+    reads[name](task)
+
+
+def keep_heap() -> None:
+    """As a task's process does."""
+    ctypes.CDLL(None).mallopt(-4, 0)
+    ctypes.CDLL(None).mallopt(-1, 2**31 - 1)
+
+
+def count_requests(stores: Stores) -> float:
+    """The mean of a few stores."""
+    counts = []
+    for node in stores.nodes[:8]:
+        with closing(
+            http.client.HTTPSConnection("127.0.0.1", node.port, context=node.authority.client())
+        ) as line:
+            line.request("GET", "/metrics")
+            counts += re.findall(
+                r"^graphquilt_store_requests_total (.*)", line.getresponse().read().decode(), re.M
+            )
+    return float(np.mean(list(map(float, counts))))
+
+
+def measure(stores: Stores, pool: ProcessPoolExecutor, name: str, repeats: int) -> dict[str, object]:
     pids = [node.process.pid for node in stores.nodes]
-    read(0)
-    before = np.array([processor_seconds(pids), time.process_time()])
-    for number in range(READS):
-        read(number)
-    after = np.array([time.process_time(), processor_seconds(pids)])
-    reader, nodes = ((after - before[::-1]) * 1e6 / (READS * parts)).round(1)
-    return {"part": name, "reader, us": reader, "stores, us": nodes, "both, us": round(reader + nodes, 1)}
+
+    def clocks() -> np.ndarray:
+        machine = [child.pid for child in psutil.Process().children() if child.pid not in pids]
+        return np.array([processor_seconds(machine), processor_seconds(pids)])
+
+    requests, before, began = count_requests(stores) + 1, clocks(), time.monotonic()
+    for _ in range(repeats):
+        list(pool.map(read, [name] * TASKS, range(TASKS)))
+    wall = (time.monotonic() - began) / repeats
+    reader, store = (clocks() - before) * 1e3 / (repeats * len(pids))
+    return {
+        "each part": name,
+        "reader, ms": round(reader, 2),
+        "store, ms": round(store, 2),
+        "both, ms": round(reader + store, 2),
+        "requests": round((count_requests(stores) - requests) / repeats, 1),
+        "connections": round(
+            np.mean([len(psutil.Process(pid).net_connections()) - 1 for pid in pids[:8]]), 1
+        ),
+        "exchange, s": round(wall, 2),
+    }
 
 
 def main() -> None:
     parser = make_parser(__doc__)
-    parser.add_argument("--blobs", type=int, default=8192)
-    parser.add_argument("--stores", type=int, default=32)
+    parser.add_argument("--stores", type=int, default=120)
+    parser.add_argument("--store-cores", type=int, default=1)
+    parser.add_argument("--slots", type=int, default=8)
     parser.add_argument("--section-bytes", type=int, default=8192)
     parser.add_argument("--table-rows", type=int, default=2000, help="production has 250,000")
     parser.add_argument("--rows", type=int, default=150, help="how many a reader gathers from each table")
+    parser.add_argument("--repeats", type=int, default=4)
     options = parser.parse_args()
-    random, count = np.random.default_rng(0), options.blobs
+    random, count = np.random.default_rng(0), options.stores * TASKS
     table = random.integers(0, 256, (options.table_rows, ROW_BYTES), np.uint8)
-    sections = [b"", *random.integers(0, 256, (SECTIONS, options.section_bytes), np.uint8)]
-    picks = np.sort(random.integers(0, len(table), (READS, count, options.rows), np.uint32))
+    sections = [b"", *random.integers(0, 256, (TASKS, options.section_bytes), np.uint8)]
+    picks = np.sort(random.integers(0, len(table), (TASKS, count, options.rows), np.uint32))
     with (
         tempfile.TemporaryDirectory() as folder,
-        closing(Stores(Path(folder), Authority(Path(folder)), options.stores)) as stores,
+        closing(
+            Stores(Path(folder), Authority(Path(folder)), options.stores, cores=options.store_cores)
+        ) as stores,
+        ProcessPoolExecutor(options.slots, initializer=keep_heap) as pool,
     ):
-        blobs = stores.client()
-        sent = plant(stores, count, lambda place: formats.seal_sections("sections", sections, place))
-        tables = plant(stores, count, lambda place: formats.seal_table("tables", table, place))
-        reads = {
-            "an empty section": lambda _: blobs.read_sections([(ref, 0) for ref in sent]),
-            f"{options.section_bytes} bytes": lambda n: blobs.read_sections([(ref, 1 + n) for ref in sent]),
-            "one row": lambda n: blobs.gather_rows(list(zip(tables, picks[n, :, :1], strict=True))),
-            f"{options.rows} rows": lambda n: blobs.gather_rows(list(zip(tables, picks[n], strict=True))),
-        }
-        rows = [measure(stores, name, count, read) for name, read in reads.items()]
-        rows.append(measure(stores, "a request", len(stores.nodes), lambda _: blobs.unreachable(60)))
-        rows.append(
-            measure(stores, "a connection", len(stores.nodes), lambda _: stores.client().unreachable(60))
+        blobs = stores.client()  # It has not connected yet, so each forked process will do so itself.
+        sent = plant(stores, count, lambda place: formats.seal_sections("sections.scratch", sections, place))
+        tables = plant(stores, count, lambda place: formats.seal_table("tables.scratch", table, place))
+        reads["the first, which connects"] = reads["an empty section"] = lambda _: blobs.read_sections(
+            [(ref, 0) for ref in sent]
         )
-    print_table(rows)
+        reads[f"{options.section_bytes} bytes"] = lambda n: blobs.read_sections(
+            [(ref, 1 + n) for ref in sent]
+        )
+        reads["one row"] = lambda n: blobs.gather_rows(list(zip(tables, picks[n, :, :1], strict=True)))
+        reads[f"{options.rows} rows"] = lambda n: blobs.gather_rows(list(zip(tables, picks[n], strict=True)))
+        print_table(
+            [measure(stores, pool, name, options.repeats if at else 1) for at, name in enumerate(reads)]
+        )

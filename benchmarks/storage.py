@@ -47,9 +47,9 @@ def gather_rows(refs: list[BlobRef], _: int) -> int:
 
 
 def processor_seconds(pids: list[int]) -> float:
-    families = [[parent, *parent.children()] for parent in map(psutil.Process, pids)]
+    children = [each.pid for each in psutil.process_iter(["ppid"]) if each.info["ppid"] in pids]
     # Linux numbers a process's CPU clock so. `cpu_times` drops up to 20 ms for each of hundreds of processes.
-    return sum(time.clock_gettime(~process.pid << 3 | 2) for family in families for process in family)
+    return sum(time.clock_gettime(~pid << 3 | 2) for pid in [*pids, *children])
 
 
 def measure(pool: ProcessPoolExecutor, stores: Stores, name: str, work: Callable, calls: int) -> list:
