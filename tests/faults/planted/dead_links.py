@@ -37,4 +37,4 @@ def cut_requests(links):
     links.Links.begin = unless_dead
 
 
-PLANTS = {"storage.links": cut_requests}
+PLANTS = {"storage.transport.links": cut_requests}

@@ -226,9 +226,9 @@ DEPOSED_AND_UNAWARE = {
     "driver.driver": sees_the_end_late,
 }
 BUGS = {
-    "one-copy": {"storage.replicated": one_copy},
-    "no-fencing": DEPOSED_AND_UNAWARE | {"storage.etcd": commits_unfenced},
-    "no-bucket-fencing": DEPOSED_AND_UNAWARE | {"storage.bucket_catalog": commits_unfenced},
+    "one-copy": {"storage.transport.replicated": one_copy},
+    "no-fencing": DEPOSED_AND_UNAWARE | {"storage.catalog.etcd": commits_unfenced},
+    "no-bucket-fencing": DEPOSED_AND_UNAWARE | {"storage.catalog.bucket_catalog": commits_unfenced},
     "no-permits": {"driver.permits": permits_anything},
     "two-steps": {"runs.ledger": publishes_in_two_steps},
     "unseeded": {"driver.executor": training_with(lambda: {"seed": secrets.randbits(31)})},
@@ -239,7 +239,7 @@ BUGS = {
     "rollback-undone": {"runs.ledger": forgets_rollbacks},
     "rollback-by-age": {"runs.ledger": rolls_back_by_age},
     "eager-retention": {"runs.retention": counts_runs_of_any_kind},
-    "no-owner": {"storage.ownership": obeys_any_catalog, "runs.retention": sweeps_the_unknown},
+    "no-owner": {"storage.catalog.ownership": obeys_any_catalog, "runs.retention": sweeps_the_unknown},
     "founds-unasked": {"cluster.membership.starting": founds_unasked},
     "blames-the-run": {"driver.dispatcher": blames_the_run},
     "waits-for-ever": {
@@ -255,7 +255,7 @@ BUGS = {
         "published.export.tasks": marks_slowly,
     },
     "export-replaces": {"published.export.places": replaces_exports},
-    "no-relay": {"storage.connections": never_relays},
+    "no-relay": {"storage.transport.connections": never_relays},
     "no-checksums": {"storage.formats": checks_no_section},
 }
 
