@@ -18,7 +18,7 @@ from graphquilt.kernels.randomness import hashes
 from graphquilt.method import tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.pipeline.plan import plan
-from support.inprocess import owners_of, prepare, run, whole_graph
+from support.inprocess import prepare, run, whole_graph
 
 
 def describe(arcs: Arcs, owners: I32, partitions: int) -> dict[str, object]:
@@ -53,8 +53,8 @@ def main() -> None:
         spec, blobs = prepare(
             graph, scratch, partitions=options.partitions, nodes_per_landmark=options.nodes_per_landmark
         )
-        done = run(spec, blobs, options.processes, until="assign")
-        (nodes, arcs), ours = whole_graph(done), owners_of(done)
+        done = run(spec, blobs, options.processes, until="pack")
+        nodes, arcs, ours = whole_graph(done)
     steps = {step.name for step in plan(spec) if step.stage in ("frame", "cut")} - {"link", "assign"}
     cuts = {
         "hash": ((hashes(0, nodes) % options.partitions).astype(np.int32), 0.0),

@@ -23,11 +23,10 @@ from graphquilt.dataflow.planning import StepCall
 from graphquilt.dataflow.tasks import PARTITION_STEP, Continuation, Output, Result, RunSpec, Step, Task
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels.columns import F32, I32, I64
-from graphquilt.kernels.grouping import bounds_of
+from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.keys import Keys
-from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
-from graphquilt.pipeline.common import Vectors, locate
+from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.plan import layout, plan
 from graphquilt.published.format import Manifest, published_vectors, read_shard
 from graphquilt.settings import InputSettings, RunSettings
@@ -190,25 +189,14 @@ def run(
     return Run(spec, blobs, space, processes).finish(replace, until)
 
 
-def whole_graph(done: Run) -> tuple[I64, Arcs]:
-    """Every node's handle and arcs, shard after shard."""
-    shards = [
-        (done.output("collect", shard, "nodes").handles, done.output("collect", shard, "adjacency").arcs)
-        for shard in range(layout(done.spec).shards)
-    ]
-    starts = bounds_of([arcs.nodes for _, arcs in shards])
-    heads = np.concatenate([nodes[arcs.heads] for nodes, arcs in shards])
-    owners, ranks = locate(handles.numbers(heads), len(shards))
-    return np.concatenate([nodes[: arcs.nodes] for nodes, arcs in shards]), Arcs(
-        bounds_of(np.concatenate([arcs.counts() for _, arcs in shards])),
-        (starts[owners] + ranks).astype(np.int32),
-        np.concatenate([arcs.weights for _, arcs in shards]),
-    )
-
-
-def owners_of(done: Run) -> I32:
-    shards = range(layout(done.spec).shards)
-    return np.concatenate([done.output("assign", shard, "owners").partitions for shard in shards])
+def whole_graph(done: Run) -> tuple[I64, Arcs, I32]:
+    """Every node's handle, arcs and owner, partition after partition."""
+    graphs = [done.output("pack", partition, "graph") for partition in range(layout(done.spec).partitions)]
+    own = np.concatenate([graph.handles[: graph.arcs.nodes] for graph in graphs])
+    _, heads = renumber(own, np.concatenate([graph.handles[graph.heads] for graph in graphs]))
+    bounds = bounds_of(np.concatenate([graph.lengths for graph in graphs]))
+    owners = np.arange(len(graphs), dtype=np.int32).repeat([graph.arcs.nodes for graph in graphs])
+    return own, Arcs(bounds, heads, np.concatenate([graph.weights for graph in graphs])), owners
 
 
 _inherited: list[Callable[[int], Any]] = []

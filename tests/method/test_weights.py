@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from graphquilt.method.weights import Tempering, moments
+from graphquilt.method.weights import Tempering, logarithms, moments
 
 
 def tempered(*by_relation):
     relations = np.repeat(np.arange(len(by_relation), dtype=np.int32), list(map(len, by_relation)))
     weights = np.concatenate(by_relation).astype(np.float32)
-    result = Tempering.of(moments(relations, weights, len(by_relation))).apply(relations, weights)
+    result = Tempering.of(moments(relations, weights, len(by_relation))).apply(relations, logarithms(weights))
     return [result[relations == relation] for relation in range(len(by_relation))]
 
 

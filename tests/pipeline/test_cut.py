@@ -4,15 +4,15 @@ import numpy as np
 import pytest
 
 from graphquilt.method import tuning
-from support.inprocess import owners_of, whole_graph
+from support.inprocess import whole_graph
 from support.shapes import communities, edge_table, star
 from tests.pipeline.embedding import embed
 
 
 def cut_of(folder, *tables, **settings):
     """Each partition's work as a share of the mean, and the share of arcs that are cut."""
-    done = embed(folder, *tables, until="assign", **settings)
-    (_, arcs), owners = whole_graph(done), owners_of(done)
+    done = embed(folder, *tables, until="pack", **settings)
+    _, arcs, owners = whole_graph(done)
     work = np.bincount(owners, arcs.counts() + tuning.WORK_OF_A_NODE, settings["partitions"])
     return work / work.mean(), (owners[arcs.tails()] != owners[arcs.heads]).mean()
 

@@ -17,7 +17,7 @@ from support.inprocess import Run, prepare, run
 from support.shapes import communities, edge_table, pairs, star, write_graph
 from tests.pipeline.embedding import embed, keys_of
 
-EARLY = "collect"
+EARLY = "weigh"
 """By this step, the test edges are chosen and training's graph is built."""
 
 
@@ -88,9 +88,9 @@ def pairs_of(edges):
 
 def trained_pairs(done: Run):
     name, found = names(done), set()
-    step = "bid_for_stale" if done.spec.is_incremental else "collect"
+    step = next(name for name in ("bid_for_stale", "revise", "weigh") if name in done.results)
     for shard in range(len(done.results[step])):
-        numbers = handles.numbers(done.output(step, shard, "nodes").handles)
+        numbers = handles.numbers(done.output("collect", shard, "nodes").handles)
         nodes = [name[number] for number in numbers.tolist()]
         arcs = done.output(step, shard, "adjacency").arcs
         found |= {frozenset((nodes[a], nodes[b])) for a, b in zip(arcs.tails(), arcs.heads, strict=True)}
@@ -99,7 +99,7 @@ def trained_pairs(done: Run):
 
 def loose_nodes(done: Run):
     name = names(done)
-    ties = (done.output("route", split, "ties") for split in range(done.spec.snapshot.splits))
+    ties = (done.output("set_aside", holder, "ties") for holder in range(done.steps["set_aside"].tasks))
     return {name[number] for some in ties for number in handles.numbers(some.tails).tolist()}
 
 

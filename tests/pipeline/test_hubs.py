@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from graphquilt.kernels.bitpack import Unpacker
-from support.inprocess import prepare, run
+from graphquilt.method import handles
+from support.inprocess import prepare, run, whole_graph
 from support.shapes import communities, edge_table, write_graph
 from tests.pipeline.embedding import by_id, embed
 
@@ -29,21 +30,31 @@ def with_hub(request, tmp_path_factory):
     return kind, embed(tmp_path_factory.mktemp("hub"), rest, edges, shards=16, partitions=12)
 
 
+def assert_evenly_received(done, step, blob):
+    refs = [result.blobs[blob] for result in done.results[step]]
+    pieces = [done.blobs.read_sections([(ref, reader) for ref in refs]) for reader in range(refs[0].count)]
+    rows = [Unpacker(received).counts().sum() for received in pieces]
+    assert max(rows) <= 1.5 * np.median(rows), step
+
+
 def test_a_hub_swamps_no_task_and_lies_among_its_neighbours(with_hub):
     kind, done = with_hub
     work = done.facts("train", "work")
     assert max(work) <= 1.2 * np.median(work)
-    for output in ("parse.keys", "route.arcs", "collect.cooccurrences"):
-        step, blob = output.split(".")
-        refs = [result.blobs[blob] for result in done.results[step]]
-        pieces = [
-            done.blobs.read_sections([(ref, reader) for ref in refs]) for reader in range(refs[0].count)
-        ]
-        rows = [Unpacker(received).counts().sum() for received in pieces]
-        # Without the thinning, the hub's shard would get three times the arcs of the others.
-        assert max(rows) <= 1.5 * np.median(rows), output
+    # If the hub's arcs all went to its shard, that would get three times as many as the others.
+    for step, blob in ("parse", "keys"), ("route", "arcs"), ("weigh", "cooccurrences"):
+        assert_evenly_received(done, step, blob)
     closeness = by_id(done)[0][:NODES] @ by_id(done, kind)[0][-1]
     assert np.mean(closeness[:FANS] > np.median(closeness[FANS:])) > 0.9
+
+
+def test_one_edge_that_is_repeated_endlessly_swamps_no_task(tmp_path):
+    rest = edge_table(*communities(NODES, degree=12))
+    done = embed(tmp_path, rest, edge_table(HUB, HUB + 1), shards=16, partitions=12, until="pack")
+    assert_evenly_received(done, "route", "arcs")
+    nodes, arcs, _ = whole_graph(done)
+    pair = np.flatnonzero(handles.degrees(nodes) > 30_000).astype(np.int32)
+    assert arcs.of_nodes(pair).heads.tolist() == [pair[1], pair[0]]
 
 
 VISITORS = 4000 + np.arange(3000)

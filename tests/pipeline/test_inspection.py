@@ -8,7 +8,6 @@ import pytest
 from graphquilt.dataflow import Lookup
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.method import gate, handles
-from graphquilt.pipeline import graph_sample
 from graphquilt.pipeline.incremental import adrift
 from graphquilt.pipeline.publish.inspection import ProbeCounts
 from graphquilt.settings import InputSettings
@@ -124,8 +123,8 @@ def test_a_full_night_mends_a_spoiled_partition(sound, spoil):
 
 def test_in_a_large_graph_a_few_shards_probe_every_partition(sound, monkeypatch):
     monkeypatch.setattr("graphquilt.pipeline.cut.assignment._PROBES_PER_PARTITION", 400)
-    monkeypatch.setattr(graph_sample, "_MOST_FROM_A_SHARD", 1000)
-    done = sound.again("assign")
+    monkeypatch.setattr("graphquilt.pipeline.cut.assignment._PARTITIONS_PER_INSPECTOR", 2)
+    done = sound.again("pack")
     tallies = [done.output("inspect", shard).probes for shard in range(8)]
     assert not any(tallies[3:])
     assert np.sum(tallies[:3], axis=0).min() >= gate.FEWEST_PROBES

@@ -9,6 +9,7 @@ import inspect
 import itertools
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from copy import copy
 from dataclasses import dataclass, field, replace
 from functools import partial, reduce
 from types import UnionType
@@ -18,6 +19,7 @@ from typing import (
     Generic,
     Literal,
     ParamSpec,
+    Self,
     TypeAlias,
     TypeVar,
     Union,
@@ -124,6 +126,12 @@ class StepFunction(Generic[P, R]):
         self.fields = outputs.fields_of(self.result)
         if one_copy and (saved or any(each.kept for each in self.fields)):
             raise PlanError(f"{function.__name__} keeps an output, so one copy will not do")
+
+    def for_each(self, per: Per) -> Self:
+        """The same step, with a task for each of something else."""
+        divided = copy(self)
+        divided.per = per
+        return divided
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         arguments = self._signature.bind(*args, **kwargs).arguments

@@ -57,6 +57,8 @@ class RunSpec(Frozen):
     """The digests of the previous run's blobs that are lost, and that this run does without."""
     nodes: int | None = None
     """How many nodes the graph has, if a step has counted them and found that they change the layout."""
+    recut: bool = False
+    """Whether a step has found that the previous run's partitions do not suit this graph."""
     failed_inspections: dict[int, tuple[float, ...]] = Field(default_factory=dict)
     """By partition, its error each time that it failed as it would be published. It then tries harder."""
     cache: CacheUse | None = None
@@ -65,6 +67,11 @@ class RunSpec(Frozen):
     def continues(self) -> bool:
         """Whether training starts from the previous run's vectors."""
         return self.previous is not None and self.continuation in ("incremental", "full")
+
+    @property
+    def keeps_cut(self) -> bool:
+        """Whether each node starts in its partition of the previous run."""
+        return self.continues and not self.recut and not self.is_incremental
 
     @property
     def is_turned(self) -> bool:

@@ -1,6 +1,6 @@
 """Array types, and records of named, typed columns."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cache
 from typing import (
@@ -77,6 +77,13 @@ class Columns:
         record = object.__new__(cls)
         vars(record)["_load"] = load
         return record
+
+    @classmethod
+    def concatenated(cls, records: Sequence["Columns"]) -> Self:
+        """The columns of this kind of record, which each of these has, end to end."""
+        return cls(
+            *(np.concatenate([getattr(each, column.name) for each in records]) for column in schema(cls))
+        )
 
     def take(self, rows: I32 | I64) -> Self:
         """The given rows of every column. A record with a ragged column must override this."""

@@ -1,14 +1,14 @@
 """Neighbourhoods. An *arc* is an edge as one of its ends sees it; so each edge gives two arcs."""
 
-from typing import Any, NamedTuple, Self
+from typing import Any, NamedTuple, Self, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import F32, I8, I32, I64, Mask
+from graphquilt.kernels.columns import F32, F64, I8, I32, I64, Mask
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import bounds_of, group, scatter, spread, take
+from graphquilt.kernels.grouping import bounds_of, group
 from graphquilt.kernels.randomness import fraction, mix
 from graphquilt.kernels.simd import prefetch_item
 
@@ -16,12 +16,6 @@ MOST_ARCS = 1024
 """About how many arcs a hub keeps. Its edges all survive as arcs of their other ends."""
 ARCS = "i8[::1], i4[::1], f4[::1]"
 """The three arrays of `Arcs`, in a kernel's signature."""
-_BLOCK_BITS = 8
-_NEXT_BLOCK = 16_384
-"""About how far the next block's arcs are. A processor cannot foresee reads that jump about in a block."""
-_SMALLEST_TABLE = 2048
-_HEAVIEST = 3e38
-"""About the largest float32."""
 _ARCS_AHEAD = 128
 _NODES_AHEAD = 24
 
@@ -185,119 +179,79 @@ def _normalise(bounds: I64, heads: I32, weights: F32, by_head: F32, result: F32)
         around *= 1 / whole
 
 
-def sample_hubs(tails: I32, relations: I32, weights: F32, degrees: F32, seed: int) -> F32:
-    """New weights, 0 for the arcs that hubs drop. Every hub's expected weights are what they were.
-
-    A hub's first arc of each relation is always kept, so that a rare relation survives.
-    """
-    hubs = np.flatnonzero(degrees > MOST_ARCS)
-    hub_of_node = np.full(len(degrees), -1, np.int32)
-    hub_of_node[hubs] = np.arange(len(hubs))
-    return _sample(
-        hubs=take(hub_of_node, tails), relations=relations, weights=weights, degrees=degrees[hubs], seed=seed
-    )
-
-
-@kernel("f4[::1](i4[::1], i4[::1], f4[::1], f4[::1], i8)")
-def _sample(hubs: I32, relations: I32, weights: F32, degrees: F32, seed: int) -> F32:
-    """hubs[arc] is the row of the arc's tail in `degrees`, or -1 if that is not a hub."""
-    sampled = weights.copy()
-    arcs = np.flatnonzero(hubs >= 0)
-    if not len(arcs):
-        return sampled
-    arcs_of_hub = np.zeros(len(degrees))
-    weight_of_hub = np.zeros(len(degrees))
-    seen = np.zeros((len(degrees), relations.max() // 64 + 1), np.int64)  # One bit for each relation.
-    for arc in arcs:
-        arcs_of_hub[hubs[arc]] += 1
-        weight_of_hub[hubs[arc]] += weights[arc]
-    for arc in arcs:
-        if weights[arc] > 0:
-            hub = hubs[arc]
-            word = relations[arc] >> 6
-            bit = 1 << (relations[arc] & 63)
-            probability = MOST_ARCS / degrees[hub] * weights[arc] * arcs_of_hub[hub] / weight_of_hub[hub]
-            if seen[hub, word] & bit and probability < 1:
-                is_kept = fraction(mix(seed, int(arc))) < probability
-                sampled[arc] = min(weights[arc] / probability, _HEAVIEST) if is_kept else 0
-            seen[hub, word] |= bit
-    return sampled
-
-
 @inline
-def _slot(head: int, heads: I32, first: int, table: I32, mask: int) -> int:
-    """The slot of a hash table that has the head's place in `heads`, or that is free for it.
+def _merge(raw: Arcs, node: int, kinds: I32, repeats: I32, factors: F64, heads: I32, sums: F64) -> int:
+    """Write the node's distinct heads, and the sum of each one's arcs, and return how many there are.
 
-    A slot with a place before `first` was filled for an earlier node and is free, so none need be cleared.
+    A sum is negated if its head is the first to bring some kind.
     """
-    slot = ((head * 0x9E3779B1) >> 20) & mask  # Fibonacci hashing.
-    while table[slot] >= first and heads[table[slot]] != head:
-        slot = (slot + 1) & mask
-    return slot
+    bounds, raw_heads, weights = raw
+    first = np.uint64(bounds[node])
+    end = np.uint64(bounds[node + 1])
+    for arc in range(first, end):
+        factors[np.uint32(kinds[arc])] = 0
+    for arc in range(first, end):
+        factors[np.uint32(kinds[arc])] -= np.float64(weights[arc]) * repeats[arc]
+    count = 0
+    last = -1
+    total = 0.0
+    sign = 1.0
+    for arc in range(first, end):
+        if weights[arc] > 0:
+            kind = np.uint32(kinds[arc])
+            is_same = raw_heads[arc] == last
+            sign = sign if is_same else 1.0
+            if factors[kind] < 0:  # It is still the kind's weight, negated.
+                factors[kind] = 1 / np.sqrt(np.sqrt(-factors[kind]))
+                sign = -1.0
+            total = total * is_same + factors[kind] * weights[arc] * repeats[arc]
+            count += not is_same
+            heads[np.uint64(count - 1)] = last = raw_heads[arc]
+            sums[np.uint64(count - 1)] = sign * total
+    return count
 
 
-@kernel("Tuple((i8[::1], i4[::1], f4[::1]))(i4[::1], i8[::1], i4[::1], f4[::1], i4[::1])")
-def _merge(order: I32, bounds: I64, heads: I32, weights: F32, relations: I32) -> tuple[I64, I32, F32]:
-    """Node i has the arcs order[bounds[i]:bounds[i + 1]]."""
-    new_bounds = np.zeros(len(bounds), np.int64)
-    new_heads = np.empty(len(heads), np.int32)
-    new_weights = np.zeros(len(heads), np.float32)
-    table = np.full(_SMALLEST_TABLE, -1, np.int32)
-    masses = np.zeros(relations.max() + 1 if len(relations) else 0)
-    done = 0
-    for node in range(len(bounds) - 1):
-        arcs = order[bounds[node] : bounds[node + 1]]
-        size = _SMALLEST_TABLE
-        while size < 4 * len(arcs):
-            size *= 2
-        if size > len(table):
-            table = np.full(size, -1, np.int32)
+@kernel(f"Tuple(({ARCS}))(Tuple(({ARCS})), i4[::1], i4[::1], i8[::1], f4[::1], i8)")
+def _neighbourhoods(
+    raw: Arcs, kinds: I32, repeats: I32, names: I64, shares: F32, seed: int
+) -> tuple[I64, I32, F32]:
+    bounds = np.zeros(len(shares) + 1, np.int64)
+    heads = np.empty(len(kinds), np.int32)
+    weights = np.empty(len(kinds), np.float32)
+    factors = np.zeros(kinds.max() + 1 if len(kinds) else 0)
+    most = np.diff(raw[0]).max() if len(shares) else 0
+    merged = np.empty(most, np.int32)
+    sums = np.empty(most)
+    done = np.uint64(0)
+    for node in range(len(shares)):
+        count = _merge(raw, node, kinds, repeats, factors, merged, sums)
         whole = 0.0
-        first = done
-        strength = 0.0
-        relation = -1
-        divisor = 1.0
-        for ahead in range(bounds[node] + _NEXT_BLOCK, bounds[node + 1] + _NEXT_BLOCK, 16):
-            prefetch_item(heads, ahead)
-            prefetch_item(weights, ahead)
-            prefetch_item(relations, ahead)
-        for arc in arcs:
-            masses[relations[arc]] += weights[arc]
-            whole += weights[arc]
-        for arc in arcs:
-            slot = _slot(heads[arc], new_heads, first, table, size - 1)
-            if table[slot] < first:
-                table[slot] = done
-                new_heads[done] = heads[arc]
-                done += 1
-            if relations[arc] != relation:
-                relation = relations[arc]
-                divisor = np.sqrt(np.sqrt(masses[relation] / whole))
-            share = weights[arc] / whole / divisor
-            new_weights[table[slot]] += share
-            strength += share
-        for arc in arcs:
-            masses[relations[arc]] = 0
-        for place in range(first, done):
-            new_weights[place] = max(new_weights[place] * (done - first) / strength, 1e-6)
-        new_bounds[node + 1] = done
-    return new_bounds, new_heads[:done], new_weights[:done]
+        for at in range(count):
+            whole += abs(sums[at])
+        quota = MOST_ARCS * shares[node]
+        is_thinned = count > quota
+        scale = (quota if is_thinned or shares[node] < 1 else count) / whole
+        for at in range(count):
+            weight = abs(sums[at]) * scale
+            if is_thinned and weight < 1 and sums[at] > 0:
+                if fraction(mix(mix(seed, names[node]), names[merged[at]])) >= weight:
+                    continue
+                weight = 1
+            heads[done] = merged[at]
+            weights[done] = max(weight, 1e-6)
+            done += np.uint64(1)
+        bounds[node + 1] = done
+    return bounds, heads[:done], weights[:done]
 
 
-def neighbourhoods(tails: I32, heads: I32, weights: F32, relations: I32, nodes: int) -> Arcs:
+def neighbourhoods(raw: Arcs, kinds: I32, repeats: I32, names: I64, shares: F32, seed: int) -> Arcs:
     """One arc for each pair, with a mean weight of 1 around each node.
 
-    A relation that holds the share s of a node's weight counts as s^3/4, so that a few purchases are
-    not drowned by many views.
+    Each node's raw arcs must be in order of head. They are this share of all that it has, and each counts
+    for so many `repeats`. A kind of arc that holds the share s of a node's weight counts as s^3/4, so that a
+    few purchases are not drowned by many views.
+
+    A hub keeps a sample with the same expected weights, which is drawn by the `names` of the rows. Its first
+    arc of each kind is always kept, so that a rare relation survives.
     """
-    # The arcs are first brought together in blocks of nodes, so that the rest is done within the cache.
-    places, _ = spread(tails >> _BLOCK_BITS, (nodes >> _BLOCK_BITS) + 1)
-    order, bounds = group(scatter(tails, places), nodes)
-    bounds, heads, weights = _merge(
-        order,
-        bounds,
-        heads=scatter(heads, places),
-        weights=scatter(weights, places),
-        relations=scatter(relations, places),
-    )
-    return Arcs(bounds, heads, weights)
+    return Arcs(*_neighbourhoods(cast(Arcs, tuple(raw)), kinds, repeats, names, shares, seed))

@@ -218,7 +218,7 @@ def choose(bids: I32, prices: I32) -> I32:
 def sample_by_work(work: I64, count: int) -> I64:
     """Choose `count` rows, with repeats, so that each stands for an equal share of the work."""
     running = np.cumsum(work)
-    marks = (2 * np.arange(count if len(work) else 0) + 1) * work.sum() // (2 * count)
+    marks = (np.arange(count if work.any() else 0) + 0.5) * work.sum() // max(count, 1)
     return np.asarray(np.searchsorted(running, marks, side="right"))
 
 

@@ -174,6 +174,8 @@ LANDMARK_VOTES = 4
 """The bisection cuts through many communities, and so many votes among the landmarks join them again."""
 VOTES = 4
 """Rounds of votes among all the nodes. A fifth would save the stitch only about 2% of its rows."""
+MOST_NEW_ARCS_OF_A_KEPT_CUT = 0.25
+"""If new nodes have a larger share, one vote would scatter them, and the graph is cut anew."""
 SPREADS_OF_DRAWS = 2
 """In an incremental run. With the two hops of other steps, a draw then reaches all of a new ring."""
 OWN_VOTE = 0.08

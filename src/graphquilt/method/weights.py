@@ -18,7 +18,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from graphquilt.kernels.columns import F32, F64, I32, I64
-from graphquilt.kernels.compiling import inline, kernel
+from graphquilt.kernels.compiling import kernel
 from graphquilt.settings import Frozen
 
 _DROPPED_BITS = 18
@@ -32,6 +32,9 @@ _FARTHEST = 4 * _OCTAVE
 _WIDEST_RANGE_OF_MEANS = 3 * _OCTAVE
 """No relation's mean ends up more than 8 times another's, before `relation_weights` is applied."""
 _LIMITS = np.finfo(np.float32)
+_LIGHTEST = _OCTAVE
+_HEAVIEST = 255 * _OCTAVE - 1
+"""The logarithms of those limits."""
 _FAINTEST = 64
 """Literal weights that are so many octaves below 1 on average are all raised together."""
 _NO_LIFTS: I32 = np.empty(0, np.int32)
@@ -59,30 +62,16 @@ def lifted(weights: F64) -> tuple[F32, I32]:
     return np.where(is_small, fractions, weights).astype(np.float32), -exponents * is_small
 
 
-def literal(weights: F32, lifts: I32, relations: Sequence[Moments]) -> F32:
-    """The weights in their true ratios, as far as a float32 can hold those."""
-    below_one = (_LOGARITHM_OF_ONE - max(each.logs // each.count for each in relations)) // _OCTAVE
-    octaves = below_one if below_one > _FAINTEST else 0
-    if not (octaves or len(lifts)):
-        return weights
-    exponents = np.minimum(octaves - (lifts if len(lifts) else 0), 2 * _LIMITS.maxexp)
-    raised = np.ldexp(weights.astype(np.float64), exponents)
-    return np.asarray(raised.clip(_LIMITS.tiny, _LIMITS.max), np.float32)
+def logarithms(weights: F32, lifts: I32 = _NO_LIFTS) -> I32:
+    """Rounded to the nearest."""
+    rounded = (weights.view(np.int32) + (1 << (_DROPPED_BITS - 1))) >> _DROPPED_BITS
+    return rounded - lifts * _OCTAVE if len(lifts) else rounded
 
 
-@inline
-def _logarithm(bits: int, lifts: I32, edge: int) -> int:
-    """Of the edge's weight, which has these bits, rounded to the nearest."""
-    half = 1 << (_DROPPED_BITS - 1)
-    lift = lifts[edge] if len(lifts) else 0
-    return ((bits + half) >> _DROPPED_BITS) - lift * _OCTAVE
-
-
-@kernel("i8[:, ::1](i4[::1], f4[::1], i4[::1], i8)")
-def _sums(relations: I32, weights: F32, lifts: I32, count: int) -> I64:
+@kernel("i8[:, ::1](i4[::1], i4[::1], i8)")
+def _sums(relations: I32, logarithms: I32, count: int) -> I64:
     sums = np.zeros((count, 3), np.int64)
-    for edge, bits in enumerate(weights.view(np.int32)):
-        logarithm = _logarithm(bits, lifts, edge)
+    for edge, logarithm in enumerate(logarithms):
         sums[relations[edge], 0] += 1
         sums[relations[edge], 1] += logarithm
         sums[relations[edge], 2] += logarithm**2
@@ -91,7 +80,7 @@ def _sums(relations: I32, weights: F32, lifts: I32, count: int) -> I64:
 
 def moments(relations: I32, weights: F32, count: int, lifts: I32 = _NO_LIFTS) -> list[Moments]:
     """For each of `count` relations."""
-    sums = _sums(relations, weights, lifts, count)
+    sums = _sums(relations, logarithms(weights, lifts), count)
     return [Moments(count=n, logs=a, squares=b) for n, a, b in sums.tolist()]
 
 
@@ -101,6 +90,7 @@ class Tempering(NamedTuple):
     means: F64
     factors: F64
     new_means: F64
+    farthest: float = _FARTHEST
 
     @classmethod
     def of(cls, relations: Sequence[Moments]) -> Self:
@@ -111,17 +101,26 @@ class Tempering(NamedTuple):
         new_means = _LOGARITHM_OF_ONE + (means - means.max()) * narrowing
         return cls(means, _WIDEST_SPREAD / np.maximum(spreads, _WIDEST_SPREAD), new_means)
 
-    def apply(self, relations: I32, weights: F32, lifts: I32 = _NO_LIFTS) -> F32:
-        return _temper(
-            relations, weights, lifts, means=self.means, factors=self.factors, new_means=self.new_means
-        )
+    @classmethod
+    def literal(cls, relations: Sequence[Moments]) -> Self:
+        """This leaves the weights in their true ratios, as far as a float32 can hold those."""
+        below_one = (_LOGARITHM_OF_ONE - max(each.logs // each.count for each in relations)) // _OCTAVE
+        octaves = below_one if below_one > _FAINTEST else 0
+        ones = np.ones(len(relations))
+        return cls(0 * ones, ones, octaves * _OCTAVE * ones, farthest=np.inf)
+
+    def apply(self, relations: I32, logarithms: I32) -> F32:
+        return _temper(relations, logarithms, *self)
 
 
-@kernel("f4[::1](i4[::1], f4[::1], i4[::1], f8[::1], f8[::1], f8[::1])")
-def _temper(relations: I32, weights: F32, lifts: I32, means: F64, factors: F64, new_means: F64) -> F32:
-    tempered = np.empty(len(weights), np.int32)
-    for edge, bits in enumerate(weights.view(np.int32)):
-        above = (_logarithm(bits, lifts, edge) - means[relations[edge]]) * factors[relations[edge]]
-        logarithm = min(max(above, -_FARTHEST), _FARTHEST) + new_means[relations[edge]]
-        tempered[edge] = np.int32(np.rint(logarithm)) << _DROPPED_BITS
+@kernel("f4[::1](i4[::1], i4[::1], f8[::1], f8[::1], f8[::1], f8)")
+def _temper(
+    relations: I32, logarithms: I32, means: F64, factors: F64, new_means: F64, farthest: float
+) -> F32:
+    tempered = np.empty(len(logarithms), np.int32)
+    for edge in range(len(logarithms)):
+        relation = np.uint32(relations[edge])
+        above = (logarithms[edge] - means[relation]) * factors[relation]
+        logarithm = min(max(above, -farthest), farthest) + new_means[relation]
+        tempered[edge] = min(max(int(np.rint(logarithm)), _LIGHTEST), _HEAVIEST) << _DROPPED_BITS
     return tempered.view(np.float32)

@@ -1,19 +1,23 @@
 """The end of the cut: send each node, with its arcs, to the partition that has won it."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights
-from graphquilt.kernels.grouping import group, take
+from graphquilt.kernels.grouping import group, scatter, take
 from graphquilt.method import gate, partitioning
 from graphquilt.method.arcs import Arcs
 from graphquilt.pipeline.common import Adjacency, Bids, Owners, Prices, Vectors
-from graphquilt.pipeline.graph_sample import quota_of_shard
+from graphquilt.pipeline.held import HeldNodes, Mark, Marked, count_holders
 from graphquilt.pipeline.history import History, last_codes
+from graphquilt.pipeline.index.route import holders_of_shard
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.wanted import ShardNodes
+from graphquilt.pipeline.wanted import ask
 
 _PROBES_PER_PARTITION = 2048
+_PARTITIONS_PER_INSPECTOR = 64
 
 
 class Probes(Columns):
@@ -23,18 +27,24 @@ class Probes(Columns):
     heads: I64
 
     @classmethod
-    def of(cls, task: Task, nodes: I64, arcs: Arcs) -> "Probes":
-        """From the arcs of one shard."""
-        shape = layout(task.spec)
-        size_of_a_partition = arcs.nodes * shape.shards / shape.partitions
+    def of(cls, nodes: I64, arcs: Arcs, partitions: float = 1) -> "Probes":
+        """From the arcs of so many partitions."""
+        size_of_a_partition = arcs.nodes / partitions
         tails = gate.nodes_to_probe(arcs, size_of_a_partition)
-        count = quota_of_shard(task, _PROBES_PER_PARTITION, available=int(arcs.counts()[tails].sum()))
+        count = min(int(_PROBES_PER_PARTITION * partitions), int(arcs.counts()[tails].sum()))
         tails, heads = gate.probes(arcs, nodes, tails, count=count, size_of_a_partition=size_of_a_partition)
         return cls(nodes[tails], nodes[heads])
 
+    @classmethod
+    def of_shard(cls, task: Task, everyone: Sequence["Probes"]) -> "Probes":
+        """The first few shards take them all, since each that has any must read from every other."""
+        count = max(-(-len(everyone) // layout(task.spec).shards), _PARTITIONS_PER_INSPECTOR)
+        nothing = cls(np.empty(0, np.int64), np.empty(0, np.int64))
+        return cls.concatenated([nothing, *everyone[task.index * count : (task.index + 1) * count]])
+
 
 class Members(Columns):
-    """Nodes on their way to their partition, with their arcs."""
+    """Nodes on their way to their partition, with their arcs. A giant comes once for each of its slices."""
 
     handles: I64
     lengths: I64
@@ -52,6 +62,32 @@ class Members(Columns):
         )
 
 
+class Assigned(Outputs):
+    members: Shuffle[Members]
+    owners: Owners
+    """Of the holder's own rows."""
+    told: Shuffle[Owners]
+    """Of its residents, for their shards."""
+
+
+@step("cut", per="shard")
+def assign(task: Task, nodes: HeldNodes, adjacency: Adjacency, bids: Bids, prices: Prices) -> Assigned:
+    """Send each stale node, with its arcs, to its best bid at the final prices, unless it is there."""
+    shape = layout(task.spec)
+    owners = partitioning.choose(bids.bids, prices.by_partition)
+    is_sent = nodes.tails.has(Mark.STALE)
+    if task.spec.keeps_cut:
+        is_sent &= owners != task.index
+    sent = np.flatnonzero(is_sent).astype(np.int32)
+    order, bounds = group(owners[sent], shape.partitions)
+    residents = np.count_nonzero(nodes.tails.holders(task.spec) == task.index)
+    return Assigned(
+        members=Shuffle(Members.of(nodes.handles, adjacency.arcs, sent[order]), bounds),
+        owners=Owners(owners),
+        told=Shuffle(Owners(owners[:residents]), ask(nodes.own[:residents], shape.shards).bounds),
+    )
+
+
 class Touched(Columns):
     touched: Mask
     """For each member, as in `History`. In an incremental run, the others are the controls."""
@@ -62,26 +98,18 @@ class Rewired(Touched):
     """For each member, as in `History`."""
 
 
-class Assigned(Outputs):
-    members: Shuffle[Members]
-    rewired: Shuffle[Rewired]
+class Noted(Outputs):
     owners: Owners
-    probes: Probes
+    rewired: Shuffle[Rewired]
 
 
 @step("cut", per="shard")
-def assign(
-    task: Task, nodes: ShardNodes, adjacency: Adjacency, bids: Bids, prices: Prices, history: History
-) -> Assigned:
-    """Send each of the shard's nodes, with its arcs, to its best bid at the final prices."""
-    owners = partitioning.choose(bids.bids, prices.by_partition)
+def note_owners(task: Task, own: Marked, told: Shuffle[Owners], history: History) -> Noted:
+    """Learn where each of the shard's nodes has gone, and tell that partition how it has changed."""
+    ranks, _ = group(holders_of_shard(task, own), count_holders(task.spec))
+    owners = scatter(told.rows.partitions, ranks)
     order, bounds = in_order_of_owner(task, owners, history)
-    return Assigned(
-        members=send_members(task, nodes.handles, adjacency.arcs, history, owners),
-        rewired=Shuffle(Rewired(history.touched[order], history.rewired[order]), bounds),
-        owners=Owners(owners),
-        probes=Probes.of(task, nodes.handles, adjacency.arcs),
-    )
+    return Noted(Owners(owners), Shuffle(Rewired(history.touched[order], history.rewired[order]), bounds))
 
 
 @step("cut", per="shard")

@@ -6,6 +6,8 @@ neighbours are in, and each partition's price rises or falls until it wins about
 A shard is a fair sample of the graph, so in the early rounds each shard finds prices of its own, and tells
 the others at once where its nodes went. Only the last round, which decides the balance, waits for prices that
 are found from all the shards.
+
+A night that keeps the cut has only that last round, which each partition holds among its own nodes.
 """
 
 import math
@@ -28,8 +30,13 @@ from graphquilt.pipeline.common import (
     is_landmark,
     look_up_landmarks,
 )
+from graphquilt.pipeline.frame.vectors import Cooccurrences
+from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs, count_holders
+from graphquilt.pipeline.history import Night
+from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.index.weighing import trainable_arcs
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.wanted import ShardNodes, Wanted, answer
+from graphquilt.pipeline.wanted import Wanted, answer
 
 _EARLY_SAMPLE = 250
 """How many bids for each partition a shard needs at most to find its own prices."""
@@ -38,6 +45,82 @@ _EARLY_SAMPLE = 250
 class VotedFor(Columns):
     partitions: I32
     """The partition for which each node votes, or NOWHERE."""
+
+
+class Terms(Columns):
+    """On which a holder's own rows take part in the votes."""
+
+    work: I64
+    fixed: I32
+    """The partition of a node that has no choice, or else NOWHERE."""
+
+
+class Weighed(Outputs):
+    adjacency: Adjacency
+    terms: Terms
+    wanted: Shuffle[Wanted]
+    """Asks the other shards about the neighbours."""
+    cooccurrences: Shuffle[Cooccurrences]
+
+
+@step("index", per="shard", one_copy=True)
+def weigh(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, sizes: Sequence[ShardSize]) -> Weighed:
+    """Merge the arcs of the shard's nodes, and tell landmarks which other landmarks they occur with."""
+    arcs = trainable_arcs(task, nodes, raw, labels)
+    return Weighed(
+        adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
+        terms=_terms(task, nodes, raw, arcs),
+        wanted=nodes.wanted,
+        cooccurrences=Cooccurrences.of(task, nodes.handles, arcs, sizes),
+    )
+
+
+def _terms(task: Task, nodes: HeldNodes, raw: RawArcs, arcs: Arcs) -> Terms:
+    """The slices of a giant cannot agree on a move, and in an incremental run only new nodes choose."""
+    own = nodes.tails
+    work = arcs.counts() + tuning.WORK_OF_A_NODE * (own.holders(task.spec) == task.index)
+    is_fixed = own.has(Mark.GIANT)
+    if task.spec.is_incremental:
+        is_fixed |= own.last_owners != NOWHERE
+    # A partition must also have room for the rows that its nodes' arcs were merged from.
+    return Terms(
+        work=np.maximum(work, np.minimum(raw.lengths, MOST_ARCS) // 2 * ~own.has(Mark.GIANT)),
+        fixed=np.where(is_fixed, own.homes(task.spec), np.int32(NOWHERE)),
+    )
+
+
+class SampledBids(Bids):
+    work: I64
+    """Each stands for work in proportion to this."""
+
+
+class FinalBids(Outputs):
+    bids: Bids
+    sample: SampledBids
+
+
+class Revised(FinalBids):
+    cooccurrences: Shuffle[Cooccurrences]
+    adjacency: Adjacency
+
+
+@step("cut", per="partition", one_copy=True)
+def revise(
+    task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Night, sizes: Sequence[ShardSize]
+) -> Revised:
+    """Merge the arcs of the partition's residents, and let those bid for where their neighbours were."""
+    arcs = trainable_arcs(task, nodes, raw, labels)
+    terms = _terms(task, nodes, raw, arcs)
+    if task.spec.is_incremental:
+        arcs = arcs.where(nodes.tails.has(Mark.STALE).repeat(arcs.counts()))
+    votes = np.where(is_hub(task, nodes.handles), np.int32(NOWHERE), nodes.marked.last_owners)
+    bids = _bid(task, tuning.VOTES + night.number, arcs, votes, terms, pinned=np.zeros(arcs.nodes, np.bool_))
+    return Revised(
+        cooccurrences=Cooccurrences.of(task, nodes.handles, arcs, sizes),
+        bids=Bids(bids),
+        sample=sample_bids(task, bids, terms.work),
+        adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
+    )
 
 
 class Roles(Columns):
@@ -59,8 +142,9 @@ class FirstVoted(Voted):
 @step("cut", per="shard")
 def first_vote(
     task: Task,
-    nodes: ShardNodes,
+    nodes: HeldNodes,
     adjacency: Adjacency,
+    terms: Terms,
     wanted: Shuffle[Wanted],
     seeds: Lookup[Owners],
     sizes: Sequence[ShardSize],
@@ -71,7 +155,7 @@ def first_vote(
     voters = landmarks[~is_hub(task, nodes.handles.take(landmarks))]
     labels = np.full(len(nodes.handles), NOWHERE, np.int32)
     labels[voters] = look_up_landmarks(seeds, nodes.handles.take(voters), sizes).partitions
-    bids = _bid(task, 1, arcs, labels, pinned=np.ones(arcs.nodes, np.bool_))
+    bids = _bid(task, 1, arcs, labels, terms, pinned=np.ones(arcs.nodes, np.bool_))
     roles = Roles(
         hubs=is_hub(task, nodes.own),
         above_their_neighbours=partitioning.above_their_neighbours(
@@ -80,7 +164,7 @@ def first_vote(
     )
     # A component without landmarks would never hear a vote, so its centre goes to a partition at random.
     centres = partitioning.centres(arcs.bounds, arcs.heads, nodes.handles)
-    own = _choose(task, bids, arcs, voting=(partitioning.have_heard_votes(bids) | centres) & ~roles.hubs)
+    own = _choose(task, bids, terms, voting=(partitioning.have_heard_votes(bids) | centres) & ~roles.hubs)
     return FirstVoted(own, answer(wanted, own), roles)
 
 
@@ -89,6 +173,7 @@ def vote(
     task: Task,
     turn: int,
     adjacency: Adjacency,
+    terms: Terms,
     wanted: Shuffle[Wanted],
     roles: Roles,
     last: VotedFor,
@@ -97,19 +182,14 @@ def vote(
     """Let every node follow its neighbours."""
     arcs = adjacency.arcs
     labels = np.concatenate([last.partitions, others.rows.partitions])
-    bids = _bid(task, turn, arcs, labels, pinned=np.zeros(arcs.nodes, np.bool_))
-    own = _choose(task, bids, arcs, voting=partitioning.have_heard_votes(bids) & ~roles.hubs)
+    bids = _bid(task, turn, arcs, labels, terms, pinned=np.zeros(arcs.nodes, np.bool_))
+    own = _choose(task, bids, terms, voting=partitioning.have_heard_votes(bids) & ~roles.hubs)
     return Voted(own, answer(wanted, own))
-
-
-class FinalBids(Outputs):
-    bids: Bids
-    sample: Bids
 
 
 @step("cut", per="shard")
 def last_vote(
-    task: Task, adjacency: Adjacency, roles: Roles, last: VotedFor, others: Shuffle[VotedFor]
+    task: Task, adjacency: Adjacency, terms: Terms, roles: Roles, last: VotedFor, others: Shuffle[VotedFor]
 ) -> FinalBids:
     """Bid once more. The nodes with higher degrees than their neighbours stay put.
 
@@ -117,8 +197,8 @@ def last_vote(
     where the shoppers were.
     """
     labels = np.concatenate([last.partitions, others.rows.partitions])
-    bids = _bid(task, tuning.VOTES, adjacency.arcs, labels, pinned=roles.above_their_neighbours)
-    return FinalBids(Bids(bids), sample_bids(task, bids, adjacency.lengths))
+    bids = _bid(task, tuning.VOTES, adjacency.arcs, labels, terms, pinned=roles.above_their_neighbours)
+    return FinalBids(Bids(bids), sample_bids(task, bids, terms.work))
 
 
 def is_hub(task: Task, nodes: I64) -> Mask:
@@ -127,36 +207,42 @@ def is_hub(task: Task, nodes: I64) -> Mask:
     return handles.degrees(nodes) >= max(MOST_ARCS, edges_of_a_partition / 4)
 
 
-def _bid(task: Task, turn: int, arcs: Arcs, labels: I32, pinned: Mask) -> I32:
+def _bid(task: Task, turn: int, arcs: Arcs, labels: I32, terms: Terms, pinned: Mask) -> I32:
     seed = derive(task.spec.settings.seed, "vote", turn, task.index)
-    return partitioning.bid(arcs, labels, pinned=pinned, partitions=layout(task.spec).partitions, seed=seed)
+    bids = partitioning.bid(arcs, labels, pinned=pinned, partitions=layout(task.spec).partitions, seed=seed)
+    fixed = np.flatnonzero(terms.fixed != NOWHERE)
+    bids[fixed] = partitioning.firm_bids(terms.fixed[fixed])
+    return bids
 
 
-def _choose(task: Task, bids: I32, arcs: Arcs, voting: Mask) -> VotedFor:
+def _choose(task: Task, bids: I32, terms: Terms, voting: Mask) -> VotedFor:
     """Choose at the shard's own prices, which ignore any imbalance that may be the chance of the sample.
 
     A node that has heard no vote would choose at random and mislead its neighbours, so it is not `voting`.
     """
     shape = layout(task.spec)
     count = min(_EARLY_SAMPLE * shape.partitions, len(bids))
-    sample = bids[partitioning.sample_by_work(arcs.counts() + tuning.WORK_OF_A_NODE, count)]
+    sample = bids[partitioning.sample_by_work(terms.work, count)]
     standard_error = math.sqrt((1 - 1 / shape.shards) * shape.partitions / max(len(bids), 1))
     prices = partitioning.find_prices(sample, shape.partitions, slack=2 * standard_error)
     return VotedFor(np.where(voting, partitioning.choose(bids, prices), np.int32(NOWHERE)))
 
 
-def sample_bids(task: Task, bids: I32, arc_counts: I64) -> Bids:
-    """One shard's share of the sample for the final prices, in which each bid stands for equal work."""
-    shards = layout(task.spec).shards
+def _size_of_sample(task: Task) -> int:
+    """A thousand bids measure a partition's load to 3%. One task reads them all, which limits them."""
     partitions = layout(task.spec).partitions
-    # A thousand bids measure a partition's load to 3%. One task reads them all, so it gets more only if the
-    # partitions are few.
-    per_partition = min(max(1000, 2**20 // partitions), 4000)
-    count = math.ceil(per_partition * partitions / shards)
-    return Bids(bids[partitioning.sample_by_work(arc_counts + tuning.WORK_OF_A_NODE, count)])
+    return min(max(1000, 2**20 // partitions), 16_000) * partitions
+
+
+def sample_bids(task: Task, bids: I32, work: I64) -> SampledBids:
+    """One holder's share of the sample for the final prices."""
+    count = math.ceil(_size_of_sample(task) / count_holders(task.spec))
+    chosen = partitioning.sample_by_work(work, count)
+    return SampledBids(bids[chosen], np.full(len(chosen), work.sum()))
 
 
 @step("cut", per="run")
-def price(task: Task, sample: Bids) -> Prices:
+def price(task: Task, sample: SampledBids) -> Prices:
     """Find prices at which the bids fill the partitions evenly."""
-    return Prices(partitioning.find_prices(sample.bids, layout(task.spec).partitions))
+    even = partitioning.sample_by_work(sample.work, len(sample.work))
+    return Prices(partitioning.find_prices(sample.bids[even], layout(task.spec).partitions))

@@ -5,16 +5,19 @@ landmarks of a run of shards, so it is a random sample of them all, and most of 
 pieces. In each round it gathers the vectors at their far ends, in four bits a number.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from graphquilt.dataflow import Facts, Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, I8, I32, Columns, Mask
-from graphquilt.kernels.grouping import bounds_of, ranges
+from graphquilt.kernels.columns import F32, I8, I32, I64, Columns, Mask
+from graphquilt.kernels.grouping import bounds_of, ranges, take
 from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, random_vectors
-from graphquilt.method import diffusion, handles, landmarks
+from graphquilt.method import diffusion, handles, landmarks, tuning
+from graphquilt.method.arcs import Arcs, count_arcs_in
 from graphquilt.pipeline.common import (
     CoarseVectors,
     FrameVectors,
@@ -22,14 +25,44 @@ from graphquilt.pipeline.common import (
     Links,
     Nodes,
     ShardSize,
+    is_landmark,
+    locate,
     locate_landmarks,
     look_up,
 )
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.history import NEW, History, last_codes
-from graphquilt.pipeline.index.numbering import Cooccurrences
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import USUAL_ALIGNMENT_LIMIT
+
+
+class Cooccurrences(Columns):
+    """Pairs of landmarks that were seen in one neighbourhood."""
+
+    ranks: I32
+    """Of the first landmark, in the shard that receives the pair."""
+    other_handles: I64
+    counts: I32
+
+    @classmethod
+    def of(cls, task: Task, nodes: I64, arcs: Arcs, sizes: Sequence[ShardSize]) -> "Shuffle[Cooccurrences]":
+        """From the arcs of one holder."""
+        chosen = is_landmark(nodes, sizes)
+        to_landmarks = arcs.where(take(chosen, arcs.heads))
+        # A partition, unlike a shard, is no fair sample of a landmark's neighbours.
+        shares = np.full(len(nodes), 1 / len(sizes))
+        if task.spec.keeps_cut:
+            shares[:] = count_arcs_in(to_landmarks.heads, len(nodes)) / handles.degrees(nodes)
+        pairs = landmarks.cooccurrences(
+            to_landmarks.bounds,
+            to_landmarks.heads,
+            is_landmark=chosen,
+            most=(tuning.MOST_COOCCURRENCES * shares + 1).astype(np.int32),
+            seed=derive(task.spec.settings.seed, "companions", task.index),
+        )
+        ones, others, counts = pairs.T
+        shards, ranks = locate(handles.numbers(nodes[ones]), len(sizes))
+        return Shuffle.by(cls(ranks, nodes[others], counts), shards, len(sizes))
 
 
 class LastNight(Columns):

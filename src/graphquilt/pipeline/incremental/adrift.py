@@ -15,7 +15,7 @@ from graphquilt.method.model import Model, in_blocks
 from graphquilt.pipeline.common import Addresses, CoarseVectors, Embedding, Owners, locate, look_up
 from graphquilt.pipeline.cut.assignment import Members, in_order_of_owner
 from graphquilt.pipeline.history import NEW, History
-from graphquilt.pipeline.index.route import Ties
+from graphquilt.pipeline.index.weighing import Ties
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.folding import Placed, folded
 

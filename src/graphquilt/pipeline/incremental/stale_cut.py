@@ -13,12 +13,11 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Width
 from graphquilt.kernels.grouping import renumber
 from graphquilt.kernels.randomness import derive, hashes
-from graphquilt.method import handles, partitioning
-from graphquilt.method.arcs import MOST_ARCS, Arcs, neighbourhoods
+from graphquilt.method import handles, partitioning, tuning
+from graphquilt.method.arcs import MOST_ARCS, Arcs
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import (
     Adjacency,
-    Bids,
     CoarseVectors,
     Nodes,
     Owners,
@@ -28,12 +27,13 @@ from graphquilt.pipeline.common import (
     look_up,
 )
 from graphquilt.pipeline.cut.assignment import Members, Probes, Touched, in_order_of_owner, send_members
-from graphquilt.pipeline.cut.votes import is_hub, sample_bids
+from graphquilt.pipeline.cut.votes import SampledBids, is_hub, sample_bids
 from graphquilt.pipeline.graph_sample import offer
+from graphquilt.pipeline.held import HeldNodes, RawArcs
 from graphquilt.pipeline.history import NEW, History, last_codes
-from graphquilt.pipeline.index.route import RoutedArcs
+from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.index.weighing import trainable_arcs
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.wanted import number_rows
 
 _SHARE_OF_A_GROUP = 0.25
 """A new node with more than this share of new neighbours goes where they go, whatever it bid."""
@@ -103,7 +103,7 @@ class StaleBids(Outputs):
     """Only the stale nodes have arcs."""
     offers: Offers
     draws: Lookup[Draws]
-    sample: Bids
+    sample: SampledBids
     adrift: Members
     """The displaced nodes that have only displaced neighbours."""
     unseen: Members
@@ -114,24 +114,19 @@ class StaleBids(Outputs):
 @step("cut", per="shard")
 def bid_for_stale(
     task: Task,
-    routed: Shuffle[RoutedArcs],
-    own: Nodes,
+    held: HeldNodes,
+    raw: RawArcs,
+    names: Labels,
     degrees: Degrees,
     history: History,
     owners: Lookup[LastOwners],
 ) -> StaleBids:
     """Merge the arcs of the shard's stale nodes, and let those bid for their neighbours' partitions."""
-    sent = routed.rows
     shape = layout(task.spec)
-    nodes, heads = number_rows(own.handles, sent.head_handles, shape.shards)
-    arcs = neighbourhoods(
-        tails=sent.tail_ranks,
-        heads=heads,
-        weights=sent.weights,
-        relations=sent.relations,
-        nodes=len(own.handles),
-    )
-    outside = look_up(owners, nodes[len(own.handles) :])
+    nodes = held.handles
+    arcs = trainable_arcs(task, held, raw, names)
+    arcs = arcs.where(history.stale.repeat(arcs.counts()))
+    outside = look_up(owners, nodes[arcs.nodes :])
     displaced = np.concatenate([history.displaced, outside.displaced > 0])
     is_guided = arcs.where(~displaced.take(arcs.heads)).counts() > 0
     unguided = np.flatnonzero(history.displaced & (arcs.counts() > 0) & ~is_guided)
@@ -162,7 +157,7 @@ def bid_for_stale(
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
         offers=Offers(bids, is_new),
         draws=Lookup.write(task, Draws(_highest_nearby(among, draws))),
-        sample=sample_bids(task, bids, _arc_counts(degrees)),
+        sample=sample_bids(task, bids, _arc_counts(degrees) + tuning.WORK_OF_A_NODE),
         adrift=adrift,
         unseen=unseen,
         size=StaleArcs(
@@ -256,5 +251,5 @@ def assign_stale(
         members=send_members(task, nodes.handles, adjacency.arcs, history, owners),
         loads=Shuffle(load, np.arange(partitions + 1)),
         owners=Owners(owners),
-        probes=Probes.of(task, nodes.handles, adjacency.arcs),
+        probes=Probes.of(nodes.handles, adjacency.arcs, partitions / layout(task.spec).shards),
     )

@@ -10,19 +10,20 @@ continued night those are the reserved ones. A fresh run may take any, and keeps
 
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import NamedTuple, Self
+from typing import Self
 
 import numpy as np
 
 from graphquilt.dataflow import Shuffle, Task
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
-from graphquilt.kernels.grouping import take
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline.common import locate
+from graphquilt.pipeline.held import HeldNodes, RawArcs
 from graphquilt.pipeline.index.reserve import HELD_OUT_FOR_EACH_SCORED, NEWEST_SHARE, TICKETS, Reserve
 from graphquilt.pipeline.index.stray_times import Marks, end_of_log, first_stray
+from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
 
 _MOST_DRAWN = 0.2
@@ -55,6 +56,12 @@ class TestEdges(Edges):
     repeats: I64
     """How many rows of the input each stands for."""
 
+    @classmethod
+    def of(cls, nodes: HeldNodes, raw: RawArcs, arcs: I32 | I64, tickets: I64, period: "Period") -> Self:
+        times = period.believed(raw.times[arcs])
+        repeats = raw.repeats[arcs].astype(np.int64)
+        return cls(**vars(_edges(nodes, raw, arcs)), tickets=tickets, times=times, repeats=repeats).merged()
+
     def merged(self) -> Self:
         """The distinct edges, in order of ticket."""
         identities = np.stack([self.tickets, self.sources, self.relations, self.targets], axis=1)
@@ -65,49 +72,19 @@ class TestEdges(Edges):
         return replace(self.take(firsts), times=times, repeats=repeats)
 
 
-class SplitGraph(NamedTuple):
-    """One split's edges, once their ends have numbers. Sources and targets are rows of `nodes`."""
+def _edges(nodes: HeldNodes, raw: RawArcs, arcs: I32 | I64) -> Edges:
+    sources = handles.numbers(nodes.own[raw.tails[arcs]])
+    return Edges(sources, raw.kinds[arcs] >> 1, handles.numbers(nodes.handles[raw.heads[arcs]]))
 
-    nodes: I64
-    """Handles."""
-    sources: I32
-    relations: I32
-    targets: I32
 
-    def test_edges(self, rows: I32 | I64, tickets: I64, times: I64) -> TestEdges:
-        """There is a ticket and a time for each of the rows."""
-        return TestEdges(
-            sources=handles.numbers(self.nodes[self.sources[rows]]),
-            relations=self.relations[rows],
-            targets=handles.numbers(self.nodes[self.targets[rows]]),
-            tickets=tickets,
-            times=times,
-            repeats=np.ones(len(rows), np.int64),
-        ).merged()
+def known_edges(task: Task, nodes: HeldNodes, raw: RawArcs, arcs: I32) -> Shuffle[Edges]:
+    """These arcs of tested nodes, whose heads must not compete with a test edge's target.
 
-    def both_ends(self, nodes: Mask) -> Mask:
-        """The edges whose source and target are both among these nodes."""
-        return take(nodes, self.sources) & take(nodes, self.targets)
-
-    def known(self, tested: Mask, seen: Mask, shards: int, *, from_any_type: bool = False) -> Shuffle[Edges]:
-        """The `seen` edges of the `tested` nodes, whose targets must not compete with a test edge's.
-
-        An edge also counts from its target, if it joins two nodes of one type or `from_any_type` is set.
-        Each goes to its target's shard, so even a hub's are spread over the fleet.
-        """
-        forward = take(tested, self.sources) & seen
-        backward = take(tested, self.targets) & seen
-        if not from_any_type:
-            types = handles.types(self.nodes)
-            backward &= take(types, self.sources) == take(types, self.targets)
-        numbers = handles.numbers(self.nodes)
-        known = Edges(
-            sources=numbers[np.append(self.sources[forward], self.targets[backward])],
-            relations=np.append(self.relations[forward], self.relations[backward]),
-            targets=numbers[np.append(self.targets[forward], self.sources[backward])],
-        )
-        receivers, _ = locate(known.targets, shards)
-        return Shuffle.by(known, receivers, shards)
+    Each goes to its head's shard, so even a hub's are spread over the fleet.
+    """
+    known = _edges(nodes, raw, arcs)
+    shards = layout(task.spec).shards
+    return Shuffle.by(known, locate(known.targets, shards)[0], shards)
 
 
 class Period(Frozen):

@@ -1,35 +1,31 @@
-"""Give each (type, id) a number, and bring its arcs to its shard.
+"""Give each (type, id) a number.
 
-Only a split's distinct keys travel with their ids. Edges follow once their ends have numbers, and by then
-every split knows which ends are hubs and sends those only a sample. So no hub can swamp its shard.
+Only a split's distinct keys travel with their ids. Edges follow once their ends have numbers.
 """
-
-from collections.abc import Sequence
 
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Replan, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Mask
+from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import bounds_of, inverse, take
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks, signatures, tuning
-from graphquilt.method.arcs import neighbourhoods
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline import imprints
-from graphquilt.pipeline.common import Adjacency, Nodes, ShardSize, Signed, is_landmark, locate
+from graphquilt.pipeline.common import Nodes, ShardSize, Signed
 from graphquilt.pipeline.facts import SAME_END, Census, Survivors
+from graphquilt.pipeline.held import Mark, Marked, are_giants
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
 from graphquilt.pipeline.index.overlap import Findings, beyond_hubs
 from graphquilt.pipeline.index.parse import LabelCodes, Labels, SplitKeys
 from graphquilt.pipeline.index.reserve import unseen_last_night
-from graphquilt.pipeline.index.route import Replies, RoutedArcs
+from graphquilt.pipeline.index.route import announce
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Returning, can_drift, sample_by_type, sample_of_all, with_codes
 from graphquilt.pipeline.survivors import Survey
-from graphquilt.pipeline.wanted import ShardNodes, Wanted, number_rows
 from graphquilt.settings import Frozen
 
 _SURVEYED_RELATIONS = 32
@@ -46,6 +42,7 @@ class NodeCounts(Frozen):
     survivors: dict[str, dict[str, Survivors]]
     """This, `at_hubs` and `connected` are as in the `Census`."""
     changes: Changes
+    arcs_of_new_nodes: int
 
 
 class Numbered(Outputs):
@@ -61,8 +58,11 @@ class Numbered(Outputs):
     for_turning: Returning
     for_forecast: Returning
     """The drawn nodes, as they were before their newest edges. It is empty in a fresh run."""
-    replies: Shuffle[Replies]
-    """For each split, the handle of each key that it sent."""
+    marked: Marked
+    """With local handles."""
+    replies: Shuffle[Marked]
+    """For each split, the same of each key that it sent."""
+    announced: Shuffle[Marked]
     counts: NodeCounts
     size: ShardSize
 
@@ -114,14 +114,15 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         if task.spec.continues:
             drawn &= _in_any_split(sent.rows.has_new_test_edge, ranks, len(keys))
             drawn &= can_drift(history, is_trained)
-    replies = Replies(
-        local_handles=take(local, ranks),
-        loose=take(has_edges & ~is_trained, ranks),
-        sampled=take(_in_any_split(sent.rows.is_sampled, ranks, len(keys)) & is_trained, ranks),
-        drawn=take(drawn, ranks),
-        established=take(established, ranks),
-        stale=take(history.stale, ranks),
-    )
+    flags = {
+        Mark.LOOSE: has_edges & ~is_trained,
+        Mark.SAMPLED: _in_any_split(sent.rows.is_sampled, ranks, len(keys)) & is_trained,
+        Mark.DRAWN: drawn,
+        Mark.ESTABLISHED: established,
+        Mark.STALE: history.stale,
+        Mark.GIANT: are_giants(task.spec, by_relation.of()) & (not task.spec.is_incremental),
+    }
+    marked = Marked.of(task.spec, local, history.partitions, flags)
     return Numbered(
         keys=keys,
         nodes=Nodes(handles.in_shard(local, task.index, shards)),
@@ -133,8 +134,10 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         for_drift=sample_by_type(task, history, has_edges, keys.types),
         for_turning=sample_of_all(task, history, is_trained),
         for_forecast=with_codes(task, history, np.flatnonzero(drawn & task.spec.continues)),
-        replies=Shuffle(replies, sent.bounds),
-        counts=_count(keys.types, by_relation, labels, changes, survey),
+        marked=marked,
+        replies=Shuffle(marked.take(ranks), sent.bounds),
+        announced=announce(task, marked),
+        counts=_count(keys.types, by_relation, labels, changes, survey, is_new=history.partitions < 0),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
     )
 
@@ -177,7 +180,9 @@ def _surveyed(labels: Labels) -> list[str]:
     return by_size[:_SURVEYED_RELATIONS]
 
 
-def _count(types: I32, degrees: Degrees, labels: Labels, changes: Changes, survey: Survey) -> NodeCounts:
+def _count(
+    types: I32, degrees: Degrees, labels: Labels, changes: Changes, survey: Survey, is_new: Mask
+) -> NodeCounts:
     """Count the shard's nodes, and how the edges are spread over them.
 
     The spread shows up a broken join in the input, which keeps the totals but gives the edges to a few nodes.
@@ -198,6 +203,7 @@ def _count(types: I32, degrees: Degrees, labels: Labels, changes: Changes, surve
         at_hubs=at_hubs,
         survivors=survey.counts(),
         changes=changes,
+        arcs_of_new_nodes=degrees.of()[is_new].sum(),
     )
 
 
@@ -230,6 +236,8 @@ def census(
         return Replan(afresh, "the record of what last night's vectors were trained on is lost")
     if task.spec.is_incremental and (reason := _reason_for_a_full_night(task, counts.changes)):
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
+    if task.spec.keeps_cut and (reason := _reason_to_recut(task, labels, counts)):
+        return Replan(task.spec.model_copy(update={"continuation": "full", "recut": True}), reason)
     return Census(
         nodes=nodes,
         edges={name: edges.count for name, edges in labels.relations.items()},
@@ -259,6 +267,16 @@ def _ends_earlier(labels: Labels, previous_end: int | None) -> bool:
     return previous_end is not None and UNDATED < labels.period.lenient_end < previous_end - SAME_END
 
 
+def _reason_to_recut(task: Task, labels: Labels, counts: NodeCounts) -> str | None:
+    partitions = last_run(task).partition_count
+    if partitions != layout(task.spec).partitions:
+        return f"last night's run had {partitions:,} partition(s)"
+    arcs = 2 * sum(edges.count for edges in labels.relations.values())
+    if counts.arcs_of_new_nodes > tuning.MOST_NEW_ARCS_OF_A_KEPT_CUT * arcs or not counts.changes.are_few:
+        return "too much of the graph is new to keep last night's cut"
+    return None
+
+
 def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:
     last = last_run(task)
     if last.partition_count != layout(task.spec).partitions:
@@ -270,55 +288,3 @@ def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:
     if not changes.are_few:
         return "most of its edges have changed"
     return None
-
-
-class Cooccurrences(Columns):
-    """Pairs of landmarks that were seen in one neighbourhood."""
-
-    ranks: I32
-    """Of the first landmark, in the shard that receives the pair."""
-    other_handles: I64
-    counts: I32
-
-
-class Collected(Outputs):
-    nodes: ShardNodes
-    adjacency: Adjacency
-    wanted: Shuffle[Wanted]
-    """Asks the other shards about the neighbours."""
-    cooccurrences: Shuffle[Cooccurrences]
-
-
-@step("index", per="shard")
-def collect(task: Task, routed: Shuffle[RoutedArcs], own: Nodes, sizes: Sequence[ShardSize]) -> Collected:
-    """Merge the arcs of the shard's nodes, and tell landmarks which other landmarks they occur with."""
-    sent = routed.rows
-    nodes, heads = number_rows(own.handles, sent.head_handles, len(sizes))
-    arcs = neighbourhoods(
-        tails=sent.tail_ranks,
-        heads=heads,
-        weights=sent.weights,
-        relations=sent.relations,
-        nodes=len(own.handles),
-    )
-
-    to_landmarks = arcs.where(take(is_landmark(nodes, sizes), arcs.heads))
-    most = tuning.MOST_COOCCURRENCES // len(sizes) + 1
-    seed = derive(task.spec.settings.seed, "companions", task.index)
-    pairs = landmarks.cooccurrences(
-        to_landmarks.bounds,
-        to_landmarks.heads,
-        targets=len(nodes),
-        landmarks=sizes[task.index].landmarks,
-        most=most,
-        seed=seed,
-    )
-    ones, others, counts = pairs.T
-    shards, ranks = locate(handles.numbers(nodes[ones]), len(sizes))
-    listed = ShardNodes.of(nodes, arcs.nodes, len(sizes))
-    return Collected(
-        nodes=listed,
-        adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
-        wanted=listed.wanted,
-        cooccurrences=Shuffle.by(Cooccurrences(ranks, nodes[others], counts), shards, len(sizes)),
-    )

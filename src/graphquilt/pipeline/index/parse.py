@@ -97,9 +97,10 @@ class SplitEdges(Columns):
     lifts: I32
     """See `method.weights`."""
     times: I64
+    """These are empty if the graph has none."""
     keys: I64
     types: I32
-    """A hash of each of the `SplitKeys`, and its type. These and `times` are empty if the graph has none."""
+    """A hash of each of the `SplitKeys`, and its type."""
 
 
 class Parsed(Outputs):
@@ -134,7 +135,7 @@ def parse(task: Task) -> Parsed:
     _check_count("relations", len(relation_names), MOST_RELATIONS)
     relations = _concatenated([_positions(relation_names, each["relation"]) for each in edges], np.int32)
     given = _concatenated([_numbers(each, "weight", default=1) for each in edges], np.float64)
-    times = sampled_times = key_hashes = np.empty(0, np.int64)
+    times = sampled_times = np.empty(0, np.int64)
     if task.spec.snapshot.has_times:
         times = _concatenated([_numbers(each, "time", default=UNDATED) for each in edges], np.int64)
     sum_of_rows = sum_rows(hashes, relations, relation_names, given, times)
@@ -162,7 +163,6 @@ def parse(task: Task) -> Parsed:
         sampled_times = times[sampled]
         newer = reserved.edge_rows[times[reserved.edge_rows] > reserve.last_time]
         first_times = _first_times(pairs, times, reserved, len(keys))
-        key_hashes = keys.hashes(type_names)
 
     # An edge that the settings weigh differently from last night counts as another edge.
     seeds = [
@@ -217,8 +217,8 @@ def parse(task: Task) -> Parsed:
             weights=weights,
             lifts=lifts,
             times=times,
-            keys=key_hashes,
-            types=keys.types[: len(key_hashes)],
+            keys=keys.hashes(type_names),
+            types=keys.types,
         ),
         reserved=reserved,
     )

@@ -17,6 +17,7 @@ from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.randomness import mix
 from graphquilt.method.recency import UNDATED
+from graphquilt.pipeline.held import NO_TICKET
 from graphquilt.pipeline.history import last_run
 from graphquilt.settings import Frozen
 
@@ -75,6 +76,14 @@ def _thresholds(spec: RunSpec) -> tuple[int, int]:
 
 def _threshold(scored_share: float) -> int:
     return int(HELD_OUT_FOR_EACH_SCORED * scored_share * TICKETS)
+
+
+def lasting_tickets(spec: RunSpec, reserve: Reserve, ones: I64, others: I64) -> I64:
+    """The tickets that tonight, or any night that continues it, may reserve. The rest need not be stored."""
+    tickets = _tickets(ones, others)
+    return np.where(
+        tickets < max(_threshold(spec.settings.holdout_share), reserve.unseen), tickets, NO_TICKET
+    )
 
 
 def unseen_last_night(task: Task) -> int | None:

@@ -14,10 +14,12 @@ from graphquilt.method.landmarks import others_of
 from graphquilt.method.negatives import Population
 from graphquilt.method.subgraph import Anchors
 from graphquilt.pipeline.common import (
+    Adjacency,
     FrameVectors,
     Graph,
     Links,
     Nodes,
+    Owners,
     Rows,
     ShardSize,
     count_nodes_with_edges,
@@ -25,8 +27,10 @@ from graphquilt.pipeline.common import (
     look_up,
     look_up_landmarks,
 )
-from graphquilt.pipeline.cut.assignment import Members
+from graphquilt.pipeline.cut.assignment import Members, Probes
 from graphquilt.pipeline.graph_sample import GraphSample
+from graphquilt.pipeline.held import HeldNodes
+from graphquilt.pipeline.pack.members import joined_members
 from graphquilt.pipeline.wanted import ask, number_rows
 
 
@@ -64,6 +68,7 @@ class Packed(Outputs):
     enquiries: Shuffle[Enquiries]
     enquired: Rows
     """The rows of the nodes that were asked about, in the order in which the answers will come."""
+    probes: Probes
     size: PartitionSize
 
 
@@ -75,11 +80,14 @@ def pack(
     offered: Lookup[Nodes],
     links: Lookup[Links],
     sizes: Sequence[ShardSize],
+    held: HeldNodes | None = None,
+    adjacency: Adjacency | None = None,
+    owners: Owners | None = None,
 ) -> Packed:
     """Put together the partition's nodes and arcs, and its anchors with their frame vectors."""
-    members = sent.rows
-    own = sent.rows.handles
-    nodes, heads = renumber(own, members.head_handles)
+    nodes, arcs = joined_members(task, sent.rows, held, adjacency, owners)
+    own = nodes[: arcs.nodes]
+    heads = arcs.heads
     sample = GraphSample.draw(task, offered, sizes)
     own_landmarks, boundary = _nearby_landmarks(nodes, heads, owned=len(own), sizes=sizes)
     # The partition's own landmarks test it best, so they come first.
@@ -109,15 +117,16 @@ def pack(
         links=their_links[places],
     )
     cut_arcs = int(np.count_nonzero(heads >= len(own)))
-    enquiries, enquired = _enquire(in_order, sent.bounds)
+    enquiries, enquired = _enquire(in_order, ask(own, len(sizes)).bounds)
     return Packed(
         graph=Graph(
-            lengths=members.lengths, heads=take(new_rows, heads), weights=members.weights, handles=in_order
+            lengths=arcs.counts(), heads=take(new_rows, heads), weights=arcs.weights, handles=in_order
         ),
         anchors=anchors,
         sample=NodeSample(new_rows[len(nodes) :], sample.represents(sizes)),
         enquiries=enquiries,
         enquired=enquired,
+        probes=Probes.of(nodes, arcs),
         size=PartitionSize(subgraph_rows=len(subgraph), arcs=len(heads), cut_arcs=cut_arcs),
     )
 

@@ -13,7 +13,7 @@ from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import handles
 from graphquilt.pipeline.common import Addresses, Embedding, locate, look_up
-from graphquilt.pipeline.index.route import Ties
+from graphquilt.pipeline.index.weighing import Ties
 from graphquilt.pipeline.layout import layout
 
 

@@ -75,8 +75,11 @@ class ProbeCounts(Frozen):
 
 
 @step("publish", per="shard")
-def inspect(task: Task, probes: Probes, places: Lookup[Addresses], vectors: Sequence[BlobRef]) -> ProbeCounts:
+def inspect(
+    task: Task, everyones: Sequence[Probes], places: Lookup[Addresses], vectors: Sequence[BlobRef]
+) -> ProbeCounts:
     """Test the shard's probes on the published vectors. In a large graph, only the first shards have any."""
+    probes = Probes.of_shard(task, everyones)
     if not len(probes.tails):
         return ProbeCounts()
     ends = np.concatenate([probes.tails, probes.heads])

@@ -15,10 +15,10 @@ from graphquilt.method import handles, recency
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
-from graphquilt.pipeline.index.holdout import Edges, TestEdges
-from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, with_relation
-from graphquilt.pipeline.index.reserve import ReservedEdges
-from graphquilt.pipeline.index.route import Replies, hidden_newest, split_graph
+from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
+from graphquilt.pipeline.index.holdout import Edges, TestEdges, known_edges
+from graphquilt.pipeline.index.parse import Labels, with_relation
+from graphquilt.pipeline.index.weighing import hidden_newest
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.shards import Listing
 from graphquilt.published.format import published_rows, published_vectors, write_degrees
@@ -53,49 +53,41 @@ class Dated(Outputs):
     known: Shuffle[Edges]
 
 
-@step("index", per="split")
-def date_edges(
-    task: Task,
-    edges: SplitEdges,
-    reserved: ReservedEdges,
-    replies: Shuffle[Replies],
-    own: SplitLabels,
-    labels: Labels,
-) -> Dated:
+@step("index", per="shard")
+def date_edges(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) -> Dated:
     """Tell each node's shard how old its edges are. A hub's are counted here, so they swamp nobody."""
     shards = layout(task.spec).shards
     period = labels.period
-    graph = split_graph(edges, replies, own, labels)
-    numbers = handles.numbers(graph.nodes)
+    numbers = handles.numbers(nodes.handles)
     shard_of, rank_of = locate(numbers, shards)
-    times = period.believed(edges.times)
-    ages = recency.ages_of(times, period.now)
-    dated = np.flatnonzero(times != recency.UNDATED)
+    dated = np.flatnonzero(period.believed(raw.times) != recency.UNDATED)
+    ages = recency.ages_of(raw.times[dated], period.now)
+    tails = raw.tails[dated]
+    kinds = raw.kinds[dated]
 
-    ends = np.append(graph.sources[dated], graph.targets[dated])
-    relations = np.tile(graph.relations[dated], 2)
-    end_ages = np.tile(ages[dated], 2)
-    firsts, rows = distinct(with_relation(ends, relations) * len(recency.SECONDS) + end_ages)
+    firsts, rows = distinct(with_relation(tails, kinds >> 1) * len(recency.SECONDS) + ages)
     counts = EdgeCounts(
-        numbers=numbers[ends[firsts]],
-        relations=relations[firsts],
-        ages=end_ages[firsts],
-        counts=np.bincount(rows),
+        numbers=numbers[tails[firsts]],
+        relations=kinds[firsts] >> 1,
+        ages=ages[firsts],
+        counts=np.bincount(rows, raw.repeats[dated]).astype(np.int64),
     )
 
     # Queries are made for now and as of the cutoff, so a source needs its latest edges on each side of it.
-    sides = 2 * graph.sources[dated] + (ages[dated] >= period.cutoff)
-    in_view = dated[recency.latest(sides, ages[dated])]
-    sources = graph.sources[in_view]
-    latest = LatestEdges(rank_of[sources], ages[in_view], targets=numbers[graph.targets[in_view]])
+    forward = np.flatnonzero(kinds % 2 == 0)
+    sides = 2 * tails[forward] + (ages[forward] >= period.cutoff)
+    in_view = forward[recency.latest(sides, ages[forward])]
+    sources = tails[in_view]
+    latest = LatestEdges(rank_of[sources], ages[in_view], targets=numbers[raw.heads[dated[in_view]]])
 
-    hidden = hidden_newest(task, graph, reserved, ages, replies.rows, labels)
-    newest = np.flatnonzero(hidden & replies.rows.drawn[graph.sources])
+    drawn, _ = raw.leaving(nodes.tails.has(Mark.DRAWN))
+    is_hidden = np.isin(drawn, hidden_newest(task, nodes, raw, labels))
+    newest = drawn[is_hidden & (raw.kinds[drawn] % 2 == 0)]
     return Dated(
-        counts=Shuffle.by(counts, shard_of[ends[firsts]], shards),
+        counts=Shuffle.by(counts, shard_of[tails[firsts]], shards),
         latest=Shuffle.by(latest, shard_of[sources], shards),
-        newest=graph.test_edges(newest, period.tickets(numbers[graph.sources[newest]]), times[newest]),
-        known=graph.known(tested=replies.rows.drawn, seen=~hidden, shards=shards, from_any_type=True),
+        newest=TestEdges.of(nodes, raw, newest, period.tickets(numbers[raw.tails[newest]]), period),
+        known=known_edges(task, nodes, raw, drawn[~is_hidden]),
     )
 
 

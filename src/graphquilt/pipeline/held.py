@@ -1,0 +1,156 @@
+"""The graph as its *holders* have it: every arc exactly once, with the raw values of its row.
+
+A holder is a partition if the night keeps last night's cut, and otherwise a shard. It has all the arcs of its
+*residents*. The arcs of a *giant* would swamp any one task, so every holder has a *slice* of them.
+
+Where an arc lies depends only on tonight's rows and on last night's published run. It does not depend on the
+order of the rows, on their files, or on the night on which they were read.
+"""
+
+from enum import IntEnum
+from functools import cached_property
+
+import numpy as np
+
+from graphquilt.dataflow import Shuffle
+from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.kernels.columns import I32, I64, Columns, Mask
+from graphquilt.kernels.grouping import bounds_of, ranges
+from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.method import handles
+from graphquilt.method.arcs import MOST_ARCS
+from graphquilt.pipeline.common import locate
+from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.wanted import ShardNodes
+
+NO_TICKET = (1 << 63) - 1
+"""Stands for the ticket of a pair that no night can reserve. It is above every threshold."""
+_SMALLEST_GIANT = 16 * MOST_ARCS
+_DEGREE_OF_A_LODGER = 2 * MOST_ARCS
+"""Hubs gather in a few partitions, which train only samples of their arcs and could not hold them all."""
+_OWNER_SHIFT = 6
+
+
+class Mark(IntEnum):
+    """What a node's shard tells the holders of its arcs. Each is one bit."""
+
+    LOOSE = 1
+    SAMPLED = 2
+    """It has an edge in the random sample, and is not loose."""
+    DRAWN = 4
+    """It is asked about its newest edges."""
+    ESTABLISHED = 8
+    """It has an edge that is older than the newest ones, and is not reserved."""
+    STALE = 16
+    """It is trained tonight."""
+    GIANT = 32
+
+
+def count_holders(spec: RunSpec) -> int:
+    return layout(spec).partitions if spec.keeps_cut else layout(spec).shards
+
+
+def are_giants(spec: RunSpec, degrees: I64) -> Mask:
+    return degrees >= max(_SMALLEST_GIANT, spec.snapshot.edge_rows / count_holders(spec) / 4)
+
+
+def holders_of_slices(spec: RunSpec, heads: I64, times: I64) -> I32:
+    """For arcs of giants. A head's shard is the same on every night, so these arcs stay where they are."""
+    shards, _ = locate(handles.numbers(heads), layout(spec).shards)
+    return ((shards + (hashes(0, times) >> 1)) % count_holders(spec)).astype(np.int32)
+
+
+class Marked(Columns):
+    handles: I64
+    marks: I32
+    """Each `Mark`, and above those 1 + the node's owner of last night."""
+
+    @classmethod
+    def of(cls, spec: RunSpec, nodes: I64, last_owners: I32, flags: dict[Mark, Mask]) -> "Marked":
+        marks = (last_owners + 1 << _OWNER_SHIFT) * spec.keeps_cut
+        for mark, is_set in flags.items():
+            marks |= is_set * np.int32(mark)
+        return cls(nodes, marks)
+
+    @classmethod
+    def received(cls, sent: "Shuffle[Marked]") -> "Marked":
+        """A shard sends local handles, since the receiver knows who sent them."""
+        shards = len(sent.bounds) - 1
+        senders = np.arange(shards).repeat(np.diff(sent.bounds))
+        return cls(handles.in_shard(sent.rows.handles, senders, shards), sent.rows.marks)
+
+    def has(self, mark: Mark) -> Mask:
+        return np.asarray(self.marks & np.int32(mark) != 0)
+
+    @property
+    def last_owners(self) -> I32:
+        """It is -1 for a new node, and for every node unless the cut is kept."""
+        return (self.marks >> _OWNER_SHIFT) - 1
+
+    def homes(self, spec: RunSpec) -> I32:
+        """Each node's partition until the vote: last night's, or else a random one."""
+        homes = self.last_owners
+        new = np.flatnonzero((homes < 0) | (homes >= layout(spec).partitions))
+        homes[new] = hashes(derive("home"), self.handles[new]) % layout(spec).partitions
+        return homes
+
+    def holders(self, spec: RunSpec) -> I32:
+        """Where each node is a resident."""
+        shards, _ = locate(handles.numbers(self.handles), layout(spec).shards)
+        if not spec.keeps_cut:
+            return shards
+        holders = self.homes(spec)
+        hubs = np.flatnonzero(handles.degrees(self.handles) >= _DEGREE_OF_A_LODGER)
+        holders[hubs] = (holders[hubs] + shards[hubs]) % layout(spec).partitions
+        return holders
+
+
+class HeldNodes(ShardNodes):
+    """The rows of a holder. Its `own` are its residents, by shard and rank, and then the other giants."""
+
+    marks: I32
+
+    @cached_property
+    def marked(self) -> Marked:
+        return Marked(self.handles, self.marks)
+
+    @property
+    def tails(self) -> Marked:
+        return Marked(self.own, self.marks[: len(self.own)])
+
+
+class ArcValues(Columns):
+    """What an arc has of its row of the input, besides its ends."""
+
+    kinds: I32
+    """Twice the relation's code, plus 1 if the arc runs from the edge's target to its source."""
+    logarithms: I32
+    """Of the weights as they were given: see `method.weights`."""
+    times: I64
+    tickets: I64
+    """See `reserve`."""
+    repeats: I32
+    """How many equal rows it stands for. Only an arc between two giants stands for several."""
+    origins: I32
+    """The tag of the split that had it."""
+
+
+class RawArcs(ArcValues):
+    """A holder's arcs, in order of tail, of head and of kind. The even kinds are its share of the edges."""
+
+    lengths: I64
+    """How many each of the holder's own rows has."""
+    heads: I32
+
+    @cached_property
+    def bounds(self) -> I64:
+        return bounds_of(self.lengths)
+
+    @cached_property
+    def tails(self) -> I32:
+        return np.arange(len(self.lengths), dtype=np.int32).repeat(self.lengths)
+
+    def leaving(self, chosen: Mask) -> tuple[I32, I32]:
+        """The positions of the arcs of the chosen rows, and their tails."""
+        tails = np.flatnonzero(chosen[: len(self.lengths)]).astype(np.int32)
+        return ranges(self.bounds[tails], self.lengths[tails]), tails.repeat(self.lengths[tails])

@@ -1,0 +1,114 @@
+"""Deriving from a holder's raw arcs what tonight trains on, and what it sets aside."""
+
+import numpy as np
+
+from graphquilt.dataflow import Outputs, Shuffle, Task, step
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights
+from graphquilt.kernels.grouping import distinct, paired
+from graphquilt.kernels.randomness import derive
+from graphquilt.method import handles
+from graphquilt.method.arcs import Arcs, neighbourhoods
+from graphquilt.method.recency import SECONDS, UNDATED
+from graphquilt.method.weights import Tempering
+from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
+from graphquilt.pipeline.index.holdout import Edges, TestEdges, known_edges
+from graphquilt.pipeline.index.parse import Labels
+
+
+def trainable_arcs(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) -> Arcs:
+    """One arc for each pair that is not held out. A hub gets only a sample of those."""
+    weights = final_weights(task, labels, raw.kinds, raw.logarithms)
+    weights[raw.tickets < max(labels.reserve.sampled, labels.reserve.unseen)] = 0
+    if not task.spec.continues:
+        weights[hidden_newest(task, nodes, raw, labels)] = 0
+    shares = np.ones(len(nodes.own), np.float32)
+    giants = nodes.tails.has(Mark.GIANT)
+    sliced, tails = raw.leaving(giants)
+    counts = np.bincount(tails, raw.repeats[sliced] * (weights[sliced] > 0), len(shares))
+    shares[giants] = counts[giants] / handles.degrees(nodes.own[giants])
+    arcs = Arcs(raw.bounds, raw.heads, weights)
+    seed = derive(task.spec.settings.seed, "hubs")
+    return neighbourhoods(arcs, raw.kinds, raw.repeats, nodes.handles, shares, seed)
+
+
+def final_weights(task: Task, labels: Labels, kinds: I32, logarithms: I32) -> F32:
+    """The weights tempered, unless the settings say otherwise, and then times their relations' factors."""
+    settings = task.spec.settings
+    names = labels.relations_with_edges
+    if not names:
+        return np.empty(0, np.float32)
+    sums = [labels.relations[name] for name in names]
+    tempering = Tempering.of(sums) if settings.weights == "tempered" else Tempering.literal(sums)
+    weights = tempering.apply(kinds >> 1, logarithms)
+    if not settings.relation_weights:
+        return weights
+    factors = np.array([settings.relation_weights.get(name, 1.0) for name in names])
+    limits = np.finfo(np.float32)
+    return np.asarray((weights * factors.take(kinds >> 1)).clip(limits.tiny, limits.max), np.float32)
+
+
+def hidden_newest(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) -> I64:
+    """The positions of the drawn nodes' newest arcs that no night trains on, up to and including tonight.
+
+    Those of a drawn target are among them, since one may be the reverse of a test edge.
+    """
+    period = labels.period
+    if not period.cutoff:
+        return np.empty(0, np.int64)
+    arcs: I64 = np.flatnonzero(raw.times > period.now - SECONDS[period.cutoff])
+    arcs = arcs[period.believed(raw.times[arcs]) != UNDATED]
+    if task.spec.continues:
+        arcs = arcs[raw.tickets[arcs] < labels.reserve.unseen]
+    tails = nodes.marked.take(raw.tails[arcs])
+    heads = nodes.marked.take(raw.heads[arcs])
+    is_asked = tails.has(Mark.DRAWN) | heads.has(Mark.DRAWN)
+    return np.asarray(arcs[is_asked & tails.has(Mark.ESTABLISHED) & heads.has(Mark.ESTABLISHED)])
+
+
+class Ties(Columns):
+    """The arcs of the loose nodes. Their ends are handles."""
+
+    tails: I64
+    heads: I64
+    weights: Weights
+    tickets: I64
+    head_is_loose: Mask
+
+
+class SetAside(Outputs):
+    sampled: TestEdges
+    known: Shuffle[Edges]
+    ties: Ties
+
+
+@step("index", per="shard")
+def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) -> SetAside:
+    """Find the holder's edges of the random sample, their sources' other edges, and the loose nodes' arcs."""
+    is_tested = nodes.marked.has(Mark.SAMPLED)
+    arcs, tails = raw.leaving(is_tested)
+    heads = raw.heads[arcs]
+    is_sampled = (raw.tickets[arcs] < labels.reserve.sampled) & is_tested[heads]
+    is_forward = raw.kinds[arcs] % 2 == 0
+    sample = arcs[is_sampled & is_forward]
+    counts = is_forward | (handles.types(nodes.handles[tails]) == handles.types(nodes.handles[heads]))
+    return SetAside(
+        sampled=TestEdges.of(nodes, raw, sample, raw.tickets[sample], labels.period),
+        known=known_edges(task, nodes, raw, arcs[counts & ~is_sampled]),
+        ties=_ties(task, nodes, raw, labels),
+    )
+
+
+def _ties(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) -> Ties:
+    """The distinct arcs of the loose nodes that get a new vector tonight."""
+    arcs, tails = raw.leaving(nodes.tails.has(Mark.LOOSE) & nodes.tails.has(Mark.STALE))
+    weights = final_weights(task, labels, raw.kinds[arcs], raw.logarithms[arcs]) * raw.repeats[arcs]
+    firsts, repeats = distinct(paired(tails.astype(np.int64), raw.heads[arcs]))
+    sums = np.bincount(repeats, weights).clip(max=np.finfo(np.float32).max)
+    heads = nodes.marked.take(raw.heads[arcs[firsts]])
+    return Ties(
+        tails=nodes.own[tails[firsts]],
+        heads=heads.handles,
+        weights=sums.astype(np.float32),
+        tickets=raw.tickets[arcs[firsts]],
+        head_is_loose=heads.has(Mark.LOOSE),
+    )

@@ -1,0 +1,65 @@
+"""A continued night keeps last night's cut, and one vote a night keeps that good and even."""
+
+import numpy as np
+import pytest
+
+from graphquilt.method import tuning
+from support.inprocess import Run, prepare, run, whole_graph
+from support.shapes import communities, edge_table, write_graph
+from tests.pipeline.embedding import by_id
+
+NODES = 12_000
+EDGES = communities(NODES)
+
+
+class Nights:
+    def __init__(self, folder):
+        self.folder, self.count = folder, 0
+
+    def after(self, last: Run | None, edges, partitions=8) -> Run:
+        self.count += 1
+        graph = write_graph(self.folder / f"graph-{self.count}", edge_table(*edges))
+        previous = last.manifest if last else None
+        return run(*prepare(graph, self.folder / "blobs", previous, partitions=partitions))
+
+
+@pytest.fixture(scope="module")
+def nights(tmp_path_factory):
+    return Nights(tmp_path_factory.mktemp("nights"))
+
+
+@pytest.fixture(scope="module")
+def first(nights):
+    return nights.after(None, EDGES)
+
+
+def arcs_cut(done: Run) -> float:
+    """This also checks that the work is even."""
+    _, arcs, owners = whole_graph(done)
+    work = np.bincount(owners, arcs.counts() + tuning.WORK_OF_A_NODE)
+    assert 0.85 < work.min() / work.mean() < work.max() / work.mean() < 1.1
+    return (owners[arcs.tails()] != owners[arcs.heads]).mean()
+
+
+def test_nodes_stay_unless_they_gain_by_moving(nights, first):
+    second = nights.after(first, EDGES)
+    assert second.spec.keeps_cut
+    assert 0.8 < (by_id(first)[1] == by_id(second)[1]).mean() < 1
+    assert arcs_cut(second) < arcs_cut(first)
+
+
+def test_the_cut_does_not_decay_while_most_nodes_are_replaced(nights, first):
+    random, ids, done = np.random.default_rng(0), np.arange(NODES), first
+    for _ in range(12):
+        ids[random.random(NODES) < 0.07] += NODES
+        done = nights.after(done, ids[EDGES])
+        assert done.spec.keeps_cut
+    assert arcs_cut(done) < 1.1 * arcs_cut(nights.after(None, ids[EDGES]))
+
+
+@pytest.mark.parametrize("partitions", [4, 16])
+def test_another_number_of_partitions_is_cut_anew_and_then_kept(nights, first, partitions):
+    done = nights.after(first, EDGES, partitions)
+    assert done.spec.continues
+    assert arcs_cut(done) < 1.1 * arcs_cut(nights.after(None, EDGES, partitions))
+    assert nights.after(done, EDGES, partitions).spec.keeps_cut
