@@ -174,8 +174,8 @@ MUTATIONS = {
         tests="pipeline/test_incremental.py::test_a_node_that_loses_its_edges_keeps_no_trace_of_them",
     ),
     "held-out edges are trained on": Mutation(
-        before="weights, trained, replies.rows.stale",
-        after="weights, trained | True, replies.rows.stale",
+        before="labels.reserve.unseen)] = 0",
+        after="labels.reserve.unseen)] += 0",
         tests="pipeline/test_holdout.py",
     ),
     "weights are not tempered": Mutation(

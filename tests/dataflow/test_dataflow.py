@@ -189,8 +189,8 @@ def test_mypy_rejects_a_mismatch(tmp_path):
     said = subprocess.run(
         [sys.executable, "-m", "mypy", tmp_path / "wrong.py"], capture_output=True, text=True
     )
-    assert 'has incompatible type "Shuffle[SplitKeys]"; expected "Bids"' in said.stdout
-    assert 'has incompatible type "Parsed"; expected "Bids"' in said.stdout
+    assert 'has incompatible type "Shuffle[SplitKeys]"; expected "SampledBids"' in said.stdout
+    assert 'has incompatible type "Parsed"; expected "SampledBids"' in said.stdout
     assert '"joined" cannot be "SplitLabels"' in said.stdout
     assert '"SplitEdges" has no attribute "sauces"' in said.stdout
 

@@ -15,8 +15,8 @@ from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.formats import FOR_NEXT_RUN
 
-_SETTINGS_OF_THE_CACHE: Final = {"relation_weights"}
-"""A relation that weighs nothing has no kept edges. The other settings are applied anew by each run."""
+_SETTINGS_OF_THE_CACHE: Final = {"relation_weights", "holdout_share"}
+"""They decide which edges and which tickets are kept. The other settings are applied anew by each run."""
 
 
 def offered_to(run: RunRecord, ledger: Ledger, blobs: Blobs) -> RunSpec:
