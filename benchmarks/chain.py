@@ -10,6 +10,7 @@ A *barrier* is a wait for every task of a step. Steps that run side by side shar
 along the longest path through the plan. `halo` is how many rows a full gather fetches for each node.
 """
 
+import ctypes
 import multiprocessing
 import subprocess
 import tempfile
@@ -23,6 +24,8 @@ from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows
 from support.inprocess import Run, prepare
 
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_MAX = -4
 _BYTES_TO_ASK_FOR_A_ROW = 1.3
 _sent = multiprocessing.get_context("fork").Value("d")
 
@@ -98,6 +101,10 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--steps", action="store_true", help="list the steps of the first and last nights")
     options = parser.parse_args()
+
+    # Like a worker's processes, these keep their freed memory, and do not fault it in again.
+    ctypes.CDLL(None).mallopt(_M_MMAP_MAX, 0)
+    ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, 2**31 - 1)
 
     nights = []
     with tempfile.TemporaryDirectory() as scratch:

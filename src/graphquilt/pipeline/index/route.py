@@ -6,7 +6,7 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64
-from graphquilt.kernels.grouping import group, take
+from graphquilt.kernels.grouping import take
 from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED
 from graphquilt.method.weights import logarithms
@@ -48,31 +48,29 @@ def route(
     ends, values = _count_repeats_among_giants(nodes, ends, values)
 
     # The arcs from the edges' sources come first, and then those from their targets.
-    tails = ends.ravel()
-    heads = ends[::-1].ravel()
-    order, bounds = group(holders_of_arcs(task, nodes, tails, heads, values.times), count_holders(task.spec))
-    is_backward = order >= len(values.kinds)
-    values = values.take(order - np.int32(len(values.kinds)) * is_backward)
-    values.kinds[:] += is_backward
-    return Routed(Shuffle(with_ends(task, nodes, take(tails, order), take(heads, order), values), bounds))
+    values = ArcValues.concatenated([values, replace(values, kinds=values.kinds + 1)])
+    return Routed(to_holders(task, nodes, ends.ravel(), ends[::-1].ravel(), values))
 
 
 def holders_of_arcs(task: Task, nodes: Marked, tails: I32, heads: I32, times: I64) -> I32:
-    """The ends are rows of `nodes`. If there are fewer times than arcs, they repeat."""
+    """The ends are rows of `nodes`."""
     holders = take(np.where(nodes.has(Mark.GIANT), np.int32(-1), nodes.holders(task.spec)), tails)
     sliced = np.flatnonzero(holders < 0)
-    holders[sliced] = holders_of_slices(task.spec, nodes.handles[heads[sliced]], times[sliced % len(times)])
+    holders[sliced] = holders_of_slices(task.spec, nodes.handles[heads[sliced]], times[sliced])
     return holders
 
 
-def with_ends(task: Task, nodes: Marked, tails: I32, heads: I32, values: ArcValues) -> RoutedArcs:
+def to_holders(task: Task, nodes: Marked, tails: I32, heads: I32, values: ArcValues) -> Shuffle[RoutedArcs]:
     shards, ranks = locate(handles.numbers(nodes.handles), layout(task.spec).shards)
-    return RoutedArcs(
+    arcs = RoutedArcs(
         **vars(values),
         tail_shards=take(shards, tails),
         tail_ranks=take(ranks, tails),
         head_handles=take(nodes.handles, heads),
         head_marks=take(nodes.marks, heads),
+    )
+    return Shuffle.by(
+        arcs, holders_of_arcs(task, nodes, tails, heads, values.times), count_holders(task.spec)
     )
 
 
