@@ -137,6 +137,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Docs that run](docs-that-run.md) | The guides and what they found; the site; a report without matplotlib |
 | [One entry point for the benchmarks](one-entry-for-benchmarks.md) | Which were kept, and where the others are |
 | [A generator that holds no nodes](synthetic-graph.md), [a market that drifts](a-market-that-drifts.md) | `graphquilt synth` |
+| [The time before a small run starts](start-up.md) | Loading kernels and libraries |
 | [Six bugs from a cold review](six-bugs-from-a-cold-review.md) | Their causes, and where we departed from its advice |
 
 ## Bugs of 3bd8dba

@@ -12,6 +12,6 @@
 
 **Cost.** Where compiling takes over three minutes, processes repeat each other's work.
 
-**Still open.** A run's deadline does not cut this wait, or the compiling, short: beside a paused holder, on a busy machine, one of 30 s was published after 414. That breaks P57.
+**Open until [start-up](start-up.md) was changed.** A run's deadline does not cut this wait, or the compiling, short: beside a paused holder, on a busy machine, one of 30 s was published after 414. That breaks P57.
 The command loads its kernels before it submits, and the clock starts with the submission. No fix was built. Compiling cannot be interrupted, and a run is always recorded before it fails, which takes the pipeline.
 To count the time alone would fail the run just as late. `test_the_time_that_it_takes_to_compile_counts_towards_the_deadline` is expected to fail.

@@ -28,3 +28,9 @@ iterations, 2 M edges, by the referee's scorer:
 |---|---|---|---|---|
 | Referee's market | 0.855 | 0.939 | 0.442 | 0.590 |
 | `synth` | 0.923 | 0.976 | 0.488 | 0.621 |
+
+## Processes, and not threads
+
+Sixteen threads used under four cores. A chunk makes about 4,600 NumPy calls, and after each a thread queued for the interpreter's lock. Keeping glibc from returning memory saved only a sixth.
+With a forked process for each core, 300 M edges took 8.0 to 9.2 s against 53 to 59, alternating with 6f955a3 on 32 cores, three runs each. The files are the same to the byte.
+That cost about a tenth more CPU time, and memory for 32 chunks in place of 16. The standard fork server was as fast, but imports from the current folder.

@@ -39,8 +39,8 @@ Function = TypeVar("Function", bound=Callable[..., object])
 log = logging.getLogger(__name__)
 
 _LOCK_SECONDS = 180
-_MOST_HELPERS: Final = 16
-"""The slowest kernel takes as long as such a share of the rest, so more processes would gain little."""
+_MOST_HELPERS: Final = 8
+"""The slowest kernel takes a tenth of the whole, so more processes would gain little."""
 _HELPER: Final = (
     "import sys, graphquilt.kernels.compiling as it; it._compile_unclaimed(sys.argv[1], sys.argv[2:])"
 )
