@@ -24,6 +24,7 @@ from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.neighbours import Neighbours
 from graphquilt.pipeline.pack.subgraphs import NodeSample
+from graphquilt.pipeline.train.halo import gather_model
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 
 
@@ -60,8 +61,9 @@ def stitch(
     turn: int,
     graph: Graph,
     sample: NodeSample,
-    neighbours: Neighbours,
     vectors: Lookup[CoarseVectors],
+    halo: CoarseVectors | None,
+    neighbours: Neighbours | None,
     handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
     night: Night,
@@ -75,7 +77,7 @@ def stitch(
     def finish(model: Model) -> U8:
         return fixed_point.as_coarse(model.table[: graph.arcs.nodes])
 
-    gather = partial(_gather_model, task, graph, neighbours, vectors, handed)
+    gather = partial(gather_model, task, graph, vectors, halo, neighbours, handed)
     objective = _objective(night, graph, sample, proposals)
     outcome = _train_until_passed(
         task, turn, graph, gather, objective, finish, flags.rows.touched if flags else None
@@ -94,8 +96,9 @@ def last_stitch(
     task: Task,
     graph: Graph,
     sample: NodeSample,
-    neighbours: Neighbours,
     vectors: Lookup[CoarseVectors],
+    halo: CoarseVectors | None,
+    neighbours: Neighbours | None,
     handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
     night: Night,
@@ -112,28 +115,13 @@ def last_stitch(
             )
         return codes
 
-    gather = partial(_gather_model, task, graph, neighbours, vectors, handed)
+    gather = partial(gather_model, task, graph, vectors, halo, neighbours, handed)
     objective = _objective(night, graph, sample, proposals)
     outcome = _train_until_passed(task, tuning.STITCHES, graph, gather, objective, finish)
     if isinstance(outcome, Refused):
         return outcome
     model, codes = outcome
     return Lookup.write(task, Embedding(codes, base_bias(model.log_z)))
-
-
-def _gather_model(
-    task: Task,
-    graph: Graph,
-    neighbours: Neighbours,
-    vectors: Lookup[CoarseVectors],
-    handed: Shuffle[CoarseVectors] | None,
-) -> Model:
-    outside = handed.rows if handed else vectors.gather_grouped(neighbours.bounds, neighbours.rows_there)
-    table = fixed_point.empty_table(len(graph.handles))
-    fixed_point.set_from_coarse(table, neighbours.rows_here, outside.codes)
-    own = vectors.part(task.index).read()
-    fixed_point.set_from_coarse(table, np.arange(graph.arcs.nodes, dtype=np.int32), own.codes)
-    return Model.on(table, movable=graph.arcs.nodes)
 
 
 def _objective(night: Night, graph: Graph, sample: NodeSample, proposals: Proposals | None) -> Objective:
