@@ -5,7 +5,7 @@ import pytest
 
 from graphquilt.method import tuning
 from support.inprocess import Run, prepare, run, whole_graph
-from support.shapes import communities, edge_table, write_graph
+from support.shapes import communities, edge_table, pairs, write_graph
 from tests.pipeline.embedding import by_id
 
 NODES = 12_000
@@ -55,6 +55,34 @@ def test_the_cut_does_not_decay_while_most_nodes_are_replaced(nights, first):
         done = nights.after(done, ids[EDGES])
         assert done.spec.keeps_cut
     assert arcs_cut(done) < 1.1 * arcs_cut(nights.after(None, ids[EDGES]))
+
+
+def test_partitions_that_lose_their_nodes_are_filled_at_once_and_the_cut_then_mends(nights, first):
+    rest = EDGES[:, (by_id(first)[1][EDGES] > 1).all(axis=0)]
+    done, cuts = first, []
+    for _ in range(10):
+        done = nights.after(done, rest)
+        cuts.append(arcs_cut(done))
+    assert cuts[-1] < arcs_cut(nights.after(None, rest)) + 0.05
+
+
+def test_two_neighbours_do_not_swap_partitions_for_ever(nights, first):
+    new = NODES + pairs(2000)
+    done = first
+    for _ in range(8):
+        done = nights.after(done, np.hstack([EDGES, new]))
+    ones, others = by_id(done)[1][new]
+    assert (ones == others).mean() > 0.9
+
+
+@pytest.mark.parametrize(("nodes", "keeps_cut"), [(NODES // 15, True), (NODES // 2, False)])
+def test_a_new_market_is_soon_cut_as_well_as_on_a_fresh_night(nights, first, nodes, keeps_cut):
+    edges = np.hstack([EDGES, NODES + communities(nodes)])
+    done = nights.after(first, edges)
+    assert done.spec.keeps_cut == keeps_cut
+    for _ in range(5 * keeps_cut):
+        done = nights.after(done, edges)
+    assert arcs_cut(done) < 1.1 * arcs_cut(nights.after(None, edges))
 
 
 @pytest.mark.parametrize("partitions", [4, 16])

@@ -181,6 +181,9 @@ SPREADS_OF_DRAWS = 2
 OWN_VOTE = 0.08
 """A node's vote for its own partition, as a share of its neighbours' votes. Without it, neighbours would
 often swap partitions in every round."""
+NIGHTS_PER_REST = 4
+"""A node sits out the vote on one night in so many, at random. Otherwise a market's shoppers and products,
+once parted, would swap partitions every night."""
 LEAST_LOAD = 0.9
 MOST_LOAD = 1.05
 """The range in which prices keep a partition's work, as a share of the mean. With only an upper limit, the

@@ -17,7 +17,7 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
-from graphquilt.kernels.randomness import derive
+from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, partitioning, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs
 from graphquilt.method.partitioning import NOWHERE
@@ -31,7 +31,7 @@ from graphquilt.pipeline.common import (
     look_up_landmarks,
 )
 from graphquilt.pipeline.frame.vectors import Cooccurrences
-from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs, count_holders
+from graphquilt.pipeline.held import HeldNodes, Mark, Marked, RawArcs, count_holders
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.parse import Labels
 from graphquilt.pipeline.index.weighing import trainable_arcs
@@ -69,22 +69,22 @@ def weigh(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, sizes: Seq
     arcs = trainable_arcs(task, nodes, raw, labels)
     return Weighed(
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
-        terms=_terms(task, nodes, raw, arcs),
+        terms=_terms(task, nodes.tails, arcs),
         wanted=nodes.wanted,
         cooccurrences=Cooccurrences.of(task, nodes.handles, arcs, sizes),
     )
 
 
-def _terms(task: Task, nodes: HeldNodes, raw: RawArcs, arcs: Arcs) -> Terms:
+def _terms(task: Task, own: Marked, arcs: Arcs) -> Terms:
     """The slices of a giant cannot agree on a move, and in an incremental run only new nodes choose."""
-    own = nodes.tails
-    work = arcs.counts() + tuning.WORK_OF_A_NODE * (own.holders(task.spec) == task.index)
     is_fixed = own.has(Mark.GIANT)
     if task.spec.is_incremental:
         is_fixed |= own.last_owners != NOWHERE
     # A partition must also have room for the rows that its nodes' arcs were merged from.
+    rows = np.minimum(handles.degrees(own.handles), MOST_ARCS).astype(np.int64)
+    of_residents = np.maximum(arcs.counts() + tuning.WORK_OF_A_NODE, rows // 2)
     return Terms(
-        work=np.maximum(work, np.minimum(raw.lengths, MOST_ARCS) // 2 * ~own.has(Mark.GIANT)),
+        work=np.where(own.holders(task.spec) == task.index, of_residents, arcs.counts()),
         fixed=np.where(is_fixed, own.homes(task.spec), np.int32(NOWHERE)),
     )
 
@@ -110,11 +110,12 @@ def revise(
 ) -> Revised:
     """Merge the arcs of the partition's residents, and let those bid for where their neighbours were."""
     arcs = trainable_arcs(task, nodes, raw, labels)
-    terms = _terms(task, nodes, raw, arcs)
+    terms = _terms(task, nodes.tails, arcs)
     if task.spec.is_incremental:
         arcs = arcs.where(nodes.tails.has(Mark.STALE).repeat(arcs.counts()))
     votes = np.where(is_hub(task, nodes.handles), np.int32(NOWHERE), nodes.marked.last_owners)
-    bids = _bid(task, tuning.VOTES + night.number, arcs, votes, terms, pinned=np.zeros(arcs.nodes, np.bool_))
+    rests = hashes(derive("rest", night.number), nodes.own) % tuning.NIGHTS_PER_REST == 0
+    bids = _bid(task, tuning.VOTES + night.number, arcs, votes, terms, pinned=rests)
     return Revised(
         cooccurrences=Cooccurrences.of(task, nodes.handles, arcs, sizes),
         bids=Bids(bids),
