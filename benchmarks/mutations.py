@@ -114,8 +114,8 @@ MUTATIONS = {
         tests="pipeline/test_cut.py",
     ),
     "held-out anchors are told their frame vectors": Mutation(
-        before="model.set(subgraph.anchors.informed_rows, subgraph.anchors.informed_frame)",
-        after="model.set(subgraph.anchors.rows, subgraph.anchors.frame)",
+        before="table, subgraph.anchors.informed_rows, unit(subgraph.anchors.informed_frame)",
+        after="table, subgraph.anchors.rows, unit(subgraph.anchors.frame)",
         tests="pipeline/test_gate.py",
     ),
     "held-out anchors take part in the fit": Mutation(

@@ -63,7 +63,7 @@ def test_landmarks_are_the_best_connected_and_each_types_best_and_some_of_the_re
 
 def test_a_landmark_in_every_hyperedge_gets_few_companions_and_only_true_ones():
     heads = np.stack([np.zeros(500, np.int32), np.arange(1, 501, dtype=np.int32)], axis=1).ravel()
-    none, most = np.zeros(501, bool), np.full(501, 20, np.int32)
+    none, most = np.zeros(501, bool), 20
     senders, others, _ = landmarks.cooccurrences(np.arange(0, 1001, 2), heads, none, most, 0).T
     assert np.bincount(senders).tolist() == [20] + [1] * 500
     assert ((senders == 0) != (others == 0)).all()

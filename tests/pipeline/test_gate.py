@@ -9,10 +9,11 @@ import pytest
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels.quantization import decode, encode
-from graphquilt.method import gate
+from graphquilt.method import gate, starts
 from graphquilt.method.subgraph import Anchors
+from graphquilt.pipeline.frame import anchors as anchor_steps
+from graphquilt.pipeline.frame import continued as kept_frame
 from graphquilt.pipeline.frame import vectors as frame_steps
-from graphquilt.pipeline.pack import subgraphs
 from graphquilt.pipeline.train import attempts
 from graphquilt.settings import InputSettings, RunSettings
 from graphquilt.tools.synth import writing
@@ -80,24 +81,25 @@ def test_the_held_out_anchors_alone_show_scrambled_anchors(sound, tmp_path):
 
 
 def test_a_partition_fails_if_two_of_its_anchors_were_looked_up_under_each_others_names(sound):
-    look_up = subgraphs.look_up_landmarks
+    look_up = anchor_steps.look_up_landmarks
 
     def swapping(frame, landmarks, sizes):
         return look_up(frame, np.r_[landmarks[1::-1], landmarks[2:]], sizes)
 
-    with mock.patch.object(subgraphs, "look_up_landmarks", swapping):
+    with mock.patch.object(anchor_steps, "look_up_landmarks", swapping):
         assert sound.again("pack", until="train").refusal
 
 
 @pytest.mark.parametrize("spoil", SPOILS)
-def test_a_continued_night_is_refused_if_its_frame_is_wrong_at_the_source(sound, spoil):
+@pytest.mark.parametrize("recut", [False, True])
+def test_a_continued_night_is_refused_if_its_frame_is_wrong_at_the_source(sound, spoil, recut):
     last_codes = frame_steps.last_codes
 
     def spoiled(*given):
         return encode(SPOILS[spoil](decode(last_codes(*given))))
 
-    spec = sound.spec.model_copy(update={"previous": sound.manifest})
-    with mock.patch.object(frame_steps, "last_codes", spoiled):
+    spec = sound.spec.model_copy(update={"previous": sound.manifest, "recut": recut})
+    with mock.patch.object(frame_steps if recut else kept_frame, "last_codes", spoiled):
         assert "does not align" in run(spec, sound.blobs, until="train").refusal
 
 
@@ -170,6 +172,26 @@ def test_the_targets_of_held_out_anchors_decide_the_error_and_not_one_bit_of_the
         [misled, _] = sound.again("train", until="train", max_alignment_error=100).results["train"]
     assert misled.facts["errors"][0] > THRESHOLD
     assert misled.blobs["vectors"].digest == sound.results["train"][0].blobs["vectors"].digest
+
+
+def test_a_continued_nights_controls_do_not_know_their_targets_and_fail_a_bad_trainer(sound, tmp_path):
+    tonight = next_night(sound, tmp_path, "full", "train")
+    assert min(tonight.facts("train", "held_out_anchors")) == 64
+    start, cosines = starts.from_frame, []
+
+    def watching(subgraph, *given, **named):
+        trainee, anchors = start(subgraph, *given, **named), subgraph.anchors
+        cosines.extend(
+            (trainee.model.vectors(anchors.held_out_rows) * anchors.frame[anchors.held_out]).sum(1)
+        )
+        return trainee
+
+    def spoil_held_out(piece, vectors):
+        vectors[piece.anchors.held_out_rows] = SPOILS["noise"](vectors[piece.anchors.held_out_rows])
+
+    with mock.patch.object(starts, "from_frame", watching), after_training(spoil_held_out)():
+        assert first_error(tonight, 0) > THRESHOLD
+    assert max(cosines) < 0.95
 
 
 def test_a_recut_partition_fails_if_only_one_half_is_broken(sound):

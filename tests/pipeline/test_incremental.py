@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.method import gate, signatures, steadying
+from graphquilt.method import signatures, steadying, training, tuning
 from graphquilt.pipeline.incremental import review
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
@@ -55,13 +55,14 @@ def test_if_nothing_changes_every_node_keeps_its_vector_and_its_partition(nights
 
 def test_by_default_every_node_is_trained(first):
     spec = RunSpec(snapshot=first.spec.snapshot, settings=first.spec.settings, previous=first.manifest)
-    align, trained = gate.align, []
+    train, trained = training.train, []
 
-    def watching(piece, model, *rest):
-        trained.extend(piece.handles[piece.owned][model.trained[piece.owned]])
-        return align(piece, model, *rest)
+    def watching(model, objective, phase, *rest):
+        train(model, objective, phase, *rest)
+        if phase == tuning.LAST_STITCH:
+            trained.extend(objective.handles[np.flatnonzero(model.trained)])
 
-    with mock.patch.object(gate, "align", watching):
+    with mock.patch.object(training, "train", watching):
         tonight = run(spec, first.blobs)
     assert len(set(trained)) == len(trained) == NODES
     # A steadied node's step may be too small for eight bits, but then it is lost on that night alone.

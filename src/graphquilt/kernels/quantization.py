@@ -80,6 +80,12 @@ def normalise(codes: U8) -> Mask:
     return _normalise(integers, scales)
 
 
+def has_direction(codes: U8) -> Mask:
+    """A code of zeros stands for no vector."""
+    _, scales = parts(codes)
+    return scales > 0
+
+
 def coarsen_codes(codes: U8) -> U8:
     """`coarsen` for codes, a few at a time so that their floats stay in the cache."""
     return np.concatenate([coarsen(decode(some)) for some in np.array_split(codes, len(codes) // 512 + 1)])

@@ -71,6 +71,11 @@ class Arcs(NamedTuple):
         _copy_kept(self.bounds, self.heads, self.weights, kept, bounds, heads, weights)
         return Arcs(bounds, heads[:count], weights[:count])
 
+    def of_tails(self, kept: Mask) -> "Arcs":
+        """The other nodes keep their rows, and have no arcs."""
+        theirs = self.of_nodes(np.flatnonzero(kept).astype(np.int32))
+        return theirs._replace(bounds=bounds_of(self.counts() * kept))
+
     def joined(self, other: "Arcs") -> "Arcs":
         """Each node's arcs in this, and then those in the other, which may have more nodes."""
         mine = np.pad(self.bounds, (0, other.nodes - self.nodes), "edge")

@@ -75,9 +75,13 @@ def can_be_placed(rows: I64, links: I64, nodes: I64, frame: F32, everywhere: F32
     nothing of tonight's links. A hub may belong nowhere, and then is near none of the many that place it.
     """
     landed = _placed_by_links(links, nodes, fixed_point.table_of(frame))
-    is_hub = handles.degrees(nodes[rows]) >= MOST_ARCS
-    is_vague = is_hub & (row_dots(landed, frame[rows]) < tuning.MARGIN_AFTER_TRAINING)
-    errors = procrustes.distances(landed, frame[rows], everywhere)
+    return is_in_place(nodes[rows], landed, frame[rows], everywhere)
+
+
+def is_in_place(nodes: I64, landed: F32, frame: F32, everywhere: F32) -> Mask:
+    is_hub = handles.degrees(nodes) >= MOST_ARCS
+    is_vague = is_hub & (row_dots(landed, frame) < tuning.MARGIN_AFTER_TRAINING)
+    errors = procrustes.distances(landed, frame, everywhere)
     return (errors <= tuning.WORST_ERROR_OF_THE_FRAME) & ~is_vague
 
 
@@ -130,7 +134,7 @@ def _has_frame_left_last_night(subgraph: Subgraph) -> bool:
     if subgraph.last_night is None:
         return False
     anchors = subgraph.anchors
-    is_own = subgraph.mask(np.flatnonzero(subgraph.arcs.counts()).astype(np.int32))[anchors.rows]
+    is_own = (anchors.rows < subgraph.arcs.nodes) & ~anchors.held_out
     before = quantization.decode(subgraph.last_night[anchors.rows[is_own]])
     cosines = row_dots(unit(before), unit(anchors.frame[is_own]))[before.any(axis=1)]
     return len(cosines) >= _FEWEST_NODES and bool(np.median(cosines) < tuning.NEAR_ENOUGH)
@@ -146,22 +150,23 @@ def _has_untrained_nodes(subgraph: Subgraph, model: Model) -> bool:
     """Whether the trainer skipped a node. It started near its neighbours, so it would pass the tests."""
     nodes = subgraph.arcs.nodes
     may_stand_still = subgraph.mask(subgraph.anchors.informed_rows)[:nodes] | (subgraph.arcs.counts() == 0)
+    if subgraph.waiting is not None:
+        may_stand_still |= subgraph.waiting[:nodes]
     return not (model.trained[:nodes] | may_stand_still).all()
 
 
 def _held_out_error(subgraph: Subgraph, model: Model, fitted: procrustes.Fit) -> float | None:
-    """Each held-out anchor is put at the mean of the trained vectors that it is tied to, as the frame did.
+    """A held-out anchor finds its frame vector only if the rotation brings those that placed it to theirs.
 
-    So it lands on its frame vector only if the rotation brings those back onto theirs. The ties are its
-    links, or in an incremental run its arcs.
+    If the frame was diffused, the anchor is put at the mean of its links, as it was there. If the frame was
+    trained last night, the anchor is where training has taken it.
     """
     anchors = subgraph.anchors
     rows = anchors.held_out_rows
     if len(anchors.links):
         landed = _placed_by_links(anchors.links, subgraph.handles[: subgraph.size], model.table)
     else:
-        damping = handles.damping(subgraph.handles) * ~subgraph.mask(rows)
-        landed = subgraph.arcs.of_nodes(rows).normalised(damping).sums(model.table)
+        landed = model.vectors(rows) * model.trained[rows, None]  # A re-cut trains them half by half.
     placed = landed.any(axis=1)
     targets = anchors.frame[anchors.held_out]
     return procrustes.alignment_error(
@@ -203,7 +208,7 @@ def _ranking_errors(subgraph: Subgraph, model: Model) -> tuple[float | None, flo
     if within is None:
         within = _error_within(subgraph, model)
     to_frame = worst(error_of(is_anchor[heads]), error_of(is_outside[heads]))
-    if not anchors.held_out.any() and (to_frame or 0) > USUAL_ALIGNMENT_LIMIT:
+    if not len(anchors.links) and (to_frame or 0) > USUAL_ALIGNMENT_LIMIT:
         return within, None  # Landmarks that cannot place each other may be no nearer to their neighbours.
     return within, to_frame
 

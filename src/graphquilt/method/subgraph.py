@@ -17,7 +17,7 @@ from graphquilt.method.partitioning import bisect
 
 
 class Anchors(Columns):
-    """The rows by which a subgraph is aligned: its landmarks, and in an incremental run some controls."""
+    """The rows by which a subgraph is aligned: its landmarks, and on a continued night some controls."""
 
     rows: I32
     codes: Codes8
@@ -29,7 +29,7 @@ class Anchors(Columns):
     is_global: Mask
     """Those that were drawn from the whole frame, and not for being near this partition."""
     links: Annotated[I64, Width(LINKS)]
-    """The held-out anchors' links in the frame's graph. In an incremental run there are none."""
+    """The held-out anchors' links in the frame's graph. Last night's frame has none."""
 
     @cached_property
     def frame(self) -> F32:
@@ -63,6 +63,8 @@ class Subgraph:
     temperature: float
     last_night: U8 | None = None
     """If a full run continues another, each own node's code in that, or zeros if the node has changed."""
+    waiting: Mask | None = None
+    """The rows that need not be trained until the stitch: see `controls`."""
 
     def objective(self, arcs: Arcs, usable: Mask | None = None) -> Objective:
         return Objective.of(self.handles, arcs, self.population, self.temperature, usable)

@@ -76,6 +76,8 @@ class Phase(NamedTuple):
 
 ALONE = Phase(epochs=11, negatives=192, learning_rates=(1.5, 1.5))
 """A partition by itself does not slow down, since the stitch moves everything again."""
+CHANGED_ALONE = ALONE._replace(epochs=4)
+"""Among settled neighbours, a changed node soon finds its place."""
 EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6))
 """Each round but the last is short, since the neighbours are moving too."""
 LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_nodes=(2e6, 8e6))
@@ -191,6 +193,8 @@ room to spare in all the partitions would be taken from the few least attractive
 
 # The gate.
 
+MOST_CONTROLS = 384
+"""A third of them are candidates to hold out, and over half of those usually suit."""
 MOST_HELD_OUT = 64
 """So many anchors give a steady error, and leave nearly all of them for the fit."""
 FEWEST_HELD_OUT = 8

@@ -100,14 +100,11 @@ class FinalBids(Outputs):
 
 
 class Revised(FinalBids):
-    cooccurrences: Shuffle[Cooccurrences]
     adjacency: Adjacency
 
 
 @step("cut", per="partition", one_copy=True)
-def revise(
-    task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Night, sizes: Sequence[ShardSize]
-) -> Revised:
+def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Night) -> Revised:
     """Merge the arcs of the partition's residents, and let those bid for where their neighbours were."""
     arcs = trainable_arcs(task, nodes, raw, labels)
     terms = _terms(task, nodes.tails, arcs)
@@ -117,7 +114,6 @@ def revise(
     rests = hashes(derive("rest", night.number), nodes.own) % tuning.NIGHTS_PER_REST == 0
     bids = _bid(task, tuning.VOTES + night.number, arcs, votes, terms, pinned=rests)
     return Revised(
-        cooccurrences=Cooccurrences.of(task, nodes.handles, arcs, sizes),
         bids=Bids(bids),
         sample=sample_bids(task, bids, terms.work),
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),

@@ -17,7 +17,7 @@ from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import diffusion, handles, landmarks, tuning
-from graphquilt.method.arcs import Arcs, count_arcs_in
+from graphquilt.method.arcs import Arcs
 from graphquilt.pipeline.common import (
     CoarseVectors,
     FrameVectors,
@@ -46,18 +46,14 @@ class Cooccurrences(Columns):
 
     @classmethod
     def of(cls, task: Task, nodes: I64, arcs: Arcs, sizes: Sequence[ShardSize]) -> "Shuffle[Cooccurrences]":
-        """From the arcs of one holder."""
+        """From the arcs of one shard."""
         chosen = is_landmark(nodes, sizes)
         to_landmarks = arcs.where(take(chosen, arcs.heads))
-        # A partition, unlike a shard, is no fair sample of a landmark's neighbours.
-        shares = np.full(len(nodes), 1 / len(sizes))
-        if task.spec.keeps_cut:
-            shares[:] = count_arcs_in(to_landmarks.heads, len(nodes)) / handles.degrees(nodes)
         pairs = landmarks.cooccurrences(
             to_landmarks.bounds,
             to_landmarks.heads,
             is_landmark=chosen,
-            most=(tuning.MOST_COOCCURRENCES * shares + 1).astype(np.int32),
+            most=tuning.MOST_COOCCURRENCES // len(sizes) + 1,
             seed=derive(task.spec.settings.seed, "companions", task.index),
         )
         ones, others, counts = pairs.T

@@ -4,13 +4,15 @@ A partition sees only its own subgraph. If the run continues another, its unchan
 night left them. An incremental run has a step of its own in place of this one: see `refresh`.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import U8
 from graphquilt.kernels.linalg import multiply
-from graphquilt.method import starts, tuning
+from graphquilt.method import controls, starts, tuning
 from graphquilt.method.model import in_blocks
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
@@ -50,20 +52,28 @@ def train(
         population=sample.population(graph),
         temperature=night.first_temperature,
         last_night=codes if last_night else None,
-    )
+    ).alone()
+    if task.spec.keeps_cut:
+        whole = controls.with_controls(whole, codes)
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
+        if attempt.effort > 1:  # The settled nodes may be what is wrong.
+            subgraph = replace(subgraph, waiting=None)
         return starts.from_frame(subgraph, codes, seed, anchors_fixed=attempt.recut)
 
     def finish(part: Aligned) -> U8:
         coarse = np.empty((owned, DIMENSION // 2), np.uint8)
-        for rows in in_blocks(part.subgraph.owned):
+        is_new = np.ones(owned, np.bool_)
+        if task.spec.keeps_cut:
+            coarse = quantization.coarsen_codes(codes)
+            has_moved = part.model.trained & ~whole.mask(whole.anchors.held_out_rows)
+            is_new = has_moved[:owned] | ~quantization.has_direction(codes)
+        for rows in in_blocks(part.subgraph.owned[is_new[part.subgraph.owned]]):
             coarse[rows] = quantization.coarsen(multiply(part.model.vectors(rows), part.rotation))
         return coarse
 
-    outcome = train_until_passed(
-        task, night, whole.alone(), start, finish, tuning.ALONE, nodes=owned, edges=size.arcs // 2
-    )
+    phase = tuning.CHANGED_ALONE if task.spec.keeps_cut else tuning.ALONE
+    outcome = train_until_passed(task, night, whole, start, finish, phase, nodes=owned, edges=size.arcs // 2)
     if isinstance(outcome, Refused):
         return outcome
     return Trained(vectors=Lookup.write(task, CoarseVectors(outcome.codes)), facts=outcome.facts)
