@@ -17,6 +17,7 @@ from functools import cache, partial
 
 from benchmarks import dry_plan
 from graphquilt.cluster import dask_setup
+from graphquilt.cluster.membership.witnesses import MARK_PATH
 from graphquilt.cluster.reports import REPORT_PATH, NodeReport
 from graphquilt.driver import election
 from graphquilt.engines import Machine, Report
@@ -24,8 +25,8 @@ from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
 from graphquilt.pipeline.facts import Census, PartitionFacts, RunFacts
-from graphquilt.storage import wire
-from graphquilt.storage.disk import Condition, Disk
+from graphquilt.storage.blobs.disk import Condition, Disk
+from graphquilt.storage.transport import wire
 
 _CENSUS = Census(nodes={"node": 2}, edges={"edge": 1})
 _FACTS = {
@@ -84,6 +85,8 @@ class Sleepers:
 def reply(disk: Disk, path: str, body: bytes) -> bytes:
     if path == REPORT_PATH:
         return NodeReport(name=disk.name, pgid=None, data_dir="", store_start="1").model_dump_json().encode()
+    if path.startswith(MARK_PATH):
+        return b""
     if path.startswith("/blobs/"):
         disk.write(*path.split("/")[2:], [memoryview(body)])
         return b""

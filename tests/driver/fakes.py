@@ -178,9 +178,9 @@ class FakeEngine:
             start.listener(Report(start.call.id, "answered", start.worker, outcome.model_dump_json()))
             self.fill_slots()
 
-    def steal(self, start: Start, thief: str) -> None:
-        self.queued[start.call.id] = start._replace(worker=thief)
-        self.fill_slots()
+    def drop(self, start: Start) -> None:
+        del self.queued[start.call.id]
+        start.listener(Report(start.call.id, "dropped", text="for no reason"))
 
     def fill_slots(self) -> None:
         free = {name: machine.slots for name, machine in self.listed.items() if name not in self.paused}

@@ -74,11 +74,9 @@ class Simulation:
         self._after(TICK, self._tick)
         # A group commit may be cut short, and a deletion may land long after its driver is gone.
         self._write(self.random.randint(0, len(self.schedule.receipts)))
-        # An engine moves the calls that are not pinned to whichever machine it likes.
-        if (
-            movable := [s for s in self._engine.queued.values() if not s.call.is_pinned]
-        ) and self._engine.listed:
-            self._engine.steal(self.random.choice(movable), self.random.choice([*self._engine.listed]))
+        # An engine may drop any call that it has not begun.
+        if queued := list(self._engine.queued.values()):
+            self._engine.drop(self.random.choice(queued))
 
     def _write(self, count: int) -> None:
         for _ in range(count):

@@ -271,7 +271,7 @@ def test_workers_of_another_code_version_get_no_tasks_and_the_run_says_so():
     assert bench.schedule.waiting_for == "waiting for a worker; a: it has code version next, not toy"
     bench.engine.join("b", 1)
     bench.wait(1)
-    assert [(start.worker, start.call.is_pinned) for start in bench.starts] == [("b", True)]
+    assert workers_tried(bench) == ["b"]
 
 
 def test_few_tasks_of_a_wide_step_are_raced_before_any_has_finished():
@@ -329,7 +329,6 @@ def test_a_partition_that_was_lost_before_it_was_reported_is_trained_again_at_on
 
 def test_a_task_goes_to_its_preferred_machine_and_is_moved_only_to_a_worker_with_nothing_of_its_own():
     bench = Bench(step("work", 6), roster=("b", "a"))
-    assert not any(start.call.is_pinned for start in bench.engine.submitted)
     for number in (1, 3, 5):
         bench.wait(1)
         assert bench.latest("work", number).worker == "a"

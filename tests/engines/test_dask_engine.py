@@ -11,7 +11,7 @@ from unittest.mock import Mock
 import distributed
 import pytest
 
-from graphquilt.engines import STARTING, Call, Machine, Report
+from graphquilt.engines import STARTING, Call, Machine, Report, dask_plugins
 from graphquilt.engines import dask as adapter
 from graphquilt.engines.dask import DaskEngine
 from tests.engines.stock_dask import StockDask
@@ -61,7 +61,7 @@ class Driver:
         return self.engine.machines().get(name, Machine(0))
 
     def ask(self, request):
-        self.engine.submit([Call(0, "echo", request, "a", True, False)], self.reports.append)
+        self.engine.submit([Call(0, "echo", "", request, "a", False)], self.reports.append)
 
     def answer(self):
         eventually(lambda: self.reports and self.reports[-1].kind != "started")
@@ -377,13 +377,14 @@ def test_a_dask_whose_streams_are_not_as_we_know_them_is_left_alone():
         SimpleNamespace(stream_comms=[], batched_stream=Changed(), loop=None),
     ):
         for where in ("dask_scheduler", "dask_worker", "client"):
-            adapter._waker()(**{where: unknown})
-        adapter._wake_through(unknown)
+            dask_plugins._waker()(**{where: unknown})
+        dask_plugins.wake_through(unknown)
 
 
 def test_a_call_that_has_just_ended_is_released_when_the_engine_closes(dask):
     """The user's own client stays open, and would keep its task, and with it a worker."""
     engine = DaskEngine(dask.address, Echo, name="ours", term=SimpleNamespace(alive=True))
-    future = engine._futures[1] = Mock(**{"done.return_value": False})
+    future = Mock(**{"done.return_value": False})
+    engine._shares.add(adapter._Share("echo", "a", Mock(), open_calls=set(), futures=[future]))
     engine.close()
     future.release.assert_called_once()

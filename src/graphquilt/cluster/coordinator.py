@@ -104,7 +104,12 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
         term, failovers = _win_election(ledger, node.name, address, scheduler, state, handicaps)
         home.tell_of_new_stores(blobs)  # The last leader may have used them a moment ago.
         engine = DaskEngine(
-            address, TaskProcesses.on_node, name=dask_setup.ENGINE_NAME, term=term, security=tls
+            address,
+            TaskProcesses.on_node,
+            name=dask_setup.ENGINE_NAME,
+            term=term,
+            security=tls,
+            may_adapt=False,
         )
         health = Health(machines=len(home.require_cluster().having("worker")))
         for name in failovers.names[-1:]:  # If that machine is a worker too, its tasks will probably stall.

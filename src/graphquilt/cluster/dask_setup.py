@@ -27,6 +27,8 @@ _CONFIG: Final[dict[str, object]] = {
     "comm.timeouts.connect": "60s",
     "comm.timeouts.tcp": "15s",
     "scheduler.worker-ttl": "15s",
+    "scheduler.work-stealing": False,  # Each of our tasks is meant for one worker.
+    "scheduler.active-memory-manager.start": False,
     # Dask always opens an HTTP port. It has no pages, and we close it as soon as Dask has started.
     "scheduler.http.routes": [],
     "worker.http.routes": [],

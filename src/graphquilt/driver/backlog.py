@@ -25,7 +25,7 @@ class StepState:
         """A task writes all its outputs here, so they are all precious if one of them is."""
         self.results: dict[int, Result] = {}
         self.due = set(range(step.tasks))
-        self.candidates = set(self.due)
+        self.candidates = set() if step.reads_own else set(self.due)
         """The tasks that may have become ready. It has every ready task that is not under way."""
         self.stored: defaultdict[str, dict[int, BlobRef]] = defaultdict(dict)
         """By output and then by task, the blobs that have been neither freed nor lost."""
@@ -35,6 +35,8 @@ class StepState:
         """The steps that read every task's output, by the name of the output. None stands for the facts."""
         self.own_readers: defaultdict[str | None, list[StepState]] = defaultdict(list)
         """Likewise, the steps in which each task reads only the output of the task with its own number."""
+        self.followers: list[StepState] = []
+        """All of those, each once."""
 
     def all_results(self) -> list[Result]:
         return [self.results[number] for number in range(self.step.tasks)]
@@ -47,10 +49,12 @@ class StepState:
     def has_shared_inputs(self) -> bool:
         return not any(source.due for source in self.reads_all.values())
 
+    def is_next(self, number: int) -> bool:
+        """Whether the task is due and its own inputs are there."""
+        return number in self.due and not any(number in source.due for source in self.reads_own.values())
+
     def is_ready(self, number: int) -> bool:
-        """Whether the task is due and all its inputs are there."""
-        own_sources = self.reads_own.values()
-        return number in self.due and not any(number in s.due for s in own_sources) and self.has_shared_inputs
+        return self.is_next(number) and self.has_shared_inputs
 
     def is_protected(self, output: str) -> bool:
         """Whether this output is kept or saved. We never free it, and if it goes missing we wait for it."""
@@ -85,6 +89,8 @@ class Backlog:
             for name, output in state.step.reads_own:
                 state.reads_own[name] = self.steps[name]
                 self.steps[name].own_readers[output].append(state)
+            for source in state.reads_own.values():
+                source.followers.append(state)
 
     def is_empty(self) -> bool:
         return not any(state.due for state in self.steps.values())
@@ -128,8 +134,8 @@ class Backlog:
         state.due.remove(task.number)
         for output, ref in result.blobs.items():
             self._claim(state, output, task.number, ref)
-        for readers in state.own_readers.values():
-            for reader in readers:
+        for reader in state.followers:
+            if reader.is_next(task.number):
                 reader.candidates.add(task.number)
         if state.due:
             return self._free(state.reads_own.values(), only=task.number)

@@ -104,6 +104,7 @@ def _perform(
             results[task.number] = outcome.result
             last_well = loop.now()
 
+    common = Request()
     unstarted = list(enumerate(requests))
     # A machine that cannot see an export's place is not sick, so these strikes are kept apart.
     with closing(Dispatcher(fleet, loop, Health(), on_outcome)) as dispatcher, ExitStack() as stack:
@@ -116,7 +117,10 @@ def _perform(
             dispatcher.advance()
             while unstarted and dispatcher.machines.fit:
                 number, request = unstarted.pop()
-                dispatcher.start(Assignment(TaskId(chore, number), request, len(requests)), is_urgent=True)
+                particulars = request.model_dump(mode="json", exclude=set(Request.model_fields))
+                dispatcher.start(
+                    Assignment(TaskId(chore, number), common, particulars, len(requests), is_urgent=True)
+                )
             dispatcher.submit()
             loop.turn()
             if dispatcher.is_working:

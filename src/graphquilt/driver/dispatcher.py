@@ -1,13 +1,14 @@
 """Sees tasks through on an engine, until each has succeeded once.
 
-The engine queues and places the calls. What it cannot know is that our tasks are pure, and that a machine may
-be at fault. So a task that fails is tried on another machine, and one that is slow is *raced*: an idle
-machine is given a duplicate, and the first result counts, unless the other soon contradicts it. `opinions`
-says which results need a second machine.
+A task is sent to its *home*, which is the machine that has its blobs. One whose home cannot take it goes to
+whichever machine runs short of work. Our tasks are pure, and a machine may be at fault. So a task that fails
+is tried on another machine, and one that is slow is *raced*: an idle machine is given a duplicate, and the
+first result counts, unless the other soon contradicts it. `opinions` says when to ask a second machine.
 
 An assignment is in one of these states, and only `Dispatcher._enter` changes it:
 
-new         it has not been sent yet
+new         it has not been started yet
+unplaced    it waits for its home, or for room on any other machine
 under way   it has attempts, which are queued or running
 waiting     its last attempt failed, was given up or needs a second opinion. It is tried again at `retry_at`
 done        a result is believed, and any other attempts are the losers of a race
@@ -18,18 +19,20 @@ import bisect
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Final, Literal, TypeAlias
+
+from pydantic_core import to_json
 
 from graphquilt.driver import blame
 from graphquilt.driver.blame import Health, Trouble
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import TICK_SECONDS, Loop
-from graphquilt.driver.machines import Machines
+from graphquilt.driver.machines import CALLS_PER_SLOT, Machines
 from graphquilt.driver.opinions import MOST_FROM_ONE_MACHINE, Opinion, Opinions
-from graphquilt.driver.requests import Outcome, Request, TaskFailure, TaskRequest, TaskSuccess, read_outcome
+from graphquilt.driver.requests import Outcome, Request, StepRequest, TaskFailure, TaskSuccess, read_outcome
 from graphquilt.engines import Call, Report
 from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry, TaskId
@@ -56,10 +59,14 @@ ENDLESS_RATIO: Final = 50
 """A task is taken to loop once it has run for this many times the longest that its step has finished."""
 ENDLESS_SECONDS: Final = 24 * 3600.0
 """No task is thought to need longer than this."""
+ASSIGNMENTS_PER_SECOND: Final = 20_000
+"""How many are looked at. So the looks are further apart in a large fleet."""
+_CANDIDATES: Final = 16
+"""A duplicate goes to the best of so many idle machines."""
 LONGEST_TICK_SECONDS: Final = 10.0
 """Of a longer gap between two looks, no more counts against a task. Its machine may have been paused too."""
 
-AssignmentState: TypeAlias = Literal["new", "under way", "waiting", "done", "withdrawn"]
+AssignmentState: TypeAlias = Literal["new", "unplaced", "under way", "waiting", "done", "withdrawn"]
 
 _call_ids = itertools.count()
 
@@ -70,8 +77,13 @@ class Assignment:
 
     task: TaskId
     request: Request
+    """What it has in common with other tasks, which share this object."""
+    particulars: Mapping[str, object]
+    """The other fields of its request."""
     step_size: int
     """How many tasks its step has."""
+    home: str = ""
+    is_urgent: bool = False
     longest_seconds: float = math.inf
     """The most that it could need, as far as can be told before the tasks of its step have finished."""
     recorded: Opinion | None = None
@@ -122,11 +134,16 @@ class Dispatcher:
         """What has happened, by the loop's clock."""
         self.machines = Machines(fleet, health)
         self.assignments: dict[TaskId, Assignment] = {}
-        """Those that are under way or waiting."""
+        """Those that have been started, and are neither done nor withdrawn."""
+        self._unplaced: dict[TaskId, Assignment] = {}
+        self._urgent: list[Assignment] = []
+        """Those that will not wait for room."""
         self._waiting: dict[TaskId, Assignment] = {}
         """Those that are waiting, in the order in which they began to."""
         self._attempts: dict[int, _Attempt] = {}
         self._unsent: list[Call] = []
+        self._heads: dict[tuple[int, int], tuple[Request, str]] = {}
+        """The heads of those calls, by the identity of the common request and the number of threads."""
         self._troubles: dict[TaskId, Trouble] = {}
         """These are kept by task, because a task that is withdrawn and started again keeps its troubles."""
         self._opinions: dict[TaskId, Opinions] = {}
@@ -139,17 +156,13 @@ class Dispatcher:
         self._ticked = loop.now()
         self._answered_at = -math.inf
 
-    def start(self, assignment: Assignment, *, preferred: str | None = None, is_urgent: bool) -> None:
-        """Begin a task that is not under way. Some machine must be fit."""
-        machines = self.machines
-        machine = preferred if preferred in machines.usable else None
-        self._send(
-            assignment,
-            machine or machines.least_busy(machines.usable),
-            # An engine would move calls onto an unfit machine, which fails fast and so is always idle.
-            is_pinned=not machines.are_all_usable,
-            is_urgent=is_urgent,
-        )
+    def start(self, assignment: Assignment) -> None:
+        """Begin a task that is not under way. Call `submit` afterwards."""
+        self._enter(assignment, "unplaced")
+        if assignment.home in self.machines.usable:
+            self._send(assignment, assignment.home)
+        elif assignment.is_urgent:
+            self._urgent.append(assignment)
 
     def withdraw(self, task: TaskId) -> None:
         assignment = self.assignments[task]
@@ -169,7 +182,7 @@ class Dispatcher:
         """Look at the machines, retry and race. Call `submit` afterwards."""
         if (now := self._loop.now()) < self._tick_due:
             return
-        self._tick_due = now + TICK_SECONDS / 2
+        self._tick_due = now + TICK_SECONDS / 2 + len(self.assignments) / ASSIGNMENTS_PER_SECOND
         for machine in self.machines.look(now):
             self._on_gone(machine, now)
         self.machines.choose_usable(now)
@@ -178,12 +191,17 @@ class Dispatcher:
         for attempt in list(self._attempts.values()):
             self._look_at(attempt, now, passed)
         if self.machines.usable:
+            for assignment in [each for each in self._unplaced.values() if each.home in self.machines.usable]:
+                self._send(assignment, assignment.home)
             self._start_retries(now)
+            self._place()
             self._use_idle_machines(now)
 
     def submit(self) -> None:
+        self._place()
         calls = [call for call in self._unsent if call.id in self._attempts]
         self._unsent = []
+        self._heads = {}
         self._fleet.engine.submit(calls, lambda report: self._loop.post(partial(self._receive, report)))
 
     def close(self) -> None:
@@ -247,7 +265,7 @@ class Dispatcher:
             if attempt.has_started and not attempt.is_loser:
                 interrupted.append(attempt.assignment.task)
         if interrupted:
-            self._health.strike(machine, None, f"it went down during task {interrupted[0]}", now)
+            self.machines.strike(machine, None, f"it went down during task {interrupted[0]}", now)
         for task in interrupted:
             trouble = self._note_trouble(task, machine, now)
             trouble.machines_gone += 1
@@ -259,16 +277,10 @@ class Dispatcher:
         if (attempt := self._attempts.get(report.call)) is None:
             return
         now = self._loop.now()
-        if report.machine:  # The engine may have moved the call.
-            self.machines.load[attempt.machine] -= 1
-            self.machines.load[report.machine] += 1
-            attempt.machine = report.machine
         if report.kind == "started":
             attempt.since = now
             attempt.has_started = True
             self.history.append(HistoryEntry(now, "started", attempt.machine, attempt.assignment.task))
-            if attempt.machine not in self.machines.fit:
-                self._give_up(attempt)  # We would not notice if that machine died.
             return
         if report.kind != "dropped":
             self._answered_at = now
@@ -300,7 +312,7 @@ class Dispatcher:
             self.disputed.add(task)
         assignment.winner_began = attempt.since
         # A chore's result tells what it found, and need not be the same twice.
-        settled = opinions.confirmed() if isinstance(assignment.request, TaskRequest) else opinion
+        settled = opinions.confirmed() if isinstance(assignment.request, StepRequest) else opinion
         is_won = settled or opinions.unquestioned(self._health.doubted)
         for other in assignment.attempts:
             may_answer = other.has_started and not self._health.has_just_stalled(other.machine)
@@ -363,10 +375,10 @@ class Dispatcher:
                 self.machines.note_failure(attempt.since, now)
                 # A machine that cannot reach storage is at fault only if others have reached it meanwhile.
                 if self.machines.is_cut_off_alone(machine):
-                    self._health.strike(machine, task.step, reason, now)
+                    self.machines.strike(machine, task.step, reason, now)
                 self.machines.note_outage(machine, attempt.since)
             return
-        self._health.strike(machine, task.step, reason, now)
+        self.machines.strike(machine, task.step, reason, now)
         if attempt.assignment.state == "under way" or task in self._opinions:
             return  # Another attempt may yet succeed, or has.
         if not self.machines.confirm(self._heard(trouble, now), now, since=trouble.since):
@@ -397,7 +409,7 @@ class Dispatcher:
             self._give_up(attempt)
             if attempt.has_started and attempt.since < attempt.assignment.winner_began:
                 reason = f"task {task} did not end, though a later attempt elsewhere did"
-                self._health.strike(attempt.machine, None, reason, now)
+                self.machines.strike(attempt.machine, None, reason, now)
         elif not attempt.has_started:
             if attempt.machine not in self.machines.usable and task not in self._troubles:
                 self._give_up(attempt)  # Its machine has begun to rest.
@@ -447,22 +459,32 @@ class Dispatcher:
             if trouble.is_last_try and not self.machines.confirm(heard, now, since=trouble.since):
                 return None
             return self.machines.next_in_turn(self.machines.usable, trouble.machines)
-        return self.machines.least_busy(self.machines.usable)
+        return next(self.machines.least_busy())
 
     def _use_idle_machines(self, now: float) -> None:
         """Move queued calls to the machines that are idle, newest first. Then race the oldest stragglers."""
-        idle = [name for name in self.machines.usable if self.machines.busyness(name) < 1]
+        queued = [a for a in reversed(self._attempts.values()) if not (a.has_started or a.is_loser)]
+        # A machine is not idle while its own calls are on their way. So an engine that lags gets no moves.
+        unheard = {attempt.machine for attempt in queued}
+        idle = [
+            name for name in self.machines.usable if self.machines.busyness(name) < 1 and name not in unheard
+        ]
+        idle.sort(key=self.machines.busyness)
         self._idle_since = min(self._idle_since, now) if idle else math.inf
         if not idle:
             return
         has_surplus = False
-        for attempt in [a for a in reversed(self._attempts.values()) if not (a.has_started or a.is_loser)]:
+        for attempt in queued:
             assignment = attempt.assignment
-            if self.machines.busyness(attempt.machine) > 1:
+            move_at = max(attempt.since, self._idle_since)
+            if (
+                busyness := self.machines.busyness(attempt.machine)
+            ) <= 1:  # It is behind someone else's work.
+                move_at += FIRST_STUCK_SECONDS * 2**assignment.moves
+            else:
                 has_surplus |= assignment.task not in self._troubles
-                move_at = max(attempt.since, self._idle_since) + MOVE_SECONDS
-            else:  # It is behind someone else's work.
-                move_at = attempt.since + FIRST_STUCK_SECONDS * 2**assignment.moves
+                if busyness <= CALLS_PER_SLOT:  # It is next in line, and is better off at home.
+                    move_at += max(MOVE_SECONDS, _quantile(self._seconds[assignment.task.step], 0.5) / 2)
             if now > move_at and (machine := self._place_duplicate(attempt, idle)):
                 assignment.moves += 1
                 self._cancel(attempt)
@@ -511,7 +533,8 @@ class Dispatcher:
             unfit.update(trouble.errors if trouble.is_last_try else ())
         elif trouble and (trouble.errors or attempt.has_started):
             unfit.update(trouble.machines, self._health.strikes)
-        machine = self.machines.next_in_turn((name for name in idle if name not in unfit), failed_at)
+        candidates = itertools.islice((name for name in idle if name not in unfit), _CANDIDATES)
+        machine = self.machines.next_in_turn(candidates, failed_at)
         if machine and self.machines.load[machine] + 1 >= self.machines.fit[machine].slots:
             idle.remove(machine)
         return machine
@@ -522,14 +545,17 @@ class Dispatcher:
         """Change the assignment's state, and the two tables that list assignments by state."""
         task = assignment.task
         match assignment.state, state:
-            case "new", "under way":
-                self.assignments[task] = assignment
+            case "new", "unplaced":
+                self.assignments[task] = self._unplaced[task] = assignment
+            case "unplaced", "under way":
+                del self._unplaced[task]
             case "under way", "waiting":
                 self._waiting[task] = assignment
             case "waiting", "under way":
                 del self._waiting[task]
-            case "under way" | "waiting", "done" | "withdrawn":
+            case "unplaced" | "under way" | "waiting", "done" | "withdrawn":
                 del self.assignments[task]
+                self._unplaced.pop(task, None)
                 self._waiting.pop(task, None)
             case _:
                 raise AssertionError(f"task {task} is {assignment.state}, and cannot become {state}")
@@ -548,24 +574,43 @@ class Dispatcher:
     def _seconds_running(self, attempt: _Attempt) -> float:
         return self._loop.now() - attempt.since if attempt.has_started else 0
 
-    def _send(
-        self, assignment: Assignment, machine: str, *, is_pinned: bool = True, is_urgent: bool = False
-    ) -> None:
+    def _place(self) -> None:
+        """Give the unplaced tasks to the machines that have room, and the urgent ones in any case."""
+        if not (self._unplaced and self.machines.usable):
+            return
+        urgent = [each for each in reversed(self._urgent) if each.state == "unplaced"]
+        self._urgent = []
+        for machine in self.machines.least_busy():
+            if not (urgent or (self._unplaced and self.machines.fullness(machine) < 1)):
+                return
+            self._send(urgent.pop() if urgent else next(iter(self._unplaced.values())), machine)
+
+    def _send(self, assignment: Assignment, machine: str, *, is_urgent: bool = False) -> None:
         attempt = _Attempt(next(_call_ids), assignment, machine, since=self._loop.now())
         self._attempts[attempt.call] = attempt
         assignment.attempts.append(attempt)
         if assignment.state != "under way":
             self._enter(assignment, "under way")
         self.machines.load[machine] += 1
-        about_the_fleet = {
-            "code_version": self._fleet.code_version,
-            "catalog": self._fleet.catalog,
-            "directions": self._fleet.directions,
-            "avoid": self.machines.avoided,
-            "threads": min(assignment.request.threads, self.machines.fit[machine].slots),
-        }
-        request = assignment.request.model_copy(update=about_the_fleet).model_dump_json()
-        self._unsent.append(Call(attempt.call, assignment.task.step, request, machine, is_pinned, is_urgent))
+        head = self._head(assignment.request, self.machines.fit[machine].slots)
+        tail = to_json(assignment.particulars).decode().removeprefix("{")
+        is_urgent |= assignment.is_urgent
+        self._unsent.append(Call(attempt.call, assignment.task.step, head, tail, machine, is_urgent))
+
+    def _head(self, request: Request, slots: int) -> str:
+        """The common request as JSON, left open for the particulars."""
+        threads = min(request.threads, slots)
+        if (key := (id(request), threads)) not in self._heads:
+            about_the_fleet = {
+                "code_version": self._fleet.code_version,
+                "catalog": self._fleet.catalog,
+                "directions": self._fleet.directions,
+                "avoid": self.machines.avoided,
+                "threads": threads,
+            }
+            text = request.model_copy(update=about_the_fleet).model_dump_json()
+            self._heads[key] = (request, text.removesuffix("}") + ",")
+        return self._heads[key][1]
 
     def _give_up(self, attempt: _Attempt) -> None:
         """Cancel an attempt because of its machine. The task is not at fault, so its retry need not wait."""
@@ -580,3 +625,7 @@ class Dispatcher:
         del self._attempts[attempt.call]
         self.machines.load[attempt.machine] -= 1
         attempt.assignment.attempts.remove(attempt)
+
+
+def _quantile(ordered: list[float], share: float) -> float:
+    return ordered[int(share * len(ordered))] if ordered else 0

@@ -1,9 +1,10 @@
 """A dispatcher's view of the engine's machines: which can work, which have gone, and how busy each is."""
 
+import heapq
 import itertools
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Final
 
 from graphquilt.driver import blame
@@ -11,8 +12,10 @@ from graphquilt.driver.blame import Health
 from graphquilt.driver.fleet import Fleet
 from graphquilt.engines import Machine, has_reached_any
 
+CALLS_PER_SLOT: Final = 2
+"""With so many, a machine has the next call at hand when one ends."""
 GONE_SECONDS: Final = 300.0
-"""How long an engine may go on giving calls to a machine that we take for gone."""
+"""For how long tasks are told to avoid the store of a machine that has gone."""
 MOST_AVOIDED: Final = 20
 """Every request names the machines to avoid, so the list must stay short."""
 GOING_WELL_SECONDS: Final = 5.0
@@ -33,6 +36,8 @@ class Machines:
         """Those that have our code version, and so can run our tasks."""
         self.usable: Collection[str] = ()
         """Those that are fit and are not resting."""
+        self.slots = 0
+        """How many calls those can run at once."""
         self.avoided: tuple[str, ...] = ()
         """Those whose stores a task should use last, because they are resting or have gone."""
         self.load: Counter[str] = Counter()
@@ -67,13 +72,15 @@ class Machines:
         # At most half of the machines rest, since a failing machine is better than none.
         resting = [name for name in self._health.resting(now) if name in fit][: len(fit) // 2]
         self.usable = dict.fromkeys(name for name in fit if name not in resting)
+        self.slots = sum(fit[name].slots for name in self.usable)
         stores = [name for name in self._health.lossy if name not in fit]
         self.avoided = (*resting, *self._gone, *stores)[:MOST_AVOIDED]
 
-    @property
-    def are_all_usable(self) -> bool:
-        """Whether we would accept any machine to which the engine might move a call."""
-        return len(self.usable) == len(self._listed) and not self._gone
+    def strike(self, machine: str, step: str | None, reason: str, now: float) -> None:
+        """A machine that fails fast must get no further task from the moment at which it is to rest."""
+        self._health.strike(machine, step, reason, now)
+        if machine in self.usable and machine in self._health.resting(now):
+            self.choose_usable(now)
 
     @property
     def has_reached_any(self) -> bool:
@@ -89,10 +96,29 @@ class Machines:
     def busyness(self, machine: str) -> float:
         return self.load[machine] / self.fit[machine].slots
 
-    def least_busy(self, machines: Iterable[str]) -> str:
-        """The name is empty if there are none."""
-        stalled = self._health.has_just_stalled
-        return min(machines, key=lambda name: (self.busyness(name), stalled(name)), default="")
+    def fullness(self, machine: str) -> float:
+        """Below 1 it has room for another's task. One that has lately failed gets none ahead of time."""
+        return self.busyness(machine) / (1 if machine in self._health.strikes else CALLS_PER_SLOT)
+
+    def least_busy(self) -> Iterator[str]:
+        """The least busy of the usable machines, again and again, as the caller gives them calls."""
+
+        def rank(position: int, name: str) -> tuple[float, bool, int, str]:
+            return self.fullness(name), self._health.has_just_stalled(name), position, name
+
+        heap = sorted(itertools.starmap(rank, enumerate(self.usable)))
+        while True:
+            *_, position, name = heap[0]
+            yield name
+            heapq.heapreplace(heap, rank(position, name))
+
+    def home_of(self, number: int, tasks: int, roster: Sequence[str]) -> str:
+        """The machine that has this task's blobs, unless that would give it more than its slots' share."""
+        if not roster:
+            return ""
+        lap, turn = divmod(number, len(roster))
+        home = self.fit.get(roster[turn])
+        return "" if home and lap >= home.slots * math.ceil(tasks / self.slots) else roster[turn]
 
     def next_in_turn(self, machines: Iterable[str], failed_at: Mapping[str, float]) -> str:
         """The least busy of those on which a task has not failed, or else where it failed longest ago."""

@@ -41,7 +41,7 @@ class Opinions:
 
     @property
     def are_unanimous(self) -> bool:
-        return all(each.success.result == self.given[0].success.result for each in self.given)
+        return all(each.success.result == self.given[0].success.result for each in self.given[1:])
 
     def holders(self, result: Result) -> list[str]:
         """The machines that gave this result, each as often as it did."""
@@ -49,6 +49,8 @@ class Opinions:
 
     def confirmed(self) -> Opinion | None:
         """The result that more machines have given than any other, if that is at least two."""
+        if len(self.given) == 1:
+            return None
         support = [len(set(self.holders(each.success.result))) for each in self.given]
         best = [each for each, count in zip(self.given, support, strict=True) if count == max(support)]
         is_alone = all(each.success.result == best[0].success.result for each in best)

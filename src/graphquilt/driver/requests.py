@@ -6,7 +6,7 @@ So it is split into pages, which spreads it over many stores, and a page has a s
 """
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, Final, Literal, TypeAlias
 
@@ -59,18 +59,23 @@ class Request(Frozen):
     threads: int = 1
 
 
-class TaskRequest(Request):
-    """Asks for one attempt at a task of a run. Its size does not grow with the size of the run."""
+class StepRequest(Request):
+    """What the requests for all the tasks of a step say. Its size does not grow with the size of the run."""
 
     run_id: str
     spec: RunSpec
-    task: TaskId
     work_space: str
     space: str
     every: dict[str, list[Result]]
     """The results of the small steps that the task reads in full."""
     step_indexes: dict[str, BlobRef]
     """The step indexes of the large ones."""
+
+
+class TaskRequest(StepRequest):
+    """Asks for one attempt at a task of a run."""
+
+    task: TaskId
     own: dict[str, Result]
 
 
@@ -131,6 +136,12 @@ def read_outcome(report: Report) -> Outcome:
         return OUTCOME.validate_json(report.text)
     except ValidationError as error:
         return TaskFailure(kind="crash", message=f"its answer cannot be read: {describe(error)}")
+
+
+def excerpt(result: Result, outputs: Collection[str | None]) -> dict[str, object]:
+    """A result with nothing in it but these outputs, ready to become JSON."""
+    blobs = {name: ref for name, ref in result.blobs.items() if name in outputs}
+    return {"blobs": blobs, "facts": result.facts} if None in outputs else {"blobs": blobs}
 
 
 class _Contents(Frozen):

@@ -4,7 +4,6 @@ Nothing here waits for the catalog. A task's blobs are already stored when it re
 give the same bytes. So the tasks that read them start at once, and the receipt follows in the next commit.
 """
 
-import bisect
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -21,7 +20,15 @@ from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.opinions import Opinion
 from graphquilt.driver.recorder import End
-from graphquilt.driver.requests import Outcome, TaskFailure, TaskRequest, TaskSuccess, write_step_index
+from graphquilt.driver.requests import (
+    Outcome,
+    StepRequest,
+    TaskFailure,
+    TaskSuccess,
+    excerpt,
+    write_step_index,
+)
+from graphquilt.driver.tally import Tally
 from graphquilt.errors import GraphquiltError, RefusedError, brief
 from graphquilt.runs import caches
 from graphquilt.runs.copies import (
@@ -40,10 +47,10 @@ from graphquilt.runs.records import (
     Progress,
     Receipt,
     RunRecord,
-    StepProgress,
     TaskId,
 )
 from graphquilt.storage.blobs import SCRATCH, BlobRef
+from graphquilt.storage.grouping import grouped
 
 T = TypeVar("T")
 
@@ -120,8 +127,7 @@ class Schedule:
         self.timeline_offset = 0.0
         """Adding this to a time of the loop's clock gives a time on the run's timeline."""
 
-        self._progress = {s.name: StepProgress(name=s.name, stage=s.stage, tasks=s.tasks) for s in plan}
-        self._seconds: defaultdict[str, list[float]] = defaultdict(list)
+        self._tallies = {step.name: Tally(step) for step in plan}
         self._rosters: dict[str, Sequence[str] | None] = {}
         """The machines that hold each step's blobs, in order, or None while they are being chosen."""
         self._step_indexes: dict[str, BlobRef | None] = {}
@@ -144,6 +150,9 @@ class Schedule:
         self._short_of_copies: str | None = None
         self._uncounted: dict[TaskId, bool] = {}
         """The trained partitions whose copies are being counted, and whether some were found short."""
+        self._to_count: dict[TaskId, Opinion] = {}
+        self._count_due = -math.inf
+        """When the next count begins, unless the last one ends first."""
 
     def resume(self, receipts: Iterable[Receipt], disputed: Collection[TaskId] = ()) -> None:
         """Take in what earlier drivers recorded. Scratch that they failed to free is left to retention."""
@@ -168,6 +177,8 @@ class Schedule:
             if state.due and state.candidates and self.dispatcher.machines.fit and self._prepare(state):
                 self._start_ready_tasks(state)
         self.dispatcher.submit()
+        if self._to_count and self._loop.now() >= self._count_due:
+            self._count_copies()
         if self.backlog.is_empty() and not self._is_checking_copies:
             self._check_copies()
         self._note_waiting()
@@ -200,7 +211,7 @@ class Schedule:
         """This may be called from any thread."""
         waiting_for = None if self.end else self.waiting_for
         return Progress(
-            steps=tuple(self._progress.values()),
+            steps=tuple(tally.progress() for tally in self._tallies.values()),
             waiting_for=waiting_for and brief(waiting_for),
             disputed=tuple(sorted(self.dispatcher.disputed.copy())),
             disproved=self._disproved,
@@ -256,7 +267,7 @@ class Schedule:
                 self._write_step_index(source)
         if not state.has_shared_inputs:
             return False
-        if state.space not in self._rosters and any(map(state.is_ready, state.candidates)):
+        if state.space not in self._rosters:
             self._rosters[state.space] = None
             choose = partial(self._fleet.roster_of, state.space)
             self._loop.later(choose, lambda roster: self._rosters.update({state.space: roster}))
@@ -276,46 +287,45 @@ class Schedule:
     def _start_ready_tasks(self, state: StepState) -> None:
         """Task number p goes to the machine that holds the first copy of its blobs."""
         step = state.step
+        machines = self.dispatcher.machines
         roster = self._rosters[state.space] if step.tasks > 1 else None
         indexes = {name: ref for name in state.reads_all if (ref := self._step_indexes.get(name))}
-        every = {
-            name: source.all_results() for name, source in state.reads_all.items() if name not in indexes
-        }
-        # A task gets more than one core only if its step could not fill the cores otherwise.
-        slots = (
-            sum(machine.slots for machine in self.dispatcher.machines.fit.values()) if step.threaded else 0
+        request = StepRequest(
+            run_id=self.run.id,
+            spec=self.run.spec,
+            work_space=self.run.work_space,
+            space=state.space,
+            every={name: each.all_results() for name, each in state.reads_all.items() if name not in indexes},
+            step_indexes=indexes,
+            # A task gets more than one core only if its step could not fill the cores otherwise.
+            threads=max(1, machines.slots // step.tasks) if step.threaded else 1,
         )
         # If the step that it reads is not finished, a task jumps the queue. Otherwise a machine would run all
         # of one step and then all of the next, and so use first only its network and then only its cores.
         follows_on = any(source.due for source in state.reads_own.values())
         longest_seconds = self._longest_seconds(step)
+        own_outputs = grouped(step.reads_own).items()
         for number in sorted(state.candidates):
             task = TaskId(step.name, number)
-            if task in self.dispatcher.assignments or task in self._uncounted or not state.is_ready(number):
+            if task in self.dispatcher.assignments or task in self._uncounted or not state.is_next(number):
                 continue
-            request = TaskRequest(
-                run_id=self.run.id,
-                spec=self.run.spec,
-                task=task,
-                work_space=self.run.work_space,
-                space=state.space,
-                every=every,
-                step_indexes=indexes,
-                own={name: source.results[number] for name, source in state.reads_own.items()},
-                threads=max(1, slots // step.tasks),
+            own = {name: excerpt(state.reads_own[name].results[number], some) for name, some in own_outputs}
+            assignment = Assignment(
+                task,
+                request,
+                particulars={"task": task, "own": own},
+                step_size=step.tasks,
+                home=machines.home_of(number, step.tasks, roster or ()),
+                is_urgent=step.tasks == 1 or follows_on,
+                longest_seconds=longest_seconds,
             )
-            assignment = Assignment(task, request, step_size=step.tasks, longest_seconds=longest_seconds)
             if known := self._recorded.get(task):
                 assignment.recorded = Opinion(known.worker, TaskSuccess(result=known.result, cost=known.cost))
-            self.dispatcher.start(
-                assignment,
-                preferred=roster[number % len(roster)] if roster else None,
-                is_urgent=step.tasks == 1 or follows_on,
-            )
+            self.dispatcher.start(assignment)
         state.candidates.clear()
 
     def _longest_seconds(self, step: Step) -> float:
-        so_far = sum(each.seconds for each in self._progress.values()) or math.inf
+        so_far = sum(each.seconds for each in self._tallies.values()) or math.inf
         if step.stage in ("frame", "train", "stitch"):
             return so_far * LONGEST_TRAINING_SHARE * max(1, self.run.spec.settings.effort)
         return so_far * LONGEST_TASK_SHARE
@@ -328,29 +338,34 @@ class Schedule:
             if outcome.kind == "lost":
                 self._on_missed(task, machine, outcome)
         elif is_to_be_saved and self._fleet.blobs.nodes:
-            self._count_copies(task, machine, outcome)
+            self._uncounted[task] = False
+            self._to_count[task] = Opinion(machine, outcome)
         else:
             self._on_success(task, machine, outcome)
 
-    def _count_copies(self, task: TaskId, machine: str, success: TaskSuccess) -> None:
+    def _count_copies(self) -> None:
         """Its receipt will say that a partition is saved, and nobody has repaired its blobs since their put.
 
         That may be long ago, if its worker or the scheduler was paused.
         """
+        trained, self._to_count = self._to_count, {}
 
-        def on_counted(lost: list[BlobRef], short: list[BlobRef]) -> None:
-            del self._uncounted[task]
-            if lost:
-                self.backlog.steps[task.step].candidates.add(task.number)
-            elif short:
-                self._uncounted[task] = True
-                self._loop.after(CHECK_COPIES_SECONDS, partial(self._count_copies, task, machine, success))
-            else:
-                self._on_success(task, machine, success)
+        def on_counted(lost: set[BlobRef], short: set[BlobRef]) -> None:
+            self._count_due = -math.inf
+            for task, (machine, success) in trained.items():
+                del self._uncounted[task]
+                if lost.intersection(success.result.blobs.values()):
+                    self.backlog.steps[task.step].candidates.add(task.number)
+                elif short.intersection(success.result.blobs.values()):
+                    self._uncounted[task] = True
+                else:
+                    self._on_success(task, machine, success)
+            if again := {task: opinion for task, opinion in trained.items() if task in self._uncounted}:
+                self._loop.after(CHECK_COPIES_SECONDS, lambda: self._to_count.update(again))
 
-        self._uncounted.setdefault(task, False)
-        secure = partial(self._secure, list(success.result.blobs.values()))
-        self._await(secure, lambda found: on_counted(*found))
+        self._count_due = self._loop.now() + CHECK_COPIES_SECONDS
+        refs = [ref for _, success in trained.values() for ref in success.result.blobs.values()]
+        self._await(partial(self._secure, refs), lambda found: on_counted(*map(set, found)))
 
     def _on_success(self, task: TaskId, machine: str, success: TaskSuccess) -> None:
         state = self.backlog.steps[task.step]
@@ -411,22 +426,7 @@ class Schedule:
 
     def _count(self, receipt: Receipt) -> None:
         self._recorded[receipt.task] = receipt
-        step = self._progress[receipt.task.step]
-        cost = receipt.cost
-        seconds = self._seconds[step.name]
-        bisect.insort(seconds, cost.seconds)
-        sums = {
-            "done": step.done + (receipt.result.refusal is None),
-            "started": min(step.started or cost.started, cost.started),
-            "ended": max(step.ended or 0, cost.ended),
-            "seconds": step.seconds + cost.seconds,
-            "cpu_seconds": step.cpu_seconds + cost.cpu_seconds,
-            "median_task_seconds": seconds[len(seconds) // 2],
-            "max_task_seconds": seconds[-1],
-            "peak_rss": max(step.peak_rss, cost.peak_rss),
-            "bytes_written": step.bytes_written + sum(ref.size for ref in receipt.result.blobs.values()),
-        }
-        self._progress[step.name] = step.model_copy(update=sums)
+        self._tallies[receipt.task.step].add(receipt)
 
     # Missing blobs
 

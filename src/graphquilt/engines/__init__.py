@@ -2,14 +2,17 @@
 
 local, dask, ray   the three adapters
 ray_process        what lets a driver outlast Ray's head
-task_processes     what each of them puts on a machine: the processes in which our tasks run
+call_queue         what each of them puts on a machine: its share of the calls
+task_processes     the processes in which those run
 hangs              how a process that has hung is told from a slow one
 
 Requests and answers are short texts that name blobs. An engine never sees the data itself.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Final, Literal, NamedTuple, Protocol
+
+from graphquilt.storage.grouping import grouped
 
 STARTING: Final = "it is still loading graphquilt"
 UNREACHED: Final = "graphquilt has not yet been sent to it"
@@ -47,16 +50,25 @@ class Call(NamedTuple):
     id: int
     step: str
     """The name under which the engine shows it."""
-    request: str
+    head: str
+    """The start of the request, which is the same for the whole step, and so travels once to a machine."""
+    tail: str
     machine: str
-    is_pinned: bool
-    """Whether it must run on that machine. Otherwise that is a hint, and the engine may choose another."""
     is_urgent: bool
     """Whether it goes before the calls that are queued."""
 
+    @property
+    def request(self) -> str:
+        return self.head + self.tail
+
+
+def shares(calls: Sequence[Call]) -> Collection[list[Call]]:
+    """A *share* is what one machine gets of one step. An engine's cost is by the share, and not the call."""
+    return grouped(((call.machine, call.head), call) for call in calls).values()
+
 
 class Report(NamedTuple):
-    """News of a call. It may start more than once, since an engine may rerun the calls of a dead machine."""
+    """News of a call."""
 
     call: int
     kind: Literal["started", "answered", "crashed", "unstarted", "dropped"]

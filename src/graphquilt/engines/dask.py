@@ -1,31 +1,31 @@
 """Stock Dask as the engine, through its public API.
 
-A worker plugin gives each worker its task processes, and Dask installs it on the workers that join later too.
-Workers send their reports as Dask's events. If results were gathered from futures instead, one paused worker
-would hold up the results of all the others.
+Dask spends about a millisecond on each of its tasks, so one task carries a machine's whole share of a step.
+`dask_plugins` has the other side.
 """
 
 import asyncio
-import importlib
 import itertools
 import logging
 import secrets
 import threading
 import time
-from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import partial
-from pathlib import Path
-from pkgutil import resolve_name
+from dataclasses import dataclass, field
+from functools import cache
 from typing import Any, Final
 
 import distributed
 from dask.base import annotate
+from pydantic_core import from_json, to_json
 
-from graphquilt.engines import STARTING, UNREACHED, Call, Machine, Report, Term
-from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
+from graphquilt.engines import STARTING, UNREACHED, Call, Machine, Report, Term, dask_plugins, shares
+from graphquilt.engines.dask_plugins import DEMAND, Order, Plugin
+from graphquilt.engines.task_processes import Setup
 from graphquilt.errors import UnavailableError, describe
+from graphquilt.storage.grouping import grouped
 
 log = logging.getLogger(__name__)
 
@@ -42,219 +42,23 @@ UNHEARD_LOOKS: Final = 100
 """If the scheduler answers so many looks, and yet passes on no event, we connect anew."""
 CONNECT_SECONDS: Final = 10
 CLOSE_SECONDS: Final = 15
-CALLS_PER_GRAPH: Final = 1000
+SHARES_PER_GRAPH: Final = 100
+"""The scheduler works on the first graph of a step while we prepare the others."""
+REPORTS_PER_SECOND: Final = 1000
+"""Each worker gathers its reports for so long that the whole fleet sends no more batches than this."""
+MOST_DEMANDS_PER_LOOK: Final = 500
 ABANDONED_SECONDS: Final = 3600.0
 """How long the scratch of a driver that was killed waits on the workers for the command to be repeated."""
 
 
-class Plugin(distributed.WorkerPlugin):
-    """Our side of one worker. Its `name` is also the topic of its events."""
-
-    def __init__(self, name: str, token: str, setup: Setup) -> None:
-        self.name = name
-        self.token = token
-        self.set_up_processes = setup
-        self.processes: TaskProcesses | None = None
-        self.machine: Machine | None = None
-        """This is set once the worker can take calls."""
-        self.removes_scratch = False
-        self._is_torn_down = False
-
-    def setup(self, worker: distributed.Worker) -> None:
-        worker.handlers[_sweep_request(self.token)] = self.sweep
-        self._send(worker, starting=True)  # An earlier worker may have greeted from this address.
-        threading.Thread(target=self._start, args=[worker], daemon=True).start()
-
-    def teardown(self, worker: distributed.Worker) -> None:
-        worker.handlers.pop(_sweep_request(self.token), None)
-        self._stop()
-
-    def sweep(self) -> None:
-        self.removes_scratch = True
-        self._stop()
-
-    def _stop(self) -> None:
-        self._is_torn_down = True
-        if self.processes:
-            self.processes.close(remove_scratch=self.removes_scratch)
-
-    def transition(self, key: Any, start: str, finish: str, **_: Any) -> None:
-        """Dask cannot stop a task that it has begun, but we can kill its process."""
-        is_ours = isinstance(key, tuple) and str(key[0]).endswith(self.token)
-        if is_ours and finish in ("released", "cancelled") and self.processes:
-            self.processes.cancel(key[1])
-
-    def perform(self, worker: distributed.Worker, call: int, request: str) -> None:
-        report = Report(call, "dropped", text=STARTING)
-        if self.processes and self.machine:
-            self._send(worker, report=Report(call, "started", self.processes.name)._asdict())
-            report = self.processes.perform(call, request)
-        self._send(worker, report=report._asdict())
-
-    def greet_again(self, worker: distributed.Worker) -> None:
-        """The driver forgets all greetings when it connects anew. One that is not ready yet greets anyway."""
-        if self.processes and self.machine:
-            self._greet(worker, self.processes.name, self.machine)
-
-    def _start(self, worker: distributed.Worker) -> None:
-        name = str(worker.name)
-        setup = partial(self.set_up_processes, name=name, host=worker.ip, folder=Path(worker.local_directory))
-        self.processes = keep_trying(setup, partial(self._greet, worker, name), lambda: self._is_torn_down)
-        if self.processes is None:
-            return
-        if self._is_torn_down:
-            self._stop()
-        self.processes.warm(partial(self._greet, worker, self.processes.name))
-
-    def _greet(self, worker: distributed.Worker, name: str, machine: Machine) -> None:
-        if not self._is_torn_down:
-            self.machine = None if machine.problem else machine
-            self._send(worker, name=name, machine=machine._asdict())
-
-    def _send(self, worker: distributed.Worker, **message: object) -> None:
-        worker.log_event(self.name, {"token": self.token, **message})
-
-
-def _wrapped(plugin: Plugin) -> distributed.WorkerPlugin:
-    """A worker that cannot unpickle a plugin dies as it joins, and it may be meant for other people's work.
-
-    Local functions and classes are sent whole, so these need no graphquilt on the worker. They refer to
-    all that is ours by name.
-    """
-    setup = partial(plugin.set_up_processes)
-    setup_name = f"{setup.func.__module__}:{setup.func.__qualname__}"
-    texts = setup.args
-    topic = plugin.name
-    token = plugin.token
-
-    class Excuse(distributed.WorkerPlugin):
-        problem = ""
-
-        def setup(self, worker: distributed.Worker) -> None:
-            greeting = {"name": str(worker.name), "machine": {"problem": self.problem}}
-            worker.log_event(topic, {"token": token, "is_excuse": True, **greeting})
-
-    def unwrap() -> object:
-        try:
-            importlib.invalidate_caches()  # An earlier try may have found a folder missing.
-            plugin_class = resolve_name("graphquilt.engines.dask:Plugin")
-            return plugin_class(topic, token, partial(resolve_name(setup_name), *texts))
-        except Exception as error:
-            Excuse.problem = f"it cannot load graphquilt: {error}"
-            return Excuse()
-
-    class Wrapping(distributed.WorkerPlugin):
-        def __reduce__(self) -> tuple[Callable[[], object], tuple[()]]:
-            return unwrap, ()
-
-    return Wrapping()
-
-
-def _perform(arguments: bytes) -> None:
-    name, token, call, request = arguments.decode().split(" ", 3)
-    worker = distributed.get_worker()
-    plugin = worker.plugins.get(name)
-    # Another driver may have replaced ours. It would take the answers to our calls for its own.
-    if isinstance(plugin, Plugin) and plugin.token == token:
-        plugin.perform(worker, int(call), request)
-
-
-def _sweep_request(token: str) -> str:
-    """What the scheduler asks of a worker. With TLS it has no certificate for a client that could `run`."""
-    return f"graphquilt-sweep-{token}"
-
-
-def _sweeper(name: str, token: str) -> Callable[[Any], None]:
-    """A function for `Client.run`. It is local for the reason above."""
-
-    def remove_scratch(dask_worker: Any) -> None:
-        plugin = dask_worker.plugins.get(name)
-        if getattr(plugin, "token", None) == token:
-            plugin.sweep()
-
-    return remove_scratch
-
-
-def _waker() -> Callable[..., None]:
-    """A local function for the scheduler, a worker or our client, which wakes any stream that is stalled.
-
-    If the clock steps back just after a batch was sent, Dask holds the next until that time comes again.
-    It has no public way to end that wait. If these names change, the streams are left as they are.
-    """
-
-    def wake(dask_scheduler: Any = None, dask_worker: Any = None, client: Any = None) -> None:
-        streams: list[Any] = []
-        with suppress(Exception):
-            if dask_scheduler:
-                streams = [*dask_scheduler.stream_comms.values(), *dask_scheduler.client_comms.values()]
-            else:
-                streams = [dask_worker.batched_stream if dask_worker else client.scheduler_comm]
-        for stream in streams:
-            with suppress(Exception):
-                if stream.next_deadline > time.time() + 1:
-                    stream.next_deadline = None
-                    stream.waker.set()
-
-    return wake
-
-
-def _wake_through(client: Any) -> None:
-    """Wake the streams of the client, and those of its scheduler, which may forbid that."""
-    with suppress(Exception):
-        client.loop.add_callback(_waker(), client=client)
-    with suppress(Exception):
-        client.run_on_scheduler(_waker())
-
-
-def _reminder(plugin: Plugin) -> Callable[[Any], Awaitable[None]]:
-    """Another local function. It has a worker give a sign of life, and gives it the plugin if it lacks it.
-
-    Dask times its heartbeats by the wall clock, so they stop when that steps back. It sends a plugin once,
-    and could send it again only to all the workers, which would end their tasks.
-    """
-    name = plugin.name
-    token = plugin.token
-    wrapped = _wrapped(plugin)
-    wake = _waker()
-
-    async def remind(dask_worker: Any) -> None:
-        dask_worker.log_event(name, {"token": token, "alive": True})
-        wake(dask_worker=dask_worker)
-        present = dask_worker.plugins.get(name)
-        if getattr(present, "token", None) == token:
-            present.greet_again(dask_worker)
-        else:
-            await dask_worker.plugin_add(plugin=wrapped, name=name)
-
-    return remind
-
-
-def _janitor(name: str, token: str, driver: str) -> distributed.SchedulerPlugin:
-    """It clears the workers if the client `driver` asks or has long gone, unless another has taken over."""
-    request = _sweep_request(token)
-
-    class Janitor(distributed.SchedulerPlugin):
-        def remove_client(self, scheduler: distributed.Scheduler, client: str) -> None:
-            if client == driver:
-                scheduler.loop.call_later(ABANDONED_SECONDS, self.clear_up, scheduler)
-
-        async def start(self, scheduler: distributed.Scheduler) -> None:
-            self.scheduler = scheduler
-
-        def log_event(self, topic: str, msg: Any) -> None:
-            if topic == name and msg == {"token": token, "leaves": True}:
-                self.scheduler.loop.add_callback(self.clear_up, self.scheduler, is_asked=True)
-
-        async def clear_up(self, scheduler: distributed.Scheduler, *, is_asked: bool = False) -> None:
-            if scheduler.plugins.get(name) is not self or (driver in scheduler.clients and not is_asked):
-                return
-            await scheduler.broadcast(msg={"op": request}, on_error="ignore")
-            if scheduler.plugins.get(name) is self:
-                scheduler.remove_plugin(name)
-                with suppress(Exception):  # A worker may still be silent.
-                    await scheduler.unregister_worker_plugin(None, name)
-
-    return Janitor()
+@dataclass(eq=False)
+class _Share:
+    step: str
+    address: str
+    listener: Callable[[Report], None]
+    open_calls: set[int]
+    futures: "list[distributed.Future[None]]" = field(default_factory=list)
+    """That of its own task, and then those of any tasks that cancel a part of it."""
 
 
 class DaskEngine:
@@ -266,11 +70,14 @@ class DaskEngine:
         name: str,
         term: Term,
         security: distributed.Security | None = None,
+        may_adapt: bool = True,
     ) -> None:
         """Engines that have the same `name` replace each other on the workers. Others work side by side.
 
-        So an engine changes nothing on the workers once its driver has been deposed.
+        So an engine changes nothing on the workers once its driver has been deposed. A cluster that
+        `may_adapt` its size is told how many cores we could use.
         """
+        self._may_adapt = may_adapt
         self._term = term
         self._given = None if isinstance(scheduler, str) else scheduler
         """The caller's own client, for as long as it works."""
@@ -278,9 +85,15 @@ class DaskEngine:
         self._security = security if isinstance(scheduler, str) else scheduler.security
         self._plugin = Plugin(name, secrets.token_hex(4), setup)
         self._client: distributed.Client | None = None
-        self._futures: dict[int, distributed.Future[None]] = {}
-        self._listeners: dict[int, Callable[[Report], None]] = {}
-        """The listener of each call that has not ended."""
+        self._numbers = itertools.count()
+        self._shares: set[_Share] = set()
+        self._share_of: dict[int, _Share] = {}
+        """By each call that has not ended."""
+        self._cancelled = deque[tuple[_Share, int]]()
+        """The calls whose workers have yet to be told."""
+        self._most_calls = 1
+        self._has_greetings = False
+        """Whether any has come since the workers were last listed."""
         self._greetings: dict[str, tuple[str, Machine]] = {}
         """The name and the description that each worker has given, by its address."""
         self._reached: set[str] = set()
@@ -317,36 +130,85 @@ class DaskEngine:
         return {name: metrics[key] for name, metrics in self._metrics.items() if key in metrics}
 
     def submit(self, calls: Sequence[Call], listener: Callable[[Report], None]) -> None:
-        self._listeners |= {call.id: listener for call in calls}
-        for _, alike in itertools.groupby(calls, lambda call: (call.is_pinned, call.is_urgent)):
-            while some := list(itertools.islice(alike, CALLS_PER_GRAPH)):
-                try:
-                    self._submit(some)
-                except Exception as error:  # The scheduler has gone, or one of the machines has.
-                    for call in some:
-                        self._pass_on(Report(call.id, "dropped", text=describe(error)))
+        blank = Order(self._plugin.name, self._plugin.token)
+        cancelled = []
+        with suppress(IndexError):
+            while True:
+                cancelled.append(self._cancelled.popleft())
+        orders = [
+            (share, b"", blank._replace(cancelled=some))
+            for share, some in grouped(cancelled).items()
+            if share in self._shares
+        ]
+        encoded = cache(str.encode)  # Pickle writes an object once, however many tasks have it.
+        pause = len(self._machines) / REPORTS_PER_SECOND
+        for some in shares(calls):
+            address = self._machines.get(some[0].machine, Machine()).address
+            share = _Share(some[0].step, address, listener, {call.id for call in some})
+            self._share_of |= dict.fromkeys(share.open_calls, share)
+            tails = [(call.id, call.tail, call.is_urgent) for call in some]
+            orders.append((share, encoded(some[0].head), blank._replace(calls=tails, report_seconds=pause)))
+            if len(orders) >= SHARES_PER_GRAPH:
+                self._send(orders)
+                orders = []
+        if orders:
+            self._send(orders)
+        self._most_calls = max(self._most_calls, len(self._share_of))
 
     def cancel(self, call: int) -> None:
-        self._listeners.pop(call, None)
-        if future := self._futures.pop(call, None):
-            future.release()
+        """If others of its share go on, the worker is told at the next `submit`."""
+        if share := self._end(call):
+            if share.open_calls:
+                self._cancelled.append((share, call))
+            else:
+                self._release(share)
 
     def close(self) -> None:
         self._closed.set()
         self._watcher.join(CLOSE_SECONDS)  # Dask would wait for a paused worker's answer.
         self._disconnect()
 
-    def _submit(self, calls: Sequence[Call]) -> None:
-        if (client := self._client) is None:
-            raise ConnectionError("there is no scheduler")
+    def _send(self, orders: Sequence[tuple[_Share, bytes, Order]]) -> None:
+        ours, heads, contents = zip(*orders, strict=True)
         # Dask's dashboard shows a key up to its first hyphen.
-        keys = [(f"graphquilt.{c.step.replace('-', '_')}-{self._plugin.token}", c.id) for c in calls]
-        workers = {key: [self._machines[c.machine].address] for key, c in zip(keys, calls, strict=True)}
-        sender = f"{self._plugin.name} {self._plugin.token}"
-        arguments = [f"{sender} {call.id} {call.request}".encode() for call in calls]
-        with annotate(workers=workers.get, allow_other_workers=not calls[0].is_pinned):
-            futures = client.map(_perform, arguments, key=keys, priority=int(calls[0].is_urgent))
-        self._futures.update(zip((call.id for call in calls), futures, strict=True))
+        workers = {
+            (f"graphquilt.{share.step.replace('-', '_')}-{self._plugin.token}", next(self._numbers)): [
+                share.address
+            ]
+            for share in ours
+        }
+        try:
+            if (client := self._client) is None:
+                raise ConnectionError("there is no scheduler")
+            with annotate(workers=workers.get, executor=self._plugin.name):
+                futures = client.map(
+                    dask_plugins.perform, heads, list(map(to_json, contents)), key=list(workers)
+                )
+        except Exception as error:
+            for share in ours:
+                self._drop(share, describe(error))
+            return
+        for share, future in zip(ours, futures, strict=True):
+            share.futures.append(future)
+            self._shares.add(share)
+            if not share.address:
+                self._drop(share, "its machine has gone")
+
+    def _end(self, call: int) -> _Share | None:
+        if share := self._share_of.pop(call, None):
+            share.open_calls.discard(call)
+        return share
+
+    def _drop(self, share: _Share, reason: str) -> None:
+        for call in list(share.open_calls):
+            self._pass_on(Report(call, "dropped", text=reason))
+        self._release(share)
+
+    def _release(self, share: _Share) -> None:
+        """Its worker then cancels whatever is left of it."""
+        self._shares.discard(share)
+        for future in share.futures:
+            future.release()
 
     def _receive(self, event: tuple[float, dict[str, Any]]) -> None:
         _, message = event
@@ -361,21 +223,23 @@ class DaskEngine:
             self._greetings[message["worker"]] = (message["name"], Machine(**message["machine"]))
             if "is_excuse" not in message:
                 self._reached.add(message["worker"])
+            self._has_greetings = True
         elif "starting" in message:
             self._reached.add(message["worker"])
             self._greetings.pop(message["worker"], None)
         elif "alive" in message:
             self._alive.add(message["worker"])
-        elif "report" in message:
-            self._pass_on(Report(**message["report"]))
+        elif "reports" in message:
+            for report in from_json(message["reports"]):
+                self._pass_on(Report(*report))
         else:
             self._unheard = 0
             self._echoed.set()
 
     def _pass_on(self, report: Report) -> None:
-        find = self._listeners.get if report.kind == "started" else self._listeners.pop
-        if listener := find(report.call, None):
-            listener(report)
+        find = self._share_of.get if report.kind == "started" else self._end
+        if share := find(report.call):
+            share.listener(report)
 
     def _keep_connected(self) -> None:
         while not self._closed.is_set():
@@ -398,23 +262,43 @@ class DaskEngine:
         self._subscribe(client)
         self.has_connected.set()
         self._install()
-        demand = None
+        demands: list[distributed.Future[int]] = []
+        look_at = 0.0
         while not self._closed.is_set():
-            scheduler = client.scheduler_info(n_workers=-1)
-            if client.status != "running" or scheduler["id"] != scheduler_id:
-                raise ConnectionError("the connection to it was broken")  # A client reconnects silently.
-            # Some releases may give the answer to the client's own question, which lists five workers.
-            if len(scheduler["workers"]) == scheduler["n_workers"]:
-                self._note_workers(scheduler["workers"])
-            if not scheduler["n_workers"] and demand is None:
-                # An adaptive cluster starts a worker only for a task, and keeps one that holds a result.
-                demand = client.submit(int, key=f"graphquilt.demand-{self._plugin.token}")
+            is_due = time.monotonic() >= look_at
+            if (is_due or self._has_greetings) and (
+                workers := self._workers(client, scheduler_id)
+            ) is not None:
+                if is_due:
+                    self._note_workers(workers)
+                self._list_machines(workers)
+            if is_due:
+                self._check_events(client)
+                look_at = time.monotonic() + self._look_seconds()
+            if self._may_adapt:
+                self._demand_cores(client, demands)
             self._release_ended()
-            self._check_events(client)
-            self._closed.wait(self._look_seconds())
+            self._closed.wait(min(LOOK_SECONDS, look_at - time.monotonic()))
         if self._term.alive:
             self._leave(client)
         client.unsubscribe_topic(self._plugin.name)
+
+    def _workers(self, client: distributed.Client, scheduler_id: str) -> dict[str, dict[str, Any]] | None:
+        self._has_greetings = False
+        scheduler = client.scheduler_info(n_workers=-1)
+        if client.status != "running" or scheduler["id"] != scheduler_id:
+            raise ConnectionError("the connection to it was broken")  # A client reconnects silently.
+        # Some releases may give the answer to the client's own question, which lists five workers.
+        return scheduler["workers"] if len(scheduler["workers"]) == scheduler["n_workers"] else None
+
+    def _demand_cores(self, client: distributed.Client, demands: "list[distributed.Future[int]]") -> None:
+        """An adaptive cluster counts tasks. So we hold one that no worker can run for each call of our peak.
+
+        They stay until we close, since a worker that left at a barrier would take its scratch along.
+        """
+        if numbers := range(len(demands), self._most_calls)[:MOST_DEMANDS_PER_LOOK]:
+            keys = [(f"{DEMAND}-{self._plugin.token}", number) for number in numbers]
+            demands += client.map(int, numbers, key=keys, resources={DEMAND: 1})
 
     def _subscribe(self, client: distributed.Client) -> None:
         """Dask does not confirm a subscription, and a greeting that came before it would be missed."""
@@ -431,7 +315,7 @@ class DaskEngine:
             raise ConnectionError("it passes on no events")
         if self._may_have_stepped or self._unheard % (2 * SILENT_LOOKS) == 0:
             self._may_have_stepped = False
-            _wake_through(client)
+            dask_plugins.wake_through(client)
         if self._unheard % SILENT_LOOKS == 0:
             client.log_event(self._plugin.name, {"token": self._plugin.token})
 
@@ -446,7 +330,10 @@ class DaskEngine:
 
         def install(client: distributed.Client) -> None:
             name = self._plugin.name
-            for plugin in (_janitor(name, self._plugin.token, client.id), _wrapped(self._plugin)):
+            for plugin in (
+                dask_plugins.janitor(name, self._plugin.token, client.id, ABANDONED_SECONDS),
+                dask_plugins.wrapped(self._plugin),
+            ):
                 with suppress(Exception):  # A worker may die meanwhile. One that lives is reminded.
                     if self._term.alive and not self._closed.is_set():
                         client.register_plugin(plugin, name=name)
@@ -462,7 +349,7 @@ class DaskEngine:
 
         def remind(client: distributed.Client) -> None:
             with suppress(Exception):
-                client.run(_reminder(self._plugin), workers=[address])
+                client.run(dask_plugins.reminder(self._plugin), workers=[address])
 
         earlier = self._reminders.get(address)
         if self._term.alive and not (earlier and earlier.is_alive()):
@@ -471,7 +358,6 @@ class DaskEngine:
 
     def _note_workers(self, workers: dict[str, dict[str, Any]]) -> None:
         heartbeats = {}
-        machines = {}
         alive, self._alive = self._alive, set()
         self._ungreeted = Counter(
             {each: self._ungreeted[each] + 1 for each in workers.keys() - self._reached}
@@ -485,28 +371,32 @@ class DaskEngine:
             if looks >= SILENT_LOOKS // 2 or self._ungreeted[address] > UNGREETED_LOOKS:
                 self._ungreeted[address] = 0
                 self._remind(address)
+        self._heartbeats = heartbeats
+
+    def _list_machines(self, workers: dict[str, dict[str, Any]]) -> None:
+        machines = {}
+        for address, worker in workers.items():
+            _, looks = self._heartbeats.get(address, (0.0, 0))
             unknown = Machine(problem=STARTING if address in self._reached else UNREACHED)
             name, machine = self._greetings.get(address, (str(worker["name"]), unknown))
             if looks < SILENT_LOOKS and worker.get("status", "running") == "running":
                 machines[name] = machine._replace(slots=worker["nthreads"], address=address)
-        self._heartbeats = heartbeats
         self._metrics = {name: workers[each.address].get("metrics", {}) for name, each in machines.items()}
         self._machines = machines
         self._looked = time.monotonic()
 
     def _release_ended(self) -> None:
         """A call's last report arrives before its future is done. If there was none, it was dropped."""
-        for call, future in list(self._futures.items()):
-            if future.done():
-                self._pass_on(Report(call, "dropped", text=f"Dask ended it as {future.status!r}"))
-                self.cancel(call)
+        for share in self._shares.copy():
+            if share.futures[0].done():
+                self._drop(share, f"Dask ended it as {share.futures[0].status!r}")
 
     def _leave(self, client: distributed.Client) -> None:
         name = self._plugin.name
         addresses = [machine.address for machine in self._machines.values() if machine.slots]
         unswept = set(self._heartbeats)
         with suppress(TimeoutError):
-            sweeper = _sweeper(name, self._plugin.token)
+            sweeper = dask_plugins.sweeper(name, self._plugin.token)
             client.run(sweeper, workers=addresses, on_error="ignore", callback_timeout=CLOSE_SECONDS / 2)
             unswept -= set(addresses)
         if not self._term.alive:
@@ -519,11 +409,8 @@ class DaskEngine:
 
     def _disconnect(self) -> None:
         client, self._client = self._client, None
-        for call in list(self._listeners):
-            self._pass_on(Report(call, "dropped", text="the scheduler has gone"))
-            self.cancel(call)
-        for call in list(self._futures):  # Those that have made their last report.
-            self.cancel(call)
+        for share in self._shares.copy():
+            self._drop(share, "the scheduler has gone")
         if client and client is not self._given:
             logging.getLogger("distributed.client").addFilter(_is_not_a_cancellation)
             with suppress(Exception):

@@ -1,29 +1,31 @@
 """Stock Ray as the engine, through its public API.
 
-An actor on each node holds that node's task processes, and uses no CPU of its own. Each call is a Ray task of
-one CPU, so Ray queues it beside other people's work. The actors end with the driver, however that ends.
+An actor on each node holds that node's task processes, and uses no CPU of its own. It is sent the node's
+share of a step at once, and submits a Ray task of one CPU for each call, so Ray queues those beside other
+people's work. The actors end with the driver, however that ends.
 """
 
 import logging
 import os
+import queue
 import secrets
 import tempfile
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
-from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import grpc
 import ray
 from ray.exceptions import ActorDiedError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from graphquilt.engines import STARTING, Call, Machine, Report, Term
+from graphquilt.engines import STARTING, Call, Machine, Report, Term, shares
+from graphquilt.engines.call_queue import CallQueue
 from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
 from graphquilt.errors import brief, describe
 
@@ -41,43 +43,54 @@ class _Host:
 
     def __init__(self, setup: Setup, name: str, host: str) -> None:
         self._task = ray.remote(num_cpus=1, max_retries=0)(_perform)
-        self._queued: dict[int, Any] = {}
+        self._queue: CallQueue | None = None
+        self._reports = queue.SimpleQueue[Report]()
         self._processes: TaskProcesses | None = None
         self._machine = Machine(problem=STARTING)
         """How things stand until there are task processes."""
         self._is_closed = False
+        self._start_id = secrets.token_hex(4)
+        """Ray restarts an actor that has died. That has lost its calls, so it counts as another machine."""
         here = partial(setup, name=name, host=host, folder=Path(tempfile.gettempdir()))
         threading.Thread(target=self._start, args=[here], daemon=True).start()
 
-    def describe(self) -> tuple[Machine, list[int]]:
-        """The machine, and the calls that it is running."""
-        if self._processes is None:
-            return self._machine, []
-        return self._processes.machine, list(self._processes.running)
+    def describe(self) -> Machine:
+        return self._processes.machine._replace(address=self._start_id) if self._processes else self._machine
 
-    def enqueue(self, call: int, step: str, request: str) -> list[Any]:
-        """Returns the task's reference, in a list so that Ray passes it on as it is.
-
-        Ray lends a CPU to whoever submits a task, until that process gives it back. If the driver submitted
-        them and was paused, it would keep every CPU from its successor, and from other people's work.
+    def enqueue(self, calls: Sequence[Call]) -> None:
+        """Ray lends a CPU to whoever submits a task, until that process gives it back. If the driver
+        submitted them and was paused, it would keep every CPU from its successor, and from other people.
         """
+        assert self._queue, "only a machine that has one is given calls"
+        for _ in self._queue.add(calls, self._reports.put):
+            self._ask_for_a_cpu(calls[0].step)
+
+    def run_next(self) -> None:
+        if self._queue:
+            self._queue.run_next()
+
+    def reports(self) -> list[Report]:
+        """Wait a while for one, and return all that there are."""
+        reports = []
+        with suppress(queue.Empty):
+            reports.append(self._reports.get(timeout=SILENT_SECONDS))
+            while True:
+                reports.append(self._reports.get_nowait())
+        return reports
+
+    def cancel(self, call: int) -> None:
+        if self._queue:
+            self._queue.cancel([call])
+
+    def _ask_for_a_cpu(self, step: str) -> None:
+        def on_done(future: Future[None]) -> None:
+            if future.exception() and not self._is_closed:  # Its call may still be queued.
+                threading.Timer(LOOK_SECONDS, self._ask_for_a_cpu, [step]).start()
+
         context = ray.get_runtime_context()
         here = NodeAffinitySchedulingStrategy(context.get_node_id(), soft=False)
         task = self._task.options(name=f"graphquilt.{step}", scheduling_strategy=here)
-        reference = task.remote(context.current_actor, call, request)
-        self._queued[call] = reference
-        return [reference]
-
-    def perform(self, call: int, request: str) -> Report:
-        self._queued.pop(call, None)
-        assert self._processes, "only a machine that has them is given calls"
-        return self._processes.perform(call, request)
-
-    def cancel(self, call: int) -> None:
-        if reference := self._queued.pop(call, None):
-            ray.cancel(reference)
-        if self._processes:
-            self._processes.cancel(call)
+        _when_done(task.remote(context.current_actor), on_done)
 
     def close(self, remove_scratch: bool) -> None:
         self._is_closed = True
@@ -90,12 +103,18 @@ class _Host:
 
         self._processes = keep_trying(setup, note, lambda: self._is_closed)
         if self._processes:
+            self._queue = CallQueue(self._processes)
             self._processes.warm()
 
 
-def _perform(host: Any, call: int, request: str) -> Any:
+def _perform(host: Any) -> None:
     # Unlike `ray.get`, waiting on a future does not lend our CPU to another task.
-    return host.perform.remote(call, request).future().result()
+    host.run_next.remote().future().result()
+
+
+def _when_done(reference: Any, then: Callable[[Future[Any]], object]) -> None:
+    """The callback holds the reference, without which Ray would forget the task."""
+    reference.future().add_done_callback(lambda future, _=reference: then(future))
 
 
 def _is_head(endpoint: str) -> bool:
@@ -123,13 +142,9 @@ def _channel(endpoint: str) -> Any:
     return grpc.secure_channel(endpoint, grpc.ssl_channel_credentials(*map(Path.read_bytes, files)), options)
 
 
-@dataclass
-class _Submitted:
-    host: Any
+class _Submitted(NamedTuple):
+    machine: str
     listener: Callable[[Report], None]
-    reference: Any = None
-    """Ray forgets a task whose reference nobody holds."""
-    has_started: bool = False
 
 
 class RayEngine:
@@ -164,6 +179,10 @@ class RayEngine:
         self._started_at: dict[str, float] = {}
         self._machines: dict[str, Machine] = {}
         self._submitted: dict[int, _Submitted] = {}
+        self._heard: set[str] = set()
+        """The nodes whose next reports have been asked for."""
+        self._callbacks = ThreadPoolExecutor(1)
+        """Ray must not be called from the thread on which it delivers results."""
         self._demand: Any = None
         """While there is no node, a task that does nothing. An autoscaler starts a node only for a task."""
         self._closed = threading.Event()
@@ -174,20 +193,16 @@ class RayEngine:
         return self._machines
 
     def submit(self, calls: Sequence[Call], listener: Callable[[Report], None]) -> None:
-        """Ray has no priorities, so an urgent call waits its turn."""
-        for call in calls:
-            if call.machine not in self._hosts:  # It was a node of the head before this one.
-                listener(Report(call.id, "dropped", text="its machine has gone"))
-                continue
-            submitted = _Submitted(self._hosts[call.machine], listener)
-            self._submitted[call.id] = submitted
-            queued = submitted.host.enqueue.remote(call.id, call.step, call.request)
-            queued.future().add_done_callback(partial(self._on_queued, call.id))
+        self._submitted |= {call.id: _Submitted(call.machine, listener) for call in calls}
+        for share in shares(calls):
+            if host := self._hosts.get(name := share[0].machine):
+                self._on_answer(host.enqueue.remote(share), partial(self._check, name))
+            else:  # It was a node of the head before this one.
+                self._drop_calls(name, "its machine has gone")
 
     def cancel(self, call: int) -> None:
-        """If this overtakes the call on its way to the node, the next look kills its process."""
-        if submitted := self._submitted.pop(call, None):
-            submitted.host.cancel.remote(call)
+        if (submitted := self._submitted.pop(call, None)) and (host := self._hosts.get(submitted.machine)):
+            host.cancel.remote(call)
 
     def close(self) -> None:
         self._closed.set()
@@ -201,17 +216,38 @@ class RayEngine:
         if self._owns_connection:
             ray.shutdown()
 
-    def _on_queued(self, call: int, future: Future[Any]) -> None:
-        if future.exception():
-            self._on_done(call, future)
-        elif submitted := self._submitted.get(call):
-            [submitted.reference] = future.result()
-            submitted.reference.future().add_done_callback(partial(self._on_done, call))
+    def _listen(self, name: str) -> None:
+        def on_reports(future: Future[list[Report]]) -> None:
+            self._heard.discard(name)
+            if not self._check(name, future) or self._closed.is_set():
+                return
+            for report in future.result():
+                find = self._submitted.get if report.kind == "started" else self._submitted.pop
+                if submitted := find(report.call, None):
+                    submitted.listener(report)
+            self._listen(name)
 
-    def _on_done(self, call: int, future: Future[Report]) -> None:
-        if submitted := self._submitted.pop(call, None):
-            error = future.exception()
-            submitted.listener(Report(call, "dropped", text=describe(error)) if error else future.result())
+        if name in self._heard:
+            return
+        reference = self._hosts[name].reports.remote()
+        self._heard.add(name)
+        self._on_answer(reference, on_reports)
+
+    def _on_answer(self, reference: Any, then: Callable[[Future[Any]], object]) -> None:
+        _when_done(reference, lambda future: self._callbacks.submit(then, future))
+
+    def _check(self, name: str, future: Future[Any]) -> bool:
+        """Whether a request to the node got through. If not, any of its calls or reports may be lost."""
+        if error := future.exception():
+            self._drop_calls(name, describe(error))
+        return not error
+
+    def _drop_calls(self, name: str, reason: str) -> None:
+        for call, submitted in self._submitted.copy().items():
+            if submitted.machine == name:
+                submitted.listener(Report(call, "dropped", text=reason))
+                with suppress(Exception):  # The connection may be what has failed.
+                    self.cancel(call)
 
     def _watch(self) -> None:
         while not self._closed.is_set():
@@ -239,9 +275,8 @@ class RayEngine:
         for name, answer in asked.items():
             slots = int(nodes[name]["Resources"]["CPU"])
             if answer.done() and not answer.exception():
-                machine, running = answer.result()
-                machines[name] = machine._replace(slots=slots)
-                self._note_running(name, running)
+                machines[name] = answer.result()._replace(slots=slots)
+                self._callbacks.submit(self._listen, name)
             elif answer.done() and isinstance(error := answer.exception(), ActorDiedError):
                 *_, cause = str(error).strip().splitlines()
                 machines[name] = Machine(slots, problem=brief(f"our actor there has ended: {cause}"))
@@ -258,14 +293,6 @@ class RayEngine:
             if actor["name"].startswith(f"{self._name}-") and not actor["name"].startswith(self._prefix):
                 with suppress(ValueError):  # It has just ended.
                     ray.kill(ray.get_actor(actor["name"], namespace=actor["namespace"]))
-
-    def _note_running(self, name: str, calls: Sequence[int]) -> None:
-        for call in calls:
-            if (submitted := self._submitted.get(call)) is None:
-                self._hosts[name].cancel.remote(call)
-            elif not submitted.has_started:
-                submitted.has_started = True
-                submitted.listener(Report(call, "started", name))
 
     def _replace_host(self, name: str, node: dict[str, Any]) -> None:
         """Ray never restarts an actor that could not be made, or that someone has killed."""
