@@ -1,97 +1,133 @@
-"""What does a shuffle cost on a fleet of many small machines?
+"""With the same load on each machine, how long does a night take on a fleet, and where does the time go?
 
-    taskset -c 0-3 python -m benchmarks fleet --machines 49
+Make a home with `graphquilt cluster init`, and copy it to every machine. Then:
 
-Each machine is a store and a task process, and all share this machine's cores. A fleet makes a connection
-for each pair of machines, and a request for each pair of a task and a machine. So 49 machines on four cores
-put as many of those on each core as 600 machines of one core do. The first round also makes the connections.
+    python -m benchmarks fleet node HOME NAME DATA &      on every machine
+    python -m benchmarks fleet synth HOME NUMBER          on each worker, numbered from 0
+    python -m benchmarks fleet nights HOME                on one machine: a fresh night, and the next
+    python -m benchmarks fleet pack DATA LOGS/NAME        on each worker; then bring all of LOGS together
+    python -m benchmarks fleet report LOGS
+
+The report accounts for every second of every worker's slots and cores, step by step, as `trace` does.
 """
 
-import functools
-import multiprocessing
-import tempfile
+import gzip
+import json
+import subprocess
 import time
-from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack, closing
+from collections import Counter
+from contextlib import closing
 from pathlib import Path
 
-import httpx
-import numpy as np
-from prometheus_client.parser import text_string_to_metric_families
+from benchmarks import sampling, trace
+from benchmarks.common import GRAPHQUILT, make_parser, print_table
+from graphquilt.home import Home
+from graphquilt.runs.ledger import Ledger
 
-from benchmarks.common import make_parser, print_table
-from benchmarks.storage import processor_seconds
-from graphquilt.storage.blobs import SCRATCH, BlobRef, Blobs
-from support.services import Authority, Stores
-
-TASKS_FOR_EACH_MACHINE = 1024 / 600
-
-stores: Stores
-
-
-@functools.cache
-def client(machine: int) -> Blobs:
-    return stores.client(here=stores.nodes[machine])
-
-
-def write(task: int, space: str, tasks: int, blob_bytes: int) -> BlobRef:
-    sections = [bytes(blob_bytes // tasks)] * tasks
-    return client(task % len(stores.nodes)).put_sections(space, sections, task)
+NIGHTS = ("fresh", "next")
+RECIPE = ("--seed=23", "--hub-share=0.03")
+GROUPS = {
+    "computing": ("computing",),
+    "storage calls' CPU": ("storage calls' CPU",),
+    "awaiting reads": ("awaiting reads",),
+    "awaiting puts": ("awaiting puts",),
+    "awaiting a core, or else": ("queued for a core", "other waits"),
+    "repeats": ("repeats",),
+    "no task": ("idle, tasks queued", "idle at barrier"),
+}
 
 
-def read(task: int, refs: list[BlobRef]) -> None:
-    client(task % len(stores.nodes)).read_sections([(ref, task) for ref in refs])
+def graphquilt(*arguments: object) -> bytes:
+    return subprocess.check_output([*GRAPHQUILT, *map(str, arguments)])
 
 
-def count_requests() -> float:
-    with httpx.Client(verify=stores.authority.client(), trust_env=False, timeout=60) as http:
-        pages = [http.get(f"{node.url}/metrics").text for node in stores.nodes]
-    families = [family for page in pages for family in text_string_to_metric_families(page)]
-    return sum(family.samples[0].value for family in families if family.name.endswith("requests"))
+def node(home: Path, name: str, data: Path) -> None:
+    """Run a node, and sample its machine."""
+    data.mkdir(parents=True, exist_ok=True)
+    with subprocess.Popen([*GRAPHQUILT, "node", "--home", home, "--name", name, "--data-dir", data]):
+        sampling.sample_forever(data / "samples.jsonl")
 
 
-def shuffle(machines: list[ProcessPoolExecutor], number: int, blob_bytes: int) -> dict[str, object]:
-    tasks = round(TASKS_FOR_EACH_MACHINE * len(machines))
+def synth(home: Path, number: int, edges_each: float) -> None:
+    """Generate this worker's part of both nights' graphs into the cluster's storage."""
+    workers = len(Home(home).require_cluster().having("worker"))
+    for night, name in enumerate(NIGHTS):
+        size = [f"--edges={edges_each * workers:.0f}", f"--part={number}/{workers}"]
+        graphquilt("synth", f"store://{name}", "--home", home, f"--night={night}", *RECIPE, *size)
 
-    def step(work: functools.partial) -> list:
-        futures = [machines[task % len(machines)].submit(work, task) for task in range(tasks)]
-        return [future.result() for future in futures]
 
-    def cpu_seconds() -> np.ndarray:
-        clients = [child.pid for child in multiprocessing.active_children()]
-        nodes = [node.process.pid for node in stores.nodes]
-        return np.array([processor_seconds(clients), *(processor_seconds([node]) for node in nodes)])
+def nights(home: Path, label: str) -> None:
+    """Time both nights, and list their steps."""
+    rows = []
+    for name in NIGHTS:
+        began = time.monotonic()
+        fresh = ["--fresh"] if name == "fresh" else []
+        graphquilt("run", f"store://{name}", "--home", home, "--run-id", name + label, *fresh)
+        seconds = round(time.monotonic() - began, 1)
+        status = json.loads(graphquilt("status", "--home", home, "--run", name + label, "--json"))
+        with closing(Home(home).catalog()) as catalog:
+            ledger = Ledger(catalog)
+            events = Counter(entry.kind for entry in ledger.history(ledger.run(name + label)))
+        print_table([describe(step, status["started"]) for step in status["steps"] if step["done"]])
+        rows.append({"night": name, "seconds": seconds, "digest": status["digest"][:16], **events})
+    print_table(rows)
 
-    requests = count_requests() + len(machines)
-    before = cpu_seconds()
-    began = time.monotonic()
-    refs = step(
-        functools.partial(write, space=f"round-{number}{SCRATCH}", tasks=tasks, blob_bytes=blob_bytes)
-    )
-    step(functools.partial(read, refs=refs))
-    seconds = time.monotonic() - began
-    spent = cpu_seconds() - before
-    return {
-        "blob, bytes": blob_bytes,
-        "seconds": round(seconds, 2),
-        "requests": int(count_requests() - requests),
-        "tasks' CPU s": round(spent[0], 2),
-        "stores' CPU s": round(spent[1:].sum(), 2),
-        "busiest store's": round(spent[1:].max(), 2),
+
+def describe(step: dict, origin: float) -> dict[str, object]:
+    seconds = {
+        "from": step["started"] - origin,
+        "to": step["ended"] - origin,
+        "median task": step["median_task_seconds"],
+        "longest": step["max_task_seconds"],
+        "CPU s": step["cpu_seconds"],
     }
+    return {"step": step["name"], "tasks": step["tasks"]} | {name: round(s, 2) for name, s in seconds.items()}
+
+
+def pack(data: Path, logs: Path) -> None:
+    """Compress what the report needs of this machine."""
+    logs.mkdir(parents=True, exist_ok=True)
+    for name in ("samples.jsonl", "task-costs.jsonl"):
+        (logs / f"{name}.gz").write_bytes(gzip.compress((data / name).read_bytes()))
+
+
+def report(logs: Path, label: str, slots: int | None) -> None:
+    """Print both nights' traces, and last the seconds of an average slot."""
+    rows = []
+    for name in NIGHTS:
+        machines = trace.read_machines(logs, name + label)
+        spent = sum(trace.report(machines, slots).values(), Counter())
+        count = sum(slots or machine.samples[0]["cores"] for machine in machines)
+        seconds = {group: sum(spent[use] for use in uses) / count for group, uses in GROUPS.items()}
+        seconds["first task to last"] = spent.total() / count
+        seconds["computing, %"] = 100 * spent["computing"] / spent.total()
+        rows.append({"night": name} | {group: round(value, 1) for group, value in seconds.items()})
+    print_table(rows)
 
 
 def main() -> None:
-    global stores
+    arguments = {
+        "home": {"type": Path},
+        "name": {},
+        "number": {"type": int},
+        "data": {"type": Path},
+        "logs": {"type": Path},
+        "--edges-each": {"type": float, "default": 200e6 / 30},
+        "--label": {"default": "", "help": "added to the runs' IDs, so that they can be repeated"},
+        "--slots": {"type": int, "help": "of each worker, if that is not its number of cores"},
+    }
     parser = make_parser(__doc__)
-    parser.add_argument("--machines", type=int, default=49)
-    parser.add_argument("--blob-bytes", type=int, nargs="+", default=[10_000, 10_000, 10_000, 4_000_000])
-    options = parser.parse_args()
-    with ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        stores = stack.enter_context(closing(Stores(folder, Authority(folder), options.machines, cores=1)))
-        stores.workers = stores.urls
-        machines = [stack.enter_context(ProcessPoolExecutor(1)) for _ in stores.nodes]
-        for machine in machines:
-            machine.submit(int).result()
-        print_table([shuffle(machines, number, size) for number, size in enumerate(options.blob_bytes)])
+    commands = parser.add_subparsers(required=True)
+    for action, names in [
+        (node, "home name data"),
+        (synth, "home number --edges-each"),
+        (nights, "home --label"),
+        (pack, "data logs"),
+        (report, "logs --label --slots"),
+    ]:
+        command = commands.add_parser(action.__name__, help=action.__doc__)
+        command.set_defaults(action=action)
+        for name in names.split():
+            command.add_argument(name, **arguments[name])
+    options = vars(parser.parse_args())
+    options.pop("action")(**options)

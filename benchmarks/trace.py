@@ -174,6 +174,16 @@ def read_machines(folder: Path, run: str) -> list[Machine]:
     ]
 
 
+def report(machines: list[Machine], slots: int | None) -> Account:
+    """Print both tables, and return the slots' account."""
+    timeline = Timeline([attempt for machine in machines for attempt in machine.attempts])
+    seconds = timeline.ticks * TICK_SECONDS
+    print(f"{seconds:.1f} s from the first task to the last, on {len(machines)} machines\n")
+    show(account := slots_account(machines, timeline, slots), timeline.steps)
+    show(cores_account(machines, timeline), timeline.steps)
+    return account
+
+
 def main() -> None:
     parser = common.make_parser(__doc__)
     parser.add_argument("action", choices=["sample", "report"])
@@ -187,10 +197,6 @@ def main() -> None:
     machines = read_machines(options.folder, options.run)
     if not (attempts := [attempt for machine in machines for attempt in machine.attempts]):
         parser.error(f"no sampled machine in {options.folder} has attempts of run {options.run}")
-    timeline = Timeline(attempts)
-    seconds = timeline.ticks * TICK_SECONDS
-    print(f"{seconds:.1f} s from the first task to the last, on {len(machines)} machines\n")
-    show(slots_account(machines, timeline, options.slots), timeline.steps)
-    show(cores_account(machines, timeline), timeline.steps)
+    report(machines, options.slots)
     if options.perfetto:
-        options.perfetto.write_text(json.dumps(list(perfetto_events(machines, timeline))))
+        options.perfetto.write_text(json.dumps(list(perfetto_events(machines, Timeline(attempts)))))
