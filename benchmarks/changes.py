@@ -4,8 +4,9 @@
 
 The graph has one relation, with integer ids. In `takeover`, which is the referee's protocol, groups of old
 accounts take the same few targets, and the score is the share of a member's ten nearest that are its fellows.
-`trickle` spreads those edges over six refreshes. In `market` a copy of a part of the graph arrives under new
-ids, and in `spoiled` one partition of last night is noise. Those two score Recall@20 of the nodes concerned.
+`trickle` spreads those edges over six refreshes. In `growth` a tenth of the accounts gain half of their
+held-out edges, in `market` a copy of a part of the graph arrives under new ids, and in `spoiled` one
+partition of last night is noise. Those three score Recall@20 of the accounts concerned.
 """
 
 import tempfile
@@ -71,6 +72,11 @@ class Scenes:
     def trickle(self) -> dict[str, object]:
         return self.takeover(refreshes=6)
 
+    def growth(self) -> dict[str, object]:
+        theirs = self.held_out[:, self.held_out[0] % 10 == self.seed % 10]
+        added, asked = theirs[:, ::2], theirs[:, 1::2]
+        return self.follow(added, lambda done: _recall(done, np.hstack([self.edges, added]), asked))
+
     def market(self) -> dict[str, object]:
         """It is made of the users that lie nearest to a random one, as those of one town do."""
         users, vectors = _by_id(self.first, "user")
@@ -119,7 +125,7 @@ def main() -> None:
     parser.add_argument("graph", type=Path)
     parser.add_argument("--partitions", type=int, default=16)
     parser.add_argument("--seeds", type=int, nargs="+", default=[0])
-    parser.add_argument("--scenes", nargs="+", default=["takeover", "trickle", "market", "spoiled"])
+    parser.add_argument("--scenes", nargs="+", default=["takeover", "trickle", "growth", "market", "spoiled"])
     options = parser.parse_args()
     rows = []
     for seed in options.seeds:

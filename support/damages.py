@@ -10,7 +10,6 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup
 from graphquilt.dataflow.tasks import Result, Task
-from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, U8
 from graphquilt.kernels.linalg import multiply, row_dots, svd, unit
@@ -142,9 +141,6 @@ def first_error(packed: Run, partition: int) -> float:
 
 def _saved_vectors(done: Run, result: Result) -> F32:
     saved = result.blobs["vectors"]
-    if done.spec.is_incremental:
-        parts = (read_shuffle(done.blobs, Embedding, [saved], shard) for shard in range(saved.count))
-        return quantization.decode(np.concatenate([part.rows.codes for part in parts]))
     table, rows = fixed_point.empty_table(saved.count), np.arange(saved.count, dtype=np.int32)
     fixed_point.set_from_coarse(table, rows, Lookup(done.blobs, [saved], CoarseVectors).read().codes)
     return fixed_point.as_floats(table)

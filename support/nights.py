@@ -102,15 +102,14 @@ def own_recall(done: Run) -> float:
 def health(last: Run, tonight: Run, asked_for: str = "full") -> Row:
     arcs, errors = 2 * np.array(tonight.facts("train", "edges")), tonight.facts("train", "errors")
     work = arcs + tuning.WORK_OF_A_NODE * np.array(tonight.facts("train", "nodes"))
-    cut_step = "bid_for_stale" if tonight.spec.is_incremental else "pack"
-    trained_arcs = sum(tonight.facts(cut_step, "arcs"))
+    trained_arcs = sum(tonight.facts("pack", "arcs"))
     trouble = concerns(figures(tonight), figures(last), CheckSettings())
     trouble += ["replanned"] * (tonight.spec.continuation != asked_for)
     trouble += ["retrained"] * any(len(each) > 1 for each in errors)
     return {
         "cosine": round(cosine_of_returning_nodes(last.published(), tonight.published()), 3),
         "trained": round(trained_arcs / int(arcs.sum()), 3),
-        "cut": round(sum(tonight.facts(cut_step, "cut_arcs")) / max(trained_arcs, 1), 3),
+        "cut": round(sum(tonight.facts("pack", "cut_arcs")) / max(trained_arcs, 1), 3),
         "balance": f"{work.min() / work.mean():.2f} to {work.max() / work.mean():.2f}",
         "worst_error": round(max(each[0] for each in errors), 2),
         "own_recall": own_recall(tonight),

@@ -58,7 +58,7 @@ def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path)
     assert any("diffuse-1" in names for names in steps.values()), "no night was a fresh one"
     assert "turn_back" in steps["next-night"], "the second night was not a full one"
     assert "diffuse-1" not in steps["next-night"], "the second night was not a continued one"
-    assert "bid_for_stale" in steps["night-3"], "the last night was not an incremental one"
+    assert "inspect_last_night" in steps["night-3"], "the last night was not an incremental one"
 
 
 @pytest.mark.parametrize("mode", ["dask", pytest.param("ray", marks=pytest.mark.integration)])

@@ -88,7 +88,7 @@ def pairs_of(edges):
 
 def trained_pairs(done: Run):
     name, found = names(done), set()
-    step = next(name for name in ("bid_for_stale", "revise", "weigh") if name in done.results)
+    step = next(name for name in ("revise", "weigh") if name in done.results)
     for shard in range(len(done.results[step])):
         numbers = handles.numbers(done.output("collect", shard, "nodes").handles)
         nodes = [name[number] for number in numbers.tolist()]

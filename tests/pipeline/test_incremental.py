@@ -7,14 +7,13 @@ import pytest
 
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import signatures, steadying, training, tuning
-from graphquilt.pipeline.incremental import review
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
 from support.damages import DAMAGES, first_error
 from support.inprocess import prepare, run
 from support.recommending import biases
 from support.shapes import SHAPES, communities, edge_table, node_table, write_graph
-from tests.pipeline.embedding import by_id, cosines, keys_of
+from tests.pipeline.embedding import by_id, cosines, keys_of, nearest
 
 NODES = 3000
 SOURCES, TARGETS = communities(NODES, degree=10)
@@ -49,7 +48,7 @@ def moved(before, after):
 def test_if_nothing_changes_every_node_keeps_its_vector_and_its_partition(nights, first):
     tonight = nights.embed(edge_table(SOURCES, TARGETS), first)
     assert tonight.spec.is_incremental
-    assert sum(tonight.facts("bid_for_stale", "arcs")) < 0.2 * sum(first.facts("pack", "arcs"))
+    assert sum(tonight.facts("pack", "arcs")) < 0.2 * sum(first.facts("pack", "arcs"))
     assert tonight.facts("write_manifest", "digest") == first.facts("write_manifest", "digest")
 
 
@@ -146,10 +145,19 @@ def test_nodes_without_edges_do_not_make_another_graph_pass_for_last_nights(nigh
     assert not nights.embed(edge_table(names[SOURCES], names[TARGETS]), last, listed).spec.continues
 
 
-def test_a_whole_new_region_makes_the_night_a_full_one(nights, first):
-    sources, targets = communities(200, degree=10)
-    edges = edge_table(np.append(SOURCES, sources + NODES), np.append(TARGETS, targets + NODES))
-    assert nights.embed(edges, first).spec.continuation == "full"
+def finds_its_communities(done, new_nodes):
+    asking = NODES + np.arange(new_nodes)
+    return np.mean(nearest(by_id(done)[0], asking) // 100 == asking // 100) > 0.95
+
+
+def test_a_whole_new_region_gets_its_structure(nights, first):
+    tonight = nights.embed(with_edges(NODES + communities(200, degree=10)), first)
+    assert tonight.spec.is_incremental
+    assert finds_its_communities(tonight, 200)
+
+
+def test_very_many_new_nodes_make_the_night_a_full_one(nights, first):
+    assert nights.embed(with_edges(NODES + communities(500, degree=10)), first).spec.continuation == "full"
 
 
 def test_string_ids_keep_their_vectors_though_a_new_type_changes_the_codes_and_the_shards(nights):
@@ -269,17 +277,11 @@ def test_a_new_neighbour_in_another_partition_counts_beside_an_old_one(nights, l
     assert np.median(cosines(by_id(tonight)[0], *to_new)) > 0.4
 
 
-def test_too_many_nodes_adrift_make_the_night_a_full_one(nights, first, monkeypatch):
-    monkeypatch.setattr(review, "_MOST_ARCS_ADRIFT", 100)
-    tonight = nights.embed(with_edges(*ARRIVALS["followers of new products"]), first)
-    assert tonight.spec.continuation == "full"
-
-
-def test_a_new_market_of_nodes_that_were_only_listed_makes_the_night_a_full_one(nights):
+def test_a_new_market_of_nodes_that_were_only_listed_gets_its_structure(nights):
     listed = [node_table(np.arange(NODES + 500))]
     last = nights.embed(edge_table(SOURCES, TARGETS), more=listed)
     tonight = nights.embed(with_edges(NODES + communities(500)), last, more=listed)
-    assert tonight.spec.continuation == "full"
+    assert finds_its_communities(tonight, 500)
 
 
 @pytest.mark.parametrize("region", [SHAPES["tree"](280), SHAPES["grid"](140)], ids=["tree", "grid"])

@@ -1,14 +1,10 @@
 """Promise 5 is about what is published: damage after the stitch, or in last night's run, is not."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
-from graphquilt.dataflow import Lookup
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.method import gate, handles
-from graphquilt.pipeline.incremental import adrift
 from graphquilt.pipeline.publish.inspection import ProbeCounts
 from graphquilt.settings import InputSettings
 from support.damages import SPOILS, spoiled_at_the_end
@@ -90,26 +86,15 @@ def refreshed(sound, tmp_path_factory):
     return done
 
 
-def spoiled_on_the_way_back(refreshed, times):
-    def take_back(task, owners, history, *rest):
-        returned = adrift.take_back.function(task, owners, history, *rest)
-        if len(task.spec.failed_inspections.get(DAMAGED, ())) >= times:
-            return returned
-        rows = returned.vectors.read()
-        theirs = np.sort(owners.partitions[history.stale]) == DAMAGED
-        rows.codes[theirs] = np.random.default_rng(task.index).permutation(rows.codes[theirs])
-        return replace(returned, vectors=Lookup.write(task, rows))
-
-    return refreshed.again("take_back", {"take_back": take_back})
-
-
 @pytest.mark.parametrize("times", [1, 2, 3])
 def test_an_incremental_run_tries_again_too(refreshed, times):
-    assert_mended(spoiled_on_the_way_back(refreshed, times), refreshed, is_to_the_bit=times == 1)
+    assert_mended(
+        spoiled_at_the_end(refreshed, DAMAGED, SPOILS["shuffled"], times), refreshed, is_to_the_bit=times == 1
+    )
 
 
 def test_an_incremental_run_is_refused_only_after_a_recut(refreshed):
-    assert "after re-cutting" in spoiled_on_the_way_back(refreshed, times=4).refusal
+    assert "after re-cutting" in spoiled_at_the_end(refreshed, DAMAGED, SPOILS["shuffled"], times=4).refusal
 
 
 @pytest.mark.parametrize("spoil", SPOILS)

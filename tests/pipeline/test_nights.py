@@ -126,7 +126,8 @@ def test_an_unrelated_graph_with_the_same_ids_is_embedded_as_if_it_came_first(fo
     assert after.facts("write_manifest", "digest") == fresh.facts("write_manifest", "digest")
 
 
-def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path):
+@pytest.mark.parametrize("continuation", ["full", "incremental"])
+def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path, continuation):
     """Each group of accounts, from all over the graph, suddenly has edges to the same few nodes."""
     nodes, random = 6000, np.random.default_rng(0)
     usual = shapes.communities(nodes)
@@ -136,7 +137,9 @@ def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path):
 
     def night(name, edges, last=None):
         graph = shapes.write_graph(tmp_path / name, shapes.edge_table(*edges))
-        return run(*prepare(graph, tmp_path / "blobs", last and last.manifest, partitions=PARTITIONS))
+        return run(
+            *prepare(graph, tmp_path / "blobs", last and last.manifest, continuation, partitions=PARTITIONS)
+        )
 
     def likeness_of_fellows(done):
         members = by_id(done)[0][accounts]

@@ -5,12 +5,14 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels import quantization
 from graphquilt.method import stitching, training
 from graphquilt.pipeline.train import stitch
+from graphquilt.settings import InputSettings
 from support.damages import SPOILS
 from support.inprocess import run
-from support.shapes import clique, communities, edge_table, node_table, star
+from support.shapes import clique, communities, edge_table, node_table, star, write_graph
 from tests.pipeline.embedding import embed
 
 WRECKS = SPOILS | {"collapsed": lambda vectors: np.tile(vectors[:1], (len(vectors), 1))}
@@ -25,7 +27,9 @@ GRAPHS = {
 def sound(request, tmp_path_factory):
     edges, partitions = GRAPHS[request.param]
     tables = edge_table(*edges), node_table(np.arange(edges.max() + 1))
-    return embed(tmp_path_factory.mktemp("sound"), *tables, partitions=partitions)
+    done = embed(tmp_path_factory.mktemp("sound"), *tables, partitions=partitions)
+    done.name = request.param
+    return done
 
 
 def while_smoothing(spoil, times=np.inf):
@@ -87,13 +91,19 @@ def test_the_later_attempts_give_vectors_that_can_be_published(sound, attempt):
 
 
 @pytest.mark.parametrize("wreck", WRECKS)
-def test_an_incremental_run_tests_the_vectors_that_it_saves(sound, wreck):
-    spec = sound.spec.model_copy(update={"previous": sound.manifest, "continuation": "incremental"})
-    tonight = run(spec, sound.blobs, until="train")
-    assert tonight.refusal is None
+def test_an_incremental_run_tests_the_vectors_that_it_would_publish(sound, wreck, tmp_path):
+    """Few nodes have a new edge, and the many that keep their vectors must not hide them."""
+    edges, _ = GRAPHS[sound.name]
+    tables = (
+        edge_table(*np.hstack([edges, edges[:, : edges.max() // 16]])),
+        node_table(np.arange(edges.max() + 1)),
+    )
+    snapshot = take_snapshot(str(write_graph(tmp_path, *tables)), sound.blobs, "input", InputSettings())
+    changes = {"snapshot": snapshot, "previous": sound.manifest, "continuation": "incremental"}
+    tonight = run(sound.spec.model_copy(update=changes), sound.blobs, until="last_stitch")
+    assert (tonight.refusal, tonight.spec.continuation) == (None, "incremental")
     with while_smoothing(WRECKS[wreck]):
-        assert len(tonight.perform("train", 1).facts["errors"]) == 3
-        assert tonight.perform("train", 1).refusal
+        assert "after re-cutting" in tonight.perform("last_stitch", 1).refusal
 
 
 @pytest.mark.parametrize("edges", [star(2000), clique(200)], ids=["star", "clique"])

@@ -71,7 +71,7 @@ class RunSpec(Frozen):
     @property
     def keeps_cut(self) -> bool:
         """Whether each node starts in its partition of the previous run."""
-        return self.continues and not self.recut and not self.is_incremental
+        return self.continues and not self.recut
 
     @property
     def is_turned(self) -> bool:

@@ -83,10 +83,9 @@ EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_no
 LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_nodes=(2e6, 8e6))
 """Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
 sharpened the fine structure, and this one restores the coarse."""
-INCREMENTAL = Phase(epochs=4, negatives=1024, learning_rates=(1.5, 0.3), most_nodes=(1e6, 8e6))
-"""There is only one round, so its first epochs are for the fine structure, and its last for the coarse."""
-NEW_NODES = Phase(epochs=8, negatives=512, learning_rates=(1, 1))
-"""In an incremental run the new and changed nodes first catch up, while the others stand still."""
+EARLY_REFRESH = EARLY_STITCH._replace(epochs=2)
+LAST_REFRESH = LAST_STITCH._replace(epochs=2, learning_rates=(0.5, 0.3))
+"""The rounds of an incremental run. Most neighbours stand still, so longer ones gain nothing."""
 
 # A partition alone.
 
@@ -98,8 +97,6 @@ START_HOPS = 3
 """How far from an anchor the start reaches. A node farther off starts at random."""
 START_NOISE = 0.5
 """The frame has only the coarse structure. The fine structure grows out of this noise."""
-INCREMENTAL_NOISE = 0.05
-"""An incremental run is short. It adds only enough noise to part nodes that have the same neighbours."""
 SPEED_OF_FOREIGN_ANCHORS = 0.1
 """Another partition's landmark shows only a slice of its neighbourhood here, so it should move little."""
 SPEED_OF_SETTLED_NODES = 0.06
@@ -112,6 +109,8 @@ STITCHES = 4
 """Its rounds. Each sends vectors between partitions, which is the cost that cutting the graph avoids."""
 OWN_WEIGHT_IN_BLEND = 0.05
 """The first round begins by mixing a node with the mean of its neighbours, which has weight 1."""
+WEIGHT_OF_A_CHANGED_NEIGHBOUR = 2
+"""In the middle rounds of an incremental run. With 1, it finds half as many taken-over accounts."""
 SMOOTHING = 2.7
 """This, over its degree, is how much of its neighbours' mean is added to a node's vector at the end."""
 RELIABILITY_EXPONENT = 0.78
@@ -178,8 +177,6 @@ VOTES = 4
 """Rounds of votes among all the nodes. A fifth would save the stitch only about 2% of its rows."""
 MOST_NEW_ARCS_OF_A_KEPT_CUT = 0.25
 """If new nodes have a larger share, one vote would scatter them, and the graph is cut anew."""
-SPREADS_OF_DRAWS = 2
-"""In an incremental run. With the two hops of other steps, a draw then reaches all of a new ring."""
 OWN_VOTE = 0.08
 """A node's vote for its own partition, as a share of its neighbours' votes. Without it, neighbours would
 often swap partitions in every round."""

@@ -1,7 +1,6 @@
 """The nightly run as a dataflow. Start with `plan`, which shows all of it.
 
-The steps are in the folders `index`, `frame`, `cut`, `pack`, `train` and `publish`, in that order.
-`incremental` has the steps that replace some of those when only new and changed nodes are trained. A folder
+The steps are in the folders `index`, `frame`, `cut`, `pack`, `train` and `publish`, in that order. A folder
 imports only from earlier ones, and from the modules here, which they all share.
 
 The stage that a step declares says when it runs, and where `status` counts its time. So the stitch is in

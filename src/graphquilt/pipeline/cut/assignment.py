@@ -5,12 +5,13 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights
+from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Ragged, Weights
 from graphquilt.kernels.grouping import group, scatter, take
 from graphquilt.method import gate, partitioning
-from graphquilt.method.arcs import Arcs
+from graphquilt.method.arcs import MOST_ARCS, Arcs
+from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Adjacency, Bids, Owners, Prices, Vectors
-from graphquilt.pipeline.held import HeldNodes, Mark, Marked, count_holders
+from graphquilt.pipeline.held import HeldNodes, Marked, count_holders
 from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.index.route import holders_of_shard
 from graphquilt.pipeline.layout import layout
@@ -27,12 +28,11 @@ class Probes(Columns):
     heads: I64
 
     @classmethod
-    def of(cls, nodes: I64, arcs: Arcs, partitions: float = 1) -> "Probes":
-        """From the arcs of so many partitions."""
-        size_of_a_partition = arcs.nodes / partitions
-        tails = gate.nodes_to_probe(arcs, size_of_a_partition)
-        count = min(int(_PROBES_PER_PARTITION * partitions), int(arcs.counts()[tails].sum()))
-        tails, heads = gate.probes(arcs, nodes, tails, count=count, size_of_a_partition=size_of_a_partition)
+    def of(cls, nodes: I64, arcs: Arcs) -> "Probes":
+        """From the arcs of one partition."""
+        tails = gate.nodes_to_probe(arcs, arcs.nodes)
+        count = min(_PROBES_PER_PARTITION, int(arcs.counts()[tails].sum()))
+        tails, heads = gate.probes(arcs, nodes, tails, count=count, size_of_a_partition=arcs.nodes)
         return cls(nodes[tails], nodes[heads])
 
     @classmethod
@@ -72,13 +72,10 @@ class Assigned(Outputs):
 
 @step("cut", per="shard")
 def assign(task: Task, nodes: HeldNodes, adjacency: Adjacency, bids: Bids, prices: Prices) -> Assigned:
-    """Send each stale node, with its arcs, to its best bid at the final prices, unless it is there."""
+    """Send each node, with its arcs, to its best bid at the final prices, unless it is there."""
     shape = layout(task.spec)
     owners = partitioning.choose(bids.bids, prices.by_partition)
-    is_sent = nodes.tails.has(Mark.STALE)
-    if task.spec.keeps_cut:
-        is_sent &= owners != task.index
-    sent = np.flatnonzero(is_sent).astype(np.int32)
+    sent = np.flatnonzero((owners != task.index) | (not task.spec.keeps_cut)).astype(np.int32)
     order, bounds = group(owners[sent], shape.partitions)
     residents = np.count_nonzero(nodes.tails.holders(task.spec) == task.index)
     return Assigned(
@@ -88,14 +85,15 @@ def assign(task: Task, nodes: HeldNodes, adjacency: Adjacency, bids: Bids, price
     )
 
 
-class Touched(Columns):
-    touched: Mask
-    """For each member, as in `History`. In an incremental run, the others are the controls."""
-
-
-class Rewired(Touched):
-    rewired: Mask
+class Rewired(Columns):
     """For each member, as in `History`."""
+
+    changed: Mask
+    touched: Mask
+    rewired: Mask
+    base_bias: F32
+    arcs: I64
+    """These two are zero, but for the members that an incremental run does not train."""
 
 
 class Noted(Outputs):
@@ -104,12 +102,17 @@ class Noted(Outputs):
 
 
 @step("cut", per="shard")
-def note_owners(task: Task, own: Marked, told: Shuffle[Owners], history: History) -> Noted:
+def note_owners(task: Task, own: Marked, told: Shuffle[Owners], history: History, degrees: Degrees) -> Noted:
     """Learn where each of the shard's nodes has gone, and tell that partition how it has changed."""
     ranks, _ = group(holders_of_shard(task, own), count_holders(task.spec))
     owners = scatter(told.rows.partitions, ranks)
-    order, bounds = in_order_of_owner(task, owners, history)
-    return Noted(Owners(owners), Shuffle(Rewired(history.touched[order], history.rewired[order]), bounds))
+    order, bounds = group(owners, layout(task.spec).partitions)
+    kept = np.where(task.spec.is_incremental & ~history.touched, history.base_bias, np.float32(0))
+    arcs = np.zeros(len(owners), np.int64)
+    if task.spec.is_incremental:
+        arcs = np.minimum(degrees.of(), MOST_ARCS) * ~history.stale
+    flags = Rewired(history.changed, history.touched, history.rewired, kept, arcs)
+    return Noted(Owners(owners), Shuffle(flags.take(order), bounds))
 
 
 @step("cut", per="shard")
@@ -119,19 +122,6 @@ def send_last_night(task: Task, owners: Owners, history: History) -> Shuffle[Vec
     A partition's nodes are scattered over all of last night's shards. If it gathered them itself, and they
     did not fit in memory, a page would come from the disk for every row.
     """
-    order, bounds = in_order_of_owner(task, owners.partitions, history)
+    order, bounds = group(owners.partitions, layout(task.spec).partitions)
     codes = last_codes(task, history.shards[order], history.rows_to_start_from()[order])
     return Shuffle(Vectors(codes), bounds)
-
-
-def send_members(task: Task, nodes: I64, arcs: Arcs, history: History, owners: I32) -> Shuffle[Members]:
-    """The shard's stale nodes, each addressed to its owner."""
-    order, bounds = in_order_of_owner(task, owners, history)
-    return Shuffle(Members.of(nodes, arcs, order), bounds)
-
-
-def in_order_of_owner(task: Task, owners: I32, history: History) -> tuple[I32, I64]:
-    """The ranks of the stale nodes in the order in which they travel, and the bounds of each partition's."""
-    stale = np.flatnonzero(history.stale).astype(np.int32)
-    order, bounds = group(owners.take(stale), layout(task.spec).partitions)
-    return stale.take(order), bounds

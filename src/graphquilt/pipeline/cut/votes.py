@@ -109,7 +109,7 @@ def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Ni
     arcs = trainable_arcs(task, nodes, raw, labels)
     terms = _terms(task, nodes.tails, arcs)
     if task.spec.is_incremental:
-        arcs = arcs.where(nodes.tails.has(Mark.STALE).repeat(arcs.counts()))
+        arcs = arcs.of_tails(nodes.tails.has(Mark.STALE))
     votes = np.where(is_hub(task, nodes.handles), np.int32(NOWHERE), nodes.marked.last_owners)
     rests = hashes(derive("rest", night.number), nodes.own) % tuning.NIGHTS_PER_REST == 0
     bids = _bid(task, tuning.VOTES + night.number, arcs, votes, terms, pinned=rests)

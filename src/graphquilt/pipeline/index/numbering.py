@@ -120,7 +120,7 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         Mark.DRAWN: drawn,
         Mark.ESTABLISHED: established,
         Mark.STALE: history.stale,
-        Mark.GIANT: are_giants(task.spec, by_relation.of()) & (not task.spec.is_incremental),
+        Mark.GIANT: are_giants(task.spec, by_relation.of()),
     }
     marked = Marked.of(task.spec, local, history.partitions, flags)
     return Numbered(
@@ -234,7 +234,7 @@ def census(
     if task.spec.continues and unseen_last_night(task) is None:
         afresh = task.spec.model_copy(update={"continuation": "space"})
         return Replan(afresh, "the record of what last night's vectors were trained on is lost")
-    if task.spec.is_incremental and (reason := _reason_for_a_full_night(task, counts.changes)):
+    if task.spec.is_incremental and (reason := _reason_for_a_full_night(counts.changes)):
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
     if task.spec.keeps_cut and (reason := _reason_to_recut(task, labels, counts)):
         return Replan(task.spec.model_copy(update={"continuation": "full", "recut": True}), reason)
@@ -277,14 +277,9 @@ def _reason_to_recut(task: Task, labels: Labels, counts: NodeCounts) -> str | No
     return None
 
 
-def _reason_for_a_full_night(task: Task, changes: Changes) -> str | None:
-    last = last_run(task)
-    if last.partition_count != layout(task.spec).partitions:
-        return f"last night's run had {last.partition_count:,} partition(s)"
+def _reason_for_a_full_night(changes: Changes) -> str | None:
     if changes.without_checksums:
         return "last night's run was made by an earlier version, which cannot tell of every change"
     if changes.new > _MOST_NEW_NODES * changes.nodes:
         return f"over {_MOST_NEW_NODES:.0%} of its nodes are new"
-    if not changes.are_few:
-        return "most of its edges have changed"
     return None

@@ -8,7 +8,7 @@ from graphquilt.kernels.grouping import bounds_of, group
 from graphquilt.method.arcs import Arcs
 from graphquilt.pipeline.common import Adjacency, Owners
 from graphquilt.pipeline.cut.assignment import Members
-from graphquilt.pipeline.held import HeldNodes, Mark
+from graphquilt.pipeline.held import HeldNodes
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import number_rows
 
@@ -22,7 +22,7 @@ def joined_members(
     """
     shards = layout(task.spec).shards
     if held and adjacency and owners:
-        staying = np.flatnonzero((owners.partitions == task.index) & held.tails.has(Mark.STALE))
+        staying = np.flatnonzero(owners.partitions == task.index)
         sent = Members.concatenated(
             [sent, Members.of(held.handles, adjacency.arcs, staying.astype(np.int32))]
         )

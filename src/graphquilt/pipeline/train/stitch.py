@@ -5,6 +5,7 @@ judges what it hands on, and tries again if that fails.
 """
 
 from collections.abc import Callable
+from contextlib import nullcontext
 from functools import partial
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import U8, Mask
+from graphquilt.kernels.columns import I32, U8
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import gate, steadying, stitching, temperature, training, tuning
 from graphquilt.method.bias import base_bias
@@ -50,6 +51,13 @@ _WORST_ERROR = 100.0
 """Stands for one that is not finite, which no receipt could hold."""
 
 
+class _Round(NamedTuple):
+    turn: int
+    flags: Rewired | None
+    following: I32 | None = None
+    """If only the changed rows are exchanged, these are they. They alone can follow one another."""
+
+
 class Stitched(Outputs):
     vectors: Lookup[CoarseVectors]
     proposals: Proposals
@@ -69,19 +77,18 @@ def stitch(
     night: Night,
     flags: Shuffle[Rewired] | None,
 ) -> Stitched | Refused:
-    """Do an early round, and hand the vectors on to the next.
-
-    With `flags`, an untouched node that suits its neighbours stands still. It could only wander.
-    """
+    """Do an early round, and hand the vectors on to the next."""
 
     def finish(model: Model) -> U8:
         return fixed_point.as_coarse(model.table[: graph.arcs.nodes])
 
     gather = partial(gather_model, task, graph, vectors, halo, neighbours, handed)
     objective = _objective(night, graph, sample, proposals)
-    outcome = _train_until_passed(
-        task, turn, graph, gather, objective, finish, flags.rows.touched if flags else None
-    )
+    following = None
+    if flags and halo and neighbours:
+        following = np.append(np.flatnonzero(flags.rows.changed).astype(np.int32), neighbours.rows_here)
+    this_round = _Round(turn, flags.rows if flags else None, following)
+    outcome = _train_until_passed(task, this_round, graph, gather, objective, finish)
     if isinstance(outcome, Refused):
         return outcome
     model, codes = outcome
@@ -108,7 +115,14 @@ def last_stitch(
     """Do the last round, smooth the vectors for publishing, and take back what they have only wandered."""
 
     def finish(model: Model) -> U8:
-        codes = stitching.smoothed(model, graph.handles, graph.arcs)
+        if task.spec.is_incremental and last_night and flags:
+            touched = np.flatnonzero(flags.rows.touched).astype(np.int32)
+            codes = last_night.rows.codes.copy()
+            codes[touched] = stitching.smoothed(model, graph.handles, graph.arcs, touched)
+            return codes
+        codes = stitching.smoothed(
+            model, graph.handles, graph.arcs, np.arange(graph.arcs.nodes, dtype=np.int32)
+        )
         if last_night and flags:
             steadying.steady(
                 codes, last_night.rows.codes, flags.rows.rewired, graph.handles, graph.arcs, model.table
@@ -117,11 +131,15 @@ def last_stitch(
 
     gather = partial(gather_model, task, graph, vectors, halo, neighbours, handed)
     objective = _objective(night, graph, sample, proposals)
-    outcome = _train_until_passed(task, tuning.STITCHES, graph, gather, objective, finish)
+    this_round = _Round(tuning.STITCHES, flags.rows if flags else None)
+    outcome = _train_until_passed(task, this_round, graph, gather, objective, finish)
     if isinstance(outcome, Refused):
         return outcome
     model, codes = outcome
-    return Lookup.write(task, Embedding(codes, base_bias(model.log_z)))
+    biases = base_bias(model.log_z)
+    if task.spec.is_incremental and flags:
+        biases = np.where(flags.rows.touched, biases, flags.rows.base_bias)
+    return Lookup.write(task, Embedding(codes, biases))
 
 
 def _objective(night: Night, graph: Graph, sample: NodeSample, proposals: Proposals | None) -> Objective:
@@ -131,25 +149,30 @@ def _objective(night: Night, graph: Graph, sample: NodeSample, proposals: Propos
 
 def _train_until_passed(
     task: Task,
-    turn: int,
+    this_round: _Round,
     graph: Graph,
     gather: Callable[[], Model],
     objective: Objective,
     finish: Callable[[Model], U8],
-    touched: Mask | None = None,
 ) -> tuple[Model, U8] | Refused:
     """The trained model, and the codes to hand on. Those are what is judged."""
+    turn, flags, _ = this_round
     threshold = gate.limit_after_training(task.spec.settings.max_alignment_error)
     arcs = graph.arcs
     # An attempt whose vectors passed here, and then failed as they would be published, is spent.
     errors = list(task.spec.failed_inspections.get(task.index, ())) if turn == tuning.STITCHES else []
+    judged = np.arange(arcs.nodes, dtype=np.int32)
+    if flags and task.spec.is_incremental:
+        judged = judged[flags.touched]
     for attempt in ATTEMPTS[len(errors) :]:
         model = gather()
-        witnesses = Witnesses.of(model, graph.handles, arcs, among=np.arange(arcs.nodes, dtype=np.int32))
-        _train(task, turn, attempt, model, objective, touched)
+        witnesses = Witnesses.of(model, graph.handles, arcs, among=judged)
+        _train(task, this_round, attempt, model, objective)
         codes = finish(model)
         error = witnesses.error(codes)
         if turn == tuning.STITCHES:
+            if task.spec.is_incremental:
+                error *= 2  # Its witnesses are few, and could pass by luck. Its steps are half as long.
             error = max(error, gate.probed_error(model, graph.handles, arcs, codes) or 0)
         if error <= attempt.share_of_threshold * threshold:
             return model, codes
@@ -163,17 +186,24 @@ def _train_until_passed(
     return Refused(StitchFacts(stitch_errors=tuple(errors)), reason)
 
 
-def _train(
-    task: Task, turn: int, attempt: Attempt, model: Model, objective: Objective, touched: Mask | None
-) -> None:
+def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objective: Objective) -> None:
+    turn, flags, following = this_round
+    is_last = turn == tuning.STITCHES
+    phase = tuning.LAST_STITCH if is_last else tuning.EARLY_STITCH
     moving = stitching.moving_rows(objective)
-    if touched is not None and attempt.effort == 1:
-        moving &= touched | stitching.misfits(model, objective)
+    if flags and task.spec.is_incremental:
+        phase = tuning.LAST_REFRESH if is_last else tuning.EARLY_REFRESH
+        moving &= flags.touched if following is None else flags.changed
+        if following is not None:
+            objective = stitching.favouring(objective, moving, following)
+    elif flags and turn == 1 and attempt.effort == 1:
+        # An untouched node that suits its neighbours could only wander.
+        moving &= flags.touched | stitching.misfits(model, objective)
     if turn == 1 and not attempt.recut:
         stitching.blend(model, objective, moving)
-    phase = tuning.EARLY_STITCH if turn < tuning.STITCHES else tuning.LAST_STITCH
     phase = phase._replace(epochs=phase.epochs * attempt.effort)
     seed = derive(task.spec.settings.seed, attempt.seed, turn, task.index)
-    for part in stitching.halves(model, objective, seed) if attempt.recut else [True]:
-        speeds = np.float32(attempt.speed) * (moving & part)
-        training.train(model, objective, phase, speeds, seed, task.threads)
+    with nullcontext() if following is None else stitching.meeting_halfway(model, objective, following):
+        for part in stitching.halves(model, objective, seed) if attempt.recut else [True]:
+            speeds = np.float32(attempt.speed) * (moving & part)
+            training.train(model, objective, phase, speeds, seed, task.threads)
