@@ -92,6 +92,49 @@ def test_a_straggler_is_raced_once_and_has_one_receipt():
     assert [receipt.task for receipt in bench.receipts] == [TaskId("x", 0), TaskId("x", 1)]
 
 
+def test_a_step_whose_tasks_differ_widely_is_not_raced():
+    bench = Bench(step("x", 30), workers=[(str(n), 1) for n in range(30)])
+    for number, seconds in enumerate([2] * 20 + [4] * 9 + [7]):
+        bench.wait(seconds - bench.now)
+        bench.finish(bench.latest("x", number), cost=COST.model_copy(update={"seconds": seconds}))
+    assert len(bench.starts) == 30
+
+
+def test_a_duplicate_that_has_lost_holds_nothing_up():
+    bench = Bench(*CHAIN)
+    bench.wait(dispatcher.RACE_BLIND_SECONDS + 1)
+    original, duplicate = bench.starts
+    bench.finish(original)
+    bench.wait(0.5)
+    assert (bench.engine.killed, bench.started()[-1]) == ([duplicate], "y/0")
+
+
+def test_an_engine_that_lags_is_sent_no_call_twice():
+    bench = Bench(
+        step("x", 1), step("y", 60, reads_all=(Output("x"),)), workers=[(name, 8) for name in "abcdefghij"]
+    )
+    bench.engine.paused.update("abcdefghij")
+    bench.finish(bench.latest("x"))
+    bench.wait(30)
+    assert len(bench.engine.submitted) == 61
+
+
+def test_a_machine_that_joins_late_gets_the_tasks_whose_blobs_it_has():
+    bench = Bench(step("x", 8), workers=[("a", 1)], roster="ab")
+    bench.engine.join("b", 1)
+    bench.wait(0.5)
+    sent = [(start.request.task.number, start.worker) for start in bench.engine.submitted]
+    assert sorted(sent) == list(enumerate("abababab"))
+
+
+def test_a_large_machine_gets_the_share_of_its_slots():
+    bench = Bench(step("x", 44), workers=[("a", 8), ("b", 1), ("c", 1), ("d", 1)], roster="abcd")
+    for _ in range(4):
+        for start in bench.running():
+            bench.finish(start)
+    assert workers_tried(bench).count("a") >= 29
+
+
 def test_a_lone_task_is_raced_sooner_the_more_machines_wait_for_it():
     def threads(machines):
         bench = Bench(step("one", 1, threaded=True), workers=[(str(n), 2) for n in range(machines)])

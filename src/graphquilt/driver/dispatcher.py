@@ -37,11 +37,12 @@ from graphquilt.engines import Call, Report
 from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry, TaskId
 
-RACE_MEDIANS: Final = 2.0
-"""A task is raced once it has run for this many times the median of its step."""
+RACE_RATIO: Final = 2.0
+RACE_QUANTILE: Final = 0.9
+"""A task is raced once it has run for twice this quantile of its step. Many sound ones take two medians."""
 RACE_AT_LEAST_SECONDS: Final = 1.0
 RACE_BLIND_SECONDS: Final = 30.0
-"""When to race a task whose step has too few finished tasks to give a median."""
+"""When to race a task whose step has too few finished tasks to tell by."""
 RACE_BLIND_SHARE: Final = 0.02
 """The share of such a step that may be raced at once. It is small, as its tasks may all simply be long."""
 RACE_BLIND_AT_LEAST: Final = 4
@@ -52,7 +53,10 @@ MOVE_SECONDS: Final = 0.5
 FIRST_STUCK_SECONDS: Final = 2.0
 """A call that has been queued for this long behind someone else's work is moved too."""
 LOSER_SECONDS: Final = 5.0
-"""How long the loser of a race may go on. The first result waits for it, so that the two can be compared."""
+"""How long the loser of a race may go on. The first result waits for it, so that the two can be compared.
+
+A duplicate that the original has beaten is far behind it, and gets only a tick.
+"""
 LONG_TASK_MINUTES: Final = 60
 """`status` names a task that has run for this long. No task is taken to be in an endless loop any sooner."""
 ENDLESS_RATIO: Final = 50
@@ -316,7 +320,8 @@ class Dispatcher:
         is_won = settled or opinions.unquestioned(self._health.doubted)
         for other in assignment.attempts:
             may_answer = other.has_started and not self._health.has_just_stalled(other.machine)
-            limit = now + LOSER_SECONDS if may_answer else now
+            patience = LOSER_SECONDS if other.since <= attempt.since else TICK_SECONDS
+            limit = now + patience if may_answer else now
             other.cancel_at = min(other.cancel_at, limit) if is_won else math.inf
         if settled:
             self._believe(assignment, settled)
@@ -509,7 +514,7 @@ class Dispatcher:
     def _race_after(self, assignment: Assignment, races: int, idle_machines: int) -> float:
         """The seconds after which to race this task, when so many of its step are being raced already."""
         seconds = self._seconds[assignment.task.step]
-        limit = RACE_MEDIANS * seconds[len(seconds) // 2] if seconds else 0
+        limit = RACE_RATIO * _quantile(seconds, RACE_QUANTILE)
         if 2 * len(seconds) < assignment.step_size:
             if races >= max(RACE_BLIND_AT_LEAST, RACE_BLIND_SHARE * assignment.step_size):
                 return math.inf
