@@ -15,9 +15,9 @@ from graphquilt.cluster.failover import RELIEVE_SECONDS, Announcer, Failovers, S
 from graphquilt.cluster.handicaps import LOSS_METRIC, Handicaps
 from graphquilt.cluster.health import cluster_status
 from graphquilt.dataflow.tasks import Output, Result
-from graphquilt.driver import blame, chores, driver, election, loop, schedule
-from graphquilt.driver.blame import Health
+from graphquilt.driver import chores, driver, election, loop, schedule
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.health import FIRST_REST_SECONDS, Health
 from graphquilt.driver.pulse import Pulse
 from graphquilt.driver.requests import ExportRequest, TaskSuccess
 from graphquilt.engines import STARTING, UNREACHED, Machine, Report, count_reached
@@ -595,7 +595,7 @@ def test_a_worker_that_loses_far_more_packets_than_most_is_rested_until_that_has
     bench = Bench(step("x", 9), workers=[(name, 3) for name in "abc"], health=health)
     assert {start.worker for start in bench.starts} == set(workers)
     assert set(bench.starts[-1].request.avoid) == set(health.failing()) == set("abc") - set(workers)
-    health.note_lossy([], time.monotonic() + blame.FIRST_REST_SECONDS)
+    health.note_lossy([], time.monotonic() + FIRST_REST_SECONDS)
     assert not health.failing()
 
 

@@ -13,9 +13,9 @@ import pytest
 from graphquilt.cluster import coordinator, worker
 from graphquilt.dataflow.tasks import Result
 from graphquilt.driver import driver
-from graphquilt.driver.blame import Health
 from graphquilt.driver.election import DeposedError, campaign
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.recorder import EndedError, Recorder
 from graphquilt.driver.requests import TaskRequest

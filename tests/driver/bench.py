@@ -1,7 +1,7 @@
 """Runs a schedule on an engine whose calls end when a test says so, and collects what it records."""
 
 from graphquilt.dataflow.tasks import Result, Step
-from graphquilt.driver.blame import Health
+from graphquilt.driver.health import Health
 from graphquilt.driver.recorder import End
 from graphquilt.driver.requests import TaskFailure, TaskSuccess
 from graphquilt.driver.schedule import Schedule

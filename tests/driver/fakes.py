@@ -8,8 +8,8 @@ from typing import NamedTuple
 from unittest.mock import Mock
 
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.driver.blame import Health
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.health import Health
 from graphquilt.driver.requests import TaskRequest
 from graphquilt.engines import Call, Machine, Report
 from graphquilt.errors import BlobLostError

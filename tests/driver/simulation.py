@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from graphquilt.dataflow.tasks import Task
-from graphquilt.driver.blame import Health
+from graphquilt.driver.health import Health
 from graphquilt.driver.recorder import End
 from graphquilt.driver.requests import Outcome, TaskFailure, TaskRequest, TaskSuccess, read_step_index
 from graphquilt.driver.schedule import Schedule

@@ -6,9 +6,10 @@ import pytest
 
 from graphquilt.dataflow.tasks import Output
 from graphquilt.driver import blame
-from graphquilt.driver.blame import Health
+from graphquilt.driver.health import FIRST_REST_SECONDS, LONGEST_REST_SECONDS, STRIKES_TO_REST, Health
 from graphquilt.driver.recorder import End
 from tests.driver.bench import PATIENCE, Bench, ref, step
+from tests.driver.fakes import COST
 
 
 def fleet(names):
@@ -53,25 +54,25 @@ def test_a_failed_task_waits_for_a_healthy_worker_however_many_sick_ones_are_idl
 
 def test_a_worker_is_remembered_from_run_to_run_and_recovers_by_succeeding():
     health = Health(2)
-    for _ in range(blame.STRIKES_TO_REST):
+    for _ in range(STRIKES_TO_REST):
         play(Bench(step("x", 1), health=health), lambda start: start.worker == "a", "usage")
     assert list(health.failing()) == ["a"]
     bench = Bench(step("x", 2), health=health)
     assert workers_tried(bench) == ["b"]
-    play(bench, lambda start: False, seconds=2 * blame.FIRST_REST_SECONDS)
+    play(bench, lambda start: False, seconds=2 * FIRST_REST_SECONDS)
     assert not health.failing()
 
 
 def test_the_last_worker_is_never_rested():
     health = Health(2)
-    for _ in range(blame.STRIKES_TO_REST):
+    for _ in range(STRIKES_TO_REST):
         health.strike("a", "x", "oh dear", 0)
     assert workers_tried(Bench(step("x", 1), workers=fleet("a"), health=health)) == ["a"]
 
 
 def test_at_most_half_of_the_workers_are_avoided_at_once():
     health = Health(4)
-    for name in "abc" * blame.STRIKES_TO_REST:
+    for name in "abc" * STRIKES_TO_REST:
         health.strike(name, "x", "oh dear", 0)
     bench = Bench(step("x", 4), workers=fleet("abcd"), health=health)
     assert {start.request.avoid for start in bench.starts} == {("a", "b")}
@@ -153,7 +154,7 @@ def test_a_task_that_kills_whole_machines_does_not_loop():
 
 def test_one_machine_that_dies_under_every_task_does_not_fail_the_run():
     bench = Bench(step("x", 2))
-    while bench.now < 2 * blame.LONGEST_REST_SECONDS:
+    while bench.now < 2 * LONGEST_REST_SECONDS:
         bench.restart("a")
         bench.wait(0.5)
     assert not has_failed(bench)
@@ -268,3 +269,26 @@ def test_a_driver_that_misses_stores_takes_no_single_workers_word_that_scratch_i
     else:
         bench.finish(bench.latest("y"))
     assert bench.started()[3:] == ["x/0"] * is_lost
+
+
+def play_rounds(seconds_of):
+    plan = (step(f"x{n}", 12, reads_all=(Output(f"x{n - 1}"),) if n else ()) for n in range(20))
+    bench, began = Bench(*plan, workers=fleet("abcd"), roster="abcd"), {}
+    while not bench.end:
+        for start in bench.running():
+            if bench.now >= began.get(start.call.id, bench.now) + seconds_of(start):
+                bench.finish(start, cost=COST.model_copy(update={"seconds": seconds_of(start)}))
+        began = {start.call.id: bench.now for start in bench.running()} | began
+        bench.wait(0.5)
+    return bench
+
+
+def test_a_machine_with_a_sixth_of_the_speed_costs_little_more_than_its_absence():
+    bench = play_rounds(lambda start: 6 if start.worker == "d" else 1)
+    assert bench.now < 1.6 * play_rounds(lambda start: 1).now
+    assert ("d",) in {start.request.avoid for start in bench.starts}
+
+
+def test_a_machine_is_not_taken_for_slow_because_one_of_its_partitions_is_large():
+    bench = play_rounds(lambda start: 30 if start.request.task.number == 11 else 1)
+    assert not any(start.request.avoid for start in bench.starts)

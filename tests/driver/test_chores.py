@@ -5,8 +5,8 @@ from unittest.mock import Mock
 import pytest
 
 from graphquilt.driver import chores
-from graphquilt.driver.blame import Health
 from graphquilt.driver.executor import Executor
+from graphquilt.driver.health import Health
 from graphquilt.driver.requests import RepairRequest, TaskFailure
 from graphquilt.engines import Machine, Report
 from graphquilt.published.export import tasks

@@ -4,7 +4,7 @@ import pytest
 
 from graphquilt.dataflow.tasks import Output, Replan
 from graphquilt.driver import blame, dispatcher
-from graphquilt.driver.blame import Health
+from graphquilt.driver.health import Health
 from graphquilt.driver.schedule import Discredited, Retraction
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import Progress, TaskId

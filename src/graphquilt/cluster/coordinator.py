@@ -18,11 +18,11 @@ from graphquilt.cluster.handicaps import LOSS_METRIC, METER_SECONDS, Handicaps, 
 from graphquilt.cluster.reports import RoleState
 from graphquilt.cluster.scheduler import Scheduler
 from graphquilt.driver import chores, election
-from graphquilt.driver.blame import Health
 from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
 from graphquilt.driver.driver import Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.driver.permits import Permits

@@ -10,12 +10,12 @@ from typing import TYPE_CHECKING, Final, TypeAlias
 
 from graphquilt.cores import usable_cores
 from graphquilt.driver import chores, election
-from graphquilt.driver.blame import Health
 from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
 from graphquilt.driver.dead_link import WithoutDeadLink
 from graphquilt.driver.driver import WATCH_SECONDS, Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.recorder import deadline_reason

@@ -8,9 +8,9 @@ from contextlib import ExitStack, closing, suppress
 from typing import TYPE_CHECKING, Final
 
 from graphquilt.dataflow.tasks import Result
-from graphquilt.driver.blame import Health
 from graphquilt.driver.dispatcher import Assignment, Dispatcher
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.requests import ExportRequest, Outcome, RepairRequest, Request, TaskSuccess
 from graphquilt.errors import GraphquiltError, UnavailableError

@@ -27,8 +27,9 @@ from typing import Final, Literal, TypeAlias
 from pydantic_core import to_json
 
 from graphquilt.driver import blame
-from graphquilt.driver.blame import Health, Trouble
+from graphquilt.driver.blame import Trouble
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.health import Health
 from graphquilt.driver.loop import TICK_SECONDS, Loop
 from graphquilt.driver.machines import CALLS_PER_SLOT, Machines
 from graphquilt.driver.opinions import MOST_FROM_ONE_MACHINE, Opinion, Opinions
@@ -112,6 +113,8 @@ class _Attempt:
     """Where it was sent, or once it has started, where it runs."""
     since: float
     """When it was sent, or once it has started, when that was."""
+    slot_since: float
+    """When its machine had a slot for it. A slow machine is slow to begin a call and to report it, too."""
     has_started: bool = False
     watched_seconds: float = 0
     """For how long we have seen it run."""
@@ -155,6 +158,8 @@ class Dispatcher:
         """The tasks that have given several results, maybe to an earlier driver, and are not settled."""
         self._seconds: defaultdict[str, list[float]] = defaultdict(list)
         """How long each step's tasks took, shortest first."""
+        self._slot_seconds: defaultdict[str, list[float]] = defaultdict(list)
+        """Likewise, for how long they had a slot."""
         self._idle_since = math.inf
         self._tick_due = -math.inf
         self._ticked = loop.now()
@@ -283,6 +288,7 @@ class Dispatcher:
         now = self._loop.now()
         if report.kind == "started":
             attempt.since = now
+            attempt.slot_since = min(attempt.slot_since, now)
             attempt.has_started = True
             self.history.append(HistoryEntry(now, "started", attempt.machine, attempt.assignment.task))
             return
@@ -301,7 +307,7 @@ class Dispatcher:
     def _on_success(self, attempt: _Attempt, success: TaskSuccess, now: float) -> None:
         assignment = attempt.assignment
         task = assignment.task
-        bisect.insort(self._seconds[task.step], success.cost.seconds)
+        self._note_pace(attempt, success.cost.seconds, now)
         if attempt.machine not in self._health.doubted:
             self._health.clear(attempt.machine, task.step)
         self.machines.note_success(attempt.machine, attempt.since)
@@ -329,6 +335,15 @@ class Dispatcher:
         for queued in [other for other in assignment.attempts if is_won and not other.has_started]:
             self._cancel(queued)
         self._retry_if_no_attempt_is_left(assignment, pause=0)
+
+    def _note_pace(self, attempt: _Attempt, seconds: float, now: float) -> None:
+        task = attempt.assignment.task
+        held = max(now - attempt.slot_since, seconds)
+        bisect.insort(self._seconds[task.step], seconds)
+        bisect.insort(self._slot_seconds[task.step], held)
+        usual = _quantile(self._slot_seconds[task.step], 0.5)
+        # If a duplicate has beaten it, the size of its partition is no excuse.
+        self._health.note_pace(attempt.machine, task if attempt.is_loser else task.number, held, usual, now)
 
     def _believe(self, assignment: Assignment, opinion: Opinion) -> None:
         task = assignment.task
@@ -591,7 +606,9 @@ class Dispatcher:
             self._send(urgent.pop() if urgent else next(iter(self._unplaced.values())), machine)
 
     def _send(self, assignment: Assignment, machine: str, *, is_urgent: bool = False) -> None:
-        attempt = _Attempt(next(_call_ids), assignment, machine, since=self._loop.now())
+        now = self._loop.now()
+        slot_since = now if self.machines.busyness(machine) < 1 else math.inf
+        attempt = _Attempt(next(_call_ids), assignment, machine, now, slot_since)
         self._attempts[attempt.call] = attempt
         assignment.attempts.append(attempt)
         if assignment.state != "under way":

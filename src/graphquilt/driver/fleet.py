@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from graphquilt.driver.blame import Health
 from graphquilt.driver.election import DeposedError, Term
+from graphquilt.driver.health import Health
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.pulse import Pulse
 from graphquilt.engines import Engine

@@ -8,8 +8,8 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Final
 
 from graphquilt.driver import blame
-from graphquilt.driver.blame import Health
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.health import Health
 from graphquilt.engines import Machine, has_reached_any
 
 CALLS_PER_SLOT: Final = 2

@@ -1,0 +1,122 @@
+"""The one judgement of a machine: whether it fails, computes wrongly, is slow or loses packets.
+
+Each failure is a *strike* against its machine, which a success at the same step removes. A machine with
+several strikes is *rested*: it gets no tasks for a while, and others use its store last. So is one that fails
+no task, but would slow every step.
+"""
+
+import logging
+import math
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Final
+
+from graphquilt.errors import brief
+
+log = logging.getLogger(__name__)
+
+STRIKES_TO_REST: Final = 3
+FIRST_REST_SECONDS: Final = 30.0
+LONGEST_REST_SECONDS: Final = 600.0
+_REASON_CHARACTERS: Final = 300
+"""Reasons are kept short, because those of all the machines go into one key of the catalog."""
+SLOW_RATIO: Final = 3.0
+SLOW_SECONDS: Final = 1.0
+"""A machine is slow if its latest tasks have taken so many times the usual, and so much more in all."""
+_PACES_KEPT: Final = 8
+
+
+@dataclass
+class _Rests:
+    rests: int = 0
+    rest_ends: float = -math.inf
+
+    def rest(self, now: float) -> None:
+        if self.rest_ends <= now:
+            self.rest_ends = now + min(FIRST_REST_SECONDS * 2 ** min(self.rests, 10), LONGEST_REST_SECONDS)
+            self.rests += 1
+
+
+@dataclass
+class _Pace(_Rests):
+    latest: deque[tuple[object, float, float]] = field(default_factory=lambda: deque(maxlen=_PACES_KEPT))
+    """Of each task its part of the graph, its seconds, and those that are usual in its step."""
+
+    @property
+    def is_slow(self) -> bool:
+        """The worst part does not count, since it may simply be large, as a hub's is."""
+        excess: Counter[object] = Counter()
+        for part, seconds, usual in self.latest:
+            excess.update({part: seconds - usual})
+        [(worst, _)] = excess.most_common(1)
+        usual = sum(usual for part, _, usual in self.latest if part != worst)
+        return excess.total() - excess[worst] > max(SLOW_SECONDS, (SLOW_RATIO - 1) * usual)
+
+
+@dataclass
+class _Strikes(_Rests):
+    steps: list[str | None] = field(default_factory=list)
+    """The step of each failure, or None if it had nothing to do with the step."""
+    reason: str = ""
+
+
+class Health:
+    """Counts each machine's strikes. A leader keeps one of these from run to run."""
+
+    def __init__(self, machines: int = 1) -> None:
+        self.machines = machines
+        """How many machines the installation is known to have, whether they are up or not."""
+        self.strikes: dict[str, _Strikes] = {}
+        self.doubted: dict[str, str] = {}
+        """The machines that have given a wrong result, with the latest. Success does not clear this."""
+        self.lossy: dict[str, float] = {}
+        """The machines that rest because their links lose packets, and until when."""
+        self._paces: defaultdict[str, _Pace] = defaultdict(_Pace)
+
+    def strike(self, machine: str, step: str | None, reason: str, now: float) -> None:
+        strikes = self.strikes.setdefault(machine, _Strikes())
+        strikes.steps = [*strikes.steps, step][-STRIKES_TO_REST:]
+        strikes.reason = brief(reason)[:_REASON_CHARACTERS]
+        if len(strikes.steps) == STRIKES_TO_REST:
+            strikes.rest(now)
+
+    def doubt(self, machine: str, reason: str, now: float) -> None:
+        self.doubted[machine] = reason
+        self.strike(machine, None, reason, now)
+
+    def note_pace(self, machine: str, part: object, seconds: float, usual: float, now: float) -> None:
+        """It has had a slot for a task on this `part` of the graph for so many `seconds`."""
+        pace = self._paces[machine]
+        pace.latest.append((part, seconds, usual))
+        if seconds > SLOW_RATIO * usual and pace.rest_ends <= now and pace.is_slow:
+            log.warning("resting a slow machine", extra={"machine": machine})
+            if now > pace.rest_ends + LONGEST_REST_SECONDS:
+                pace.rests = 0
+            pace.rest(now)
+
+    def note_lossy(self, machines: Iterable[str], now: float) -> None:
+        """Call this again and again, from any one thread."""
+        still = {machine: until for machine, until in self.lossy.items() if until > now}
+        self.lossy = still | dict.fromkeys(machines, now + FIRST_REST_SECONDS)
+
+    def clear(self, machine: str, step: str) -> None:
+        if strikes := self.strikes.get(machine):
+            strikes.steps = [other for other in strikes.steps if other not in (step, None)]
+            if not strikes.steps:
+                del self.strikes[machine]
+
+    def has_just_stalled(self, machine: str) -> bool:
+        """Whether it has lost a race or gone down, and has finished nothing since."""
+        return machine in self.strikes and None in self.strikes[machine].steps
+
+    def resting(self, now: float) -> list[str]:
+        struck = [machine for machine, strikes in self.strikes.items() if strikes.rest_ends > now]
+        slow = [machine for machine, pace in self._paces.items() if pace.rest_ends > now]
+        return list(dict.fromkeys([*struck, *self.lossy, *slow]))
+
+    def failing(self) -> dict[str, str]:
+        """Each machine that was rested and has not yet recovered, or is doubted, with its latest failure."""
+        # It is copied first, because a background job calls this from another thread.
+        rested = {name: strikes.reason for name, strikes in self.strikes.copy().items() if strikes.rests}
+        return dict.fromkeys(self.lossy, "its network loses many packets") | self.doubted.copy() | rested
