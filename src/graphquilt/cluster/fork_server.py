@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Final
 
 from graphquilt import logs
+from graphquilt.driver.broadcast import shared_memory
 from graphquilt.driver.executor import Executor
 from graphquilt.driver.permits import Permits
 from graphquilt.engines.task_processes import WORKPLACE_VARIABLE, Workplace
@@ -47,6 +48,7 @@ def main() -> None:
         logs.configure(None, node=workplace.name, role="task")
     pipeline = _load()  # If it must compile, the user of an embedded run is told on the terminal.
     logs.configure(log_file, node=workplace.name, role="task")
+    memory = shared_memory()
     parent = socket.socket(fileno=sys.stdin.fileno())
     children: set[int] = set()
     exit_codes: dict[int, int] = {}
@@ -69,7 +71,7 @@ def main() -> None:
                 children.add(pid)
                 continue
             try:
-                _serve(line, home, workplace, pipeline)
+                _serve(line, home, workplace, pipeline, memory)
             except (EOFError, ConnectionError):
                 pass
             except BaseException:
@@ -95,7 +97,9 @@ def _load() -> Pipeline:
     return pipeline
 
 
-def _serve(line: Connection, home: Home, workplace: Workplace, pipeline: Pipeline) -> None:
+def _serve(
+    line: Connection, home: Home, workplace: Workplace, pipeline: Pipeline, memory: memoryview
+) -> None:
     """The life of a task process: say who we are, and then answer one request after another."""
     with suppress(OSError):
         # When memory runs out, the kernel should take the task, and not the engine's worker.
@@ -115,7 +119,7 @@ def _serve(line: Connection, home: Home, workplace: Workplace, pipeline: Pipelin
         blobs = home.blobs(here=workplace.name, catalog_identity=catalog_identity)
     with suppress(OSError):
         log_folder.mkdir(parents=True, exist_ok=True)
-    executor: Executor = Executor(pipeline, blobs, Permits(home), log_folder)
+    executor: Executor = Executor(pipeline, blobs, Permits(home), log_folder, memory)
     line.send_bytes(f"{os.getpid()} {pipeline.CODE_VERSION}".encode())
     while True:
         serve_then_release_heap(line, executor.answer)

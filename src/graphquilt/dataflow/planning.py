@@ -66,6 +66,8 @@ class Placeholder:
         if self.reading == "own":
             return outputs.load(task, self.field, [task.own[self.call.name]])
         results = task.every[self.call.name]
+        if task.broadcast and not is_a(self.field.kind, Shuffle, Lookup):
+            task = replace(task, blobs=task.broadcast)
         if self.reading == "joined":
             return outputs.load(task, self.field, results)
         values = outputs.load_each(task, self.field, results)

@@ -136,6 +136,8 @@ class Task:
     """By step name: the result of the task with this index in each step in `Step.reads_own`."""
     threads: int = 1
     """How many cores it may use. The result must not depend on this."""
+    broadcast: Blobs | None = None
+    """The way to the sections that every task of the step reads, if there is a cheaper one."""
 
 
 class Output(NamedTuple):

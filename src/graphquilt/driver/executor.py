@@ -4,13 +4,14 @@ import logging
 from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
-from typing import Final
+from typing import Final, cast
 
 from graphquilt import logs
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
 from graphquilt.driver.attempt_log import AttemptLog
+from graphquilt.driver.broadcast import BroadcastBlobs, shared_memory
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.requests import (
     REQUEST,
@@ -35,12 +36,22 @@ _STEP_INDEXES_CACHED: Final = 8
 
 
 class Executor:
-    def __init__(self, pipeline: Pipeline, blobs: Blobs, permits: Permits, data_dir: Path) -> None:
+    def __init__(
+        self,
+        pipeline: Pipeline,
+        blobs: Blobs,
+        permits: Permits,
+        data_dir: Path,
+        memory: memoryview | None = None,
+    ) -> None:
+        """`memory` is shared with the machine's other task processes."""
         self._pipeline = pipeline
         self._permits = permits
         self._log = AttemptLog(data_dir, blobs)
         self._blobs = self._log.blobs
-        self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, self._blobs))
+        broadcast = BroadcastBlobs(self._blobs, memory or shared_memory(), data_dir / "broadcast.lock")
+        self._broadcast = cast("Blobs", broadcast)
+        self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, self._broadcast))
         self._spec: RunSpec | None = None
         self._steps: dict[str, Step] = {}
         self.catalog = ""
@@ -111,6 +122,7 @@ class Executor:
                 space=request.space,
                 every=every,
                 own=request.own,
+                broadcast=self._broadcast if step.tasks > 1 else None,
                 threads=min(request.threads, usable_cores()),  # Slots may outnumber cores.
             )
             result = step.work(task)
