@@ -18,8 +18,9 @@ from graphquilt.storage.formats import ONE_COPY, SCRATCH, BlobRef
 class StepState:
     """The progress of one step, with links to the steps that it reads and the steps that read it."""
 
-    def __init__(self, step: Step, run: RunRecord) -> None:
+    def __init__(self, step: Step, run: RunRecord, position: int) -> None:
         self.step = step
+        self.position = position
         is_precious = step.keeps or step.saved
         self.space = run.space_of(step.name) + ("" if is_precious else ONE_COPY if step.one_copy else SCRATCH)
         """A task writes all its outputs here, so they are all precious if one of them is."""
@@ -49,6 +50,15 @@ class StepState:
     def has_shared_inputs(self) -> bool:
         return not any(source.due for source in self.reads_all.values())
 
+    def candidates_by_home(self, homes: int) -> list[int]:
+        """A machine takes its tasks backwards in every other step. So it begins with the data that it has
+        just used, and one that only ever gets to its first task can be told from a large partition.
+        """
+        sign = -1 if self.position % 2 else 1
+        return sorted(
+            self.candidates, key=lambda number: (number % homes, sign * number) if homes else number
+        )
+
     def is_next(self, number: int) -> bool:
         """Whether the task is due and its own inputs are there."""
         return number in self.due and not any(number in source.due for source in self.reads_own.values())
@@ -76,7 +86,7 @@ class Backlog:
     """The state of every step of one run."""
 
     def __init__(self, run: RunRecord, plan: Sequence[Step]) -> None:
-        self.steps = {step.name: StepState(step, run) for step in plan}
+        self.steps = {step.name: StepState(step, run, position) for position, step in enumerate(plan)}
         self._own_spaces = run.space_of("")
         self._claims: dict[str, list[BlobRef]] = {}
         """Every entry of the steps' `stored`, by digest. Several results may name the same blob."""

@@ -56,6 +56,8 @@ T = TypeVar("T")
 
 INLINE_TASKS: Final = 8
 """A step with this many tasks or fewer needs no step index, since its results fit inside each request."""
+TASKS_PER_SUBMISSION: Final = 1000
+"""The first machines get their shares of a step while the others' are prepared."""
 HISTORY_ENTRIES_PER_BATCH: Final = 5000
 MOST_REMAKES: Final = 3
 """Running a task again counts as progress only so often between two receipts. More is going in a circle."""
@@ -156,8 +158,7 @@ class Schedule:
 
     def resume(self, receipts: Iterable[Receipt], disputed: Collection[TaskId] = ()) -> None:
         """Take in what earlier drivers recorded. Scratch that they failed to free is left to retention."""
-        position = {name: at for at, name in enumerate(self.backlog.steps)}
-        for receipt in sorted(receipts, key=lambda receipt: position[receipt.task.step]):
+        for receipt in sorted(receipts, key=lambda receipt: self.backlog.steps[receipt.task.step].position):
             self._accept(receipt)
             self._count(receipt)
             self._fleet.pulse.beat()  # A large run has so many that this takes a while.
@@ -288,7 +289,7 @@ class Schedule:
         """Task number p goes to the machine that holds the first copy of its blobs."""
         step = state.step
         machines = self.dispatcher.machines
-        roster = self._rosters[state.space] if step.tasks > 1 else None
+        roster = (self._rosters[state.space] or ()) if step.tasks > 1 else ()
         indexes = {name: ref for name in state.reads_all if (ref := self._step_indexes.get(name))}
         request = StepRequest(
             run_id=self.run.id,
@@ -305,7 +306,7 @@ class Schedule:
         follows_on = any(source.due for source in state.reads_own.values())
         longest_seconds = self._longest_seconds(step)
         own_outputs = grouped(step.reads_own).items()
-        for number in sorted(state.candidates):
+        for count, number in enumerate(state.candidates_by_home(len(roster)), 1):
             task = TaskId(step.name, number)
             if task in self.dispatcher.assignments or task in self._uncounted or not state.is_next(number):
                 continue
@@ -315,13 +316,15 @@ class Schedule:
                 request,
                 particulars={"task": task, "own": own},
                 step_size=step.tasks,
-                home=machines.home_of(number, step.tasks, roster or ()),
+                home=machines.home_of(number, step.tasks, roster),
                 is_urgent=step.tasks == 1 or follows_on,
                 longest_seconds=longest_seconds,
             )
             if known := self._recorded.get(task):
                 assignment.recorded = Opinion(known.worker, TaskSuccess(result=known.result, cost=known.cost))
             self.dispatcher.start(assignment)
+            if count % TASKS_PER_SUBMISSION == 0:
+                self.dispatcher.submit()
         state.candidates.clear()
 
     def _longest_seconds(self, step: Step) -> float:
