@@ -136,7 +136,7 @@ async def host(home: Home, names: list[str]) -> None:
     for node in nodes:
         answer = partial(serve, Disk(home.data_dir(node.name), node.name))
         for port in (Port.SUPERVISOR, Port.STORE):
-            await asyncio.start_server(answer, node.listen, node.port_of(port), ssl=tls)
+            await asyncio.start_server(answer, node.host, node.port_of(port), ssl=tls)
     await follow_the_leaders(home, nodes)
 
 

@@ -38,13 +38,13 @@ PATIENCE_SECONDS = 1800
 ROLES = {"dask_setup": "scheduler", " coordinator ": "driver", "dry_machines": "machines", "etcd": "etcd"}
 
 
-def wait_for(look: Callable[[], T | None]) -> T:
+def wait_for(look: Callable[[], T | None], pause: float = 0.2) -> T:
     give_up = time.monotonic() + PATIENCE_SECONDS
     while time.monotonic() < give_up:
         with suppress(GraphquiltError):
             if found := look():
                 return found
-        time.sleep(0.2)
+        time.sleep(pause)
     raise TimeoutError("see the logs in the home")
 
 
@@ -58,10 +58,12 @@ def describe(machines: int) -> list[dict[str, object]]:
         {"name": name, "roles": [role], "host": local.LOOPBACK, "port": port}
         for (name, role), port in zip(heads.items(), ports, strict=True)
     ]
-    for n in range(machines):
-        place = {"host": f"127.0.{1 + n // 250}.{1 + n % 250}", "port": shared}
-        nodes.append({"name": f"m{n:03}", "roles": ["store", "worker"], "slots": dry_plan.SLOTS, **place})
-    return [node | {"listen": node["host"]} for node in nodes]
+    for first in range(0, machines, 250):
+        last = min(first + 250, machines) - 1
+        place = {"host": f"127.0.{1 + first // 250}.[1-{1 + last - first}]", "port": shared}
+        name = f"m[{first:03}-{last:03}]"
+        nodes.append({"name": name, "roles": ["store", "worker"], "slots": dry_plan.SLOTS, **place})
+    return [node | {"listen": local.LOOPBACK} for node in nodes]
 
 
 def spawn(stack: ExitStack, home: Home, name: str, *command: object) -> None:
@@ -129,7 +131,7 @@ def night(stack: ExitStack, home: Home, ledger: Ledger, kill_leader_in: str | No
     wait_for(lambda: ledger.progress(ledger.run(RUN)).steps)
     before, began = cpu_seconds(), time.monotonic()
     failover = fail_over(home, ledger, kill_leader_in) if kill_leader_in else {}
-    wait_for(lambda: ledger.run(RUN).state != "running")
+    wait_for(lambda: ledger.run(RUN).state != "running", pause=1)
     seconds, run = time.monotonic() - began, ledger.run(RUN)
     spent: Counter[str] = Counter()
     for (role, _), used in (cpu_seconds() - before).items():
