@@ -116,13 +116,13 @@ async def follow_the_leaders(home: Home, nodes: list[Node]) -> None:
 
     dask.config.set({f"distributed.{key}": value for key, value in _QUIET.items()})
     catalog = home.catalog()
-    address = None
+    joined = set()
     while True:
         leader = None
         with suppress(UnavailableError):
             leader = await asyncio.to_thread(election.leader, catalog)
-        if leader and leader.address != address:
-            address = leader.address
+        if leader and (address := leader.address) not in joined:
+            joined.add(address)
             for node in nodes:
                 options = dask_setup.server_options(home, node)
                 await Worker(address, name=node.name, nthreads=node.slots, memory_limit=0, **options)

@@ -130,7 +130,9 @@ def night(stack: ExitStack, home: Home, ledger: Ledger, kill_leader_in: str | No
     spawn(stack, home, "client", *GRAPHQUILT, "run", graph, "--home", home.path, "--run-id", RUN)
     wait_for(lambda: ledger.progress(ledger.run(RUN)).steps)
     before, began = cpu_seconds(), time.monotonic()
-    failover = fail_over(home, ledger, kill_leader_in) if kill_leader_in else {}
+    if kill_leader_in:
+        print_table([fail_over(home, ledger, kill_leader_in)])
+        return
     wait_for(lambda: ledger.run(RUN).state != "running", pause=1)
     seconds, run = time.monotonic() - began, ledger.run(RUN)
     spent: Counter[str] = Counter()
@@ -160,7 +162,7 @@ def night(stack: ExitStack, home: Home, ledger: Ledger, kill_leader_in: str | No
     }
     events = Counter(entry.kind for entry in ledger.history(run))
     print_table([{"tasks": sum(step.tasks for step in steps), **events, **spent}])
-    print_table([{"state": run.reason or run.state, **times, **failover}])
+    print_table([{"state": run.reason or run.state, **times}])
 
 
 def main() -> None:
