@@ -16,6 +16,7 @@ import pytest
 
 import graphquilt
 from graphquilt.errors import UnavailableError
+from graphquilt.home import Home
 from graphquilt.inputs.table_formats import rereadable
 from graphquilt.kernels.compiling import load_kernels
 from graphquilt.runs import submission
@@ -83,6 +84,11 @@ def test_it_leaves_the_callers_logging_alone_and_can_be_silent(capfd, caplog):
     assert logging.root.handlers == handlers
     assert not [record for record in caplog.records if record.name.startswith("graphquilt")]
     assert capfd.readouterr() == ("", "")
+
+
+def test_no_task_of_a_calm_run_fails_even_once(tmp_path):
+    graphquilt.embed("orders.parquet", tmp_path / "calm", progress=False).close()
+    assert "task failed" not in Home(tmp_path / "calm").log_file.read_text()
 
 
 def test_a_script_needs_no_guard_and_shows_bars_on_a_terminal(tmp_path):

@@ -31,8 +31,14 @@ from graphquilt.storage.blobs.disk import Disk
 KEEP_HEAP_SECONDS: Final = 60.0
 """Pages that were given back must be cleared again. The value matters little: ten seconds cost the same."""
 _LONGEST_MESSAGE: Final = 16
-_UNWANTED_MODULES: Final = ("pandas", "scipy")
-"""Arrow and Numba import these wherever they are installed, which takes each process half a second."""
+
+
+class _UnwantedImports:
+    """Arrow and Numba import these wherever they are installed, which takes each process half a second."""
+
+    def find_spec(self, name: str, *_: object) -> None:
+        if name in ("pandas", "scipy"):
+            raise ModuleNotFoundError(f"tasks do without {name}", name=name)
 
 
 def main() -> None:
@@ -86,7 +92,7 @@ def main() -> None:
 
 def _load() -> Pipeline:
     """Load all that tasks need, so that no child has to, and nothing else."""
-    sys.modules.update(dict.fromkeys(_UNWANTED_MODULES))  # type: ignore[arg-type]
+    sys.meta_path.insert(0, _UnwantedImports())
     gc.disable()  # Nearly all that is made here lasts, and would be visited again and again.
     from graphquilt.kernels.compiling import load_kernels
 
