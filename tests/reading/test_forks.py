@@ -12,7 +12,7 @@ from tests.published_runs import publish, random_nodes
 PRELUDE = """
 import os, sys, time, traceback
 import graphquilt
-from graphquilt import reader
+from graphquilt import pin
 from graphquilt.home import Home
 
 home = sys.argv[1]
@@ -98,7 +98,7 @@ def test_an_inherited_reader_keeps_its_run_after_the_parent_has_closed_its_own(h
     play(
         home,
         """
-        reader._CHECK_SECONDS = 0.01
+        pin._CHECK_SECONDS = 0.01
         run = graphquilt.open(home)
         parents = holds().keys()
         closed = Signal()

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
-from graphquilt import reader
+from graphquilt import pin
 from graphquilt.cluster import reports
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
@@ -56,7 +56,7 @@ def test_an_open_reader_follows_the_stores_to_their_new_machines(cluster, tmp_pa
     ids, vectors = nodes["product"]
     publish(cluster.home.path, nodes, shards=24)
     create_reader(cluster.home, home := Home(tmp_path / "reader"))
-    monkeypatch.setattr(reader, "_CHECK_SECONDS", 0.01)
+    monkeypatch.setattr(pin, "_CHECK_SECONDS", 0.01)
 
     with graphquilt.open(home.path) as run:
         np.testing.assert_allclose(run.vectors("product", ids), vectors, atol=1e-4)
@@ -87,7 +87,7 @@ def test_an_open_reader_holds_its_run_by_a_new_description_before_its_hold_has_e
     """The hold that it has is renewed at the old addresses, which may all be gone."""
     publish(cluster.home.path, random_nodes(product=[1, 2, 3]))
     create_reader(cluster.home, home := Home(tmp_path / "reader"))
-    monkeypatch.setattr(reader, "_CHECK_SECONDS", 0.01)
+    monkeypatch.setattr(pin, "_CHECK_SECONDS", 0.01)
     monkeypatch.setattr(holds, "HOLD_SECONDS", 3600)
 
     with closing(cluster.home.catalog()) as catalog, graphquilt.open(home.path):

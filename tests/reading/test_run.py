@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 import graphquilt
-from graphquilt import UnknownNodeError, UsageError, reader
+from graphquilt import UnknownNodeError, UsageError, pin
 from graphquilt.home import Home
 from graphquilt.published import lookup
 from graphquilt.published.scan import vectors_of
@@ -172,9 +172,9 @@ def test_a_reader_holds_its_run_until_closed_or_forgotten(run, tmp_path, ledger)
 
 
 def test_a_lapsed_hold_is_taken_again(tmp_path, ledger, monkeypatch):
-    monkeypatch.setattr(reader, "_CHECK_SECONDS", 0.01)
+    monkeypatch.setattr(pin, "_CHECK_SECONDS", 0.01)
     publish(tmp_path, NODES)
-    with closing(reader.Pin(tmp_path, None)) as pinned:
+    with closing(pin.Pin(tmp_path, None)) as pinned:
         pinned._hold.release()
         while not ledger.holds.spaces():
             pinned.closed.wait(0.01)

@@ -11,9 +11,9 @@ from unittest.mock import Mock
 import pytest
 
 import graphquilt
-from graphquilt import reader
 from graphquilt.errors import AccessDeniedError, BlobLostError
 from graphquilt.home import Home
+from graphquilt.pin import Pin, connected
 from graphquilt.runs import ledger
 from graphquilt.runs.retention import clean_up
 from graphquilt.storage.catalog.holds import Holds
@@ -44,7 +44,7 @@ def test_its_run_stays_in_a_folder_until_it_is_closed(nights, monkeypatch):
     nights.publish("a")
     with monkeypatch.context() as patch:
         patch.setattr(Holds, "take", Mock(side_effect=AccessDeniedError("no")))
-        pin = reader.Pin(nights.folder / "home", None)
+        pin = Pin(nights.folder / "home", None)
     with closing(pin):
         nights.publish("b", "c")
         assert nights.clean_up(keep=1) == ["a", "c"]
@@ -52,9 +52,9 @@ def test_its_run_stays_in_a_folder_until_it_is_closed(nights, monkeypatch):
 
 
 def test_a_reader_that_is_paused_until_its_hold_has_ended_keeps_its_run_in_a_folder(nights, monkeypatch):
-    monkeypatch.setattr(reader.Pin, "_keep_holding", lambda _: None)
+    monkeypatch.setattr(Pin, "_keep_holding", lambda _: None)
     nights.publish("a")
-    with closing(reader.Pin(nights.folder / "home", None)):
+    with closing(Pin(nights.folder / "home", None)):
         nights.ledger.catalog.delete_prefix("holds/")
         nights.publish("b", "c")
         assert nights.clean_up(keep=1) == ["a", "c"]
@@ -69,7 +69,7 @@ def test_its_run_stays_in_a_folder_whose_catalog_was_copied(nights, monkeypatch,
         marks.unlink()
     with monkeypatch.context() as patch:
         patch.setattr(Holds, "take", Mock(side_effect=AccessDeniedError("no")))
-        pin = reader.Pin(nights.folder / "home", None)
+        pin = Pin(nights.folder / "home", None)
     if file_of_marks == "restored":
         marks.unlink()
         marks.touch()
@@ -106,7 +106,7 @@ def test_its_run_stays_in_a_bucket_until_it_is_closed(s3_url, monkeypatch):
     publish(s3_url, random_nodes(shopper=range(10)), run_id="a")
     Home(s3_url).catalog_identity()
     monkeypatch.setattr(Holds, "take", Mock(side_effect=AccessDeniedError("no")))
-    with graphquilt.open(s3_url) as run, reader.connected(Home(s3_url)) as (runs, blobs):
+    with graphquilt.open(s3_url) as run, connected(Home(s3_url)) as (runs, blobs):
         publish(s3_url, random_nodes(shopper=range(11)), run_id="b")
         a_day_later = ledger._now() + 25 * 3600
         monkeypatch.setattr(ledger, "_now", lambda: a_day_later)
@@ -119,9 +119,9 @@ def test_its_run_stays_in_a_bucket_until_it_is_closed(s3_url, monkeypatch):
 def test_a_paused_reader_keeps_its_run_where_it_can_lock_nothing(nights, monkeypatch):
     """A bucket and a cluster have no marks."""
     monkeypatch.setattr(Holds, "mark", lambda *_: None)
-    monkeypatch.setattr(reader.Pin, "_keep_holding", lambda _: None)
+    monkeypatch.setattr(Pin, "_keep_holding", lambda _: None)
     nights.publish("a")
-    with closing(reader.Pin(nights.folder / "home", None)):
+    with closing(Pin(nights.folder / "home", None)):
         nights.ledger.catalog.delete_prefix("holds/")
         nights.publish("b", "c")
         assert nights.clean_up(keep=1) == ["a", "c"]
@@ -130,7 +130,7 @@ def test_a_paused_reader_keeps_its_run_where_it_can_lock_nothing(nights, monkeyp
 def test_a_hold_that_the_catalog_still_honours_is_kept_until_there_is_another(nights, monkeypatch):
     """After an outage of the catalog, a lease that seems to have run out has all its time again."""
     monkeypatch.setattr(Holds, "mark", lambda *_: None)
-    monkeypatch.setattr(reader, "_CHECK_SECONDS", 0.01)
+    monkeypatch.setattr("graphquilt.pin._CHECK_SECONDS", 0.01)
     nights.publish("a")
     hold, kept = ledger.Ledger.hold, []
 
@@ -138,7 +138,7 @@ def test_a_hold_that_the_catalog_still_honours_is_kept_until_there_is_another(ni
         kept.append(nights.clean_up(keep=1))
         return hold(*args)
 
-    with closing(reader.Pin(nights.folder / "home", None)) as pinned:
+    with closing(Pin(nights.folder / "home", None)) as pinned:
         nights.publish("b")
         monkeypatch.setattr(ledger.Ledger, "hold", after_retention)
         pinned._hold._deadline = 0

@@ -8,8 +8,9 @@ from datetime import UTC, datetime
 import jinja2
 
 from graphquilt.home import Home
+from graphquilt.pin import connected
 from graphquilt.pipeline.facts import Holdout, Recall
-from graphquilt.reader import Run, connected
+from graphquilt.reader import Run
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import HistoryEntry, RunRecord
