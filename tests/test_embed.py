@@ -87,7 +87,7 @@ def test_it_leaves_the_callers_logging_alone_and_can_be_silent(capfd, caplog):
 
 
 def test_no_task_of_a_calm_run_fails_even_once(tmp_path):
-    graphquilt.embed("orders.parquet", tmp_path / "calm", progress=False).close()
+    graphquilt.embed(graphquilt.Table(ORDERS[["src", "dst"]]), tmp_path / "calm", progress=False).close()
     assert "task failed" not in Home(tmp_path / "calm").log_file.read_text()
 
 
