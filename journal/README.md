@@ -45,6 +45,8 @@ written, so the older ones describe code that has since changed, in words that h
 | [The baseline](baseline.md), [the trainer](the-trainer.md) | The first design, and the trainer that has since been replaced |
 | [A gate that chooses its evidence](a-gate-that-chooses-its-evidence.md) | Seeing damaged anchors however few or alike the landmarks are |
 | [A quiet node stays](a-quiet-node-stays.md) | Why vectors wandered, and when an unchanged node may move |
+| [Last night is the frame](last-night-is-the-frame.md) | A continued night without links, and middle rounds that gather only what changed |
+| [A refresh is a night](a-refresh-is-a-night.md) | One path for both, and how a refresh finds takeovers |
 | [What the fixes cost](what-the-fixes-cost.md) | Scores, time and CPU time before and after those changes |
 | [Reserved pairs](reserved-pairs.md) | A score that needs no record of pairs |
 

@@ -148,6 +148,15 @@ def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path, co
     before = night("before", usual)
     tonight = likeness_of_fellows(night("tonight", taken_over, before))
     assert tonight > 0.8 * likeness_of_fellows(night("fresh", taken_over)) > 3 * likeness_of_fellows(before)
+    if continuation == "incremental":
+        last, hours = before, np.append(np.zeros(usual.shape[1]), good)
+        for hour in range(10):
+            last = night(f"hour-{hour}", taken_over[:, hours <= hour], last)
+        assert last.spec.is_incremental
+        continuation = "full"
+        unaided = likeness_of_fellows(night("tonight", taken_over, before))
+        assert likeness_of_fellows(last) > 0.8 * unaided
+        assert likeness_of_fellows(night("tonight", taken_over, last)) > 0.97 * unaided
 
 
 def test_a_chain_of_nights_stays_in_the_space_of_the_first(tmp_path):

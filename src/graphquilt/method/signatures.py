@@ -133,6 +133,19 @@ def have_changed(agreeing: I64, degrees_before: I64, degrees: I64) -> Mask:
     return np.asarray((agreeing < LANES) | (np.abs(degrees - degrees_before) > _GROWTH * degrees_before))
 
 
+def baselines(signatures: U8, degrees: I64) -> I64:
+    """Each node's signature and degree in one number, which is never zero."""
+    words = np.ascontiguousarray(signatures).view(np.int32).ravel().astype(np.int64)
+    return np.asarray(words << 32 | degrees.clip(max=(1 << 31) - 1) << 1 | 1)
+
+
+def have_left(baselines: I64, signatures: U8, degrees: I64) -> Mask:
+    """Whether each node has a baseline, and has changed since then."""
+    before = (baselines >> 32).astype(np.int32).view(np.uint8).reshape(-1, LANES)
+    changed = have_changed(agreeing_lanes(before, signatures), (baselines & 0xFFFFFFFF) >> 1, degrees)
+    return np.asarray(changed & (baselines != 0) & (degrees > 0))
+
+
 def have_kept_their_place(agreeing: I64, degrees_before: I64, degrees: I64) -> Mask:
     """Whether most of each node's edges are as they were, so that last night's vector still tells of it."""
     return np.asarray(

@@ -62,6 +62,11 @@ class History(Columns):
 
     Such a run trains the touched nodes, and a few others as *controls* by which the gate judges it.
     """
+    baselines: I64
+    """After an incremental run, how the last full night had each node that has been rewired since. Else zero.
+
+    The next night compares with these too, so that a change is not missed for having come hour by hour.
+    """
 
     def rows_to_start_from(self) -> I32:
         """A node that has changed starts anew, so that its vector follows the edges that it has now."""
@@ -101,6 +106,7 @@ class _Before(NamedTuple):
     degrees: I64
     signatures: U8
     checksums: I64
+    baselines: I64
     lacks_checksum: Mask
     was_idle: Mask
 
@@ -114,6 +120,7 @@ class _Before(NamedTuple):
             degrees=np.zeros(count, np.int64),
             signatures=np.zeros((count, signatures.LANES), np.uint8),
             checksums=np.zeros(count, np.int64),
+            baselines=np.zeros(count, np.int64),
             lacks_checksum=np.zeros(count, np.bool_),
             was_idle=np.zeros(count, np.bool_),
         )
@@ -162,11 +169,20 @@ def compare_with_last_run(
     agreeing[~rewired & (degrees > 0)] = signatures.LANES
     changed = signatures.have_changed(agreeing, before.degrees, degrees)
     touched = changed | (signed.checksums != before.checksums)
-    stale = np.ones(len(keys), np.bool_)
+    is_overdue = signatures.have_left(before.baselines, signed.signatures, degrees)
+    baselines = np.zeros(len(keys), np.int64)
     if task.spec.is_incremental:
+        changed |= is_overdue & rewired
+        baselines = signatures.baselines(before.signatures, before.degrees) * rewired
+        baselines = np.where(before.baselines != 0, before.baselines, baselines)
         stale = touched.copy()
         is_untrained = signatures.are_untrained(signed.signatures)
         stale[_controls(task, np.flatnonzero(~touched & ~is_untrained))] = True
+    else:
+        changed |= is_overdue
+        rewired |= before.baselines != 0
+        touched |= rewired
+        stale = np.ones(len(keys), np.bool_)
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
         nodes=len(keys),
@@ -189,6 +205,7 @@ def compare_with_last_run(
         settled=before.degrees >= SEVERAL_EDGES,
         was_idle=before.was_idle,
         stale=stale,
+        baselines=baselines,
     )
     return history, counts
 
@@ -237,6 +254,8 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
                 found.checksums[known] = np.frombuffer(summed[0], np.int64)[rows]
             else:
                 found.lacks_checksum[known] = True
+            if summed[2:]:
+                found.baselines[known] = np.frombuffer(summed[2], np.int64)[rows]
             is_first = number * shards // count == task.index
             survey.add(entries.keys.types, degrees, known=known, rows=rows, is_first=is_first)
             if is_first:

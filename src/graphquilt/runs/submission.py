@@ -63,10 +63,9 @@ class Submission:
     # continued ones had 1.1% more recall, at 4d30587. Off, because its vectors cannot be compared with last
     # night's. Turn it on for an unrelated graph. See journal/every-node-every-night.md.
     fresh: bool = False
-    # Took 4 CPU seconds against a fresh run's 15, at 4 M edges on 4d30587. It now trains more, and that
-    # saving was not measured again (journal/bug-m6-incremental-missed-changes.md). Off, because it scored
-    # .004 on accounts that are taken over, and a full night .43. Turn it on for a quick refresh between
-    # nights. See journal/every-node-every-night.md.
+    # Trains an hour's rows in a fifth of a night's CPU time for training. Off, because it never moves a node
+    # whose own edges are as they were. Turn it on for a quick refresh between nights.
+    # See journal/a-refresh-is-a-night.md.
     incremental: bool = False
     # Ignores the last run's cache, and so replaces it. It changes no bit. Off, because it reads every file
     # again. Turn it on to check the cache, or if `verify` finds it damaged. See journal/the-cache.md.

@@ -130,12 +130,13 @@ def publish_shard(
     shard = write_shard(task.blobs, task.space, task.index, nodes, buckets)
     rows = published_rows(buckets)
     in_order = signed.take(inverse(rows))
+    baselines = [history.baselines[inverse(rows)]] if task.spec.is_incremental else []
     return Published(
         keys=shard.keys,
         vectors=shard.vectors,
         degrees=shard.degrees,
         signatures=task.blobs.put_sections(
-            task.space, [in_order.signatures, in_order.checksums, imprints.to_bytes()], task.index
+            task.space, [in_order.signatures, in_order.checksums, imprints.to_bytes(), *baselines], task.index
         ),
         summary=_compare_with_last_night(task, nodes, history, returning, labels),
         listing=Listing(
