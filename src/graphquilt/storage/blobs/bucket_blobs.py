@@ -8,7 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
-from graphquilt.storage.blobs.disk import CORRUPT, MISSING, NOTHING, SOUND, Copies, check_space
+from graphquilt.storage.blobs.disk import CORRUPT, MISSING, SOUND, Copies, check_space
+from graphquilt.storage.blobs.parts import NOTHING
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows
 from graphquilt.storage.bucket import Bucket, in_parallel
 from graphquilt.storage.catalog.decisions import Decision

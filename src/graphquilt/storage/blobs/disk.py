@@ -2,14 +2,12 @@
 
 import errno
 import fcntl
-import functools
 import hashlib
 import math
 import mmap
 import os
 import re
 import shutil
-import struct
 import tempfile
 import time
 import uuid
@@ -20,43 +18,30 @@ from itertools import filterfalse
 from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
-import numpy as np
-from numpy.typing import NDArray
-
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
 from graphquilt.storage.blobs import removal
 from graphquilt.storage.blobs.failed_copies import FailedCopies
 from graphquilt.storage.blobs.holders import Holders
+from graphquilt.storage.blobs.parts import PartReader
 from graphquilt.storage.catalog.ownership import OF_A_HOME, Stamp
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES, BlobRef, Sealed, is_scratch
+from graphquilt.storage.formats import BlobRef, Sealed, is_scratch
 from graphquilt.storage.volume import Volume
 
 _SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
 _DIGEST = re.compile(r"[0-9a-f]{64}")
-_SPAN = struct.Struct("<QQ")
-_ONE_READ = 1 << 30
-_BLOCK_BYTES = 256 << 10
-"""Linux may read megabytes ahead in each file of a shuffle, and then evict them before they are wanted."""
-_PARTS_AHEAD = 4
-_LARGE_BYTES = 1 << 20
 ABANDONED_SECONDS = 600
 """Other processes write to the folder too, so a draft must be this old to count as abandoned."""
 _RESERVE_BYTES = 256 << 20
 """Blobs leave this much free, or a fifth of a tiny disk. A catalog that shares the disk must be able to
 record a failure, a cancellation or a reader's hold.
 """
-_DENSE = 2
-"""If at least one row in so many is wanted, a gather reads all from its first to its last."""
-_MOST_TABLES = 4096
-"""Each mapped table holds a file descriptor."""
-NOTHING = memoryview(b"")
-"""What a read gives for a part that is missing or malformed. No stored part is empty."""
 OVERLOADED: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """These errors are the process's, and say nothing about any file."""
 _DAMAGED: Final = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EISDIR)
 _ABSENT: Final = (FileNotFoundError, NotADirectoryError)
+_DIRECT_ALIGNMENT: Final = 256 << 10
 _HASHED_AT_ONCE: Final = 4 << 20
 
 
@@ -109,11 +94,7 @@ def _check_digest(digest: str) -> None:
 
 
 class Disk:
-    """Files at `root/space/digest`. Safe to share between threads and between processes.
-
-    Reads return the stored bytes unchecked: the checksums are for whoever finally uses them. They raise
-    `OSError` if a file that may be there cannot be read.
-    """
+    """Files at `root/space/digest`. Safe to share between threads and between processes."""
 
     def __init__(
         self, root: Path, name: str = OF_A_HOME, *, cache_tables: bool = False, volume: Volume | None = None
@@ -126,7 +107,7 @@ class Disk:
         self._volume = volume
         self._incoming = self.root / ".incoming"
         self._failed = FailedCopies()
-        self._open_table = _cached_table if cache_tables else _map_table
+        self._cache_tables = cache_tables
 
     def put(self, blob: Sealed, catalog: str) -> None:
         self.stamp.claim(catalog)
@@ -181,48 +162,8 @@ class Disk:
         # The root is always synced, because whoever made the space's folder may not have done so yet.
         sync_folder(self.root)
 
-    def section(self, space: str, digest: str, index: int) -> memoryview:
-        try:
-            fd = os.open(self._path(space, digest), os.O_RDONLY)
-        except _ABSENT:
-            return NOTHING
-        try:
-            os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)
-            start, end = _SPAN.unpack(os.pread(fd, _SPAN.size, HEADER.size + OFFSET.size * index))
-            # A corrupt offset must not make us allocate terabytes. Small reads skip the check of the size.
-            if end <= start or (end - start > _LARGE_BYTES and end > os.fstat(fd).st_size):
-                return NOTHING
-            stored = _read(fd, start, end)
-            return stored if len(stored) == end - start else NOTHING
-        except (OverflowError, struct.error):
-            return NOTHING
-        except OSError as error:
-            if error.errno in (errno.EINVAL, errno.EOVERFLOW):  # A corrupt offset.
-                return NOTHING
-            raise
-        finally:
-            os.close(fd)
-
-    def rows(self, space: str, digest: str, width: int, indices: NDArray[np.uint32]) -> memoryview:
-        path = self._path(space, digest)
-        try:
-            first = int(indices.min())
-            count = int(indices.max()) + 1 - first
-            if count <= _DENSE * len(indices):
-                table = _read_table(path, width, first, count)
-                indices = indices - first
-            else:
-                # Huge pages are for a gather that would bring nearly every block from the disk anyway.
-                table = self._open_table(path, width, huge=count * width <= _BLOCK_BYTES * len(indices))
-            return table.take(indices, axis=0).reshape(-1).data
-        except (*_ABSENT, ValueError, IndexError):
-            return NOTHING
-
-    def whole(self, space: str, digest: str) -> memoryview:
-        try:
-            return memoryview(Path(self._path(space, digest)).read_bytes())
-        except _ABSENT:
-            return NOTHING
+    def parts(self) -> PartReader:
+        return PartReader(self._path, cache_tables=self._cache_tables)
 
     def inspect(self, space: str, digest: str, size: int | None = None, *, deep: bool) -> Condition:
         """Only a `deep` inspection reads the copy. If that fails, so does every other until it is mended."""
@@ -328,20 +269,6 @@ class Disk:
         return f"{self.root}/{space}/{digest}"
 
 
-def _read(fd: int, start: int, end: int) -> memoryview:
-    """The blocks that follow a small part are read ahead, because the next tasks will ask for them."""
-    if end - start < _BLOCK_BYTES:
-        soon = end + min(_PARTS_AHEAD * (end - start), _BLOCK_BYTES)
-        os.posix_fadvise(fd, start, soon - start + _BLOCK_BYTES - soon % _BLOCK_BYTES, os.POSIX_FADV_WILLNEED)
-    elif end - start > _LARGE_BYTES:
-        os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_NORMAL)
-    if end - start <= _ONE_READ:
-        return memoryview(os.pread(fd, end - start, start))
-    # Linux reads less than 2 GiB at a time.
-    pieces = [os.pread(fd, min(_ONE_READ, end - at), at) for at in range(start, end, _ONE_READ)]
-    return memoryview(b"".join(pieces))
-
-
 def _sha256(path: Path, *, from_disk: bool) -> str:
     """The page cache would hide a bad sector, so `from_disk` goes around it where the file system can."""
     if from_disk:
@@ -359,7 +286,7 @@ def _sha256_with(path: Path, flags: int) -> str:
     try:
         left = os.fstat(descriptor).st_size
         aligned = memoryview(mmap.mmap(-1, _HASHED_AT_ONCE, flags=mmap.MAP_PRIVATE))
-        while left > 0 and (got := os.readv(descriptor, [aligned[: left + -left % _BLOCK_BYTES]])):
+        while left > 0 and (got := os.readv(descriptor, [aligned[: left + -left % _DIRECT_ALIGNMENT]])):
             running.update(aligned[:got])
             left -= got
     finally:
@@ -378,40 +305,3 @@ def _move(draft: Path, target: Path) -> bool:
             target.parent.mkdir()
         return False
     return True
-
-
-def _read_table(path: str, width: int, first: int, count: int) -> NDArray[np.uint8]:
-    """Only these rows. A map would read megabytes around them from the disk, for every task that asks."""
-    stride = width + ROW_CHECKSUM_BYTES
-    start = HEADER.size + first * stride
-    with open(path, "rb", buffering=0) as file:  # noqa: PTH123  # A Path would take longer than a few rows.
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
-        stored = _read(file.fileno(), start, start + count * stride)
-    return np.frombuffer(stored, np.uint8).reshape(count, stride)
-
-
-def _map_table(path: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
-    """The rows that the file has now, each with its checksum. The map ends when the array is dropped."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        mapped = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
-    finally:
-        os.close(descriptor)
-    if huge:
-        # By default an evicted table comes back in small pages, which every later map pays for one by one.
-        with suppress(OSError):
-            mapped.madvise(mmap.MADV_HUGEPAGE)
-    stride = width + ROW_CHECKSUM_BYTES
-    return np.ndarray(((len(mapped) - HEADER.size) // stride, stride), np.uint8, mapped, HEADER.size)
-
-
-def _cached_table(path: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
-    """Thousands of tasks each gather a few rows. Through a new map, nearly every one costs a page fault."""
-    # The file may have been deleted, repaired or cut short, and reading past its end would kill us.
-    status = os.stat(path)  # noqa: PTH116  # A Path would take longer than reading the rows.
-    return map_table_once(path, width, (status.st_ino, status.st_size), huge=huge)
-
-
-@functools.lru_cache(_MOST_TABLES)
-def map_table_once(path: str, width: int, _version: tuple[int, int], *, huge: bool) -> NDArray[np.uint8]:
-    return _map_table(path, width, huge=huge)

@@ -3,7 +3,7 @@
 import functools
 import threading
 from collections.abc import Callable, Collection, Iterable, Sequence
-from contextlib import nullcontext
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 from graphquilt.errors import UnavailableError, UsageError
@@ -64,10 +64,13 @@ class FolderBlobs(Blobs):
         """Returns the errors that it met."""
         errors = set()
         # Threads that each read thousands of small sections would spend most of their time passing the GIL.
-        with self._turn if isinstance(reading, Sections) else nullcontext():
+        with (
+            self._turn if isinstance(reading, Sections) else nullcontext(),
+            closing(self._disk.parts()) as parts,
+        ):
             for item in sorted(reading.missing):
                 try:
-                    reading.offer(item, reading.stored_on(self._disk, item))
+                    reading.offer(item, reading.stored_on(parts, item))
                 except OSError as error:
                     errors.add(f"{self._disk.root} ({error.strerror})")
         return errors

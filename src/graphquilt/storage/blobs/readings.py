@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from graphquilt.errors import BlobLostError, UsageError
 from graphquilt.storage import formats
-from graphquilt.storage.blobs.disk import NOTHING, Disk
+from graphquilt.storage.blobs.parts import NOTHING, PartReader
 from graphquilt.storage.formats import BlobRef
 
 _BLOCK_BYTES = 1 << 20
@@ -46,7 +46,7 @@ class Reading(ABC):
         """What a storage node is told of these items."""
 
     @abstractmethod
-    def stored_on(self, disk: Disk, item: int) -> memoryview:
+    def stored_on(self, disk: PartReader, item: int) -> memoryview:
         """Take the part straight from a disk."""
 
     @abstractmethod
@@ -73,7 +73,7 @@ class Sections(Reading):
         refs = self.refs
         return [(refs[item].space, refs[item].digest, self.indices[item]) for item in items]
 
-    def stored_on(self, disk: Disk, item: int) -> memoryview:
+    def stored_on(self, disk: PartReader, item: int) -> memoryview:
         ref = self.refs[item]
         return disk.section(ref.space, ref.digest, self.indices[item])
 
@@ -127,7 +127,7 @@ class TableRows(Reading):
         blocks = ((self.refs[item], self.indices(item)) for item in items)
         return [(ref.space, ref.digest, ref.width, len(indices)) for ref, indices in blocks]
 
-    def stored_on(self, disk: Disk, item: int) -> memoryview:
+    def stored_on(self, disk: PartReader, item: int) -> memoryview:
         ref = self.refs[item]
         return disk.rows(ref.space, ref.digest, ref.width, self.indices(item))
 
@@ -155,7 +155,7 @@ class Whole(Reading):
     def listing(self, items: list[int]) -> Sequence[object]:
         return [(ref.space, ref.digest) for ref in self.refs]
 
-    def stored_on(self, disk: Disk, item: int) -> memoryview:
+    def stored_on(self, disk: PartReader, item: int) -> memoryview:
         ref = self.refs[0]
         return disk.whole(ref.space, ref.digest)
 

@@ -6,7 +6,7 @@ import logging
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
@@ -142,13 +142,14 @@ class ReplicatedBlobs(Blobs):
     def _read_here(self, here: Disk, reading: Reading) -> set[tuple[str, BlobRef]]:
         """Take what is on our own disk, and return the precious copies there that gave a bad part."""
         failed = set()
-        for item in sorted(reading.missing):
-            if here.name in self._ring.likely_holders(ref := reading.refs[item]):
-                with suppress(OSError):
-                    if reading.offer(item, reading.stored_on(here, item)):
-                        continue
-                if not is_scratch(ref.space):
-                    failed.add(ref)
+        with closing(here.parts()) as parts:
+            for item in sorted(reading.missing):
+                if here.name in self._ring.likely_holders(ref := reading.refs[item]):
+                    with suppress(OSError):
+                        if reading.offer(item, reading.stored_on(parts, item)):
+                            continue
+                    if not is_scratch(ref.space):
+                        failed.add(ref)
         present = (
             ref for ref in failed if here.inspect(ref.space, ref.digest, deep=False) is Condition.SOUND
         )

@@ -29,6 +29,8 @@ STORE_HEADER = "Graphquilt-Store"
 """The name of the store that the client means to reach. Any other store refuses the request."""
 CATALOG_HEADER = "Graphquilt-Catalog"
 """The identity of the catalog on whose behalf the client writes or deletes."""
+BATCH_HEADER = "Graphquilt-Batch"
+"""The body's parts are the bodies of several requests, which are answered in turn."""
 
 MAX_REQUEST_BYTES = 64 << 20
 """The limit for every request except a put."""
@@ -71,6 +73,13 @@ def request_body(items: Sequence[object], tail: bytes = b"") -> memoryview:
 def split_request(body: bytes) -> tuple[bytes, bytes]:
     end = LENGTH.size + int.from_bytes(body[: LENGTH.size], "little")
     return body[LENGTH.size : end], body[end:]
+
+
+def parts_of(data: memoryview) -> Iterator[memoryview]:
+    end = 0
+    while (start := end + LENGTH.size) <= len(data):
+        end = start + LENGTH.unpack_from(data, end)[0]
+        yield data[start:end]
 
 
 def pack_indices(indices: NDArray[np.uint32]) -> bytes:
