@@ -7,8 +7,7 @@ shuffle or a stitch. Each store is a process on this machine, and holds what as 
 """
 
 import ctypes
-import http.client
-import re
+import os
 import tempfile
 import time
 from collections.abc import Callable
@@ -58,16 +57,7 @@ def keep_heap() -> None:
 
 def count_requests(stores: Stores) -> float:
     """The mean of a few stores."""
-    counts = []
-    for node in stores.nodes[:8]:
-        with closing(
-            http.client.HTTPSConnection("127.0.0.1", node.port, context=node.authority.client())
-        ) as line:
-            line.request("GET", "/metrics")
-            counts += re.findall(
-                r"^graphquilt_store_requests_total (.*)", line.getresponse().read().decode(), re.M
-            )
-    return float(np.mean(list(map(float, counts))))
+    return float(np.mean([node.requests() for node in stores.nodes[:8]]))
 
 
 def measure(stores: Stores, pool: ProcessPoolExecutor, name: str, repeats: int) -> dict[str, object]:
@@ -104,6 +94,7 @@ def main() -> None:
     parser.add_argument("--table-rows", type=int, default=2000, help="production has 250,000")
     parser.add_argument("--rows", type=int, default=150, help="how many a reader gathers from each table")
     parser.add_argument("--repeats", type=int, default=4)
+    parser.add_argument("--direct", action="store_true", help="without the multiplexer")
     options = parser.parse_args()
     random, count = np.random.default_rng(0), options.stores * TASKS
     table = random.integers(0, 256, (options.table_rows, ROW_BYTES), np.uint8)
@@ -116,6 +107,9 @@ def main() -> None:
         ) as stores,
         ProcessPoolExecutor(options.slots, initializer=keep_heap) as pool,
     ):
+        if not options.direct:
+            os.environ |= {"MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(2**31 - 1)}
+            stores.multiplex()
         blobs = stores.client()  # It has not connected yet, so each forked process will do so itself.
         sent = plant(stores, count, lambda place: formats.seal_sections("sections.scratch", sections, place))
         tables = plant(stores, count, lambda place: formats.seal_table("tables.scratch", table, place))

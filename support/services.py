@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import httpx
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -24,6 +25,7 @@ from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.catalog.disk_list import listed_disks
 from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.transport.connections import Timing
+from graphquilt.storage.transport.multiplexed import make_entrance
 from graphquilt.storage.transport.replicated import ReplicatedBlobs
 from graphquilt.storage.transport.wire import READER, WRITER, Keys
 from graphquilt.storage.volume import Volume
@@ -42,6 +44,11 @@ listener = listen("127.0.0.1", int(port))
 folder = pathlib.Path(folder)
 own_disk = OwnDisk(name, Volume(folder), lambda: FolderCatalog(folder.parent))
 serve(name, folder, listener, tls, cores=int(cores), own_disk=own_disk)
+"""
+MULTIPLEXER = """
+import socket
+from graphquilt.storage.transport.multiplexer import serve
+serve(socket.socket(fileno=0))
 """
 PUT = """
 import json, pathlib, sys
@@ -178,6 +185,11 @@ class Store(Service):
     def file(self, ref: BlobRef) -> Path:
         return self.folder / ref.space / ref.digest
 
+    def requests(self) -> float:
+        """How many it has received, with this one."""
+        metrics = httpx.get(f"{self.url}/metrics", verify=self.authority.client(), trust_env=False).text
+        return float(metrics.partition("\ngraphquilt_store_requests_total ")[2].split()[0])
+
 
 class Stores:
     def __init__(self, folder: Path, authority: Authority, count: int, *, cores: int = 8) -> None:
@@ -188,6 +200,8 @@ class Stores:
         self.nodes = [Store(folder / f"store{n}", authority, cores) for n in range(count)]
         self.urls = {node.folder.name: node.url for node in self.nodes}
         self.workers: dict[str, str] = {}
+        self.multiplexer: subprocess.Popen[bytes] | None = None
+        self._way_in: socket.socket | None = None
         self._clients: list[ReplicatedBlobs] = []
         for node in self.nodes:
             node.start()
@@ -211,10 +225,17 @@ class Stores:
                 timing,
                 workers=self.workers,
                 here=disk,
+                multiplexer=self._way_in,
                 listed_disks=lambda: listed_disks(self.catalog),
             )
         )
         return self._clients[-1]
+
+    def multiplex(self) -> None:
+        """Later clients share one multiplexer, as the tasks of a machine do."""
+        self._way_in, entrance = make_entrance()
+        with entrance:
+            self.multiplexer = subprocess.Popen([sys.executable, "-c", MULTIPLEXER], stdin=entrance.fileno())
 
     def put_in_a_process(self, section: bytes, **environment: str) -> int:
         command = [
@@ -233,6 +254,10 @@ class Stores:
     def close(self) -> None:
         for closable in (*self._clients, *self.nodes):
             closable.close()
+        if self.multiplexer and self._way_in:
+            self.multiplexer.kill()
+            self.multiplexer.wait()
+            self._way_in.close()
 
 
 class Etcd:

@@ -12,13 +12,16 @@ import socket
 import sys
 import time
 import traceback
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from multiprocessing.connection import Connection
+from functools import partial
+from multiprocessing.connection import Connection, wait
 from pathlib import Path
 from typing import Final
 
 from graphquilt import logs
+from graphquilt.cores import usable_cores
 from graphquilt.driver.broadcast import shared_memory
 from graphquilt.driver.executor import Executor
 from graphquilt.driver.permits import Permits
@@ -27,10 +30,14 @@ from graphquilt.home import DATA_DIR_VARIABLE, Config, Home
 from graphquilt.home.guest import guest_blobs
 from graphquilt.runs.pipeline_loader import Pipeline, load_pipeline
 from graphquilt.storage.blobs.disk import Disk
+from graphquilt.storage.transport import multiplexer
+from graphquilt.storage.transport.multiplexed import make_entrance
 
 KEEP_HEAP_SECONDS: Final = 60.0
 """Pages that were given back must be cleared again. The value matters little: ten seconds cost the same."""
 _LONGEST_MESSAGE: Final = 16
+_TASKS_PER_MULTIPLEXER: Final = 8
+"""One uses a core for about 0.7 GB a second."""
 
 
 class _UnwantedImports:
@@ -56,38 +63,85 @@ def main() -> None:
     logs.configure(log_file, node=workplace.name, role="task")
     memory = shared_memory()
     parent = socket.socket(fileno=sys.stdin.fileno())
-    children: set[int] = set()
-    exit_codes: dict[int, int] = {}
+    children = _Children()
+    multiplexers = _Multiplexers(children)
     while True:
+        multiplexers.start_until_readable(parent)
         message, descriptors, _, _ = socket.recv_fds(parent, _LONGEST_MESSAGE, 1)
         if not descriptors:
             break
-        dead = int(message)
-        for pid in list(children):
-            has_ended, status = os.waitpid(pid, 0 if pid == dead else os.WNOHANG)
-            if has_ended:
-                children.remove(pid)
-                exit_codes[pid] = os.waitstatus_to_exitcode(status)
+        exit_code = children.reap(dead := int(message))
         with Connection(descriptors[0]) as line:
             if dead:
                 with suppress(ConnectionError):
-                    line.send_bytes(b"%d" % exit_codes.pop(dead, 0))
-                continue
-            if pid := os.fork():
-                children.add(pid)
-                continue
-            try:
-                _serve(line, home, workplace, pipeline, memory)
-            except (EOFError, ConnectionError):
-                pass
-            except BaseException:
-                traceback.print_exc()
-            os._exit(0)
-    for pid in children:
-        os.kill(pid, signal.SIGKILL)
-    for pid in children:
-        os.waitpid(pid, 0)
+                    line.send_bytes(b"%d" % exit_code)
+            else:
+                children.fork(partial(_serve, line, home, workplace, pipeline, memory, multiplexers.way_in()))
+    children.kill()
     os._exit(0)  # We skip the orderly exit, since unloading the compiler is slow and our parent waits.
+
+
+class _Children:
+    def __init__(self) -> None:
+        self.running: set[int] = set()
+        self._exit_codes: dict[int, int] = {}
+
+    def fork(self, life: Callable[[], object]) -> None:
+        if pid := os.fork():
+            self.running.add(pid)
+            return
+        try:
+            life()
+        except (EOFError, ConnectionError):
+            pass
+        except BaseException:
+            traceback.print_exc()
+        os._exit(0)
+
+    def reap(self, dead: int) -> int:
+        """Collect those that have ended, and return the exit code of this one."""
+        for pid in list(self.running):
+            has_ended, status = os.waitpid(pid, 0 if pid == dead else os.WNOHANG)
+            if has_ended:
+                self.running.remove(pid)
+                self._exit_codes[pid] = os.waitstatus_to_exitcode(status)
+        return self._exit_codes.pop(dead, 0)
+
+    def kill(self) -> None:
+        for pid in self.running:
+            os.kill(pid, signal.SIGKILL)
+        for pid in self.running:
+            os.waitpid(pid, 0)
+
+
+class _Multiplexers:
+    """One is forked when a task calls at its entrance: never in a small fleet, and again if it has died."""
+
+    def __init__(self, children: _Children) -> None:
+        self._children = children
+        self._entrances: defaultdict[int, tuple[socket.socket, socket.socket]] = defaultdict(make_entrance)
+        self._lifelines: dict[socket.socket, socket.socket] = {}
+        """By entrance. Each can be read once its multiplexer has ended."""
+
+    def way_in(self) -> socket.socket | None:
+        """For the next task process. A machine with one core has nothing to merge."""
+        number = (len(self._children.running) - len(self._lifelines)) // _TASKS_PER_MULTIPLEXER
+        return self._entrances[number][0] if usable_cores() > 1 else None
+
+    def start_until_readable(self, parent: socket.socket) -> None:
+        while True:
+            watched = {
+                self._lifelines.get(entrance, entrance): entrance for _, entrance in self._entrances.values()
+            }
+            if parent in (ready := wait([parent, *watched])):
+                return
+            for entrance in (watched[each] for each in watched if each in ready):
+                if entrance in self._lifelines:
+                    self._lifelines.pop(entrance).close()
+                else:
+                    self._lifelines[entrance], its_end = socket.socketpair()
+                    with its_end:
+                        self._children.fork(partial(multiplexer.serve, entrance))
 
 
 def _load() -> Pipeline:
@@ -104,7 +158,12 @@ def _load() -> Pipeline:
 
 
 def _serve(
-    line: Connection, home: Home, workplace: Workplace, pipeline: Pipeline, memory: memoryview
+    line: Connection,
+    home: Home,
+    workplace: Workplace,
+    pipeline: Pipeline,
+    memory: memoryview,
+    way_in: socket.socket | None,
 ) -> None:
     """The life of a task process: say who we are, and then answer one request after another."""
     with suppress(OSError):
@@ -119,10 +178,12 @@ def _serve(
     if workplace.invitation and workplace.store_folder:
         log_folder = Path(os.environ.get(DATA_DIR_VARIABLE) or workplace.store_folder)
         here = Disk(workplace.store_folder, workplace.name)
-        blobs = guest_blobs(workplace.invitation, here=here, catalog_identity=catalog_identity)
+        blobs = guest_blobs(
+            workplace.invitation, here=here, catalog_identity=catalog_identity, multiplexer=way_in
+        )
     else:
         log_folder = home.data_dir(workplace.name)
-        blobs = home.blobs(here=workplace.name, catalog_identity=catalog_identity)
+        blobs = home.blobs(here=workplace.name, catalog_identity=catalog_identity, multiplexer=way_in)
     with suppress(OSError):
         log_folder.mkdir(parents=True, exist_ok=True)
     executor: Executor = Executor(pipeline, blobs, Permits(home), log_folder, memory)

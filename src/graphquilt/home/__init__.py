@@ -19,6 +19,7 @@ on this machine.
 import hashlib
 import os
 import secrets
+import socket
 import ssl
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
@@ -282,6 +283,7 @@ class Home:
         late: float | None = None,
         here: str | None = None,
         catalog_identity: Callable[[], str] | None = None,
+        multiplexer: socket.socket | None = None,
     ) -> "Blobs":
         """A new client. `late` is how many seconds a storage node may take before another is asked too.
 
@@ -307,6 +309,7 @@ class Home:
             latest=lambda: _store_urls(self.latest_cluster()),
             here=Disk(self.data_dir(here) / "store", here, volume=self.volume(here)) if here else None,
             listed_disks=self._listed_disks,
+            multiplexer=multiplexer,
             is_reader=self._is_reader,
         )
 

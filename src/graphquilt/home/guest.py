@@ -175,10 +175,18 @@ def guest_blobs(
     here: Disk | None,
     catalog_identity: Callable[[], str],
     fence: Mapping[str, int] | None = None,
+    multiplexer: socket.socket | None = None,
 ) -> Blobs:
     """`here` is the disk of this task's worker, or None on the driver, whose commits expect its `fence`."""
     home = invitation.open_home()
-    stores = ReplicatedBlobs({}, invitation.keys(), lambda: invitation.catalog, here=here, uses_relays=True)
+    stores = ReplicatedBlobs(
+        {},
+        invitation.keys(),
+        lambda: invitation.catalog,
+        here=here,
+        uses_relays=True,
+        multiplexer=multiplexer,
+    )
     return GuestBlobs(
         home=home.precious_blobs(catalog_identity),
         stores=stores,

@@ -12,6 +12,7 @@ through a relay, which is another node, and keeps that route until the node answ
 """
 
 import logging
+import math
 import random
 import socket
 import threading
@@ -20,7 +21,7 @@ from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from http import HTTPStatus
-from typing import NamedTuple, Self
+from typing import NamedTuple, Protocol, Self
 from urllib.parse import urlsplit
 
 from graphquilt.errors import UsageError
@@ -81,10 +82,12 @@ class StoreConnections:
         """The nodes that other clients have found to be slow."""
         self.routes: dict[str, str] = {}
         """The relay for each node that cannot be reached directly."""
-        self._relays: set[str] = set()
+        self.relays: set[str] = set()
         self._unrouted: set[str] = set()
         """The nodes that a request has missed since a route to them was last looked for."""
         self.keys = keys
+        self.most_idle: int | None = None
+        """How many unused connections a thread keeps."""
         self._idle: list[Links] = []
         self._to_keep: set[Links] = set()
         """Those in use that were borrowed since the last `reconnect`."""
@@ -106,7 +109,7 @@ class StoreConnections:
                 self._silent.discard(node)
             # The old addresses stay, since a request that is under way may still turn to them.
             self.urls |= urls
-            self._relays = set(relays)
+            self.relays = set(relays)
 
     def silent(self) -> set[str]:
         """Nodes that failed or were late, and have not answered a probe since."""
@@ -132,6 +135,19 @@ class StoreConnections:
             self._silent.add(node)
             self._unrouted.add(node)
             self._keep_probing()
+
+    def blame(self, call: "StoreCall") -> None:
+        """Note a call that has failed or is late."""
+        if not call.error:
+            log.info("%s is late to answer %s", call.node, call.request.path)
+        status = call.error.status if isinstance(call.error, StatusError) else None
+        if status == HTTPStatus.FORBIDDEN:
+            raise UsageError(f"{call.node} does not allow this: {call.error}")
+        # If another store answers at a node's address, then the node itself is as good as silent.
+        if status in (None, HTTPStatus.MISDIRECTED_REQUEST):
+            self.mark_silent(call.node)
+        if status or call.late:
+            self.penalise(call.node)
 
     def broadcast(
         self,
@@ -168,6 +184,7 @@ class StoreConnections:
             self.renew()
         with self._lock:
             links = self._idle.pop() if self._idle else Links(self.keys)
+            links.keep(self.most_idle)
             self._to_keep.add(links)
             return links
 
@@ -242,7 +259,7 @@ class StoreConnections:
         with self._lock:
             nodes = self._unrouted.intersection(probed)
             self._unrouted -= nodes
-            relays = list(self._relays.difference(self._silent, self.avoided))
+            relays = list(self.relays.difference(self._silent, self.avoided))
         chosen = random.sample(relays, min(_RELAYS_TRIED, len(relays)))
         for call in self._answered((node, relay) for node in nodes for relay in chosen):
             if call.relay and call.node in nodes:
@@ -268,6 +285,19 @@ class StoreCall:
     error: OSError | None = None
 
 
+class Calls(Protocol):
+    """What a `RequestGroup` has in common with the calls that go through a multiplexer."""
+
+    counts_a_trickle: bool
+    """Whether any byte counts as progress."""
+
+    def start(self, node: str, request: HttpRequest) -> StoreCall: ...
+
+    def expect(self, reply_bytes: int) -> None: ...
+
+    def __iter__(self) -> Iterator[StoreCall]: ...
+
+
 class RequestGroup:
     """Requests that run concurrently in the calling thread.
 
@@ -278,6 +308,9 @@ class RequestGroup:
     def __init__(self, stores: StoreConnections, patience: float, *, is_probe: bool = False) -> None:
         """A probe blames no node, and borrows no connections, which a task would then have to make again."""
         self.late_after = stores.timing.late
+        self.silent_after = math.inf
+        """A call that is silent for this long is late, even if the others make progress."""
+        self.counts_a_trickle = False
         self.in_flight = _IN_FLIGHT
         """How many calls may run at once, besides those that are late."""
         self.least_progress = _LEAST_PROGRESS_BYTES
@@ -313,18 +346,20 @@ class RequestGroup:
 
     def __iter__(self) -> Iterator[StoreCall]:
         while self._waiting or self._active:
-            yield from self._advance()
+            yield from self.advance()
 
     def until_late(self) -> Iterator[StoreCall]:
         """Like iterating, but it stops once only late calls are left."""
         while self._waiting or self._count_punctual():
-            yield from self._advance()
+            yield from self.advance()
 
     def _count_punctual(self) -> int:
         return sum(not call.late for call in self._active)
 
-    def _advance(self) -> list[StoreCall]:
+    def advance(self, wake_for: int | None = None) -> list[StoreCall]:
         """Run the calls for a moment, and return those that have ended or become late."""
+        if wake_for is not None:
+            self._links.wake_for(wake_for)
         for _ in range(min(len(self._waiting), self.in_flight - self._count_punctual())):
             self._begin(self._waiting.popleft())
             self._note_progress()
@@ -332,7 +367,7 @@ class RequestGroup:
         now = time.monotonic()
         self._moved_since += self._links.advance(_TICK_SECONDS)
         changed = [call for call, transfer in self._active.items() if transfer.ended]
-        if changed or self._moved_since > self.least_progress:
+        if changed or self._moved_since > (0 if self.counts_a_trickle else self.least_progress):
             self._note_progress()
         for call in changed:
             self._finish(call, self._active[call].error)
@@ -344,7 +379,7 @@ class RequestGroup:
                 changed.append(call)
             elif call.late:
                 self._follow_route(call)
-            elif is_stuck:
+            elif is_stuck or now - transfer.heard_at > self.silent_after:
                 call.late = True
                 self._blame(call)
                 changed.append(call)
@@ -378,18 +413,8 @@ class RequestGroup:
             self._blame(call)
 
     def _blame(self, call: StoreCall) -> None:
-        """Note a call that has failed or is late."""
         if self._is_probe:
             return
         # Many nodes may be silent. Finding that out a few at a time would take minutes.
         self.in_flight = max(self.in_flight, _IN_FLIGHT)
-        if not call.error:
-            log.info("%s is late to answer %s", call.node, call.request.path)
-        status = call.error.status if isinstance(call.error, StatusError) else None
-        if status == HTTPStatus.FORBIDDEN:
-            raise UsageError(f"{call.node} does not allow this: {call.error}")
-        # If another store answers at a node's address, then the node itself is as good as silent.
-        if status in (None, HTTPStatus.MISDIRECTED_REQUEST):
-            self._stores.mark_silent(call.node)
-        if status or call.late:
-            self._stores.penalise(call.node)
+        self._stores.blame(call)

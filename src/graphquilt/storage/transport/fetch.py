@@ -9,9 +9,9 @@ import numpy as np
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs.readings import Reading, TableRows
-from graphquilt.storage.formats import BlobRef
+from graphquilt.storage.formats import ONE_COPY, BlobRef
 from graphquilt.storage.transport import wire
-from graphquilt.storage.transport.connections import RequestGroup, StoreCall, StoreConnections
+from graphquilt.storage.transport.connections import Calls, StoreCall, StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
 from graphquilt.storage.transport.placement import Ring
 
@@ -19,7 +19,11 @@ _FEW_FOR_EACH_NODE = 4
 
 
 def fetch(
-    reading: Reading, stores: StoreConnections, ring: Ring, on_bad_part: Callable[[tuple[str, BlobRef]], None]
+    reading: Reading,
+    stores: StoreConnections,
+    ring: Ring,
+    on_bad_part: Callable[[tuple[str, BlobRef]], None],
+    group: Calls,
 ) -> None:
     """Each item tries its blob's nodes in order, and moves on when one lacks it, fails or is late.
 
@@ -42,13 +46,14 @@ def fetch(
         ref = reading.refs[item]
         tried = tries[item]
         tries[item] += 1
-        likely = [node for node in ring.likely_holders(ref) if node not in suspects]
+        likely = ring.likely_holders(ref)
+        if suspects:
+            likely = tuple(node for node in likely if node not in suspects)
         if tried >= len(likely):
             # Ask all the other nodes at once, since a miss costs almost nothing and a suspect may not answer.
             return [node for node in ring.order(ref) if node not in likely] if tried == len(likely) else ()
-        if second_copy_first:
-            likely[:2] = reversed(likely[:2])
-        return [likely[tried]]
+        is_swapped = second_copy_first and tried < 2 <= len(likely) and not ref.space.endswith(ONE_COPY)
+        return (likely[tried ^ is_swapped],)
 
     def move_on(items: Iterable[int]) -> None:
         for item in items:
@@ -63,7 +68,7 @@ def fetch(
         if not reading.offer(item, part) and part:
             on_bad_part((node, reading.refs[item]))
 
-    def ask(group: RequestGroup) -> None:
+    def ask() -> None:
         idle = [node for node in gathered if not running[node]]
         pairs = ((node, item) for node in idle for item in gathered.pop(node) if item in reading.missing)
         for node, share in wire.shares(pairs, reading.items_per_request):
@@ -73,28 +78,27 @@ def fetch(
             running[node] += 1
 
     anyone_answered = False
-    with RequestGroup(stores, stores.timing.patience) as group:
-        move_on(sorted(reading.missing))
-        ask(group)
-        group.expect(reading.expected_bytes())
-        for call in group:
-            node = call.node
-            items = unsettled.pop(call, [])
-            anyone_answered |= call.succeeded
-            if call.succeeded or call.error:
-                running[node] -= 1
-            if not call.succeeded and node not in stalled:
-                stalled.add(node)
-                items = items + gathered.get(node, [])
-            if call.error:
-                failures[node] = f"{node}: {call.error}"
-                gathered.pop(node, None)
-            move_on(items)
-            ask(group)
-            # A prompt reply is read to its very end, so that its connection can be kept.
-            # But a suspect may never answer.
-            if not reading.missing and all(other.node in suspects for other in unsettled):
-                break
+    move_on(sorted(reading.missing))
+    ask()
+    group.expect(reading.expected_bytes())
+    for call in group:
+        node = call.node
+        items = unsettled.pop(call, [])
+        anyone_answered |= call.succeeded
+        if call.succeeded or call.error:
+            running[node] -= 1
+        if not call.succeeded and node not in stalled:
+            stalled.add(node)
+            items = items + gathered.get(node, [])
+        if call.error:
+            failures[node] = f"{node}: {call.error}"
+            gathered.pop(node, None)
+        move_on(items)
+        ask()
+        # A prompt reply is read to its very end, so that its connection can be kept.
+        # But a suspect may never answer.
+        if not reading.missing and all(other.node in suspects for other in unsettled):
+            break
     if reading.missing and not anyone_answered:
         failure = next(reversed(failures.values()), None)
         raise UnavailableError(f"waiting for any of {len(ring.names)} storage node(s); {failure}")

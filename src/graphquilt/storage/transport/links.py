@@ -1,6 +1,6 @@
 """Makes many requests to storage nodes at once, in the calling thread, through libcurl."""
 
-import selectors
+import select
 import time
 from collections.abc import Callable
 from http import HTTPStatus
@@ -14,9 +14,9 @@ from graphquilt.storage.transport.wire import Keys
 _BUFFER_BYTES = 512 << 10
 _MOST_CONNECTIONS = 1 << 16
 _EVENTS = {
-    pycurl.POLL_IN: selectors.EVENT_READ,
-    pycurl.POLL_OUT: selectors.EVENT_WRITE,
-    pycurl.POLL_INOUT: selectors.EVENT_READ | selectors.EVENT_WRITE,
+    pycurl.POLL_IN: select.POLLIN,
+    pycurl.POLL_OUT: select.POLLOUT,
+    pycurl.POLL_INOUT: select.POLLIN | select.POLLOUT,
 }
 
 
@@ -32,6 +32,7 @@ class HttpRequest(NamedTuple):
     on_part: Callable[[memoryview], None] = lambda part: None
     catalog: str = ""
     """The catalog's identity, which a request that changes anything must carry."""
+    is_batch: bool = False
 
 
 class StatusError(OSError):
@@ -47,17 +48,19 @@ class Transfer:
 
     def __init__(self, curl: pycurl.Curl, request: HttpRequest) -> None:
         self.curl = curl
-        self.pieces: list[bytes | memoryview] = []
+        self.pieces: list[bytes] = []
+        """What has arrived since the last `catch_up`."""
+        self.is_sending = True
         self.ended = False
         self.error: OSError | None = None
         self.heard_at = time.monotonic()
         """When a byte last moved, in either direction."""
         self._request = request
-        self._moved = 0
+        self._uploaded = 0
         self._sent = 0
-        self._delivered = 0
+        self._undelivered: list[bytes | memoryview] = []
         self._needed = wire.LENGTH.size
-        """How many more bytes than those delivered must arrive before there is a part to hand on."""
+        """How many more bytes must arrive before there is a part to hand on."""
 
     @property
     def status(self) -> int:
@@ -77,20 +80,29 @@ class Transfer:
     def rewind_body(self, offset: int, _origin: int) -> None:
         """A request is sent again if its node has restarted while the connection lay idle."""
         self._sent = offset
+        self.is_sending = True
 
     def catch_up(self) -> int:
         """Hand on the parts that have arrived whole, and return how many bytes have moved since last time."""
-        arrived = self.curl.getinfo(pycurl.SIZE_DOWNLOAD_T)
-        moved = int(arrived + self.curl.getinfo(pycurl.SIZE_UPLOAD_T)) - self._moved
-        if moved:
-            self._moved += moved
+        uploaded = int(self.curl.getinfo(pycurl.SIZE_UPLOAD_T))
+        arrived = sum(map(len, self.pieces))
+        if moved := arrived + uploaded - self._uploaded:
             self.heard_at = time.monotonic()
-        if arrived >= self._delivered + self._needed and self.status == HTTPStatus.OK:
+        self._uploaded = uploaded
+        self.is_sending = uploaded < len(self._request.body)
+        self._undelivered += self.pieces
+        self.pieces.clear()
+        self._needed -= arrived
+        if self._needed <= 0 and self.status == HTTPStatus.OK:
             self._deliver()
         return moved
 
+    def rest(self) -> bytes:
+        """What has arrived, and has not been handed on."""
+        return b"".join(self._undelivered)
+
     def _deliver(self) -> None:
-        data = memoryview(b"".join(self.pieces))
+        data = memoryview(self.rest())
         at = 0
         while True:
             start = at + wire.LENGTH.size
@@ -99,9 +111,8 @@ class Transfer:
                 break
             self._request.on_part(data[start:end])
             at = end
-        self._needed = end - at
-        self._delivered += at
-        self.pieces[:] = [data[at:]]
+        self._needed = end - len(data)
+        self._undelivered = [data[at:]]
 
 
 class Links:
@@ -109,7 +120,8 @@ class Links:
 
     def __init__(self, keys: Keys) -> None:
         self._keys = keys
-        self._selector = selectors.PollSelector()
+        self._poll = select.poll()
+        self._watched: set[int] = set()
         self._multi = pycurl.CurlMulti()
         self._multi.setopt(pycurl.M_MAXCONNECTS, _MOST_CONNECTIONS)
         # The library's own way to wait stops at 1,024 file descriptors, so it tells us what to wait for.
@@ -125,6 +137,7 @@ class Links:
         headers = [
             f"{wire.STORE_HEADER}: {node.name}",
             f"{wire.CATALOG_HEADER}: {request.catalog}",
+            f"{wire.BATCH_HEADER}:{' 1' * request.is_batch}",
             "Accept:",
             "Expect:",
             "User-Agent:",
@@ -140,24 +153,36 @@ class Links:
         self._multi.add_handle(curl)
         return transfer
 
+    def keep(self, most_idle: int | None) -> None:
+        self._multi.setopt(pycurl.M_MAXCONNECTS, most_idle or _MOST_CONNECTIONS)
+
     def advance(self, seconds: float) -> int:
         """Wait this long at most for something to do, do it, and return how many bytes have moved."""
         due = self._multi.timeout()
-        for key, _ in self._selector.select(seconds if due < 0 else min(seconds, due / 1000)):
-            self._multi.socket_action(key.fd, 0)
+        for descriptor, _ in self._poll.poll(1000 * seconds if due < 0 else min(1000 * seconds, due)):
+            if descriptor in self._watched:
+                self._multi.socket_action(descriptor, 0)
         self._multi.socket_action(pycurl.SOCKET_TIMEOUT, 0)
-        moved = sum(transfer.catch_up() for transfer in self._running.values())
+        moved = sum(
+            transfer.catch_up()
+            for transfer in self._running.values()
+            if transfer.pieces or transfer.is_sending
+        )
         _, answered, failed = self._multi.info_read()
         for curl in answered:
             transfer = self._running[curl]
             transfer.ended = True
             if transfer.status != HTTPStatus.OK:
-                reason = b"".join(transfer.pieces).decode(errors="replace")
+                reason = transfer.rest().decode(errors="replace")
                 transfer.error = StatusError(transfer.status, reason)
         for curl, _, reason in failed:
             self._running[curl].ended = True
             self._running[curl].error = ConnectionError(reason)
         return moved
+
+    def wake_for(self, descriptor: int) -> None:
+        """From now on, `advance` also stops waiting when this can be read."""
+        self._poll.register(descriptor, select.POLLIN)
 
     def drop(self, transfer: Transfer) -> None:
         """If the transfer has not ended, this closes its connection."""
@@ -197,7 +222,9 @@ class Links:
         return curl
 
     def _watch(self, wanted: int, descriptor: int, *_: object) -> None:
-        if descriptor in self._selector.get_map():
-            self._selector.unregister(descriptor)
         if wanted in _EVENTS:
-            self._selector.register(descriptor, _EVENTS[wanted])
+            self._poll.register(descriptor, _EVENTS[wanted])
+            self._watched.add(descriptor)
+        elif descriptor in self._watched:
+            self._poll.unregister(descriptor)
+            self._watched.remove(descriptor)

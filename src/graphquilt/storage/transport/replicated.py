@@ -3,6 +3,7 @@
 import functools
 import itertools
 import logging
+import socket
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -19,9 +20,10 @@ from graphquilt.storage.catalog.disk_list import ListedDisk
 from graphquilt.storage.catalog.ownership import WrongOwnerError
 from graphquilt.storage.formats import copies_wanted
 from graphquilt.storage.transport import surplus, wire
-from graphquilt.storage.transport.connections import RequestGroup, StoreConnections, Timing
+from graphquilt.storage.transport.connections import Calls, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.transport.fetch import fetch
 from graphquilt.storage.transport.links import HttpRequest
+from graphquilt.storage.transport.multiplexed import Entrance
 from graphquilt.storage.transport.placement import COPIES, Ring
 from graphquilt.storage.transport.survey import (
     Findings,
@@ -35,6 +37,8 @@ from graphquilt.storage.transport.survey import (
 log = logging.getLogger(__name__)
 
 _PARALLEL_REPAIRS = 4
+_FEW_BLOBS = 4
+_LARGE_BYTES = 4 << 20
 _FIRST_COPY_GRACE = 5
 """A put waits this many times longer for its first copy. If both nodes are slow, a third would be too."""
 
@@ -55,15 +59,18 @@ class ReplicatedBlobs(Blobs):
         latest: Callable[[], tuple[Mapping[str, str], Mapping[str, str]]] | None = None,
         listed_disks: Callable[[], set[ListedDisk]] = set,
         is_reader: bool = False,
+        multiplexer: socket.socket | None = None,
     ) -> None:
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker.
 
         A worker always uses relays where its own link to a store is dead. `latest` gives the stores and the
         workers as they are now, if they can change. `listed_disks` reads the catalog's list of disks.
+        A task's process is given the way to its machine's `multiplexer`.
         """
         workers = workers or {}
         self._catalog_identity = functools.cache(catalog_identity)
         self._stores = StoreConnections({}, keys, timing or Timing())
+        self._entrance = Entrance(multiplexer, self._stores)
         self._here = here
         self._latest = latest
         self._listed_disks = listed_disks
@@ -130,14 +137,24 @@ class ReplicatedBlobs(Blobs):
     def _fetch(self, reading: Reading, on_bad_part: Callable[[tuple[str, BlobRef]], None]) -> None:
         """What our stores lack may lie on some that were added since we began, or on their new machines."""
         ring = self._ring
+        # A few large parts would only hold up the other tasks' small ones.
+        is_worthwhile = (
+            len({ref.digest for ref in reading.refs}) > _FEW_BLOBS or reading.expected_bytes() < _LARGE_BYTES
+        )
+
+        def attempt() -> None:
+            work = functools.partial(fetch, reading, self._stores, self._ring, on_bad_part)
+            self._entrance.run(work, is_worthwhile=is_worthwhile)
+
         try:
-            fetch(reading, self._stores, ring, on_bad_part)
+            attempt()
         except (BlobLostError, UnavailableError):
             self._stores.renew()
+            self._entrance.doubts_addresses = True
             self._include_latest()
             if self._ring is ring:
                 raise
-            fetch(reading, self._stores, self._ring, on_bad_part)
+            attempt()
 
     def _read_here(self, here: Disk, reading: Reading) -> set[tuple[str, BlobRef]]:
         """Take what is on our own disk, and return the precious copies there that gave a bad part."""
@@ -165,9 +182,8 @@ class ReplicatedBlobs(Blobs):
             for ref in refs:
                 if holders := [node for node in self._ring.likely_holders(ref) if node not in failed]:
                     pairs.append((min(holders, key=suspects.__contains__), ref))
-            failed |= self._stores.broadcast(
-                (node, self._change(route, share)) for node, share in wire.shares(pairs)
-            )
+            requests = [(node, self._change(route, share)) for node, share in wire.shares(pairs)]
+            failed |= self._entrance.run(functools.partial(_unanswered, requests))
             refs = [ref for node, ref in pairs if node in failed]
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
@@ -393,6 +409,18 @@ class ReplicatedBlobs(Blobs):
         request = self._put_request(blob)
         failed = self._stores.broadcast(((node, request) for node in nodes), deep=True)
         return len(read_back(self._stores, blob.ref, [node for node in nodes if node not in failed]))
+
+
+def _unanswered(requests: Iterable[tuple[str, HttpRequest]], group: Calls) -> set[str]:
+    """The nodes that fail, or that are late though they need only show signs of life."""
+    group.counts_a_trickle = True
+    calls = [group.start(node, request) for node, request in requests]
+    awaited = set(calls)
+    for call in group:
+        awaited.discard(call)
+        if not awaited:
+            break
+    return {call.node for call in calls if not call.succeeded}
 
 
 def _put_directly(disk: Disk, blob: Sealed, catalog: str) -> bool:
