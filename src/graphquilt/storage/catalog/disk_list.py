@@ -15,18 +15,20 @@ import logging
 import os
 import random
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from typing import Final, NamedTuple
 
 from graphquilt.errors import AccessDeniedError, UnavailableError
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.grouping import grouped
 from graphquilt.storage.volume import Volume
 
 log = logging.getLogger(__name__)
 
 _PREFIX: Final = "disks/"
+_STORES_PER_COMMIT: Final = 100
 _RETRY_SECONDS: Final = 2.0
 
 
@@ -63,44 +65,51 @@ def reconcile(
     """
     listed = listed_disks(catalog)
     present = ask()
-    for store, disk in present.items():
-        if disk and ListedDisk(store, disk) not in listed:
-            _add(catalog, ListedDisk(store, disk))
+    arrived = {ListedDisk(store, disk) for store, disk in present.items() if disk} - listed
+    _edit(catalog, arrived, frozenset.union)
     missing = _missing(listed, present)
     if missing and has_all_copies():
         # A disk that has returned meanwhile may have been counted.
-        for each in missing & _missing(listed, ask()):
-            _drop(catalog, each)
+        unneeded = missing & _missing(listed, ask())
+        _edit(catalog, unneeded, frozenset.difference)
+        for each in unneeded:
             log.info("no blob needs a missing disk", extra={"store": each.store, "disk": each.id})
 
 
 def write_off(catalog: Catalog, store: str, *, present: str) -> None:
     """Give up every disk of the store except the `present` one. With none, stop waiting for its volume."""
 
-    def without_others(known: StoreDisks) -> StoreDisks:
+    def without_others(_: str, known: StoreDisks) -> StoreDisks:
         return StoreDisks(ids=frozenset({present}), mount=known.mount) if present else StoreDisks()
 
-    _change(catalog, store, without_others)
+    _change(catalog, [store], without_others)
 
 
-def _add(catalog: Catalog, disk: ListedDisk, mount: str | None = None) -> None:
-    def with_disk(known: StoreDisks) -> StoreDisks:
-        return StoreDisks(ids=known.ids | {disk.id}, mount=known.mount if mount is None else mount)
+def _edit(
+    catalog: Catalog, disks: set[ListedDisk], combine: Callable[[frozenset[str], list[str]], frozenset[str]]
+) -> None:
+    """Many stores share a commit, since a whole fleet may restart at once."""
 
-    _change(catalog, disk.store, with_disk)
+    def change(store: str, known: StoreDisks) -> StoreDisks:
+        return StoreDisks(ids=combine(known.ids, ids[store]), mount=known.mount)
+
+    ids = grouped(disks)
+    stores = sorted(ids)
+    for start in range(0, len(stores), _STORES_PER_COMMIT):
+        _change(catalog, stores[start : start + _STORES_PER_COMMIT], change)
 
 
-def _drop(catalog: Catalog, disk: ListedDisk) -> None:
-    _change(catalog, disk.store, lambda known: StoreDisks(ids=known.ids - {disk.id}, mount=known.mount))
-
-
-def _change(catalog: Catalog, store: str, change: Callable[[StoreDisks], StoreDisks]) -> None:
-    key = _PREFIX + store
+def _change(catalog: Catalog, stores: Sequence[str], change: Callable[[str, StoreDisks], StoreDisks]) -> None:
     while True:
-        entry = catalog.get(key)
-        changed = change(StoreDisks.model_validate_json(entry.value) if entry else StoreDisks())
-        expect = {key: entry.revision if entry else ABSENT}
-        if catalog.commit(expect=expect, put={key: changed.model_dump_json().encode()}):
+        entries = catalog.scan(_PREFIX + (stores[0] if len(stores) == 1 else ""))
+        expect = {}
+        put = {}
+        for store in stores:
+            entry = entries.get(key := _PREFIX + store)
+            known = StoreDisks.model_validate_json(entry.value) if entry else StoreDisks()
+            expect[key] = entry.revision if entry else ABSENT
+            put[key] = change(store, known).model_dump_json().encode()
+        if catalog.commit(expect=expect, put=put):
             return
 
 
@@ -150,5 +159,6 @@ class OwnDisk:
         if self._awaited:
             raise UnavailableError(f"waiting for {self._awaited}")
         label = self.volume.draft_label()
-        _add(catalog, ListedDisk(self._store, self.volume.id_of(label)), label.mount)
+        ids = {self.volume.id_of(label)}
+        _change(catalog, [self._store], lambda _, known: StoreDisks(ids=known.ids | ids, mount=label.mount))
         self.volume.confirm(label)
