@@ -32,6 +32,9 @@ _CONFIG: Final[dict[str, object]] = {
     # Dask always opens an HTTP port. It has no pages, and we close it as soon as Dask has started.
     "scheduler.http.routes": [],
     "worker.http.routes": [],
+    # These only feed those pages, and were half of what an idle worker did.
+    "admin.tick.interval": "500ms",
+    "admin.system-monitor.interval": "10s",
     # Our tasks run in other processes, so there is nothing to profile.
     "worker.profile.enabled": False,
     "admin.system-monitor.gil.enabled": False,

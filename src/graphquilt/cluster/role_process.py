@@ -3,6 +3,7 @@
 The process keeps sending its state and its metrics through a pipe, so the supervisor never waits for it.
 """
 
+import itertools
 import logging
 import os
 import sys
@@ -25,6 +26,7 @@ from graphquilt.paths import PYTHON
 log = logging.getLogger(__name__)
 
 _TELL_SECONDS: Final = 0.25
+_TURNS_PER_METRICS: Final = 4
 _SILENT_SECONDS: Final = 2.0
 
 
@@ -43,9 +45,9 @@ class RoleProcess:
             log.info("started", extra={"role": self._role, "pid": process.pid})
             with suppress(EOFError, OSError):
                 while process.poll() is None:
-                    self.state, self._metrics = (
-                        ours.recv() if ours.poll(_SILENT_SECONDS) else (RoleState(), [])
-                    )
+                    self.state, metrics = ours.recv() if ours.poll(_SILENT_SECONDS) else (RoleState(), [])
+                    if metrics is not None:
+                        self._metrics = metrics
             self.state = RoleState()
             log.warning("ended", extra={"role": self._role, "exit_code": process.wait()})
 
@@ -94,8 +96,8 @@ def main() -> None:
 
 def _tell_supervisor(state: RoleState) -> None:
     supervisor = Connection(sys.stdin.fileno())
-    while True:
-        supervisor.send((state, list(REGISTRY.collect())))
+    for turn in itertools.cycle(range(_TURNS_PER_METRICS)):
+        supervisor.send((state, None if turn else list(REGISTRY.collect())))
         time.sleep(_TELL_SECONDS)
 
 
