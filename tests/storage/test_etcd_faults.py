@@ -1,16 +1,17 @@
+import json
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 from unittest.mock import Mock
 
-import httpx
 import pytest
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.catalog.etcd import EtcdCatalog
+from graphquilt.storage.catalog.posts import Poster
 from support.services import Authority, Etcd, eventually, flip_in_place
 
 
@@ -115,18 +116,18 @@ def test_a_renewal_does_not_rest_on_a_member_that_has_stalled(
     etcd: Etcd, catalog: EtcdCatalog, authority: Authority, monkeypatch: pytest.MonkeyPatch, endpoints: int
 ) -> None:
     """A leader whose disk has stalled confirms every renewal, though the others have long elected another."""
-    send = httpx.Client.post
+    send = Poster.post
 
-    def post(client: httpx.Client, url: str, **options) -> httpx.Response:
+    def post(client: Poster, url: str, body: bytes, timeout: float) -> tuple[int, bytes]:
         if not url.startswith(etcd.urls[0]):
-            return send(client, url, **options)
+            return send(client, url, body, timeout)
         if url.endswith("keepalive"):
-            return httpx.Response(200, json={"result": {"TTL": "600"}})
-        raise httpx.ReadTimeout("stalled")
+            return 200, b'{"result": {"TTL": "600"}}'
+        raise TimeoutError("stalled")
 
     living, ended = catalog.grant(600), catalog.grant(600)
     catalog.revoke(ended)
-    monkeypatch.setattr(httpx.Client, "post", post)
+    monkeypatch.setattr(Poster, "post", post)
     for lease in (living, ended):
         with closing(EtcdCatalog(etcd.urls[:endpoints], authority.client(), patience=60)) as fresh:
             assert fresh.renew(lease) == (lease == living)
@@ -152,16 +153,16 @@ def test_a_read_that_one_member_has_answered_waits_longer_for_a_second(
     etcd: Etcd, catalog: EtcdCatalog, authority: Authority, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """A leader that loses large packets starves a follower, and is deaf to clients, until it stands down."""
-    send, answered = httpx.Client.post, []
+    send, answered = Poster.post, []
 
-    def post(client: httpx.Client, url: str, **options) -> httpx.Response:
+    def post(client: Poster, url: str, body: bytes, timeout: float) -> tuple[int, bytes]:
         if url.startswith(etcd.urls[0]):
-            answered.append(options["json"]["key"])
+            answered.append(json.loads(body)["key"])
         elif answered.count("a2V5") < 3:
-            raise httpx.ReadTimeout("no answer")
-        return send(client, url, **options | {"timeout": 60})
+            raise TimeoutError("no answer")
+        return send(client, url, body, 60)
 
     catalog.commit(expect={}, put={"key": b"x"})
-    monkeypatch.setattr(httpx.Client, "post", post)
+    monkeypatch.setattr(Poster, "post", post)
     with closing(EtcdCatalog(etcd.urls, authority.client(), patience=0)) as fresh:
         assert fresh.get("key").value == b"x"

@@ -16,6 +16,7 @@ from typing import Annotated, Final, Literal, Self
 
 from pydantic import AfterValidator, Base64Bytes, Field, ValidationError, ValidationInfo, model_validator
 
+from graphquilt.cluster.shared_reads import SharedReads
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.settings import Frozen
@@ -110,7 +111,7 @@ class Gateway:
     """
 
     def __init__(self, answer: Callable[[str, Json], Json], prefix: str = "") -> None:
-        self._answer = answer
+        self._answer = SharedReads(answer).answer
         self._prefix = prefix
         self._turn = threading.Lock()
 

@@ -258,12 +258,17 @@ class _Handler(BaseHTTPRequestHandler):
     connection: ssl.SSLSocket
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+    wbufsize = -1  # The headers and the body then go in one packet.
     timeout = 30
 
     def handle(self) -> None:
         with suppress(OSError):  # The caller is a stranger, or has gone.
             self.connection.do_handshake()
             super().handle()
+
+    def finish(self) -> None:
+        with suppress(OSError):
+            super().finish()
 
     def do_GET(self) -> None:
         supervisor = self.server.supervisor

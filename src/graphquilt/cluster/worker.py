@@ -75,7 +75,7 @@ def _leaders(home: Home) -> Iterator[str]:
     while True:
         time.sleep(poll_seconds(workers))
         with suppress(UnavailableError):
-            hint = hints.get(LEADER)
+            hint = hints.hint(LEADER)
             if (hint and hint.revision) != (leader and leader.fence):
                 leader = election.leader(catalog)
             if leader:

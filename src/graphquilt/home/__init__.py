@@ -43,6 +43,7 @@ if TYPE_CHECKING:
     from graphquilt.storage.bucket import Bucket
     from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
     from graphquilt.storage.catalog.commit_log import Files
+    from graphquilt.storage.catalog.etcd import EtcdCatalog
 
 __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
 
@@ -254,7 +255,7 @@ class Home:
             return BucketCatalog(self.files())
         return FolderCatalog(Path(self.root), is_reader=self._is_reader)
 
-    def catalog_through(self, gateways: Sequence[Node], *, believes_one: bool = False) -> Catalog:
+    def catalog_through(self, gateways: Sequence[Node], *, believes_one: bool = False) -> "EtcdCatalog":
         """A client that `believes_one` member costs the catalog least, but its reads are only hints."""
         from graphquilt.storage.catalog.etcd import EtcdCatalog
 

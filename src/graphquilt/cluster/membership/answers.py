@@ -20,11 +20,11 @@ _EPOCH_SHIFT: Final = 40
 class Answers:
     """Safe to share between threads. Calls raise as `Members` does."""
 
-    def __init__(self, home: Home, node: Node, marker: Marker) -> None:
+    def __init__(self, home: Home, node: Node, etcd_url: str, marker: Marker) -> None:
         cluster = home.require_cluster()
         tls = home.credentials.client_context()
         gateways = [each.url(Port.SUPERVISOR) for each in sorted(cluster.gateways, key=node.__ne__)]
-        self._etcd = Members([node.url(Port.CATALOG)], tls, patience=0, timeout=_ETCD_SECONDS)
+        self._etcd = Members([etcd_url], tls, patience=0, timeout=_ETCD_SECONDS)
         self._quorum = Members(gateways, tls, patience=_QUORUM_SECONDS, alike=cluster.quorum)
         self._chain = Chain(self._quorum.read, self._transact)
         self._marker = marker

@@ -40,6 +40,9 @@ _TUNING = {
     # Behind NAT, or with several interfaces, a peer does not call from the address that it is known by.
     "experimental-peer-skip-client-san-verification": "true",
 }
+_ENVIRONMENT: Final = {
+    "GOMAXPROCS": "2",  # With more, Go spends longer on waking idle threads than on our small requests.
+}
 _MAINTENANCE_SECONDS: Final = 300
 _HASH_SECONDS: Final = 30
 _ALONE_SECONDS: Final = 60
@@ -69,15 +72,18 @@ def find_etcd() -> str:
 @contextmanager
 def running_etcd(
     home: Home, node: Node, folder: Path, *, slot: str, peers: Mapping[str, str]
-) -> Iterator[Process]:
-    """etcd, behind its proxy. `peers` has the other members' URLs, and matters only if the slot is empty."""
+) -> Iterator[tuple[Process, str]]:
+    """etcd behind its proxy, and the URL by which this machine can do without that.
+
+    `peers` has the other members' URLs, and matters only if the slot is empty.
+    """
     with _spare_port() as for_clients, _spare_port() as for_peers:
         ports = {node.port_of(Port.CATALOG): for_clients, node.port_of(SLOTS[slot]): for_peers}
         command = _command(_flags(home, node, folder, slot, peers), for_clients, for_peers)
         # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
         with (
             processes.child(proxy.command(node.listen, ports)) as its_proxy,
-            processes.child(command, env={}) as etcd,
+            processes.child(command, env=_ENVIRONMENT) as etcd,
         ):
 
             def end_with_the_proxy() -> None:
@@ -85,7 +91,7 @@ def running_etcd(
                 etcd.kill()
 
             threading.Thread(target=end_with_the_proxy, name="proxy", daemon=True).start()
-            yield etcd
+            yield etcd, f"https://{proxy.LOOPBACK}:{for_clients}"
 
 
 @contextmanager

@@ -51,6 +51,7 @@ class Member:
         self._me = Admin(self._http, node)
         self._answers: Answers | None = None
         self._process: Process | None = None
+        self._etcd_url = ""
         self._turn = threading.Lock()
         """It is held by whoever uses the disk."""
         self._halted_until = 0.0
@@ -186,7 +187,10 @@ class Member:
             self.disk.condemn()
 
         marker = Marker(self._home.require_cluster(), self._node, self.disk, condemn)
-        with marker.telling(self._http), closing(Answers(self._home, self._node, marker)) as answers:
+        with (
+            marker.telling(self._home.credentials.client_context()),
+            closing(Answers(self._home, self._node, self._etcd_url, marker)) as answers,
+        ):
             self._answers = answers
             try:
                 self._await_quorum(etcd)
@@ -253,8 +257,8 @@ class Member:
 
     @contextmanager
     def _etcd(self, slot: str, peers: Mapping[str, str]) -> Iterator[Process]:
-        with running_etcd(self._home, self._node, self.disk.folder, slot=slot, peers=peers) as etcd:
-            self._process = etcd
+        with running_etcd(self._home, self._node, self.disk.folder, slot=slot, peers=peers) as (etcd, url):
+            self._process, self._etcd_url = etcd, url
             if self._is_halted():
                 raise UnavailableError("it was halted for a restore")
             yield etcd

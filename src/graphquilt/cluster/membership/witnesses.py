@@ -5,15 +5,15 @@ whole machine, if that goes back to a snapshot. docs/catalog.md has the rules.
 """
 
 import re
+import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
-import httpx
 from pydantic import TypeAdapter
 
 from graphquilt.cluster.marks import Mark
@@ -23,12 +23,14 @@ from graphquilt.errors import UnavailableError
 from graphquilt.home import ClusterDescription, Node, Port
 from graphquilt.storage.catalog.head import Head
 from graphquilt.storage.catalog.ownership import Epoch
+from graphquilt.storage.catalog.posts import Poster
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
 
 MARK_PATH: Final = "/mark"
 WITNESSES: Final = "its witnesses to hear of its commits"
 _MARK: Final = TypeAdapter(Mark)
 _FILE_NAME: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
+_REQUEST_SECONDS: Final = 2.0
 _REPEAT_SECONDS: Final = 1.0
 _SILENT_SECONDS: Final = 3.0
 """A witness that has not answered for this long is no longer a listener."""
@@ -114,9 +116,9 @@ class Marker:
         return self._own.mark
 
     @contextmanager
-    def telling(self, http: httpx.Client) -> Iterator[None]:
-        with ThreadPoolExecutor(len(self._witnesses)) as pool:
-            jobs = [pool.submit(self._keep_telling, node, http) for node in self._witnesses]
+    def telling(self, tls: ssl.SSLContext) -> Iterator[None]:
+        with closing(Poster(tls)) as poster, ThreadPoolExecutor(len(self._witnesses)) as pool:
+            jobs = [pool.submit(self._keep_telling, node, poster) for node in self._witnesses]
             try:
                 yield
             finally:
@@ -175,16 +177,16 @@ class Marker:
         reached = stores & self._reached(asked)
         return 2 * len(reached) >= len(stores) or stores <= reached | self._failing
 
-    def _keep_telling(self, node: Node, http: httpx.Client) -> None:
+    def _keep_telling(self, node: Node, poster: Poster) -> None:
         """The mark is repeated, so that a machine which is resumed from a snapshot soon learns of that."""
         url = f"{node.url(Port.SUPERVISOR)}{MARK_PATH}/{node.name}"
         told = 0
         while asked := self._await_round(after=told):
             told, mark = asked
             try:
-                reply = http.post(url, content=_MARK.dump_json(mark)).raise_for_status()
-                recorded = _MARK.validate_json(reply.content)
-            except (httpx.HTTPError, OSError, ValueError):
+                _, reply = poster.post(url, _MARK.dump_json(mark), _REQUEST_SECONDS)
+                recorded = _MARK.validate_json(reply)
+            except (OSError, ValueError):  # No refusal reads as a mark.
                 recorded = None
             with self._changed, suppress(UnavailableError, OSError):
                 self._changed.notify_all()

@@ -47,6 +47,11 @@ class EtcdCatalog:
     def get(self, key: str) -> Entry | None:
         return self._entries(self._read({"key": self._key(key)})).get(key)
 
+    def hint(self, key: str) -> Entry | None:
+        """What one member has lately had. This costs etcd next to nothing, and may be stale."""
+        reply = self._members.call("kv/range", {"key": self._key(key), "serializable": True})
+        return self._entries(reply).get(key)
+
     def scan(self, prefix: str) -> dict[str, Entry]:
         request: Json = {**key_span(self._prefix + prefix), "limit": _PAGE}
         found: dict[str, Entry] = {}

@@ -7,6 +7,7 @@ in time can mislead one more, so the catalog that we run ourselves asks three: s
 """
 
 import itertools
+import json
 import re
 import ssl
 import threading
@@ -14,12 +15,12 @@ import time
 from collections.abc import Callable, Generator, Sequence
 from contextlib import closing, suppress
 from functools import partial
+from http import HTTPStatus
 from queue import Empty, SimpleQueue
 from typing import Any, Final, TypeAlias, TypeVar
 
-import httpx
-
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
+from graphquilt.storage.catalog.posts import NotSentError, Poster
 
 Json: TypeAlias = dict[str, Any]
 T = TypeVar("T")
@@ -86,10 +87,7 @@ class Members:
         self._patience = patience
         for_gateways = {MEMBERS_HEADER: " ".join(endpoints), ALIKE_HEADER: str(self._needed)}
         headers = for_gateways if are_gateways else _NEEDS_LEADER
-        self._http = httpx.Client(
-            verify=tls, trust_env=False, headers=httpx.Headers(headers, encoding="utf-8")
-        )
-        self._asking: set[threading.Thread] = set()
+        self._poster = Poster(tls, headers)
 
     def call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:
         """The answer of one member."""
@@ -160,17 +158,7 @@ class Members:
                     return is_alive
 
     def close(self) -> None:
-        """A member that was late may still be being asked, and its connection is closed after that."""
-
-        def close_after(threads: list[threading.Thread]) -> None:
-            for thread in threads:
-                thread.join()
-            self._http.close()
-
-        if late := list(self._asking):
-            threading.Thread(target=close_after, args=[late], daemon=True).start()
-        else:
-            self._http.close()
+        self._poster.close()
 
     def _read_from(self, request: Json, member: str, timeout: float) -> Json:
         reply = self._post(f"{member}/v3/kv/range", request, timeout)
@@ -201,14 +189,11 @@ class Members:
                 result = keep_asking(member)
             except Exception as error:
                 result = error
-            self._asking.discard(threading.current_thread())
             results.put((member, result))
 
         def ask_next() -> None:
             if unasked:
-                thread = threading.Thread(target=report, args=[unasked.pop(0)], name="catalog", daemon=True)
-                self._asking.add(thread)
-                thread.start()
+                threading.Thread(target=report, args=[unasked.pop(0)], name="catalog", daemon=True).start()
 
         def next_result() -> tuple[str, T | Exception]:
             while unasked:
@@ -253,16 +238,12 @@ class Members:
 
     def _post(self, url: str, request: Json, timeout: float) -> Json:
         try:
-            response = self._http.post(
-                url,
-                json=request,
-                timeout=httpx.Timeout(timeout, connect=min(timeout, _FIRST_TIMEOUT * 2)),
-            )
-            reply: Json = response.json() if response.is_success else {"error": response.text}
-        except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as error:
-            raise _NotAppliedError(repr(error)) from error
-        except (httpx.HTTPError, OSError, ValueError) as error:
-            raise _NoAnswerError(repr(error)) from error
+            status, content = self._poster.post(url, json.dumps(request).encode(), timeout)
+            reply: Json = json.loads(content) if status == HTTPStatus.OK else {"error": content.decode()}
+        except NotSentError as error:
+            raise _NotAppliedError(error) from error
+        except (OSError, ValueError) as error:
+            raise _NoAnswerError(error) from error
         if "error" in reply:
             raise _interpret(str(reply["error"]))
         return reply
