@@ -40,5 +40,5 @@ def test_a_night_has_the_same_bits_through_multiplexers_and_if_one_is_killed(tmp
             killer.join()
         cluster.down()
     alone, _ = first_night(tmp_path / "alone", graph)
-    assert manifest.digest == alone.digest
+    assert manifest.digests == alone.digests
     assert len(seen) >= 2
