@@ -24,8 +24,9 @@ _MOST_IN_FLIGHT: Final = 64
 _BYTES_IN_FLIGHT: Final = 16 << 20
 _BATCH_BYTES: Final = 8 << 20
 """Of requests and replies together. Merging more would save nothing, and hold up the small ones."""
+_LINE_BYTES: Final = 1 << 20
 _RECEIVED_AT_ONCE: Final = 256 << 10
-_PIECES_SENT_AT_ONCE: Final = 256
+_PIECES_SENT_AT_ONCE: Final = 32
 
 
 class _Line:
@@ -34,7 +35,9 @@ class _Line:
     def __init__(self, descriptor: int) -> None:
         self.socket = socket.socket(fileno=descriptor)
         self.socket.setblocking(False)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _LINE_BYTES)
         self.is_open = True
+        self.is_full = False
         self.unsent: deque[bytes | memoryview] = deque()
         self._received = bytearray()
 
@@ -125,12 +128,14 @@ class _Multiplexer:
                 self._admit()
             elif events & selectors.EVENT_READ:
                 self._listen_to(key.data)
+            else:
+                key.data.is_full = False
         if is_due := time.monotonic() > self._heartbeat_at:
             self._heartbeat_at = time.monotonic() + HEARTBEAT_SECONDS
         for line in list(self._lines):
             if is_due and not line.unsent:
                 line.tell(0, Event.ALIVE)
-            if line.unsent:
+            if line.unsent and not line.is_full:
                 self._flush(line)
 
     def _admit(self) -> None:
@@ -154,7 +159,8 @@ class _Multiplexer:
         except OSError:
             self._close(line)
         else:
-            events = selectors.EVENT_READ | (selectors.EVENT_WRITE if line.unsent else 0)
+            line.is_full = bool(line.unsent)
+            events = selectors.EVENT_READ | (selectors.EVENT_WRITE if line.is_full else 0)
             self._selector.modify(line.socket, events, line)
 
     def _close(self, line: _Line) -> None:
