@@ -37,8 +37,6 @@ _TUNING = {
     "max-request-bytes": _REQUEST_BYTES,
     # The check refuses any new member while one is down. Ours is that a quorum has confirmed a commit.
     "strict-reconfig-check": "false",
-    # Behind NAT, or with several interfaces, a peer does not call from the address that it is known by.
-    "experimental-peer-skip-client-san-verification": "true",
 }
 _ENVIRONMENT: Final = {
     "GOMAXPROCS": "2",  # With more, Go spends longer on waking idle threads than on our small requests.
@@ -164,8 +162,17 @@ def _flags(home: Home, node: Node, folder: Path, slot: str, peers: Mapping[str, 
         "peer-cert-file": certificate,
         "peer-key-file": key,
         "quota-backend-bytes": home.config.catalog_quota_mib << 20,
+        # Behind NAT, or with several interfaces, a peer does not call from the address that it is known by.
+        _skip_address_check(find_etcd()): "true",
         **_TUNING,
     }
+
+
+def _skip_address_check(etcd: str) -> str:
+    """The flag was renamed in etcd 3.6, and 3.7 knows only the new name."""
+    version = subprocess.run([etcd, "--version"], env={}, capture_output=True, text=True, check=False).stdout
+    is_old = re.search(r"etcd Version: 3\.[0-5]\.", version)
+    return f"{'experimental-' if is_old else ''}peer-skip-client-san-verification"
 
 
 class Identity(BaseModel):
