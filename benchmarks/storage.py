@@ -3,6 +3,7 @@
     python -m benchmarks storage --clients 6
 
 It starts three storage nodes and the clients on this machine, and they talk over loopback.
+The sections are precious, so each node hashes and syncs them. The tables are scratch.
 """
 
 import tempfile
@@ -35,7 +36,7 @@ def put_sections(number: int) -> BlobRef:
 
 def put_table(number: int) -> BlobRef:
     CONTENT[0, 0] = number
-    return blobs.put_table("bench", CONTENT)
+    return blobs.put_table("bench.scratch", CONTENT)
 
 
 def read_sections(refs: list[BlobRef], number: int) -> int:
