@@ -175,6 +175,12 @@ def make_leader(cluster: LocalCluster, name: str) -> None:
             etcd.hand_over(identity_of(cluster, name))
 
 
+def lengthen_log(cluster: LocalCluster, through: str, entries: int) -> None:
+    with admin(cluster, through) as etcd:
+        for _ in range(entries):
+            etcd.probe()
+
+
 def assert_whole(cluster: LocalCluster, written: set[str]) -> None:
     names = cluster.names("catalog")
     cluster.wait_until_ready(*names)

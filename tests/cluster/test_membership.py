@@ -25,7 +25,9 @@ from tests.cluster.members import (
     four,
     identity_of,
     keys,
+    lengthen_log,
     machines,
+    make_leader,
     members,
     roll_back,
     running,
@@ -255,7 +257,7 @@ def test_a_new_catalog_is_founded_only_on_request(members: LocalCluster) -> None
     assert_whole(members, set())
 
 
-@pytest.mark.parametrize("disk", ["a copy", "the folder itself"])
+@pytest.mark.parametrize("disk", ["a copy", "the folder itself", "the folder, once the log has moved on"])
 def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
     members: LocalCluster, disk: str
 ) -> None:
@@ -268,6 +270,8 @@ def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
     for name in everyone:
         members.resume(name)
     write(members, "precious", through=A)
+    if "moved on" in disk:
+        lengthen_log(members, A, 30)
     members.kill(*everyone)
     mine = disk_of(members, A).folder
     later = mine.rename(members.home.path / "later")
@@ -276,11 +280,15 @@ def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
     members.start(*everyone)
     assert_whole(members, set())
 
+    if "moved on" in disk:
+        make_leader(members, B)
     members.kill(A)
     shutil.rmtree(mine)
     later.rename(mine)
     if disk == "a copy":
         (mine / "witness").chmod(0o400)
+    if "moved on" in disk:  # Its etcd then neither follows the leader nor ends.
+        lengthen_log(members, B, 60)
     members.start(A)
     eventually(disk_of(members, A).folders_set_aside)
     assert_whole(members, set())

@@ -219,9 +219,20 @@ class Member:
         try:
             has_leader = self._me.status().has_leader
         except UnavailableError:
-            return  # The fault may be our own, and then we would not hear the others either.
+            has_leader = True  # The fault may be our own, and then we would not hear the others either.
         if not has_leader:
             self._stop_unless_vouched_for()
+        elif self._is_ahead_of_the_quorum():
+            self.disk.condemn()
+            raise UnavailableError(
+                "it has a commit that the others lack, so it can never follow their leader"
+            )
+
+    def _is_ahead_of_the_quorum(self) -> bool:
+        with suppress(UnavailableError, OSError):
+            if self._answers and (own := self.disk.own_mark()):
+                return not self._answers.confirmed_head().includes(own.mark.head)
+        return False
 
     def _stop_unless_vouched_for(self) -> None:
         if why := Evidence(self._home, self._node, self.disk).objection_to_resuming():
