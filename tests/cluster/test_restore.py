@@ -110,7 +110,7 @@ def test_a_restore_forgets_which_uploads_were_under_way_since_they_may_have_been
         assert_whole(catalog, {"early"})
         swept: list[str] = []
         with closing(catalog.home.catalog()) as client:
-            _sweep_orphans(Ledger(client), blobs, lambda space, *_: swept.append(space), {later, removed})
+            _sweep_orphans(Ledger(client), blobs, lambda space, *_: swept.append(space), {later, removed}, ())
     assert swept == [removed]
 
 

@@ -203,6 +203,8 @@ class _Answer:
         listing, tail = wire.split_request(body)
         if route in _READING_ROUTES:
             _check_cheap_to_parse(listing)
+        else:
+            self._check_owner()  # The body may have been on its way for long.
         match route:
             case "/sections":
                 for space, digest, index in _NUMBERED.validate_json(listing):
