@@ -61,6 +61,8 @@ written, so the older ones describe code that has since changed, in words that h
 | [Scratch on the workers](scratch-on-the-workers.md) | One copy against two, local reads, and the cost of a part |
 | [Many small machines](many-small-machines.md) | A storm of second requests, why tasks still talk to every store, and the bytes around a row |
 | [Puts in the background](puts-in-the-background.md) | A task worked on while its blobs were sent. Since removed |
+| [One connection for each pair of machines](one-connection-for-each-pair.md) | The roofline of an exchange, the multiplexer, and puts in the background |
+| [The catalog's load](the-catalogs-load.md) | Why etcd used two cores, and what made that independent of the fleet |
 | [A bucket as the home](a-bucket-as-the-home.md) | A catalog on conditional writes, the workers' cache, rosters, and the count of requests |
 | [From 36 machines to 1,000](scaling.md) | What stops scaling |
 | [Keeping the links and the cores busy](links-and-cores.md) | Slow links, more slots, two-bit gathers, and 600 machines of one core |
