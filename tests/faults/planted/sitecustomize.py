@@ -283,6 +283,8 @@ class Planter:
 
 
 bugs = [BUGS[name] for name in os.environ.get("PLANTED_BUGS", "").split()]
+if os.environ.get("MULTIPLEXED"):  # This is no bug: tasks read as they do in a large fleet.
+    bugs.append({"storage.transport.multiplexed": lambda module: setattr(module, "FEWEST_STORES", 1)})
 sys.meta_path.insert(0, Planter([*bugs, dead_links.PLANTS] if "DEAD_LINKS" in os.environ else bugs))
 if clocks := os.environ.get("STEPPED_CLOCKS"):
     stepped_clock.install(clocks)
