@@ -22,6 +22,7 @@ from graphquilt.dataflow.tasks import Step
 from graphquilt.storage.blobs import SCRATCH, BlobRef, Sealed
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows
+from graphquilt.storage.formats import FOR_NEXT_RUN
 from support.inprocess import Run, prepare
 
 _M_TRIM_THRESHOLD = -1
@@ -100,6 +101,7 @@ def main() -> None:
     parser.add_argument("--partitions", type=int)
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--steps", action="store_true", help="list the steps of the first and last nights")
+    parser.add_argument("--reread", action="store_true", help="use no cache")
     options = parser.parse_args()
 
     # Like a worker's processes, these keep their freed memory, and do not fault it in again.
@@ -112,16 +114,18 @@ def main() -> None:
         # The first chain only loads the kernels, which the forked processes then inherit.
         for edges, last, processes in (("5e4", 1, 1), (options.edges, options.nights, options.processes)):
             lake = Path(scratch, f"lake-{edges}")
-            previous = None
+            previous = cache = None
             for night in range(last + 1):
                 synth = ["synth", lake, "--lake", f"--edges={edges}", f"--night={night}"]
                 subprocess.run(
                     [*GRAPHQUILT, *synth, f"--threads={processes}"], check=True, capture_output=True
                 )
-                spec, _ = prepare(lake, store, previous, partitions=options.partitions)
+                spec, _ = prepare(lake, store, previous, cache=cache, partitions=options.partitions)
                 run = CountedRun(spec, CountedBlobs(store), f"night-{night}{SCRATCH}", processes)
                 sent = finish(run)
                 previous = run.manifest
+                cache = None if options.reread else run.leave_cache()
+                run.blobs.sweep(f"night-{night - 1}{FOR_NEXT_RUN}")
                 if edges == options.edges:
                     nights.append({"night": night, **describe(run, sent)})
                     if options.steps and night in (0, last):

@@ -19,6 +19,7 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 
 from graphquilt.dataflow import Lookup, outputs
+from graphquilt.dataflow.cache import write_index
 from graphquilt.dataflow.planning import StepCall
 from graphquilt.dataflow.tasks import PARTITION_STEP, Continuation, Output, Result, RunSpec, Step, Task
 from graphquilt.inputs.snapshot import take_snapshot
@@ -27,6 +28,7 @@ from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.arcs import Arcs
 from graphquilt.pipeline.common import Vectors
+from graphquilt.pipeline.index.origins import cache_use
 from graphquilt.pipeline.plan import layout, plan
 from graphquilt.published.format import Manifest, published_vectors, read_shard
 from graphquilt.settings import InputSettings, RunSettings
@@ -145,6 +147,12 @@ class Run:
         assert self.refusal is None, self.refusal
         return self.results["write_manifest"][0].blobs["manifest"]
 
+    def leave_cache(self) -> BlobRef | None:
+        """What `prepare` takes, for a next night with the same shards and settings."""
+        return write_index(
+            self.blobs, "cache", [(step, self.results[name]) for name, step in self.steps.items()]
+        )
+
     def published(self) -> Published:
         manifest = Manifest.read(self.blobs, self.manifest)
         entries = [read_shard(self.blobs, shard) for shard in manifest.shards]
@@ -169,12 +177,14 @@ def prepare(
     scratch: Path | str,
     previous: BlobRef | None = None,
     continuation: Continuation = "full",
+    cache: BlobRef | None = None,
     **settings: Any,
 ) -> tuple[RunSpec, Blobs]:
     blobs = FolderBlobs(scratch)
     snapshot = take_snapshot(str(graph), blobs, "input", InputSettings())
     chosen = RunSettings(**settings)
-    return RunSpec(snapshot=snapshot, settings=chosen, previous=previous, continuation=continuation), blobs
+    spec = RunSpec(snapshot=snapshot, settings=chosen, previous=previous, continuation=continuation)
+    return spec.model_copy(update={"cache": cache and cache_use(spec, blobs, cache)}), blobs
 
 
 def run(

@@ -7,6 +7,8 @@ import pytest
 
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import signatures, steadying, training, tuning
+from graphquilt.pipeline.index.reserve import Reserve
+from graphquilt.pipeline.index.summaries import ArcsByTail, summarize
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import RunSettings
 from support.damages import DAMAGES, first_error
@@ -78,17 +80,19 @@ def test_by_default_every_node_is_trained(first):
 def test_a_hub_that_replaces_its_edges_is_noticed():
     """The least of a million hashes of 15 bits was nearly always zero."""
     fans = 1_000_000
-    ends = np.stack([np.zeros(fans, np.int32), np.ones(fans, np.int32)])
-    relations, weights = np.zeros(fans, np.int32), np.ones(fans, np.float32)
+    zeros = np.zeros(fans, np.int32)
+    arcs = ArcsByTail(
+        np.array([0, fans]),
+        np.arange(1, fans + 1, dtype=np.int32),
+        zeros + 1,
+        zeros,
+        np.empty(0, np.int64),
+        zeros[:0],
+    )
     signed = [
-        signatures.sign(
-            ends,
-            np.stack([np.arange(fans) + first, np.zeros(fans, np.int64)]),
-            np.int64([1]),
-            relations,
-            weights,
-            2,
-        )
+        summarize(
+            arcs, np.append(0, np.arange(fans) + first), ["edge"], RunSettings(), Reserve(sampled=0, unseen=0)
+        ).signatures.view(np.uint8)
         for first in range(0, 10 * fans, fans)
     ]
     assert signatures.agreeing_lanes(np.vstack(signed[1:]), np.vstack(signed[:-1])).max() <= 1

@@ -18,7 +18,7 @@ from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.method.recency import DAY
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.index import row_sample
-from graphquilt.pipeline.index.parse import list_labels
+from graphquilt.pipeline.index.labels import list_labels
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings, InputSettings, RunSettings
 from graphquilt.storage.blobs.folder import FolderBlobs

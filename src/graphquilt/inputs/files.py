@@ -7,7 +7,7 @@ import io
 import math
 import os
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -348,11 +348,12 @@ class _ByteRange(NamedTuple):
     stop: int
 
 
-def _pack_into_blobs(files: Sequence[SourceFile]) -> list[list[_ByteRange]]:
+def _pack_into_blobs(files: Sequence[SourceFile], breaks: Container[int]) -> list[list[_ByteRange]]:
     """Decide which bytes go into each blob. A blob holds either part of a large file or many small ones."""
     contents: list[list[_ByteRange]] = []
     room = 0
     for index, file in enumerate(files):
+        room *= index not in breaks
         for start in range(0, file.size, BLOB_BYTES):
             stop = min(start + BLOB_BYTES, file.size)
             if stop - start > room:
@@ -363,8 +364,11 @@ def _pack_into_blobs(files: Sequence[SourceFile]) -> list[list[_ByteRange]]:
     return contents
 
 
-def copy_files(files: Sequence[SourceFile], put: Put | None) -> list[InputFile]:
-    """Checksum the files and put their bytes, undecoded, into blobs. With no `put`, only checksum them."""
+def copy_files(files: Sequence[SourceFile], put: Put | None, breaks: Container[int] = ()) -> list[InputFile]:
+    """Checksum the files and put their bytes, undecoded, into blobs. With no `put`, only checksum them.
+
+    A file whose position is among the `breaks` shares no blob with an earlier one.
+    """
 
     def copy(ranges: list[_ByteRange]) -> tuple[list[bytes], BlobRef | None]:
         chunks = [files[file].read(start, stop) for file, start, stop in ranges]
@@ -375,7 +379,7 @@ def copy_files(files: Sequence[SourceFile], put: Put | None) -> list[InputFile]:
 
     hashes = [xxhash.xxh3_128() for _ in files]
     extents: list[list[Extent]] = [[] for _ in files]
-    contents = _pack_into_blobs(files)
+    contents = _pack_into_blobs(files, breaks)
     for ranges, (digests, blob) in zip(contents, in_parallel(copy, contents), strict=True):
         section = 0
         for (file, start, stop), digest in zip(ranges, digests, strict=True):

@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import datetime
 from functools import partial
-from itertools import compress
+from itertools import accumulate, compress
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -123,8 +123,8 @@ def take_snapshot(
     the home's readers know as strings. The `known_files` of an earlier snapshot are not read or copied again.
     """
     files, remarks, listed = _inspect(graph, settings, blobs, catalog, published_strings, known_files)
-    pinned = _pin(files, partial(blobs.put_sections, space))
     divided = _divide(files)
+    pinned = _pin(files, partial(blobs.put_sections, space), divided)
     splits = [
         Split(excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges))
         for ranges in divided
@@ -412,8 +412,13 @@ def _within_window(file: _BoundFile) -> _BoundFile:
     return file._replace(metadata=file.metadata.model_copy(update={"blocks": blocks}), deleted=deleted)
 
 
-def _pin(files: Sequence[_BoundFile], put: Put | None) -> list[InputFile]:
-    copies = iter(copy_files([file.source for file in files if not file.source.pinned], put))
+def _pin(
+    files: Sequence[_BoundFile], put: Put | None, splits: Sequence[list[RowRange]] = ()
+) -> list[InputFile]:
+    """Only files of one split share a blob, so a file that goes takes no other split's copies with it."""
+    places = [0, *accumulate(not file.source.pinned for file in files)]
+    breaks = {places[ranges[0].file] for ranges in splits}
+    copies = iter(copy_files([file.source for file in files if not file.source.pinned], put, breaks))
     return [file.source.pinned or next(copies) for file in files]
 
 

@@ -20,21 +20,15 @@ class Degrees(Columns):
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
 
     @classmethod
-    def count(cls, ends: I32, relations: I32, edge_counts: I64 | None, node_count: int) -> Self:
-        """Edge i is of relations[i], and counts for each node in ends[:, i].
-
-        If `ends` has a single row, `edge_counts` may say for how many edges each stands.
-        """
+    def count(cls, nodes: I32, relations: I32, edge_counts: I64, node_count: int) -> Self:
+        """Add up rows that each give a node so many edges of one relation."""
         kinds = int(relations.max(initial=0)) + 1
         # Sorting by blocks of nodes, and by relation within each, keeps the counting within the cache.
-        labels = ends >> _BLOCK_BITS
+        labels = nodes >> _BLOCK_BITS
         labels *= kinds
         labels += relations
-        places, bounds = spread(labels.ravel(), ((node_count >> _BLOCK_BITS) + 1) * kinds)
-        counts = np.empty(0, np.int64) if edge_counts is None else scatter(edge_counts, places)
-        nodes = scatter(ends.ravel(), places)
-        relation_counts, relations, sums = _add_up(nodes, counts, bounds, kinds=kinds, node_count=node_count)
-        return cls(relation_counts, relations, sums)
+        places, bounds = spread(labels, ((node_count >> _BLOCK_BITS) + 1) * kinds)
+        return cls(*_add_up(scatter(nodes, places), scatter(edge_counts, places), bounds, kinds, node_count))
 
     def of(self, relation: int | None = None) -> I64:
         """Each node's degree in the relation with this code, or in all relations together."""
@@ -82,5 +76,5 @@ def _add_up(nodes: I32, edge_counts: I64, bounds: I64, kinds: int, node_count: i
                 entries[at] += last[at] != relation
                 last[at] = relation
                 relations[entries[at] - 1] = relation
-                sums[entries[at] - 1] += edge_counts[row] if len(edge_counts) else 1
+                sums[entries[at] - 1] += edge_counts[row]
     return relation_counts, relations[:found], sums[:found]

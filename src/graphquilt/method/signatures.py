@@ -12,18 +12,15 @@ of its edges' hashes. Its lowest bits ignore the weights, and so tell whether on
 from typing import Annotated, TypeAlias
 
 import numpy as np
-from numpy.typing import NDArray
 
-from graphquilt.kernels.columns import F32, I32, I64, U8, Mask, Width
-from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import take
+from graphquilt.kernels.columns import I64, U8, Mask, Width
+from graphquilt.kernels.compiling import inline
 from graphquilt.kernels.randomness import mix
-from graphquilt.kernels.simd import prefetch_item
+from graphquilt.method.weights import OCTAVE
 
 LANES = 4
 Signatures: TypeAlias = Annotated[U8, Width(LANES)]
 
-_AHEAD = 64
 _BITS_OF_ONE = 127 << 23
 _LANE_BITS = 31
 """The least of n hashes is about 2^bits / n, so a lane must have more bits than a hub's degree has."""
@@ -31,6 +28,7 @@ _DROPPED_BITS = 20
 """Of a float's 23 bits of fraction. Eight steps for each of a lane's 31 octaves then fit in a byte."""
 NO_EDGES = 255
 """Every lane of a node that training saw no edge of."""
+EMPTY = (1 << 8 * LANES) - 1
 _GROWTH = 1 / 8
 """A degree that moves by more than this share is a change, whatever the signature says."""
 _BITS_WITHOUT_WEIGHTS = (1 << 24) - 1
@@ -50,53 +48,28 @@ def _signature(bits: int) -> int:
     return signature
 
 
-@kernel("u4[:, ::1](i8[::1], i8[::1], i8[::1])")
-def _sign_ends(seeds: I64, sources: I64, targets: I64) -> NDArray[np.uint32]:
-    signatures = np.empty((2, len(seeds)), np.uint32)
-    of_sources = signatures[0]
-    of_targets = signatures[1]
-    for edge in range(len(seeds)):
-        bits = mix(mix(seeds[edge], sources[edge]), targets[edge])
-        of_sources[edge] = _signature(bits)
-        of_targets[edge] = _signature(~bits)
-    return signatures
+@inline
+def _hash_of_edge(seed: int, tail: int, head: int, is_backward: int) -> int:
+    return mix(mix(seed, head if is_backward else tail), tail if is_backward else head)
 
 
-def sign(ends: I32, hashes: I64, seeds: I64, relations: I32, weights: F32, nodes: int) -> U8:
-    """A signature for each node. Edge i joins the nodes ends[:, i], whose keys have the hashes[:, i].
+@inline
+def signature_of_arc(seed: int, tail: int, head: int, is_backward: int, logarithm: int) -> int:
+    """The seed is the relation's, and the ends are hashes of keys.
 
-    `seeds` are of the relations' names. An edge whose weight has doubled or halved counts as another edge.
+    An edge whose weight has doubled or halved counts as another edge.
     """
-    seeds = take(seeds, relations)  # A lookup inside the kernel would stop it from using SIMD.
-    seeds += weights.view(np.int32) >> 23
-    parts = _sign_ends(seeds, hashes[0], hashes[1])
-    return merge(parts.view(np.uint8).reshape(-1, LANES), ends.ravel(), nodes)
+    return _signature(_hash_of_edge(seed + logarithm // OCTAVE, tail, head, is_backward) ^ -is_backward)
 
 
-@kernel("u1[:, ::1](u1[:, ::1], i4[::1], i8)")
-def merge(parts: U8, node_of_part: I32, nodes: int) -> U8:
-    """Each node's signature, from those of parts of its edges."""
-    signatures = np.full((nodes, LANES), NO_EDGES, np.uint8)
-    words = parts.ravel().view(np.uint32)
-    merged = signatures.ravel().view(np.uint32)
-    for part, node in enumerate(node_of_part):
-        prefetch_item(merged, node_of_part[min(part + _AHEAD, len(parts) - 1)])
-        least = 0
-        for lane in range(LANES):
-            lane_bits = 255 << (8 * lane)
-            least |= min(merged[node] & lane_bits, words[part] & lane_bits)
-        merged[node] = least
-    return signatures
-
-
-def checksums(
-    ends: I32, hashes: I64, seeds: I64, relations: I32, weights: F32, lifts: I32, nodes: int
-) -> I64:
-    """A checksum for each node, from what `sign` takes. Those of parts of a node's edges add up."""
-    exact = weights.view(np.int32).astype(np.int64)
-    if len(lifts):
-        exact -= lifts.astype(np.int64) << 23
-    return _sum_edges(ends, hashes[0], hashes[1], take(seeds, relations), exact, nodes)
+@inline
+def merged(one: int, other: int) -> int:
+    """The signature of two sets of edges together."""
+    least = 0
+    for lane in range(LANES):
+        lane_bits = 255 << (8 * lane)
+        least |= min(one & lane_bits, other & lane_bits)
+    return least
 
 
 @inline
@@ -104,15 +77,17 @@ def _spliced(upper: int, lower: int) -> int:
     return upper & ~_BITS_WITHOUT_WEIGHTS | lower & _BITS_WITHOUT_WEIGHTS
 
 
-@kernel("i8[::1](i4[:, :], i8[::1], i8[::1], i8[::1], i8[::1], i8)")
-def _sum_edges(ends: I32, sources: I64, targets: I64, seeds: I64, weights: I64, nodes: int) -> I64:
-    sums = np.zeros(nodes, np.uint64)
-    for edge in range(len(seeds)):
-        plain = mix(mix(seeds[edge], sources[edge]), targets[edge])
-        weighed = mix(plain, weights[edge])
-        sums[ends[0, edge]] += np.uint64(_spliced(weighed, plain))
-        sums[ends[1, edge]] += np.uint64(_spliced(mix(weighed, 1), mix(plain, -1)))
-    return sums.view(np.int64)
+@inline
+def checksum_of_arc(seed: int, tail: int, head: int, is_backward: int, logarithm: int) -> int:
+    plain = _hash_of_edge(seed, tail, head, is_backward)
+    weighed = mix(plain, logarithm * ((1 << 23) // OCTAVE))
+    forward, backward = _spliced(weighed, plain), _spliced(mix(weighed, 1), mix(plain, -1))
+    return backward if is_backward else forward
+
+
+@inline
+def added(checksum: int, other: int) -> int:
+    return np.int64(np.uint64(checksum) + np.uint64(other))  # type: ignore[return-value]
 
 
 def have_other_edges(checksums_before: I64, checksums: I64) -> Mask:

@@ -22,18 +22,18 @@ from graphquilt.kernels.compiling import kernel
 from graphquilt.settings import Frozen
 
 _DROPPED_BITS = 18
-_OCTAVE = 1 << (23 - _DROPPED_BITS)
+OCTAVE = 1 << (23 - _DROPPED_BITS)
 """How much the logarithm of a weight grows when the weight doubles."""
-_LOGARITHM_OF_ONE = 127 * _OCTAVE
-_WIDEST_SPREAD = _OCTAVE / 2
+_LOGARITHM_OF_ONE = 127 * OCTAVE
+_WIDEST_SPREAD = OCTAVE / 2
 """The most that is left of a relation's standard deviation, which is a factor of about 1.4."""
-_FARTHEST = 4 * _OCTAVE
+_FARTHEST = 4 * OCTAVE
 """No weight ends up more than 16 times above or below its relation's mean."""
-_WIDEST_RANGE_OF_MEANS = 3 * _OCTAVE
+_WIDEST_RANGE_OF_MEANS = 3 * OCTAVE
 """No relation's mean ends up more than 8 times another's, before `relation_weights` is applied."""
 _LIMITS = np.finfo(np.float32)
-_LIGHTEST = _OCTAVE
-_HEAVIEST = 255 * _OCTAVE - 1
+_LIGHTEST = OCTAVE
+_HEAVIEST = 255 * OCTAVE - 1
 """The logarithms of those limits."""
 _FAINTEST = 64
 """Literal weights that are so many octaves below 1 on average are all raised together."""
@@ -65,7 +65,7 @@ def lifted(weights: F64) -> tuple[F32, I32]:
 def logarithms(weights: F32, lifts: I32 = _NO_LIFTS) -> I32:
     """Rounded to the nearest."""
     rounded = (weights.view(np.int32) + (1 << (_DROPPED_BITS - 1))) >> _DROPPED_BITS
-    return rounded - lifts * _OCTAVE if len(lifts) else rounded
+    return rounded - lifts * OCTAVE if len(lifts) else rounded
 
 
 @kernel("i8[:, ::1](i4[::1], i4[::1], i8)")
@@ -104,10 +104,10 @@ class Tempering(NamedTuple):
     @classmethod
     def literal(cls, relations: Sequence[Moments]) -> Self:
         """This leaves the weights in their true ratios, as far as a float32 can hold those."""
-        below_one = (_LOGARITHM_OF_ONE - max(each.logs // each.count for each in relations)) // _OCTAVE
+        below_one = (_LOGARITHM_OF_ONE - max(each.logs // each.count for each in relations)) // OCTAVE
         octaves = below_one if below_one > _FAINTEST else 0
         ones = np.ones(len(relations))
-        return cls(0 * ones, ones, octaves * _OCTAVE * ones, farthest=np.inf)
+        return cls(0 * ones, ones, octaves * OCTAVE * ones, farthest=np.inf)
 
     def apply(self, relations: I32, logarithms: I32) -> F32:
         return _temper(relations, logarithms, *self)

@@ -1,25 +1,28 @@
 """Finding the nodes that have exactly the neighbours which another id had last night.
 
-A node's *imprint* in a relation is the sum of the eight lowest hashes of its neighbours there. Its own id has
+A node's *imprint* in a relation is a hash of the eight lowest hashes of its neighbours there. Its own id has
 no part in that, and most nights' changes leave it alone. An imprint hardly ever passes to another node,
 unless ids are replaced or swapped. Each shard keeps its lowest, so one night samples the same as the next.
 """
 
 from collections.abc import Sequence
-from typing import Annotated, Final, Self
+from typing import Final, Self
 
 import numpy as np
 
-from graphquilt.kernels.columns import I32, I64, Columns, RaggedBy
+from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import bounds_of, take
+from graphquilt.kernels.grouping import bounds_of
 from graphquilt.kernels.keys import Keys
-from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.kernels.randomness import derive, hashes, mix
+from graphquilt.kernels.simd import prefetch
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.facts import Renamed
 
-_NEIGHBOURS: Final = 8
+NEIGHBOURS: Final = 8
 """With fewer, the nodes of a dense community share their imprints. With more, few outlast a night."""
+NO_NEIGHBOUR: Final = 1 << 30
+_AHEAD: Final = 32
 _NONE: Final = 2**63 - 1
 _SAMPLED: Final = 4096
 """For each relation and type, over all the shards."""
@@ -27,69 +30,53 @@ _FEWEST_IN_A_SHARD: Final = 4
 _SEVERAL: Final = -1
 
 
-class Lowest(Columns):
-    """For each entry of some `Degrees`, its neighbours' lowest hashes: one for each edge, up to eight."""
-
-    lowest_counts: I64
-    lowest: Annotated[I64, RaggedBy("lowest_counts")]
-    """Where edges repeat each other, the last few may be `_NONE`."""
-
-
-def lowest_of_edges(
-    degrees: Degrees, ends: I32, key_hashes: I64, relations: I32, names: Sequence[str]
-) -> Lowest:
-    """`degrees` counts these edges, which are given as to `sign`."""
-    seeds = np.array([[derive(name, side) for name in names] for side in range(2)], np.int64)
-    bounds = bounds_of(degrees.relation_counts)
-    places = _places(degrees)
-    lowest = np.full(places[-1], _NONE)
-    for side in range(2):
-        parts = hashes(0, take(seeds[side], relations) ^ key_hashes[1 - side])
-        _keep_lowest(lowest, places, bounds, degrees.relations, ends[side], relations, parts)
-    return Lowest(np.diff(places[bounds]), lowest)
-
-
-def merge(degrees: Degrees, lowest: I64, nodes: I32, relations: I32, edge_counts: I64) -> I64:
-    """The imprint of each entry, from the `lowest` of some parts of it. With one neighbour it is `_NONE`."""
-    places = _places(degrees)
-    merged = np.full(places[-1], _NONE)
-    counts = np.minimum(edge_counts, _NEIGHBOURS)
-    bounds = bounds_of(degrees.relation_counts)
-    _keep_lowest(
-        merged, places, bounds, degrees.relations, nodes.repeat(counts), relations.repeat(counts), lowest
-    )
-    is_known = merged != _NONE
-    neighbours, sums = (np.diff(bounds_of(each)[places]) for each in (is_known, merged * is_known))
-    return np.where(neighbours > 1, sums, _NONE)
-
-
-def _places(degrees: Degrees) -> I64:
-    return bounds_of(np.minimum(degrees.edge_counts, _NEIGHBOURS))
+@inline
+def hash_of_neighbour(seed: int, key_hash: int) -> int:
+    return mix(0, seed ^ key_hash) >> 33
 
 
 @inline
-def _search(values: I32, first: int, last: int, wanted: int) -> int:
-    while last - first > 1:
-        middle = (first + last) >> 1
-        if values[middle] > wanted:
-            last = middle
-        else:
-            first = middle
-    return first
+def keep_if_low(lowest: I32, row: np.uint32, value: int) -> None:
+    """The row stays in ascending order, and gets no value twice."""
+    if value < lowest[row, NEIGHBOURS - 1]:
+        is_new = True
+        for at in range(NEIGHBOURS):
+            is_new &= lowest[row, at] != value
+        value = value if is_new else NO_NEIGHBOUR
+        for at in range(NEIGHBOURS - 1, 0, -1):
+            lowest[row, at] = min(lowest[row, at], max(lowest[row, at - 1], np.int32(value)))
+        lowest[row, 0] = min(lowest[row, 0], value)
 
 
-@kernel("void(i8[::1], i8[::1], i8[::1], i4[::1], i4[:], i4[::1], i8[::1])")
-def _keep_lowest(
-    lowest: I64, places: I64, bounds: I64, listed: I32, nodes: I32, relations: I32, parts: I64
-) -> None:
-    """Each entry's stretch of `lowest` stays in ascending order, and gets no value twice."""
-    for at, node in enumerate(nodes):
-        entry = _search(listed, bounds[node], bounds[node + 1], relations[at])
-        part = parts[at]
-        for place in range(places[entry], places[entry + 1]):
-            if lowest[place] == part:
-                break
-            lowest[place], part = min(lowest[place], part), max(lowest[place], part)
+def merge(degrees: Degrees, lowest: I32, nodes: I32, relations: I32, edge_counts: I64) -> I64:
+    """The imprint of each entry, from the `lowest` of some parts of it. With one neighbour it is `_NONE`."""
+    return _merge(
+        bounds_of(degrees.relation_counts), degrees.relations, lowest, nodes, relations, edge_counts
+    )
+
+
+@kernel("i8[::1](i8[::1], i4[::1], i4[::1], i4[::1], i4[::1], i8[::1])")
+def _merge(bounds: I64, listed: I32, sent: I32, nodes: I32, relations: I32, edge_counts: I64) -> I64:
+    entries = np.empty(len(nodes), np.uint32)
+    for part, node in enumerate(nodes.view(np.uint32)):
+        entry, count = bounds[node], bounds[node + 1] - bounds[node]
+        while count > 1:
+            half = count >> 1
+            entry += half * (listed[np.uint64(entry + half)] <= relations[part])
+            count -= half
+        entries[part] = entry
+    lowest = np.full((len(listed), NEIGHBOURS), NO_NEIGHBOUR, np.int32)
+    done = 0
+    for part, entry in enumerate(entries):
+        prefetch(lowest, entries[min(part + _AHEAD, len(entries) - 1)], 0)
+        for _ in range(min(edge_counts[part], NEIGHBOURS)):
+            keep_if_low(lowest, entry, sent[done])
+            done += 1
+    sums = np.zeros(len(listed), np.uint64)
+    for entry in range(len(listed)):
+        for at in range(NEIGHBOURS):
+            sums[entry] += np.uint64(mix(0, lowest[entry, at]))
+    return np.where(lowest[:, 1] == NO_NEIGHBOUR, _NONE, sums.view(np.int64))
 
 
 class Imprints(Columns):
@@ -113,6 +100,18 @@ class Imprints(Columns):
         return type(self)(values, np.where(counts > 1, _SEVERAL, self.owners[rows])), rows
 
 
+def _low(values: I64, groups: I32, wanted: int) -> I64:
+    """Rows that include so many of each group's lowest distinct values. Sorting all would be dear."""
+    shares = 2 * wanted / np.bincount(groups).clip(min=1)
+    while True:
+        rows = np.flatnonzero(values <= (shares * 2.0**63)[groups])
+        _, firsts = np.unique(values[rows], return_index=True)
+        is_short = (np.bincount(groups[rows[firsts]], minlength=len(shares)) < wanted) & (shares < 1)
+        if not is_short.any():
+            return rows
+        shares[is_short] *= 4
+
+
 class Sample(Imprints):
     relations: I32
     types: I32
@@ -123,16 +122,19 @@ class Sample(Imprints):
     ) -> Self:
         """`surveyed` has the codes of the relations to sample."""
         entries = np.flatnonzero((imprints != _NONE) & np.isin(degrees.relations, surveyed))
-        nodes = np.searchsorted(bounds_of(degrees.relation_counts), entries, side="right") - 1
+        nodes = np.arange(len(keys), dtype=np.int32).repeat(degrees.relation_counts)[entries]
         seeds = np.array([derive(name) for name in types], np.int64)
         values = hashes(0, imprints[entries] ^ seeds[keys.types[nodes]])
+        wanted = max(_SAMPLED // shards, _FEWEST_IN_A_SHARD)
+        low = _low(values, degrees.relations[entries] * len(types) + keys.types[nodes], wanted)
+        entries, nodes, values = entries[low], nodes[low], values[low]
         found, rows = Imprints(values, keys.hashes(types)[nodes]).merged()
         relations = degrees.relations[entries[rows]]
         kinds = keys.types[nodes[rows]]
         pairs = relations * len(types) + kinds
         order = np.argsort(pairs, kind="stable")
         places = np.arange(len(order)) - np.searchsorted(pairs[order], pairs[order])
-        kept = order[places < max(_SAMPLED // shards, _FEWEST_IN_A_SHARD)]
+        kept = order[places < wanted]
         return cls(found.values[kept], found.owners[kept], relations[kept], kinds[kept])
 
     def compare(

@@ -35,14 +35,14 @@ def published_again(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
 
 
 def cached(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
-    """A cache whose index is gone for good is empty."""
+    """If the index is gone for good, there is nothing else."""
     if run.cache is None:
         return []
     try:
         return cache.all_blobs(blobs, run.cache)
     except BlobLostError:
         if blobs.surely_lost([run.cache], overdue=True):
-            return []
+            return [run.cache]
         raise
 
 

@@ -33,7 +33,7 @@ from graphquilt.pipeline.common import (
 from graphquilt.pipeline.frame.vectors import Cooccurrences
 from graphquilt.pipeline.held import HeldNodes, Mark, Marked, RawArcs, count_holders
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.weighing import trainable_arcs
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import Wanted, answer

@@ -5,9 +5,9 @@ So an edge is sampled once however often it is repeated, and on every night that
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import chain
-from typing import TypeAlias
+from typing import Self
 
 import numpy as np
 
@@ -15,9 +15,7 @@ from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import F64, I32, I64
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.pipeline.facts import DistinctEdges
-
-Fingerprints: TypeAlias = dict[str, list[int]]
-"""Of the sampled edges, by relation."""
+from graphquilt.settings import Frozen
 
 _SAMPLED_ROWS = 50_000
 """A relation with a fiftieth of the rows is then counted to within 3%."""
@@ -31,17 +29,26 @@ def _sampled_share(spec: RunSpec) -> float:
     return _SAMPLED_ROWS / max(spec.snapshot.edge_rows, _SAMPLED_ROWS)
 
 
-def _fingerprints(ends: I64) -> I64:
-    return hashes(derive("fingerprint"), 3 * ends[0] + ends[1])
+class Fingerprints(Frozen):
+    by_relation: dict[str, list[int]]
+    """Those of the sampled edges."""
 
+    @classmethod
+    def of(cls, spec: RunSpec, sources: I64, targets: I64, relations: I32, names: Sequence[str]) -> Self:
+        """The ends are hashes of keys, and the relations are positions among the names."""
+        fingerprints = hashes(derive("fingerprint"), 3 * sources + targets)
+        rows = np.flatnonzero(fingerprints <= int(_sampled_share(spec) * (1 << 63)) - 1)
+        fingerprints, relations = fingerprints[rows], relations[rows]
+        sampled = {names[code]: np.unique(fingerprints[relations == code]) for code in np.unique(relations)}
+        return cls(by_relation={name: some.tolist() for name, some in sampled.items()})
 
-def sample_fingerprints(spec: RunSpec, ends: I64, relations: I32, names: list[str]) -> Fingerprints:
-    """ends[:, i] are the hashes of the keys of edge i, whose relation is names[relations[i]]."""
-    fingerprints = _fingerprints(ends)
-    rows = np.flatnonzero(fingerprints <= int(_sampled_share(spec) * (1 << 63)) - 1)
-    fingerprints = fingerprints[rows]
-    relations = relations[rows]
-    return {name: np.unique(fingerprints[relations == code]).tolist() for code, name in enumerate(names)}
+    @classmethod
+    def merged(cls, samples: Iterable[Self]) -> Self:
+        by_relation = defaultdict[str, set[int]](set)
+        for sample in samples:
+            for name, fingerprints in sample.by_relation.items():
+                by_relation[name].update(fingerprints)
+        return cls(by_relation={name: sorted(some) for name, some in by_relation.items()})
 
 
 def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I64) -> int:
@@ -60,16 +67,12 @@ def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I
     return (int(rows.sum()) + int(keys[2 * edges :].sum())) % 2**64
 
 
-def count_distinct(spec: RunSpec, splits: Iterable[Fingerprints]) -> DistinctEdges:
-    """Merge the samples of all the splits."""
-    by_relation = defaultdict[str, set[int]](set)
-    for split in splits:
-        for name, fingerprints in split.items():
-            by_relation[name].update(fingerprints)
+def count_distinct(spec: RunSpec, samples: Iterable[Fingerprints], relations: Iterable[str]) -> DistinctEdges:
+    by_relation = Fingerprints.merged(samples).by_relation
     descending = sorted(chain.from_iterable(by_relation.values()), reverse=True)
     share = _sampled_share(spec)
     return DistinctEdges(
-        by_relation={name: round(len(sample) / share) for name, sample in sorted(by_relation.items())},
+        by_relation={name: round(len(by_relation.get(name, ())) / share) for name in relations},
         sampled_share=share,
         sketch=_sketch(descending, _SKETCH_LENGTH),
         long_sketch=_sketch(descending, _LONG_SKETCH_LENGTH),

@@ -108,7 +108,7 @@ class Period(Frozen):
 
     @classmethod
     def of(cls, task: Task, marks: Sequence[Marks], sampled_times: Sequence[int], reserve: Reserve) -> Self:
-        """The times of the random sample stand in for those of all the edges."""
+        """In a fresh run, the times of the random sample stand in for those of all the edges."""
         settings = task.spec.settings
         as_of = int(settings.as_of.timestamp()) if settings.as_of else UNDATED
         end, strays = end_of_log(marks, trusted_until=as_of)
@@ -125,6 +125,7 @@ class Period(Frozen):
         newest_edges = task.spec.snapshot.edge_rows * ((times > since).sum() + 1) / (len(times) + 1)
         wanted = HELD_OUT_FOR_EACH_SCORED * settings.holdout_edges if settings.holdout_share else 0
         if task.spec.continues:
+            newest_edges = sum(each.rows_between(since, end) for each in marks)
             drawn_share = min(wanted / max(newest_edges * reserve.unseen / TICKETS, 1), 1)
         else:
             drawn_share = min(wanted / max(newest_edges, 1), _MOST_DRAWN)

@@ -3,26 +3,33 @@
 Only a split's distinct keys travel with their ids. Edges follow once their ends have numbers.
 """
 
+from collections.abc import Sequence
+from dataclasses import replace
+
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Replan, Shuffle, Task, step
+from graphquilt.dataflow import Cached, Outputs, Replan, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import bounds_of, inverse, take
-from graphquilt.kernels.keys import Keys, hash_ranges
+from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline import imprints
-from graphquilt.pipeline.common import Nodes, ShardSize, Signed
+from graphquilt.pipeline.common import Nodes, Rows, ShardSize, Signed
 from graphquilt.pipeline.facts import SAME_END, Census, Survivors
 from graphquilt.pipeline.held import Mark, Marked, are_giants
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
+from graphquilt.pipeline.index.directory import KeptSummaries, Mentions, patch_directory, random_order
+from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct
+from graphquilt.pipeline.index.labels import LabelCodes, Labels
 from graphquilt.pipeline.index.overlap import Findings, beyond_hubs
-from graphquilt.pipeline.index.parse import LabelCodes, Labels, SplitKeys
+from graphquilt.pipeline.index.parse import SplitKeys
 from graphquilt.pipeline.index.reserve import unseen_last_night
 from graphquilt.pipeline.index.route import announce
+from graphquilt.pipeline.index.summaries import HAS_NEW_TEST_EDGE, IS_SAMPLED
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Returning, can_drift, sample_by_type, sample_of_all, with_codes
 from graphquilt.pipeline.survivors import Survey
@@ -30,8 +37,6 @@ from graphquilt.settings import Frozen
 
 _SURVEYED_RELATIONS = 32
 """The census counts the nodes of only so many relations by type, so that it fits in the catalog."""
-_CACHED_KEYS = 4096
-"""The hash table for so many keys stays in the cache."""
 _MOST_NEW_NODES = 0.1
 
 
@@ -46,7 +51,7 @@ class NodeCounts(Frozen):
 
 
 class Numbered(Outputs):
-    keys: Keys
+    keys: Cached[Keys]
     """The shard's nodes in order of rank, as are `nodes`, `degrees`, `signed` and `history`."""
     nodes: Nodes
     degrees: Degrees
@@ -62,61 +67,63 @@ class Numbered(Outputs):
     """With local handles."""
     replies: Shuffle[Marked]
     """For each split, the same of each key that it sent."""
+    renumbered: Rows
+    """Tonight's rank, or -1, for each rank in the cache."""
+    mentions: Cached[Mentions]
     announced: Shuffle[Marked]
     counts: NodeCounts
     size: ShardSize
 
 
 @step("index", per="shard")
-def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCodes) -> Numbered:
+def number(
+    task: Task,
+    sent: Shuffle[SplitKeys],
+    kept: Shuffle[KeptSummaries] | None,
+    labels: Labels,
+    codes: LabelCodes,
+) -> Numbered:
     """Rank the shard's nodes, landmarks first, and tell each split the handles of the keys that it sent."""
-    # Many splits may have sent the same key. Merge those, and add up their degrees.
-    types = _recode(sent.rows.types, sent.bounds, codes.types, codes.type_counts)
-    keys = Keys(types, sent.rows.words, sent.rows.lengths, sent.rows.text).with_hashes()
-    groups = len(keys) // _CACHED_KEYS + 1
     shards = layout(task.spec).shards
-    keys, _, node_of_key = keys.distinct_by(hash_ranges(_rank_hashes(keys), groups), groups)
-    by_relation, sampled_imprints = _add_up(task, sent, labels, codes, keys, node_of_key)
-    degrees = by_relation.of()
-    sparing = np.flatnonzero(sent.rows.reserved_degrees)
-    spared = np.zeros_like(degrees)
-    np.add.at(spared, node_of_key[sparing], sent.rows.reserved_degrees[sparing])
+    found = patch_directory(task, sent, kept.rows if kept else None, labels, codes)
+    keys, merged = found.keys, found.merged
+    surveyed = np.array([labels.relations_with_edges.index(name) for name in _surveyed(labels)], np.int64)
+    sampled_imprints = Sample.of_shard(
+        merged.imprints, merged.degrees, keys, list(labels.types), surveyed, shards
+    )
     # Training must learn nothing of a reserved edge, even from a handle's grade or the choice of landmarks.
-    degrees -= spared
+    all_degrees = merged.degrees.of()
+    degrees = all_degrees - merged.reserved_degrees
 
     # The landmarks get the first ranks, and the other nodes follow in a random order.
-    order = np.argsort(_rank_hashes(keys), kind="stable")
+    order = random_order(keys)
     quota = landmarks.quota(len(keys), shards, task.spec.settings.nodes_per_landmark)
     chosen = landmarks.choose(degrees[order], keys.types[order], quota)
     order = np.concatenate([order[chosen], order[~chosen]])
+    ranks = np.append(inverse(order), np.int32(-1))
     keys = keys.take(order)
     local = handles.make(np.arange(len(keys)), keys.types, degrees[order])
-    checksums = np.zeros(len(keys), np.int64)
-    np.add.at(checksums, node_of_key, sent.rows.checksums)
-    signed = Signed(signatures.merge(sent.rows.signatures, node_of_key, len(keys)), checksums).take(order)
-    by_relation = by_relation.take(order)
+    signed = merged.signed.take(order)
+    by_relation = merged.degrees.take(order)
     has_edges = by_relation.relation_counts > 0
     is_trained = degrees[order] > 0
     signed.signatures[~is_trained] = signatures.NO_EDGES
     survey = Survey(by_relation, labels.relations_with_edges, _surveyed(labels))
     history, changes = compare_with_last_run(
-        task, keys, labels.types, degrees=(degrees + spared)[order], signed=signed, survey=survey
+        task, keys, labels.types, degrees=all_degrees[order], signed=signed, survey=survey
     )
 
-    # Each split is told about its keys in the order in which it sent them.
-    ranks = take(inverse(order), node_of_key)
     established = np.zeros(len(keys), np.bool_)
     drawn = np.zeros(len(keys), np.bool_)
     if task.spec.snapshot.has_times:
-        is_older = ages_of(sent.rows.first_times, labels.period.now) >= labels.period.cutoff
-        established = _in_any_split(is_older, ranks, len(keys))
+        established = ages_of(merged.first_times[order], labels.period.now) >= labels.period.cutoff
         drawn = labels.period.draws(np.arange(len(keys)) * shards + task.index)
         if task.spec.continues:
-            drawn &= _in_any_split(sent.rows.has_new_test_edge, ranks, len(keys))
+            drawn &= merged.flags[order] & HAS_NEW_TEST_EDGE > 0
             drawn &= can_drift(history, is_trained)
     flags = {
         Mark.LOOSE: has_edges & ~is_trained,
-        Mark.SAMPLED: _in_any_split(sent.rows.is_sampled, ranks, len(keys)) & is_trained,
+        Mark.SAMPLED: (merged.flags[order] & IS_SAMPLED > 0) & is_trained,
         Mark.DRAWN: drawn,
         Mark.ESTABLISHED: established,
         Mark.STALE: history.stale,
@@ -135,7 +142,9 @@ def number(task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCod
         for_turning=sample_of_all(task, history, is_trained),
         for_forecast=with_codes(task, history, np.flatnonzero(drawn & task.spec.continues)),
         marked=marked,
-        replies=Shuffle(marked.take(ranks), sent.bounds),
+        replies=Shuffle(marked.take(take(ranks, found.of_sent)), sent.bounds),
+        renumbered=Rows(ranks[found.of_kept]),
+        mentions=replace(found.mentions, nodes=take(ranks, found.mentions.nodes)),
         announced=announce(task, marked),
         counts=_count(keys.types, by_relation, labels, changes, survey, is_new=history.partitions < 0),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
@@ -215,6 +224,8 @@ def census(
     tonight: Sample,
     last_night: Imprints,
     dated: Findings | None,
+    new_edges: Fingerprints,
+    kept_edges: Sequence[Fingerprints],
 ) -> Census | Replan:
     """Report the size of the graph, so that the driver knows early if tonight's looks wrong.
 
@@ -243,7 +254,7 @@ def census(
         edges={name: edges.count for name, edges in labels.relations.items()},
         connected=counts.connected,
         at_hubs=counts.at_hubs,
-        distinct=labels.distinct,
+        distinct=count_distinct(task.spec, [new_edges, *kept_edges], labels.relations),
         tables=labels.tables,
         stray_times=labels.period.strays,
         end=None if labels.period.end == UNDATED else labels.period.end,

@@ -4,21 +4,31 @@ Rows *expire* when a window moves past them. Those are the oldest of a table, an
 have passed. Any other row that is gone has been lost.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import Final, Self
+from typing import Final, Self, TypeVar
 
 import numpy as np
 
 from graphquilt.dataflow import Kept, Outputs, Task, step
-from graphquilt.kernels.columns import I64, Mask
+from graphquilt.kernels.columns import I64, Columns, Mask, schema
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.method.recency import DAY, UNDATED
 from graphquilt.pipeline.facts import FEWEST_NODES, CommonDays, Log, LostRows, Overlap, Rewritten, short_name
-from graphquilt.pipeline.index.parse import Labels
-from graphquilt.pipeline.index.row_sample import FEWEST_NEWEST, Events, LastSeen, Rows, RowSample, Scope
+from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.index.row_sample import (
+    FEWEST_NEWEST,
+    Candidates,
+    Events,
+    LastSeen,
+    Rows,
+    RowSample,
+    Scope,
+)
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
+
+T = TypeVar("T", bound=Columns)
 
 _HOUR: Final = 3600
 _GONE_FOR_EACH_KEPT: Final = 2
@@ -41,13 +51,34 @@ class Compared(Outputs):
 
 
 @step("index", per="run")
-def compare_rows(task: Task, rows: Rows, events: Events, nodes: LastSeen, labels: Labels) -> Compared:
+def compare_rows(
+    task: Task,
+    labels: Labels,
+    rows: Candidates,
+    runners_up: Sequence[Rows],
+    events: Events,
+    nodes: LastSeen,
+    kept_rows: Candidates | None,
+    kept_runners_up: Sequence[Rows],
+    kept_events: Events | None,
+    kept_nodes: LastSeen | None,
+) -> Compared:
     """Look for the last run's sample among tonight's rows, and keep tonight's for the next run."""
     scope = Scope.of(task.spec.snapshot, labels)
-    rows = rows.merged()
-    is_extreme = rows.extremes([scope.newest] * len(scope.tables))
-    is_kept = is_extreme | (rows.hashes <= scope.limits[rows.relations])
-    sample = RowSample(scope, rows.hashes[is_extreme], rows.where(is_kept), events.merged(), nodes.merged())
+    sent = _joined(Candidates, rows, kept_rows)
+    of_splits, of_kept = np.split(np.where(sent.extremes(scope.newest), sent.more_in, -1), [len(rows.hashes)])
+    more = [runners_up[at] for at in np.setdiff1d(of_splits, -1)]
+    more += [kept_runners_up[at] for at in np.setdiff1d(of_kept, -1)]
+    found = _joined(Rows, sent, *more)
+    is_extreme = found.extremes(scope.newest)
+    is_sampled = found.hashes <= np.append(scope.limits, -1)[found.relations]
+    sample = RowSample(
+        scope=scope,
+        sought=np.unique(found.hashes[is_extreme]),
+        rows=found.where(is_extreme | is_sampled).merged(),
+        events=_joined(Events, events, kept_events).merged(),
+        nodes=_joined(LastSeen, nodes, kept_nodes).merged(),
+    )
     last = RowSample.of_last_run(task)
     logs = {}
     overlaps = {}
@@ -56,8 +87,13 @@ def compare_rows(task: Task, rows: Rows, events: Events, nodes: LastSeen, labels
         if ours.tables:
             logs[short_name(name)] = ours.log()
         if last and name in last.scope.relations and (theirs := _Relation.of(last, name)).tables:
-            overlaps[short_name(name)] = _overlap(ours, theirs, rows.hashes)
+            overlaps[short_name(name)] = _overlap(ours, theirs, found.hashes)
     return Compared(sample.write(task), Findings(logs=logs, overlaps=overlaps))
+
+
+def _joined(kind: type[T], *parts: T | None) -> T:
+    present = [part for part in parts if part is not None]
+    return kind(*(np.concatenate([getattr(part, each.name) for part in present]) for each in schema(kind)))
 
 
 @dataclass(frozen=True)

@@ -13,8 +13,8 @@ import numpy as np
 
 from graphquilt.dataflow import Task
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.kernels.columns import I32, I64, Columns
-from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.columns import I64
+from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.randomness import mix
 from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline.held import NO_TICKET
@@ -29,13 +29,6 @@ NEWEST_SHARE = 0.02
 _MORE_WITH_TIMES = 5
 _MOST_WITH_TIMES = 0.05
 """Only a night's own edges give the second score, so a graph with times reserves more, up to this share."""
-
-
-class ReservedEdges(Columns):
-    """Those of one split."""
-
-    edge_rows: I32
-    tickets: I64
 
 
 class Reserve(Frozen):
@@ -57,12 +50,6 @@ class Reserve(Frozen):
         unseen = min(unseen, unseen_last_night(task) or 0)
         return cls(sampled=sampled, unseen=unseen, last_time=last_run(task).latest)
 
-    def among(self, hashes: I64) -> ReservedEdges:
-        """hashes[:, i] are those of the keys at the two ends of edge i."""
-        tickets = _tickets(hashes[0], hashes[1])
-        rows = np.flatnonzero(tickets < max(self.sampled, self.unseen)).astype(np.int32)
-        return ReservedEdges(rows, tickets.take(rows))
-
 
 def _thresholds(spec: RunSpec) -> tuple[int, int]:
     """Those that tonight wants for its random sample, and for all that it reserves."""
@@ -80,7 +67,7 @@ def _threshold(scored_share: float) -> int:
 
 def lasting_tickets(spec: RunSpec, reserve: Reserve, ones: I64, others: I64) -> I64:
     """The tickets that tonight, or any night that continues it, may reserve. The rest need not be stored."""
-    tickets = _tickets(ones, others)
+    tickets = tickets_of(ones, others)
     return np.where(
         tickets < max(_threshold(spec.settings.holdout_share), reserve.unseen), tickets, NO_TICKET
     )
@@ -100,9 +87,15 @@ def unseen_last_night(task: Task) -> int | None:
     return None
 
 
+@inline
+def ticket(one: int, other: int) -> int:
+    """Of the pair whose keys have these hashes."""
+    return mix(min(one, other), max(one, other))
+
+
 @kernel("i8[::1](i8[::1], i8[::1])")
-def _tickets(ones: I64, others: I64) -> I64:
+def tickets_of(ones: I64, others: I64) -> I64:
     tickets = np.empty(len(ones), np.int64)
     for edge in range(len(ones)):
-        tickets[edge] = mix(min(ones[edge], others[edge]), max(ones[edge], others[edge]))
+        tickets[edge] = ticket(ones[edge], others[edge])
     return tickets

@@ -9,10 +9,10 @@ from graphquilt.kernels.columns import I32, I64
 from graphquilt.kernels.grouping import take
 from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED
-from graphquilt.method.weights import logarithms
 from graphquilt.pipeline.common import locate
 from graphquilt.pipeline.held import ArcValues, Mark, Marked, count_holders, holders_of_slices
-from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels, codes_in
+from graphquilt.pipeline.index.labels import Labels, SplitLabels, codes_in
+from graphquilt.pipeline.index.parse import SplitEdges
 from graphquilt.pipeline.index.reserve import lasting_tickets
 from graphquilt.pipeline.layout import layout
 
@@ -39,11 +39,11 @@ def route(
     ends = np.stack([edges.sources, edges.targets])
     values = ArcValues(
         kinds=take(2 * codes, edges.relations),
-        logarithms=logarithms(edges.weights, edges.lifts),
+        logarithms=edges.logarithms,
         times=edges.times if task.spec.snapshot.has_times else np.full(len(edges.sources), UNDATED),
         tickets=lasting_tickets(task.spec, labels.reserve, *(take(edges.keys, each) for each in ends)),
         repeats=np.ones_like(edges.sources),
-        origins=np.zeros_like(edges.sources),
+        origins=np.full_like(edges.sources, own.origin.number),
     )
     ends, values = _count_repeats_among_giants(nodes, ends, values)
 

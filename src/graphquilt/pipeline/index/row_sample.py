@@ -7,6 +7,7 @@ and times, and only of rows that it has itself.
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import Any, Final, NamedTuple, Self
 
 import numpy as np
@@ -14,14 +15,15 @@ from numpy.typing import NDArray
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.dataflow.transport import pack_sections, unpack_sections
-from graphquilt.inputs.rows import Tally
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
+from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import group, take
-from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.kernels.randomness import derive, hashes, mix
 from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline.history import last_run
-from graphquilt.pipeline.index.parse import Labels, SplitEdges, SplitLabels
+from graphquilt.pipeline.index.labels import Labels, SplitLabels, codes_in
+from graphquilt.pipeline.index.parse import SplitEdges
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -54,8 +56,9 @@ class Rows(Columns):
 
     def merged(self) -> Self:
         """A row that several tables have counts as the first one's."""
-        firsts, places = _distinct(self.hashes)
-        return replace(self.take(firsts), counts=_sums(places, self.counts))
+        rows = self.take(np.argsort(self.tables, kind="stable"))
+        firsts, places = _distinct(rows.hashes)
+        return replace(rows.take(firsts), counts=_sums(places, rows.counts))
 
     def by_table(self) -> Iterator[I64]:
         """The places of the dated rows that one table has of one relation, for each such pair."""
@@ -65,15 +68,53 @@ class Rows(Columns):
         for pair in np.flatnonzero(np.diff(bounds)):
             yield dated[order[bounds[pair] : bounds[pair + 1]]]
 
-    def extremes(self, newest: Sequence[int]) -> Mask:
-        """Each table's oldest row of each relation, and as many of its newest as `newest` gives for it."""
-        chosen = np.zeros(len(self.hashes), np.bool_)
-        for rows in self.by_table():
-            ranks = self.times[rows] << _TIE_BITS | self.hashes[rows] >> (63 - _TIE_BITS)
-            older = max(len(rows) - newest[self.tables[rows[0]]], 0)
-            chosen[rows[ranks >= np.partition(ranks, older)[older]]] = True
-            chosen[rows[ranks.argmin()]] = True
+    def newest_of(self, some: Mask) -> Mask:
+        """Among these rows, each table's newest of each relation. Its oldest comes too."""
+        chosen = some.copy()
+        chosen[some] = self.where(some).extremes(1)
         return chosen
+
+    def extremes(self, newest: int) -> Mask:
+        """Each table's oldest row of each relation, and so many of its newest, counting their repeats."""
+        pairs = np.where(self.times == UNDATED, np.int32(-1), self.tables * _MOST_RELATIONS + self.relations)
+        return _extremes(
+            pairs, self.times, self.hashes, self.counts.clip(max=newest).astype(np.int32), newest
+        )
+
+
+@inline
+def _replace_lowest(heap: I64, value: int) -> None:
+    at = 0
+    while 2 * at + 1 < len(heap):
+        left = 2 * at + 1
+        child = left + (heap[min(left + 1, len(heap) - 1)] < heap[left])
+        if heap[child] >= value:
+            break
+        heap[at] = heap[child]
+        at = child
+    heap[at] = value
+
+
+@kernel("b1[::1](i4[::1], i8[::1], i8[::1], i4[::1], i8)")
+def _extremes(pairs: I32, times: I64, row_hashes: I64, counts: I32, newest: int) -> Mask:
+    """Each pair keeps its highest ranks in a heap. Logs are mostly in order, so we start at the end."""
+    size = max(pairs.max(), 0) + 1 if len(pairs) else 0
+    heaps = np.zeros((size, newest), np.int64)
+    oldest = np.full(size, _HIGHEST)
+    ranks = times << _TIE_BITS | row_hashes >> (63 - _TIE_BITS)
+    for row in range(len(pairs) - 1, -1, -1):
+        pair = pairs[row]
+        if pair < 0:
+            continue
+        oldest[pair] = min(oldest[pair], ranks[row])
+        for _ in range(counts[row]):
+            if ranks[row] <= heaps[pair, 0]:
+                break
+            _replace_lowest(heaps[pair], ranks[row])
+    chosen = np.empty(len(pairs), np.bool_)
+    for row, pair in enumerate(pairs):
+        chosen[row] = pair >= 0 and (ranks[row] >= heaps[pair, 0] or ranks[row] == oldest[pair])
+    return chosen
 
 
 class Events(Columns):
@@ -205,44 +246,95 @@ def _last_blob(task: Task) -> BlobRef | None:
     return ref if task.spec.can_use(ref) else None
 
 
+class Candidates(Rows):
+    """Of some edges: the sampled ones, their share of the newest, and the last run's extremes."""
+
+    more_in: I32
+    """It is -1, unless it is newer than all of that task's `runners_up` of its table and relation."""
+
+
 class SampledRows(Outputs):
-    rows: Rows
-    """The sample, the split's share of the extremes, and those of the last run's extremes that it has."""
+    rows: Candidates
+    runners_up: Rows
+    """The rest of the newest. Only a few parts of the graph can have any that matter, and are asked."""
     events: Events
     nodes: LastSeen
+
+
+@dataclass(frozen=True)
+class SomeEdges:
+    """A new split, or a part of the kept graph. The ends are rows of `keys`, which are hashes."""
+
+    sources: I32
+    targets: I32
+    relations: I32
+    times: I64
+    tables: I32
+    counts: I32
+    keys: I64
+    types: I32
+    relation_names: Sequence[str]
+
+    @cached_property
+    def hashes_of_ends(self) -> tuple[I64, I64]:
+        return take(self.keys, self.sources), take(self.keys, self.targets)
 
 
 @step("index", per="split")
 def sample_rows(task: Task, edges: SplitEdges, own: SplitLabels, labels: Labels) -> SampledRows:
     """Take the split's part of the sample, now that the whole graph has shown which dates to believe."""
+    _, type_codes = codes_in(labels.types, [[use.name for use in own.types]])
+    some = SomeEdges(
+        sources=edges.sources,
+        targets=edges.targets,
+        relations=edges.relations,
+        times=edges.times,
+        tables=np.full_like(edges.sources, labels.table_of_origin[own.origin.number]),
+        counts=np.ones_like(edges.sources),
+        keys=edges.keys,
+        types=take(type_codes, edges.types),
+        relation_names=list(own.relations),
+    )
+    return sample_of(task, some, labels)
+
+
+def sample_of(task: Task, edges: SomeEdges, labels: Labels) -> SampledRows:
     scope = Scope.of(task.spec.snapshot, labels)
     code_of = {name: code for code, name in enumerate(scope.relations)}
     # The relations that are not sampled share one more code, whose limit no hash is under.
-    codes = np.array([code_of.get(name, len(code_of)) for name in own.relations], np.int32)
+    codes = np.array([code_of.get(name, len(code_of)) for name in edges.relation_names], np.int32)
+    all_limits = np.append(scope.limits, -1)
+    all_seeds = np.array([*map(derive, scope.relations), 0], np.int64)
+    is_log = ~np.isin(np.arange(len(scope.tables)), scope.states)
+    sought = _sought(task)
+    may_be_sought = np.zeros(1 << _FILTER_BITS, np.bool_)
+    may_be_sought[sought % len(may_be_sought)] = True
     relations = take(codes, edges.relations)
-    limits = take(np.append(scope.limits, -1), relations)
-    seeds = take(np.array([*map(derive, scope.relations), 0], np.int64), relations)
-    place_of = {tally.table: place for place, tally in enumerate(labels.tables)}
-    tables = np.array([place_of[table] for table, _ in own.stretches], np.int32)
-    tables = tables.repeat([rows for _, rows in own.stretches])
-    is_dated = (edges.times > 0) & (edges.times <= labels.period.end) & (limits >= 0)
-    is_dated &= ~np.isin(tables, scope.states)
+    row_hashes, least = _hash_rows(*edges.hashes_of_ends, take(all_seeds, relations), edges.times)
+    pairs, is_wanted = _sift(
+        row_hashes, least, relations, edges.times, edges.tables, all_limits, is_log, scope.end, may_be_sought
+    )
+    is_extreme = _extremes(pairs, edges.times, row_hashes, edges.counts, scope.newest)
 
-    sources, targets = take(edges.keys, edges.sources), take(edges.keys, edges.targets)
-    moments = hashes(0, seeds ^ edges.times)
-    of_sources, of_targets = hashes(0, moments ^ sources), hashes(1, moments ^ targets)
+    few = np.flatnonzero(is_wanted | is_extreme)
+    relations, is_dated = relations[few], pairs[few] >= 0
+    limits, seeds = all_limits[relations], all_seeds[relations]
+    sources, targets = (each[few] for each in edges.hashes_of_ends)
     rows = Rows(
-        hashes=hashes(0, of_sources ^ targets),
+        hashes=row_hashes[few],
         relations=relations,
-        tables=tables,
+        tables=edges.tables[few],
         sources=sources,
         targets=targets,
-        times=np.where(is_dated, edges.times, UNDATED),
-        counts=np.ones(len(tables), np.int64),
+        times=np.where(is_dated, edges.times[few], UNDATED),
+        counts=edges.counts[few].astype(np.int64),
     )
-    is_kept = (rows.hashes <= limits) | rows.extremes(_shares(scope.newest, own.tables, labels.tables))
-    is_kept |= _are_sought(task, rows.hashes)
+    share = min(1.5 * len(edges.times) / max(task.spec.snapshot.edge_rows, 1), 1)
+    is_first = rows.extremes(max(int(share * scope.newest), FEWEST_NEWEST))
+    is_sent = is_first | (rows.hashes <= limits) | np.isin(rows.hashes, sought)
 
+    moments = hashes(0, seeds ^ rows.times)
+    of_sources, of_targets = hashes(0, moments ^ sources), hashes(1, moments ^ targets)
     ends = _Ends.low(of_sources, of_targets, np.where(is_dated, limits, -1))
     events = Events(
         hashes=ends.of(of_sources, of_targets),
@@ -251,15 +343,57 @@ def sample_rows(task: Task, edges: SplitEdges, own: SplitLabels, labels: Labels)
         others=ends.of(targets, sources),
     )
     ends = _Ends.low(sources // _NODES_FOR_EACH_ROW, targets // _NODES_FOR_EACH_ROW, limits)
-    type_codes = np.array([scope.types.index(use.name) for use in own.types], np.int32)
     times = ends.of(rows.times, rows.times)
     nodes = LastSeen(
         hashes=ends.of(sources, targets) ^ ends.of(seeds, seeds),
         relations=ends.of(relations, relations),
-        types=type_codes[edges.types[ends.of(edges.sources, edges.targets)]],
+        types=edges.types[ends.of(edges.sources[few], edges.targets[few])],
         times=np.where(times == UNDATED, _HIGHEST, times),
     )
-    return SampledRows(rows.where(is_kept).merged(), events.merged(), nodes.merged())
+    is_sent |= (is_next := rows.newest_of(is_extreme[few] & ~is_sent))
+    sent = Candidates(**vars(rows), more_in=np.where(is_next, np.int32(task.index), np.int32(-1)))
+    return SampledRows(
+        sent.where(is_sent), rows.where(is_extreme[few] & ~is_sent), events.merged(), nodes.merged()
+    )
+
+
+@kernel("UniTuple(i8[::1], 2)(i8[::1], i8[::1], i8[::1], i8[::1])")
+def _hash_rows(sources: I64, targets: I64, seeds: I64, times: I64) -> tuple[I64, I64]:
+    """Each row's hash, and the least of those by which it, its events or its nodes are sampled."""
+    row_hashes = np.empty(len(times), np.int64)
+    least = np.empty(len(times), np.int64)
+    for row in range(len(times)):
+        source, target = sources[row], targets[row]
+        moment = mix(0, seeds[row] ^ times[row])
+        of_source, of_target = mix(0, moment ^ source), mix(1, moment ^ target)
+        row_hashes[row] = hashed = mix(0, of_source ^ target)
+        least[row] = min(hashed, of_source, of_target, min(source, target) // _NODES_FOR_EACH_ROW)
+    return row_hashes, least
+
+
+@kernel(
+    "Tuple((i4[::1], b1[::1]))(i8[::1], i8[::1], i4[::1], i8[::1], i4[::1], i8[::1], b1[::1], i8, b1[::1])"
+)
+def _sift(
+    row_hashes: I64,
+    least: I64,
+    relations: I32,
+    times: I64,
+    tables: I32,
+    limits: I64,
+    is_log: Mask,
+    end: int,
+    may_be_sought: Mask,
+) -> tuple[I32, Mask]:
+    """Each row's table and relation if it is dated, and whether a sample may want it."""
+    pairs = np.empty(len(times), np.int32)
+    is_wanted = np.empty(len(times), np.bool_)
+    for row in range(len(times)):
+        limit = limits[np.uint32(relations[row])]
+        is_wanted[row] = (least[row] <= limit) | may_be_sought[row_hashes[row] & ((1 << _FILTER_BITS) - 1)]
+        is_dated = (times[row] > 0) & (times[row] <= end) & (limit >= 0) & is_log[np.uint32(tables[row])]
+        pairs[row] = tables[row] * _MOST_RELATIONS + relations[row] if is_dated else -1
+    return pairs, is_wanted
 
 
 class _Ends(NamedTuple):
@@ -276,19 +410,6 @@ class _Ends(NamedTuple):
         return np.concatenate([of_sources[self.sources], of_targets[self.targets]])
 
 
-def _shares(newest: int, own: Sequence[Tally], tables: Sequence[Tally]) -> list[int]:
-    """A split gives its share of a table's newest rows, so that their number does not grow with the graph."""
-    edges = {tally.table: tally.edges for tally in own}
-    return [max(newest * edges.get(each.table, 0) // max(each.edges, 1), FEWEST_NEWEST) for each in tables]
-
-
-def _are_sought(task: Task, row_hashes: I64) -> Mask:
-    found = np.zeros(len(row_hashes), np.bool_)
-    if ref := _last_blob(task):
-        [section] = task.blobs.read_sections([(ref, 1)])
-        sought = np.frombuffer(section, np.int64)
-        may_be = np.zeros(1 << _FILTER_BITS, np.bool_)
-        may_be[sought % len(may_be)] = True
-        rows = np.flatnonzero(may_be[row_hashes & (len(may_be) - 1)])
-        found[rows] = np.isin(row_hashes[rows], sought)
-    return found
+def _sought(task: Task) -> I64:
+    ref = _last_blob(task)
+    return np.frombuffer(b"".join(task.blobs.read_sections([(ref, 1)] if ref else [])), np.int64)

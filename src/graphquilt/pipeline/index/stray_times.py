@@ -62,6 +62,9 @@ class Marks(Frozen):
             since=latest_first[bounds[1:] - 1].tolist(),
         )
 
+    def rows_between(self, after: int, until: int) -> int:
+        return sum(rows for time, rows in zip(self.times, self.rows, strict=True) if after < time <= until)
+
 
 class End(NamedTuple):
     time: int

@@ -12,7 +12,7 @@ from graphquilt.method.recency import SECONDS, UNDATED
 from graphquilt.method.weights import Tempering
 from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
 from graphquilt.pipeline.index.holdout import Edges, TestEdges, known_edges
-from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.index.labels import Labels
 
 
 def trainable_arcs(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) -> Arcs:

@@ -17,7 +17,7 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
 from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
 from graphquilt.pipeline.index.holdout import Edges, TestEdges, known_edges
-from graphquilt.pipeline.index.parse import Labels, with_relation
+from graphquilt.pipeline.index.labels import Labels, with_relation
 from graphquilt.pipeline.index.weighing import hidden_newest
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.shards import Listing

@@ -32,7 +32,7 @@ from graphquilt.pipeline.common import CoarseVectors, locate
 from graphquilt.pipeline.facts import DayHits, Forecast, Holdout, Recall, largest_that_fit
 from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.index.holdout import Edges, TestEdges, fits
-from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.recent import EdgeCounts, LatestEdges, make_queries
 from graphquilt.pipeline.publish.shards import Listing

@@ -16,7 +16,7 @@ from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.common import Embedding, Signed
-from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.shards import Listing
 from graphquilt.pipeline.publish.turning import Turn

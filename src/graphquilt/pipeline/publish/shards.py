@@ -20,7 +20,7 @@ from graphquilt.pipeline.common import Addresses, Embedding, Signed, Vectors, lo
 from graphquilt.pipeline.facts import Census, Holdout, Moved, PartitionFacts, RunFacts, fitting_names
 from graphquilt.pipeline.history import History, Night
 from graphquilt.pipeline.imprints import Sample
-from graphquilt.pipeline.index.parse import Labels
+from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.inspection import ProbeCounts

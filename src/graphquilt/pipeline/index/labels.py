@@ -1,0 +1,208 @@
+"""Agreeing on the graph's types and relations, and on its other facts that fit in one task."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Annotated
+
+import numpy as np
+
+from graphquilt.dataflow import Cached, Outputs, Task, cache, step
+from graphquilt.errors import BadInputError
+from graphquilt.inputs.rows import Tally, by_table, check_tallies
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, RaggedBy
+from graphquilt.kernels.grouping import take
+from graphquilt.method.weights import Moments
+from graphquilt.pipeline.history import Night
+from graphquilt.pipeline.index.distinct import Fingerprints
+from graphquilt.pipeline.index.holdout import Period
+from graphquilt.pipeline.index.origins import Origin, Origins, matching
+from graphquilt.pipeline.index.reserve import Reserve
+from graphquilt.pipeline.index.stray_times import Marks
+from graphquilt.settings import Frozen
+
+MOST_TYPES = 1024
+MOST_RELATIONS = 4096
+"""The catalog records a count for each. More than this usually means that a column of ids was taken."""
+
+
+def with_relation(nodes: I32 | I64, relations: I32) -> I64:
+    """One number for each pair of a node and a relation, which sorts by node."""
+    return nodes.astype(np.int64) * MOST_RELATIONS + relations
+
+
+class TypeUse(Frozen):
+    """Where a type was first met, and whether its ids were strings there."""
+
+    name: str
+    textual: bool
+    file: str
+    column: str
+
+
+class SplitFacts(Frozen):
+    """What holds for a split on any night. Within the split, types and relations are positions here."""
+
+    origin: Origin
+    tally: Tally
+    types: list[TypeUse]
+    relations: dict[str, Moments]
+    dated_relations: list[str]
+    sum_of_rows: int
+    marks: Marks
+
+
+class SplitLabels(SplitFacts):
+    """With the samples that tonight takes of a new split."""
+
+    fingerprints: Fingerprints
+    sampled_times: list[int]
+
+
+class Labels(Frozen):
+    """The types and relations of the whole graph, in order of name. A *code* is a position here."""
+
+    types: dict[str, bool]
+    """For each type, whether its ids are strings."""
+    relations: dict[str, Moments]
+    checksum: str
+    tables: list[Tally]
+    dated_relations: list[str]
+    """Those that have edges with times."""
+    reserve: Reserve
+    period: Period
+    table_of_origin: list[int]
+    """It is -1 for a split that tonight has dropped."""
+    last_types: list[str]
+    last_relations: list[str]
+    """What the codes in the cache stand for."""
+
+    @property
+    def relations_with_edges(self) -> list[str]:
+        """The relations by which degrees are counted. A name that no edge uses must not change a digest."""
+        return [name for name, edges in self.relations.items() if edges.count]
+
+    @property
+    def kept_types(self) -> I32:
+        return codes_in(self.types, [self.last_types])[1]
+
+    @property
+    def kept_relations(self) -> I32:
+        """Tonight's code, or -1, for each code in the cache."""
+        return codes_in(self.relations_with_edges, [self.last_relations])[1]
+
+    def tables_of(self, origins: I32) -> I32:
+        return take(np.array(self.table_of_origin, np.int32), origins)
+
+    def are_live(self, origins: I32) -> Mask:
+        return take(np.array(self.table_of_origin) >= 0, origins)
+
+
+class LabelCodes(Columns):
+    """For each new split, its origin, and the code of each of its types and of each of its relations."""
+
+    origins: I32
+    type_counts: I64
+    types: Annotated[I32, RaggedBy("type_counts")]
+    relation_counts: I64
+    relations: Annotated[I32, RaggedBy("relation_counts")]
+    """Positions in `Labels.relations_with_edges`, or -1 for a relation that is not there."""
+
+
+class KeptLabels(Frozen):
+    splits: Sequence[SplitFacts] = ()
+    types: Sequence[str] = ()
+    relations: Sequence[str] = ()
+
+
+class Listed(Outputs):
+    labels: Labels
+    codes: LabelCodes
+    fingerprints: Fingerprints
+    night: Night
+    kept: Cached[KeptLabels]
+    origins: Cached[Origins]
+
+
+@step("index", per="run")
+def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
+    """Merge the facts of the new splits with those of the splits that the cache has."""
+    last = KeptLabels()
+    if task.spec.cache:
+        [section] = task.blobs.read_sections([(cache.left_for(task, "list_labels.kept"), 0)])
+        last = KeptLabels.model_validate_json(bytes(section))
+    kept = matching(task).kept
+    others = iter(new)
+    splits = [
+        last.splits[kept[at]] if at in kept else next(others) for at in range(task.spec.snapshot.splits)
+    ]
+
+    tables = by_table(split.tally for split in splits)
+    check_tallies(tables)
+    place_of = {tally.table: place for place, tally in enumerate(tables)}
+    table_of = {split.origin.number: place_of[split.tally.table] for split in splits}
+    origins = range(1 + max(split.origin.number for split in (*last.splits, *new)))
+    edges = defaultdict[str, Moments](Moments)
+    for split in splits:
+        for name, sums in split.relations.items():
+            edges[name] += sums
+    check_count("relations", len(edges), MOST_RELATIONS)
+    reserve = Reserve.of(task)
+    labels = Labels(
+        types={use.name: use.textual for use in reconcile(use for split in splits for use in split.types)},
+        relations=dict(sorted(edges.items())),
+        checksum=f"{sum(split.sum_of_rows for split in splits) % 2**64:016x}",
+        tables=tables,
+        dated_relations=sorted({name for split in splits for name in split.dated_relations}),
+        reserve=reserve,
+        period=Period.of(
+            task,
+            marks=[split.marks for split in splits],
+            sampled_times=[time for split in new for time in split.sampled_times],
+            reserve=reserve,
+        ),
+        table_of_origin=[table_of.get(origin, -1) for origin in origins],
+        last_types=list(last.types),
+        last_relations=list(last.relations),
+    )
+    return Listed(
+        labels=labels,
+        codes=LabelCodes(
+            np.array([split.origin.number for split in new], np.int32),
+            *codes_in(labels.types, [[use.name for use in split.types] for split in new]),
+            *codes_in(labels.relations_with_edges, [list(split.relations) for split in new]),
+        ),
+        fingerprints=Fingerprints.merged(split.fingerprints for split in new),
+        night=Night.of(task),
+        kept=KeptLabels(splits=splits, types=list(labels.types), relations=labels.relations_with_edges),
+        origins=Origins(by_split=[split.origin for split in splits]),
+    )
+
+
+def codes_in(names: Iterable[str], names_by_split: list[list[str]]) -> tuple[I64, I32]:
+    """How many names each split has, and the position of each of those in `names`."""
+    code_of = {name: code for code, name in enumerate(names)}
+    codes = [code_of.get(name, -1) for some in names_by_split for name in some]
+    return np.array([len(some) for some in names_by_split], np.int64), np.array(codes, np.int32)
+
+
+def reconcile(uses: Iterable[TypeUse]) -> list[TypeUse]:
+    """The first use of each type, in order of name.
+
+    A type whose ids are both integers and strings is refused, since 17 and "17" may or may not be one node.
+    """
+    first: dict[str, TypeUse] = {}
+    for use in uses:
+        other = first.setdefault(use.name, use)
+        if other.textual != use.textual:
+            text, number = (use, other) if use.textual else (other, use)
+            raise BadInputError(
+                f"{text.file}: column {text.column!r} gives the type {use.name!r} string ids, "
+                f"but column {number.column!r} of {number.file} gives it integers"
+            )
+        check_count("types", len(first), MOST_TYPES)
+    return [first[name] for name in sorted(first)]
+
+
+def check_count(what: str, found: int, most: int) -> None:
+    if found > most:
+        raise BadInputError(f"expected at most {most:,} {what}, found more: is that column one of ids?")

@@ -1,0 +1,283 @@
+"""What a node's shard must know of the node's arcs, without being sent them.
+
+Each new split, and each part of the kept graph, sums up its own arcs. The shard merges those summaries, and
+the result does not depend on how the arcs were divided.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Annotated, Final, NamedTuple, Self
+
+import numpy as np
+
+from graphquilt.kernels.columns import I32, I64, U8, Columns, RaggedBy, schema
+from graphquilt.kernels.compiling import inline, kernel
+from graphquilt.kernels.grouping import bounds_of, ranges, take
+from graphquilt.kernels.randomness import derive
+from graphquilt.kernels.simd import prefetch, prefetch_item
+from graphquilt.method import signatures
+from graphquilt.method.degrees import Degrees
+from graphquilt.method.recency import UNDATED
+from graphquilt.pipeline import imprints
+from graphquilt.pipeline.common import Signed
+from graphquilt.pipeline.imprints import NEIGHBOURS, NO_NEIGHBOUR
+from graphquilt.pipeline.index.reserve import Reserve, ticket
+from graphquilt.settings import RunSettings
+
+IS_TRAINED: Final = 1
+"""The node has an edge that is not reserved."""
+IS_SAMPLED: Final = 2
+"""It has an edge in the random sample."""
+HAS_NEW_TEST_EDGE: Final = 4
+"""It is the source of a reserved edge that is later than last night's."""
+
+_BLOCK: Final = 512
+"""So many arcs are hashed at a time, with SIMD."""
+_AHEAD: Final = 64
+
+
+class ArcsByTail(NamedTuple):
+    """Node i has the arcs bounds[i]:bounds[i + 1]. The other columns are as in `ArcValues`."""
+
+    bounds: I64
+    heads: I32
+    kinds: I32
+    logarithms: I32
+    times: I64
+    repeats: I32
+    """These two may be empty. An arc that stands for no row is left out."""
+
+
+class Summaries(Columns):
+    """A row for each node. The first three columns are those of its `Degrees`."""
+
+    relation_counts: I32
+    relations: Annotated[I32, RaggedBy("relation_counts")]
+    edge_counts: Annotated[I64, RaggedBy("relation_counts")]
+    lowest_counts: I32
+    lowest: Annotated[I32, RaggedBy("lowest_counts")]
+    """For each relation, the neighbours' lowest hashes: one for each edge, up to eight. See `imprints`."""
+    reserved_degrees: I64
+    flags: U8
+    first_times: I64
+    """The time of the earliest edge that is not reserved, if there is one."""
+    signatures: I32
+    """The four lanes together."""
+    checksums: I64
+
+    def take(self, rows: I32 | I64) -> Self:
+        places: dict[str | None, I32] = {None: rows.astype(np.int32)}
+        for name in ("relation_counts", "lowest_counts"):
+            counts = getattr(self, name).astype(np.int64)
+            places[name] = ranges(bounds_of(counts)[rows], counts[rows])
+        return type(self)(
+            *(take(getattr(self, each.name), places[each.ragged_by]) for each in schema(type(self)))
+        )
+
+
+def summarize(
+    arcs: ArcsByTail, key_hashes: I64, relations: Sequence[str], settings: RunSettings, reserve: Reserve
+) -> Summaries:
+    """There is a hash for each tail and each head."""
+    # An edge that the settings weigh differently from last night counts as another edge.
+    of_edges = [
+        derive(name, settings.weights, settings.relation_weights.get(name, 1.0)) for name in relations
+    ]
+    of_neighbours = [derive(name, side) for name in relations for side in range(2)]
+    seeds = np.array([np.repeat(of_edges, 2), of_neighbours], np.int64)
+    nodes = len(arcs.bounds) - 1
+    most_lowest = np.minimum(arcs.repeats, NEIGHBOURS).sum() if len(arcs.repeats) else len(arcs.heads)
+    sizes = {None: nodes, "relation_counts": len(arcs.heads), "lowest_counts": most_lowest + NEIGHBOURS}
+    found = Summaries(*(np.empty(sizes[column.ragged_by], column.dtype) for column in schema(Summaries)))
+    limits = np.array([max(reserve.sampled, reserve.unseen), reserve.sampled, reserve.last_time])
+    entries, lowest = _summarize(*arcs, key_hashes, seeds, limits, *vars(found).values())
+    return replace(
+        found,
+        relations=found.relations[:entries],
+        edge_counts=found.edge_counts[:entries],
+        lowest=found.lowest[:lowest],
+    )
+
+
+@kernel("void(i8[:, ::1], i4[::1], i4[::1], i8[:, ::1])")
+def _hash_block(given: I64, kinds: I32, logarithms: I32, hashed: I64) -> None:
+    """`given` has the hashes of the tails and of the heads, and the two seeds of each arc's kind."""
+    tails, heads, of_edges, of_neighbours = given[0], given[1], given[2], given[3]
+    signed, summed, neighbours, tickets = hashed[0], hashed[1], hashed[2], hashed[3]
+    for at in range(len(kinds)):
+        signed[at] = signatures.signature_of_arc(
+            of_edges[at], tails[at], heads[at], kinds[at] & 1, logarithms[at]
+        )
+    for at in range(len(kinds)):
+        summed[at] = signatures.checksum_of_arc(
+            of_edges[at], tails[at], heads[at], kinds[at] & 1, logarithms[at]
+        )
+    for at in range(len(kinds)):
+        neighbours[at] = imprints.hash_of_neighbour(of_neighbours[at], heads[at])
+    for at in range(len(kinds)):
+        tickets[at] = ticket(tails[at], heads[at])
+
+
+@inline
+def _insert_in_order(values: I32, count: int, value: int) -> None:
+    while count and values[count - 1] > value:
+        values[count] = values[count - 1]
+        count -= 1
+    values[count] = value
+
+
+@kernel(
+    "UniTuple(i8, 2)(i8[::1], i4[::1], i4[::1], i4[::1], i8[::1], i4[::1], i8[::1], i8[:, ::1], i8[::1], "
+    "i4[::1], i4[::1], i8[::1], i4[::1], i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1])"
+)
+def _summarize(
+    bounds: I64,
+    heads: I32,
+    kinds: I32,
+    logarithms: I32,
+    times: I64,
+    repeats: I32,
+    key_hashes: I64,
+    seeds: I64,
+    limits: I64,
+    relation_counts: I32,
+    relations: I32,
+    edge_counts: I64,
+    lowest_counts: I32,
+    lowest: I32,
+    reserved_degrees: I64,
+    flags: U8,
+    first_times: I64,
+    signed: I32,
+    checksums: I64,
+) -> tuple[int, int]:
+    """Fill in the columns of `Summaries`, and return the lengths of the ragged ones."""
+    reserved_below, sampled_below, last_time = limits
+    given = np.empty((4, _BLOCK), np.int64)
+    hashed = np.empty((4, _BLOCK), np.int64)
+    counts = np.zeros(seeds.shape[1] // 2, np.int64)
+    met = np.empty(len(counts), np.int32)
+    least = np.full((len(counts), NEIGHBOURS), NO_NEIGHBOUR, np.int32)
+    entries = kept = time = done = 0
+    for node in range(len(bounds) - 1):
+        relations_met = reserved = flag = checksum = 0
+        signature = signatures.EMPTY
+        first_time = -UNDATED
+        for arc in range(np.uint64(bounds[node]), np.uint64(bounds[node + 1])):
+            at = arc % np.uint64(_BLOCK)
+            if at == 0:
+                block = slice(done, done + _BLOCK)
+                _gather(bounds[node:], key_hashes[node:], heads, kinds, done, key_hashes, seeds, given)
+                _hash_block(given, kinds[block], logarithms[block], hashed)
+                done += _BLOCK
+            if not (rows := repeats[arc] if len(repeats) else 1):
+                continue
+            relation = np.uint32(kinds[arc] >> 1)
+            if not counts[relation]:
+                _insert_in_order(met, relations_met, kinds[arc] >> 1)
+                relations_met += 1
+            counts[relation] += rows
+            signature = signatures.merged(signature, hashed[0, at])
+            checksum = signatures.added(checksum, hashed[1, at])
+            imprints.keep_if_low(least, relation, hashed[2, at])
+            time = times[arc] if len(times) else UNDATED
+            if hashed[3, at] >= reserved_below:
+                flag |= IS_TRAINED
+                first_time = min(first_time, time)
+            else:
+                reserved += rows
+                flag |= IS_SAMPLED * (hashed[3, at] < sampled_below)
+                flag |= HAS_NEW_TEST_EDGE * (time > last_time and not kinds[arc] & 1)
+
+        reserved_degrees[node] = reserved
+        flags[node] = flag
+        first_times[node] = first_time if flag & IS_TRAINED else time  # A likely time packs into fewer bits.
+        signed[node] = signature
+        checksums[node] = checksum
+        relation_counts[node] = relations_met
+        before = kept
+        for place in range(relations_met):
+            relation = np.uint32(met[place])
+            relations[entries] = relation
+            edge_counts[entries] = counts[relation]
+            for neighbour in range(NEIGHBOURS):
+                lowest[np.uint64(kept + neighbour)] = least[relation, neighbour]
+                least[relation, neighbour] = NO_NEIGHBOUR
+            entries += 1
+            kept += min(counts[relation], NEIGHBOURS)
+            counts[relation] = 0
+        lowest_counts[node] = kept - before
+    return entries, kept
+
+
+@kernel("void(i8[::1], i8[::1], i4[::1], i4[::1], i8, i8[::1], i8[:, ::1], i8[:, ::1])")
+def _gather(
+    bounds: I64, of_tails: I64, heads: I32, kinds: I32, first: int, key_hashes: I64, seeds: I64, given: I64
+) -> None:
+    """What `_hash_block` takes, for the arcs from `first` on."""
+    tail = 0
+    for at in range(min(_BLOCK, len(heads) - first)):
+        arc = np.uint64(first + at)
+        prefetch_item(key_hashes, heads[np.uint64(min(first + at + _AHEAD, len(heads) - 1))])
+        while bounds[tail + 1] <= first + at:
+            tail += 1
+        given[0, at] = of_tails[tail]
+        given[1, at] = key_hashes[np.uint32(heads[arc])]
+        given[2, at] = seeds[0, np.uint32(kinds[arc])]
+        given[3, at] = seeds[1, np.uint32(kinds[arc])]
+
+
+class Merged(NamedTuple):
+    """The same for all the arcs of each of a shard's nodes."""
+
+    degrees: Degrees
+    imprints: I64
+    """For each entry of the degrees."""
+    reserved_degrees: I64
+    flags: U8
+    first_times: I64
+    signed: Signed
+
+
+def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
+    """The rows are those of the parts, end to end. All use the same codes for the relations."""
+    columns = ([getattr(part, column.name) for part in parts] for column in schema(Summaries))
+    sent = Summaries(*(np.concatenate(each) if len(each) > 1 else each[0] for each in columns))
+    node_of_entry = node_of_row.repeat(sent.relation_counts)
+    degrees = Degrees.count(node_of_entry, sent.relations, sent.edge_counts, nodes)
+    reserved, flags, first_times, signed, checksums = _merge(
+        node_of_row,
+        sent.reserved_degrees,
+        sent.flags,
+        sent.first_times,
+        sent.signatures,
+        sent.checksums,
+        nodes,
+    ).T.copy()
+    return Merged(
+        degrees=degrees,
+        imprints=imprints.merge(degrees, sent.lowest, node_of_entry, sent.relations, sent.edge_counts),
+        reserved_degrees=reserved,
+        flags=flags.astype(np.uint8),
+        first_times=first_times,
+        signed=Signed(signed.astype("<u4").view(np.uint8).reshape(-1, signatures.LANES), checksums),
+    )
+
+
+@kernel("i8[:, ::1](i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1], i8)")
+def _merge(
+    node_of_row: I32, reserved: I64, flags: U8, first_times: I64, signed: I32, checksums: I64, nodes: int
+) -> I64:
+    """A node's five values lie side by side, so that a row misses the cache only once."""
+    merged = np.zeros((nodes, 5), np.int64)
+    merged[:, 2] = -UNDATED
+    merged[:, 3] = signatures.EMPTY
+    for row in range(len(node_of_row)):
+        prefetch(merged, node_of_row[min(row + _AHEAD, len(node_of_row) - 1)], 2)
+        node = np.uint32(node_of_row[row])
+        merged[node, 0] += reserved[row]
+        merged[node, 1] |= flags[row]
+        merged[node, 2] = min(merged[node, 2], first_times[row] if flags[row] & IS_TRAINED else -UNDATED)
+        merged[node, 3] = signatures.merged(merged[node, 3], signed[row])
+        merged[node, 4] = signatures.added(merged[node, 4], checksums[row])
+    return merged
