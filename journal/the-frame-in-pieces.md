@@ -96,3 +96,20 @@ one piece, and pays for about 20 more steps. With those, the estimate of that ti
 We did not time it. A piece now has about 20,000 landmarks, so that the 16,000 of a small graph stay in one.
 
 [A better cut](a-better-cut.md) later removed the regions, the links both ways and the sampling of links to hubs.
+
+## Later: fewer steps still do not pay
+
+A night that keeps its cut [has none of these steps](last-night-is-the-frame.md). For the others we tried again to fuse them. Each is a true exchange, since a piece's links lead to every other piece.
+So the only fusion is to blur a second table during the diffusion's own rounds, starting from an earlier one. Cells are the rows that the stitch gathers for each node, with two seeds.
+
+| The blurs start after round; blurs | Barriers saved | `synth` 30 M, 64 | 14 tiles, 32 | Fewer words, 64 |
+|---|---|---|---|---|
+| **6; 7** | | 6.08, 6.15 | .94, .87 | 1.65, 1.74 |
+| 3; 7 | 3 | 6.16, 6.25 | .92, .92 | 1.76, 1.76 |
+| 1; 9 | 3 | 6.18, 6.24 | .96, .94 | 1.72, 1.72 |
+| 3; 5 | 5 | 6.25, 6.19 | .91, .96 | 1.71, 1.75 |
+| 1; 7 | 5 | 6.27, 6.29 | .91, .87 | 1.73, 1.73 |
+| 1; 5 | 7 | 6.54, 6.59 | .91, .87 | 1.77, 1.73 |
+
+Each barrier saved costs `synth` 0.35% to 1% more rows, which is about [what a barrier is worth](a-better-cut.md#wrong-guesses), and the next nights now inherit the cut. So nothing changed.
+One task for the whole frame would have no barrier at all, but at 55 CPU µs a landmark it would take 4 s at 300 M edges, where the pieces take 1 s.
