@@ -4,6 +4,7 @@
 """
 
 import asyncio
+import gc
 import logging
 import os
 import sys
@@ -113,6 +114,8 @@ async def _schedule(home: Home, name: str) -> None:
     node = home.require_cluster().node(name)
     async with Scheduler(port=node.port_of(Port.SCHEDULER), **server_options(home, node)) as scheduler:
         scheduler.http_server.stop()
+        gc.freeze()  # By default, the search for cycles takes a seventh of a large fleet's scheduler.
+        gc.set_threshold(20_000)
         await scheduler.finished()
 
 

@@ -7,12 +7,17 @@ Dependencies are recorded between steps and not between tasks, because a shuffle
 for every pair of tasks.
 """
 
+import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
+from typing import Final
 
 from graphquilt.dataflow.tasks import Result, Step
 from graphquilt.runs.records import RunRecord, TaskId
 from graphquilt.storage.formats import ONE_COPY, SCRATCH, BlobRef
+
+_BLOBS_PER_RESULT: Final = 100
+"""Freeing looks at every stored blob. So it waits until there is a new result for each so many."""
 
 
 class StepState:
@@ -41,10 +46,6 @@ class StepState:
 
     def all_results(self) -> list[Result]:
         return [self.results[number] for number in range(self.step.tasks)]
-
-    @property
-    def sources(self) -> list["StepState"]:
-        return [*self.reads_all.values(), *self.reads_own.values()]
 
     @property
     def has_shared_inputs(self) -> bool:
@@ -90,6 +91,8 @@ class Backlog:
         self._own_spaces = run.space_of("")
         self._claims: dict[str, list[BlobRef]] = {}
         """Every entry of the steps' `stored`, by digest. Several results may name the same blob."""
+        self._unfreed = 0.0
+        """How many results have come since the last freeing."""
         self.given_up: set[BlobRef] = set()
         """The blobs that were lost, and have been neither made nor found again."""
         for state in self.steps.values():
@@ -137,8 +140,8 @@ class Backlog:
         states = (state for state in self.steps.values() if state.step.saved)
         return {ref for state in states for stored in state.stored.values() for ref in stored.values()}
 
-    def finish(self, task: TaskId, result: Result) -> list[BlobRef]:
-        """Record the result of a task that is due, and return the blobs that nothing needs any more."""
+    def finish(self, task: TaskId, result: Result) -> None:
+        """Record the result of a task that is due."""
         state = self.steps[task.step]
         state.results[task.number] = result
         state.due.remove(task.number)
@@ -147,10 +150,21 @@ class Backlog:
         for reader in state.followers:
             if reader.is_next(task.number):
                 reader.candidates.add(task.number)
-        if state.due:
-            return self._free(state.reads_own.values(), only=task.number)
-        backups = [backup for source in state.sources if source.step.one_copy for backup in source.sources]
-        return self._free([state, *state.sources, *backups])
+        self._unfreed = self._unfreed + 1 if state.due else math.inf
+
+    def free(self, *, at_once: bool = False) -> list[BlobRef]:
+        """Give up the blobs that nothing needs any more, and return them."""
+        if self._unfreed * _BLOBS_PER_RESULT <= len(self._claims) and not at_once:
+            return []
+        self._unfreed = 0
+        unneeded: list[BlobRef] = []
+        for state in reversed(self.steps.values()):
+            if state.due:  # One of its tasks may be writing the same bytes at this moment.
+                continue
+            for output, stored in state.stored.items():
+                if stored and not state.backs_up(output) and output not in state.step.caches:
+                    unneeded += map(stored.pop, sorted(stored.keys() - state.needed(output, stored)))
+        return [ref for ref in unneeded if self._drop_claim(ref)]
 
     def lose(self, lost: Collection[BlobRef]) -> None:
         """Mark as due the tasks that can restore these blobs, and the tasks of any inputs that were freed.
@@ -189,8 +203,8 @@ class Backlog:
         del numbers[task.step]
         return [TaskId(name, number) for name, some in numbers.items() for number in sorted(some)]
 
-    def regain(self, found: Collection[BlobRef]) -> tuple[list[TaskId], list[BlobRef]]:
-        """Undo `lose`. Returns the tasks that are no longer due, and the blobs that nothing now needs."""
+    def regain(self, found: Collection[BlobRef]) -> list[TaskId]:
+        """Undo `lose`, and return the tasks that are no longer due."""
         found = self.given_up.intersection(found)
         called_off = []
         for state in reversed(self.steps.values()):
@@ -202,7 +216,8 @@ class Backlog:
             called_off += [TaskId(state.step.name, number) for number in sorted(needless)]
             state.due -= needless
             state.candidates |= state.due
-        return called_off, self._free(self.steps.values())
+        self._unfreed = math.inf
+        return called_off
 
     def _to_remake(self, state: StepState) -> set[int]:
         """The tasks that have a result, of which a blob is needed and is not stored."""
@@ -222,20 +237,6 @@ class Backlog:
     def _is_ours(self, ref: BlobRef) -> bool:
         """A result may also name a blob of the snapshot or of an earlier run, which we must not free."""
         return ref.space.startswith(self._own_spaces)
-
-    def _free(self, states: Iterable[StepState], only: int | None = None) -> list[BlobRef]:
-        """Give up the outputs that are not needed, of all the tasks of these steps or of `only` one."""
-        unneeded: list[BlobRef] = []
-        for state in states:
-            if state.due:  # One of its tasks may be writing the same bytes at this moment.
-                continue
-            for output, stored in state.stored.items():
-                if state.backs_up(output) or output in state.step.caches:
-                    continue
-                numbers = set(stored) if only is None else stored.keys() & {only}
-                for number in sorted(numbers - state.needed(output, numbers)):
-                    unneeded.append(stored.pop(number))
-        return [ref for ref in unneeded if self._drop_claim(ref)]
 
     def _drop_claim(self, ref: BlobRef) -> bool:
         """Returns whether that was the last claim on the blob."""

@@ -162,6 +162,7 @@ class Schedule:
             self._accept(receipt)
             self._count(receipt)
             self._fleet.pulse.beat()  # A large run has so many that this takes a while.
+        self.backlog.free(at_once=True)
         self.dispatcher.disputed.update(disputed)
         for task in disputed:
             # Its lost blobs may be back, which settles nothing. Those of a saved partition are surely lost.
@@ -182,6 +183,7 @@ class Schedule:
             self._count_copies()
         if self.backlog.is_empty() and not self._is_checking_copies:
             self._check_copies()
+        self.unneeded += self.backlog.free()
         self._note_waiting()
 
     def take_batch(self) -> Batch:
@@ -392,7 +394,7 @@ class Schedule:
             keeps=tuple(output for output in state.step.keeps if output in result.blobs),
         )
         self._found(self._missed_by_task.pop(task, ()))
-        unneeded = self._accept(receipt)
+        self._accept(receipt)
         if known is None:
             self.receipts.append(receipt)
             self._count(receipt)
@@ -401,7 +403,6 @@ class Schedule:
             self._remakes[task] += 1
         if self._remakes[task] <= MOST_REMAKES:
             self._well_at = now
-        self.unneeded += unneeded
 
     def _discredit(self, task: TaskId) -> None:
         reason = f"the result that task {task} gave on {self._recorded[task].worker} was contradicted"
@@ -420,12 +421,11 @@ class Schedule:
         else:
             self.end = Discredited(self.run.spec, reason)
 
-    def _accept(self, receipt: Receipt) -> list[BlobRef]:
-        """Returns the blobs that nothing needs any more."""
-        if receipt.result.refusal is not None:
+    def _accept(self, receipt: Receipt) -> None:
+        if receipt.result.refusal is None:
+            self.backlog.finish(receipt.task, receipt.result)
+        else:
             self.end = End("refused", receipt.result.refusal, RefusedError.exit_code)
-            return []
-        return self.backlog.finish(receipt.task, receipt.result)
 
     def _count(self, receipt: Receipt) -> None:
         self._recorded[receipt.task] = receipt
@@ -549,9 +549,7 @@ class Schedule:
         def on_looked(found: list[BlobRef]) -> None:
             self._is_looking_again = False
             if found and not self.dispatcher.disputed:  # A remake that has given another result must go on.
-                called_off, unneeded = self.backlog.regain(found)
-                self.unneeded += unneeded
-                for task in called_off:
+                for task in self.backlog.regain(found):
                     self.dispatcher.call_off(task)
             self._look_again()
 
