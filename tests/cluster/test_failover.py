@@ -18,7 +18,7 @@ from graphquilt.dataflow.tasks import Output, Result
 from graphquilt.driver import chores, driver, election, loop, schedule
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.health import FIRST_REST_SECONDS, Health
-from graphquilt.driver.pulse import Pulse
+from graphquilt.driver.heartbeat import Heartbeat
 from graphquilt.driver.requests import ExportRequest, TaskSuccess
 from graphquilt.engines import STARTING, UNREACHED, Machine, Report, count_reached
 from graphquilt.errors import GraphquiltError, OutcomeUnknownError, UnavailableError
@@ -56,7 +56,7 @@ def ledger(tmp_path):
 
 
 class Coordinators:
-    """The real election and the real pulse, by a clock that the test advances."""
+    """The real election and the real heartbeat, by a clock that the test advances."""
 
     def __init__(self, ledger, names="abc"):
         self.ledger = ledger
@@ -78,7 +78,7 @@ class Coordinators:
         }
         self.wait(2)
 
-    def wait(self, seconds, work=lambda pulse: None):
+    def wait(self, seconds, work=lambda heartbeat: None):
         for _ in range(seconds // 2):
             self.now += 2
             for name in self._standbys:
@@ -86,14 +86,14 @@ class Coordinators:
                     self._campaign(name)
                 self._handicaps[name].count_workers()
                 self._handicaps[name].own_loss.share = self.loss[name]
-            work(self.pulse)
+            work(self.heartbeat)
             leader = self.leaders[-1]
-            self.pulse.is_cut_off = leader in self.cut_off
+            self.heartbeat.is_cut_off = leader in self.cut_off
             self.announcer.announce(
                 has_scheduler=self.has_scheduler,
                 unreachable=self.unreachable[leader],
                 workers=self.workers[leader],
-                loss=None if self.pulse.has_long_task else self.loss[leader],
+                loss=None if self.heartbeat.has_long_task else self.loss[leader],
             )
 
     def _campaign(self, name):
@@ -105,8 +105,8 @@ class Coordinators:
             failovers = Failovers.read(catalog)
             self.leaders.append(name)
             self.terms.append(term)
-            self.pulse = failovers.pulse_for(name, has_standby=True)
-            self.announcer = Announcer(self.ledger, term, self.pulse, failovers)
+            self.heartbeat = failovers.heartbeat_for(name, has_standby=True)
+            self.announcer = Announcer(self.ledger, term, self.heartbeat, failovers)
 
     def close(self):
         for term in self.terms:
@@ -119,9 +119,9 @@ def coordinators(ledger):
         yield coordinators
 
 
-def test_a_leader_stays_while_its_pulse_beats_however_slowly_and_goes_once_it_stops(coordinators):
+def test_a_leader_stays_while_its_heartbeat_beats_however_slowly_and_goes_once_it_stops(coordinators):
     for _ in range(5):
-        coordinators.wait(2, Pulse.beat)
+        coordinators.wait(2, Heartbeat.beat)
         coordinators.wait(int(RELIEVE_SECONDS) - 5)
     assert coordinators.leaders == ["a"]
     announcer = coordinators.announcer
@@ -138,10 +138,10 @@ def test_in_an_outage_each_tries_once_and_then_ever_more_rarely_and_the_hour_is_
     assert len(coordinators.leaders) == 5
     lost = Failovers.read(coordinators.ledger.catalog).seconds
     assert 3 * failover.RELIEVE_AGAIN_SECONDS < lost <= coordinators.now
-    assert coordinators.pulse.has_lost(lost)
+    assert coordinators.heartbeat.has_lost(lost)
 
-    coordinators.wait(2, Pulse.advance)
-    assert not coordinators.pulse.has_lost(0)
+    coordinators.wait(2, Heartbeat.advance)
+    assert not coordinators.heartbeat.has_lost(0)
     leaders = len(coordinators.leaders)
     coordinators.wait(int(RELIEVE_SECONDS) + 5)
     assert len(coordinators.leaders) == leaders + 1
@@ -156,18 +156,18 @@ def test_a_relieved_leader_is_named_only_if_its_successor_does_better(
     with closing(Coordinators(ledger, "ab")) as coordinators:
         coordinators.wait(60)
         clock.monotonic = lambda: held_up_for
-        coordinators.wait(2, Pulse.advance)
+        coordinators.wait(2, Heartbeat.advance)
     assert value_of(ledger.catalog, RELIEVED) == named
 
 
 def test_a_leader_that_knows_that_it_is_stuck_goes_sooner_but_no_more_often(ledger, monkeypatch):
-    def stick(pulse):
-        pulse.is_stuck = True
+    def stick(heartbeat):
+        heartbeat.is_stuck = True
 
     monkeypatch.setattr(failover, "time", Mock(monotonic=lambda: 0))
     with closing(Coordinators(ledger, "ab")) as coordinators:
         failover.time.monotonic = lambda: coordinators.now
-        coordinators.wait(60, Pulse.beat)
+        coordinators.wait(60, Heartbeat.beat)
         coordinators.wait(int(failover.STUCK_SECONDS) + 4, stick)
         assert coordinators.leaders == ["a", "b"]
         coordinators.wait(int(failover.RELIEVE_AGAIN_SECONDS) - 20, stick)
@@ -177,10 +177,10 @@ def test_a_leader_that_knows_that_it_is_stuck_goes_sooner_but_no_more_often(ledg
 
 
 def test_a_beat_that_reaches_the_catalog_late_gives_the_leader_no_more_time(coordinators, monkeypatch):
-    monkeypatch.setattr("graphquilt.driver.pulse.time", Mock(monotonic=lambda: coordinators.now))
-    coordinators.wait(4, Pulse.beat)
+    monkeypatch.setattr("graphquilt.driver.heartbeat.time", Mock(monotonic=lambda: coordinators.now))
+    coordinators.wait(4, Heartbeat.beat)
     coordinators.wait(2)
-    coordinators.pulse.beat()
+    coordinators.heartbeat.beat()
     with monkeypatch.context() as patch:
         patch.setattr(coordinators.announcer, "announce", Mock())  # No commit passes.
         coordinators.wait(int(RELIEVE_SECONDS) - 5)
@@ -193,28 +193,28 @@ def test_a_leader_gets_a_moment_to_recover_when_the_catalog_takes_commits_again(
     ledger, monkeypatch, recovers, leaders
 ):
     with closing(Coordinators(ledger, "ab")) as coordinators:
-        coordinators.wait(4, Pulse.beat)
+        coordinators.wait(4, Heartbeat.beat)
         with monkeypatch.context() as patch:
             patch.setattr(ledger.catalog, "commit", Mock(side_effect=OutcomeUnknownError("no answer")))
             coordinators.wait(int(RELIEVE_SECONDS) - 3)
         coordinators.wait(8)  # Its last commit has yet to time out.
-        coordinators.wait(10, Pulse.beat if recovers else Pulse.turn)
+        coordinators.wait(10, Heartbeat.beat if recovers else Heartbeat.turn)
         assert coordinators.leaders == list(leaders)
 
 
 def test_a_call_for_failover_that_arrives_after_the_leader_has_recovered_relieves_nobody(
     ledger, coordinators, monkeypatch
 ):
-    coordinators.wait(2, Pulse.beat)
+    coordinators.wait(2, Heartbeat.beat)
     with monkeypatch.context() as patch:
         patch.setattr(ledger.catalog, "commit", late := Mock(side_effect=OutcomeUnknownError("no answer")))
         patch.setattr(failover, "time", Mock(monotonic=lambda: time.monotonic() + RELIEVE_SECONDS))
-        coordinators.pulse.is_stuck = True
+        coordinators.heartbeat.is_stuck = True
         with pytest.raises(OutcomeUnknownError):
             coordinators.announcer.announce(has_scheduler=True, unreachable=0)
-    coordinators.wait(2, Pulse.advance)
+    coordinators.wait(2, Heartbeat.advance)
     ledger.catalog.commit(**late.call_args.kwargs)
-    coordinators.wait(4, Pulse.advance)
+    coordinators.wait(4, Heartbeat.advance)
     assert coordinators.leaders == ["a"]
 
 
@@ -237,32 +237,32 @@ def test_a_standby_that_was_itself_paused_relieves_nobody(coordinators):
 
 def test_a_leader_whose_scheduler_admits_nobody_is_relieved(coordinators):
     coordinators.has_scheduler = False
-    coordinators.wait(60, Pulse.advance)
+    coordinators.wait(60, Heartbeat.advance)
     assert coordinators.leaders == ["a", "b"]
 
 
 def test_an_idle_leader_gives_way_only_to_a_standby_that_reaches_more_stores(coordinators):
     coordinators.unreachable = {"a": 2, "b": 2, "c": 1}
-    coordinators.wait(200, Pulse.advance)
+    coordinators.wait(200, Heartbeat.advance)
     assert coordinators.leaders == ["a", "c"]
 
 
 def test_an_error_that_two_drivers_meet_is_the_runs(coordinators):
-    assert coordinators.pulse.failover_seconds
-    coordinators.pulse.error = "oh dear"
+    assert coordinators.heartbeat.failover_seconds
+    coordinators.heartbeat.error = "oh dear"
     coordinators.wait(4)
     assert coordinators.leaders == ["a", "b"]
-    assert not coordinators.pulse.failover_seconds
-    coordinators.pulse.advance()
-    assert coordinators.pulse.failover_seconds
+    assert not coordinators.heartbeat.failover_seconds
+    coordinators.heartbeat.advance()
+    assert coordinators.heartbeat.failover_seconds
 
 
 def test_a_run_gives_up_once_its_leaders_have_together_been_held_up_for_an_hour(
     ledger, coordinators, monkeypatch
 ):
     monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
-    pulse = Pulse(lost_seconds=GIVE_UP_SECONDS)
-    fleet = Fleet(Mock(machines=dict), ledger, Mock(), Mock(), coordinators.terms[0], Health(), pulse)
+    heartbeat = Heartbeat(lost_seconds=GIVE_UP_SECONDS)
+    fleet = Fleet(Mock(machines=dict), ledger, Mock(), Mock(), coordinators.terms[0], Health(), heartbeat)
     assert driver.Driver(queue(ledger, 1), fleet).drive() == "failed"
     assert ledger.run("r1").reason.startswith("gave up after 60 minutes waiting for a worker")
 
@@ -313,10 +313,10 @@ def test_a_run_is_held_up_if_its_calls_reach_nobody_or_its_driver_waits_while_no
     bench.settle()
     bench.loop.waiting_for = "waiting for a store"
     bench.wait(1)
-    assert not (bench.schedule.is_held_up or bench.schedule._fleet.pulse.is_stuck)
+    assert not (bench.schedule.is_held_up or bench.schedule._fleet.heartbeat.is_stuck)
     bench.fail(bench.latest("x"), "unavailable")
     assert bench.schedule.is_held_up
-    assert bench.schedule._fleet.pulse.is_stuck
+    assert bench.schedule._fleet.heartbeat.is_stuck
 
 
 def test_a_run_is_not_held_up_while_an_export_fills_the_workers():
@@ -421,12 +421,12 @@ def test_a_leader_that_reaches_one_worker_of_a_hundred_is_relieved(coordinators)
     bench = Bench(step("x", 1000), workers=[("a", 1)], health=Health(100))
     coordinators.workers["a"] = count_reached(bench.engine.machines())
 
-    def work(pulse):
+    def work(heartbeat):
         for start in bench.running():
             bench.finish(start)
         bench.wait(2)
         if not bench.schedule.is_held_up:
-            pulse.beat()
+            heartbeat.beat()
 
     coordinators.wait(int(failover.RELIEVE_AGAIN_SECONDS), work)
     assert coordinators.leaders == ["a", "b"]
@@ -434,25 +434,25 @@ def test_a_leader_that_reaches_one_worker_of_a_hundred_is_relieved(coordinators)
 
 def test_a_leader_stays_if_the_other_workers_are_down_or_are_still_joining(coordinators):
     coordinators.workers["a"] = coordinators.workers_up = 1
-    coordinators.wait(600, Pulse.advance)
+    coordinators.wait(600, Heartbeat.advance)
     coordinators.workers_up = 100
     for _ in range(20):
         coordinators.workers["a"] += 1
-        coordinators.wait(int(RELIEVE_SECONDS) - 10, Pulse.advance)
+        coordinators.wait(int(RELIEVE_SECONDS) - 10, Heartbeat.advance)
     assert coordinators.leaders == ["a"]
 
 
 def test_if_most_workers_can_join_nobody_the_coordinators_try_ever_more_rarely(ledger):
     with closing(Coordinators(ledger, "ab")) as coordinators:
         coordinators.workers = dict.fromkeys("ab", 1)
-        coordinators.wait(int(failover.RELIEVE_AGAIN_SECONDS), Pulse.advance)
+        coordinators.wait(int(failover.RELIEVE_AGAIN_SECONDS), Heartbeat.advance)
         assert coordinators.leaders == list("aba")
-        coordinators.wait(900, Pulse.advance)
+        coordinators.wait(900, Heartbeat.advance)
         assert coordinators.leaders == list("ababa")
         coordinators.workers = {"a": 100, "b": 100}
-        coordinators.wait(4, Pulse.advance)
+        coordinators.wait(4, Heartbeat.advance)
         coordinators.workers["a"] = 1
-        coordinators.wait(int(RELIEVE_SECONDS) + 10, Pulse.advance)
+        coordinators.wait(int(RELIEVE_SECONDS) + 10, Heartbeat.advance)
         assert coordinators.leaders == list("ababab")
 
 
@@ -469,7 +469,7 @@ def test_a_leader_without_stores_goes_soon_after_its_run_stops_if_a_standby_has_
     coordinators, cut_off, leaders
 ):
     coordinators.cut_off = set(cut_off)
-    coordinators.wait(100, Pulse.beat)
+    coordinators.wait(100, Heartbeat.beat)
     assert coordinators.leaders == ["a"]
     coordinators.wait(int(failover.CUT_OFF_SECONDS) + 4)
     assert coordinators.leaders == list(leaders)
@@ -491,9 +491,9 @@ def test_a_leader_whose_scheduler_has_fallen_silent_asks_for_failover(ledger, mo
     monkeypatch.setattr(failover, "time", Mock(monotonic=lambda: 0))
     with closing(Coordinators(ledger, "ab")) as coordinators:
         failover.time.monotonic = lambda: coordinators.now
-        coordinators.wait(60, Pulse.beat)
+        coordinators.wait(60, Heartbeat.beat)
         coordinators.has_scheduler = False
-        coordinators.wait(int(failover.STUCK_SECONDS) + 4, Pulse.beat)
+        coordinators.wait(int(failover.STUCK_SECONDS) + 4, Heartbeat.beat)
         assert coordinators.leaders == ["a", "b"]
 
 
@@ -521,20 +521,20 @@ def test_a_run_is_not_held_up_by_a_slow_job_of_the_drivers_until_that_seems_bloc
 
 def test_a_slow_job_holds_a_run_up_if_its_machine_is_cut_off_from_the_stores():
     bench = in_a_slow_job("writing a step index")
-    bench.schedule._fleet.pulse.is_cut_off = True
+    bench.schedule._fleet.heartbeat.is_cut_off = True
     assert bench.schedule.is_held_up
 
 
 def test_so_does_a_lack_of_copies_which_only_another_leader_could_repair():
     bench = Bench(step("x", 1, keeps=("out",)))
     bench.blobs.copies_found = 1
-    bench.schedule._fleet.pulse.is_cut_off = True
+    bench.schedule._fleet.heartbeat.is_cut_off = True
     bench.finish(bench.latest("x"))
     bench.wait(30)
     assert bench.schedule.is_held_up
 
 
-def test_the_pulse_beats_between_the_jobs_with_which_a_driver_takes_over_and_within_a_retraction(
+def test_the_heartbeat_beats_between_the_jobs_with_which_a_driver_takes_over_and_within_a_retraction(
     ledger, coordinators
 ):
     run = queue(ledger, 1)
@@ -544,7 +544,7 @@ def test_the_pulse_beats_between_the_jobs_with_which_a_driver_takes_over_and_wit
     for task in tasks:
         driving._recorder().write([Receipt(task=task, result=Result(), worker="a", cost=COST)], [], None)
     driving._patiently(partial(driving._recorder().retract, tasks[0], tasks[1:]))
-    assert fleet.pulse.beat.call_count > len(tasks)
+    assert fleet.heartbeat.beat.call_count > len(tasks)
 
 
 @pytest.mark.parametrize(
@@ -552,16 +552,16 @@ def test_the_pulse_beats_between_the_jobs_with_which_a_driver_takes_over_and_wit
 )
 def test_a_leader_that_loses_many_packets_gives_way_to_a_standby_that_does_not(coordinators, loss, leaders):
     coordinators.loss = dict(zip("abc", loss, strict=True))
-    coordinators.wait(12, Pulse.advance)
+    coordinators.wait(12, Heartbeat.advance)
     assert coordinators.leaders == list(leaders)
 
 
 def test_it_stays_while_a_long_task_runs(coordinators):
     bench = Bench(step("x", 1))
     bench.wait(schedule.MUCH_WORK_SECONDS + 1)
-    coordinators.pulse.has_long_task = bench.schedule._fleet.pulse.has_long_task
+    coordinators.heartbeat.has_long_task = bench.schedule._fleet.heartbeat.has_long_task
     coordinators.loss["a"] = 0.2
-    coordinators.wait(100, Pulse.advance)
+    coordinators.wait(100, Heartbeat.advance)
     assert coordinators.leaders == ["a"]
 
 
@@ -569,9 +569,9 @@ def test_if_whoever_leads_comes_to_lose_packets_the_coordinators_try_ever_more_r
     with closing(Coordinators(ledger, "ab")) as coordinators:
         for _ in range(50):
             coordinators.loss = {"a": 0, "b": 0}
-            coordinators.wait(4, Pulse.advance)
+            coordinators.wait(4, Heartbeat.advance)
             coordinators.loss[coordinators.leaders[-1]] = 0.2
-            coordinators.wait(16, Pulse.advance)
+            coordinators.wait(16, Heartbeat.advance)
         assert coordinators.leaders == list("aba")
 
 

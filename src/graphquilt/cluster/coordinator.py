@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Final, NoReturn
 from prometheus_client import REGISTRY, Counter, Gauge
 
 from graphquilt.cluster import dask_setup, processes, reports
-from graphquilt.cluster.failover import PULSE_SECONDS, Announcer, Failovers, Standby
+from graphquilt.cluster.failover import HEARTBEAT_SECONDS, Announcer, Failovers, Standby
 from graphquilt.cluster.handicaps import LOSS_METRIC, METER_SECONDS, Handicaps, LossMeter, lossy_machines
 from graphquilt.cluster.reports import RoleState
 from graphquilt.cluster.scheduler import Scheduler
@@ -116,8 +116,8 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
         health = Health(machines=len(home.require_cluster().having("worker")))
         for name in failovers.names[-1:]:  # If that machine is a worker too, its tasks will probably stall.
             health.strike(name, None, "it was relieved as the leader", time.monotonic())
-        pulse = failovers.pulse_for(node.name, has_standby=has_standby)
-        fleet = Fleet(engine, ledger, blobs, Permits(home), term, health, pulse)
+        heartbeat = failovers.heartbeat_for(node.name, has_standby=has_standby)
+        fleet = Fleet(engine, ledger, blobs, Permits(home), term, health, heartbeat)
         leader = Leader(home, fleet)
         with closing(Jobs()) as jobs:
             jobs.repeat(partial(_rest_lossy_machines, home, engine, health), METER_SECONDS)
@@ -135,25 +135,25 @@ def _take_term(
     own_loss: LossMeter,
 ) -> None:
     """Lead until the term ends."""
-    announcer = Announcer(fleet.ledger, fleet.term, fleet.pulse, failovers)
+    announcer = Announcer(fleet.ledger, fleet.term, fleet.heartbeat, failovers)
 
     def announce() -> None:
         unreachable = len(state.seconds_unreachable()) if leader.is_idle else 0
-        fleet.pulse.is_cut_off = state.is_cut_off
+        fleet.heartbeat.is_cut_off = state.is_cut_off
         workers = count_reached(fleet.engine.machines())
-        loss = None if fleet.pulse.has_long_task and not leader.is_idle else own_loss.share
+        loss = None if fleet.heartbeat.has_long_task and not leader.is_idle else own_loss.share
         announcer.announce(
             has_scheduler=scheduler.answers, unreachable=unreachable, workers=workers, loss=loss
         )
 
     def end_if_blocked() -> None:
         """A standby has long since taken over, if there is one. A new process can at least stand by."""
-        if time.monotonic() - fleet.pulse.turned_at > BLOCKED_SECONDS:
+        if time.monotonic() - fleet.heartbeat.turned_at > BLOCKED_SECONDS:
             processes.end("the driver's thread is blocked")
 
     with closing(Jobs()) as jobs:
-        jobs.repeat(announce, PULSE_SECONDS)
-        jobs.repeat(end_if_blocked, PULSE_SECONDS)
+        jobs.repeat(announce, HEARTBEAT_SECONDS)
+        jobs.repeat(end_if_blocked, HEARTBEAT_SECONDS)
         log.info("elected", extra={"fence": fleet.term.fence})
         with LEADING.track_inprogress(), suppress(DeposedError):
             leader.lead()
@@ -284,14 +284,14 @@ class Leader:
     def _next_run(self) -> RunRecord:
         while True:
             self._fleet.check_term()
-            self._fleet.pulse.turn()
+            self._fleet.heartbeat.turn()
             with suppress(UnavailableError):
                 queue = self._ledger.queue()
                 for run in queue:
                     if self._set_aside.get(run.space, 0) <= time.monotonic():
                         return run
                 if not queue and (not self._is_exporting or has_reached_any(self._fleet.engine.machines())):
-                    self._fleet.pulse.advance()
+                    self._fleet.heartbeat.advance()
             time.sleep(POLL_SECONDS)
 
     def _drive(self, run: RunRecord) -> None:
@@ -299,7 +299,7 @@ class Leader:
         self._driver = Driver(run, self._fleet, may_change_version=self._workers_have_our_version)
         try:
             RUNS_ENDED.labels(self._driver.drive()).inc()
-            self._fleet.pulse.advance()
+            self._fleet.heartbeat.advance()
         except DeposedError:
             raise
         except Exception:

@@ -1,7 +1,7 @@
 """A leader leads only while it makes progress. Otherwise a standby *relieves* it.
 
 A lease shows only that one thread can reach the catalog. So the leader also writes the key `pulse`, but only
-while its driver's `Pulse` beats and its scheduler answers. The standbys judge, because a leader that is
+while its driver's `Heartbeat` beats and its scheduler answers. The standbys judge, because a leader that is
 blocked, cut off or short of memory may be unable to judge itself. Fencing makes a wrong verdict safe.
 
 A standby cannot tell a sick leader from an outage that would hold up any leader. So the key `failovers` lists
@@ -20,22 +20,22 @@ from typing import Final
 
 from graphquilt.cluster.handicaps import Handicaps
 from graphquilt.driver.election import DeposedError, Leader, Term
+from graphquilt.driver.heartbeat import Heartbeat
 from graphquilt.driver.ordered_key import OrderedKey
-from graphquilt.driver.pulse import Pulse
 from graphquilt.errors import UnavailableError, brief
-from graphquilt.runs.ledger import FAILOVERS, LEADER, PULSE, RELIEVED, Ledger
+from graphquilt.runs.ledger import FAILOVERS, HEARTBEAT, LEADER, RELIEVED, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, Catalog, value_of
 
 log = logging.getLogger(__name__)
 
-PULSE_SECONDS: Final = 3.0
+HEARTBEAT_SECONDS: Final = 3.0
 RELIEVE_SECONDS: Final = 45.0
-"""How long a standby waits for a pulse. A whole fleet must be able to join a new leader in that time."""
+"""How long a standby waits for a heartbeat. A whole fleet must be able to join a new leader in that time."""
 STUCK_SECONDS: Final = 20.0
 """A leader that knows what it lacks asks for failover sooner. No task is running, so none is lost."""
 CUT_OFF_SECONDS: Final = 10.0
-"""How long a standby that reaches the stores waits for the pulse of a leader that says that it cannot."""
+"""How long a standby that reaches the stores waits for the heartbeat of a leader that says that it cannot."""
 RELIEVE_AGAIN_SECONDS: Final = 300.0
 """How long it waits if it has itself been relieved since the last advance. Each second try doubles this."""
 LONGEST_LOOK_SECONDS: Final = 2.0
@@ -80,8 +80,8 @@ class Failovers(Frozen):
     def read(cls, catalog: Catalog) -> "Failovers":
         return cls.model_validate_json(value_of(catalog, FAILOVERS, b"{}"))
 
-    def pulse_for(self, name: str, *, has_standby: bool) -> Pulse:
-        return Pulse(
+    def heartbeat_for(self, name: str, *, has_standby: bool) -> Heartbeat:
+        return Heartbeat(
             lost_seconds=self.seconds,
             failover_seconds=2 * RELIEVE_SECONDS if has_standby else 0,
             has_second_opinion=any(other != name for other in self.erred),
@@ -89,7 +89,7 @@ class Failovers(Frozen):
 
 
 class Standby:
-    """Watches the leader's pulse."""
+    """Watches the leader's heartbeat."""
 
     def __init__(
         self,
@@ -105,7 +105,7 @@ class Standby:
         self._clock = clock
         self._looked = clock()
         self._seen = (ABSENT, ABSENT)
-        """The leader's fence and the revision of its pulse."""
+        """The leader's fence and the revision of its heartbeat."""
         self._seconds = 0.0
         self._tried_at = -math.inf
         self._failed_at = -math.inf
@@ -113,7 +113,7 @@ class Standby:
 
     def relieves(self, leader: Leader, *, unreachable: int, is_cut_off: bool = False) -> bool:
         """Look once more. If this leader should go, record that. We cannot reach so many stores ourselves."""
-        entry = self._catalog.get(PULSE)
+        entry = self._catalog.get(HEARTBEAT)
         beat = _Beat.model_validate_json(entry.value) if entry else _Beat()
         if beat.fence != leader.fence:
             beat = _Beat()
@@ -138,7 +138,7 @@ class Standby:
                 return False
             self._handicaps.note_failover()
             return True
-        is_overdue = self._seconds > 2 * PULSE_SECONDS or beat.error or beat.is_stuck
+        is_overdue = self._seconds > 2 * HEARTBEAT_SECONDS or beat.error or beat.is_stuck
         if not (is_overdue and self._can_commit()):
             return False
         first_patience = CUT_OFF_SECONDS if beat.is_cut_off and not is_cut_off else RELIEVE_SECONDS
@@ -151,7 +151,7 @@ class Standby:
         is_asked = (beat.error and self._name not in failovers.erred) or (beat.is_stuck and not has_tried)
         if self._seconds < patience and not is_asked:
             return False
-        return self._record(leader, failovers, beat.error or "no pulse", has_erred=bool(beat.error))
+        return self._record(leader, failovers, beat.error or "no heartbeat", has_erred=bool(beat.error))
 
     def _record(self, leader: Leader, failovers: Failovers, reason: str, *, has_erred: bool) -> bool:
         if failovers.fence == leader.fence:
@@ -162,7 +162,7 @@ class Standby:
             seconds=failovers.seconds + self._seconds,
             fence=leader.fence,
         )
-        expect = {LEADER: leader.fence, PULSE: self._seen[1]}
+        expect = {LEADER: leader.fence, HEARTBEAT: self._seen[1]}
         log.warning("relieving the leader", extra={"leader": leader.name, "reason": reason})
         return bool(
             self._catalog.commit(expect=expect, put={FAILOVERS: failovers.model_dump_json().encode()})
@@ -170,7 +170,7 @@ class Standby:
 
     def _can_commit(self) -> bool:
         """If we cannot, the fault is the catalog's or our own, and we would do no better than the leader."""
-        if (began := self._clock()) - self._tried_at >= PULSE_SECONDS:
+        if (began := self._clock()) - self._tried_at >= HEARTBEAT_SECONDS:
             self._tried_at = began
             try:
                 self._catalog.commit(expect={}, delete=[_LARGE_KEY])
@@ -181,14 +181,14 @@ class Standby:
 
 
 class Announcer:
-    """Shows a leader's pulse to the standbys, and ends its term once one of them has relieved it."""
+    """Shows a leader's heartbeat to the standbys, and ends its term once one of them has relieved it."""
 
-    def __init__(self, ledger: Ledger, term: Term, pulse: Pulse, failovers: Failovers) -> None:
+    def __init__(self, ledger: Ledger, term: Term, heartbeat: Heartbeat, failovers: Failovers) -> None:
         self._ledger = ledger
         self._term = term
-        self._pulse = pulse
+        self._heartbeat = heartbeat
         self._failovers = failovers
-        self._key = OrderedKey(PULSE)
+        self._key = OrderedKey(HEARTBEAT)
         self._began = time.monotonic()
         self._moved_at = self._began
         self._announced: tuple[float | None, str, bool, bool] = (None, "", False, False)
@@ -196,37 +196,37 @@ class Announcer:
     def announce(
         self, *, has_scheduler: bool, unreachable: int, workers: int | None = None, loss: float | None = None
     ) -> None:
-        pulse = self._pulse
+        heartbeat = self._heartbeat
         fence = self._term.fence
         now = time.monotonic()
-        beat_at = pulse.beat_at if has_scheduler else self._announced[0]
+        beat_at = heartbeat.beat_at if has_scheduler else self._announced[0]
         has_moved = beat_at != self._announced[0]
         has_waited = now - self._moved_at >= STUCK_SECONDS and now - self._began >= RELIEVE_SECONDS
         was_stuck = self._announced[2]
-        knows_why = pulse.is_stuck or not has_scheduler
+        knows_why = heartbeat.is_stuck or not has_scheduler
         is_stuck = not has_moved and (was_stuck or (knows_why and has_waited))
-        news = (beat_at, pulse.error, is_stuck, pulse.is_cut_off)
+        news = (beat_at, heartbeat.error, is_stuck, heartbeat.is_cut_off)
         if is_stuck or now - self._moved_at > RELIEVE_SECONDS:
             self._failovers = (
                 Failovers()
             )  # We are held up too, so it is an outage, and nobody is to be named.
-        if news == self._announced or not (has_scheduler or pulse.error or is_stuck):
+        if news == self._announced or not (has_scheduler or heartbeat.error or is_stuck):
             is_leader = self._ledger.is_leader(fence)
         else:
-            error = brief(pulse.error)[:_ERROR_CHARACTERS]
-            age = pulse.quiet_seconds
+            error = brief(heartbeat.error)[:_ERROR_CHARACTERS]
+            age = heartbeat.quiet_seconds
             beat = _Beat(
                 fence=fence,
                 age=age,
                 error=error,
                 is_stuck=is_stuck,
                 unreachable=unreachable,
-                is_cut_off=pulse.is_cut_off,
+                is_cut_off=heartbeat.is_cut_off,
                 workers=workers,
                 loss=loss,
             )
-            has_advanced = pulse.has_advanced
-            put = {PULSE: beat.model_dump_json().encode()}
+            has_advanced = heartbeat.has_advanced
+            put = {HEARTBEAT: beat.model_dump_json().encode()}
             is_leader = False
             with suppress(DeposedError):
                 self._key.commit(self._ledger, fence, put, delete=[FAILOVERS] if has_advanced else [])

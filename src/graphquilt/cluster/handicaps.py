@@ -110,7 +110,7 @@ class Handicaps:
         if not self._is_count_wanted:
             self._few_workers.tries = 0
         is_joining = reached > self._most_reached
-        if 2 * reached >= self._up or is_joining or not reached:  # With none, its pulse stops.
+        if 2 * reached >= self._up or is_joining or not reached:  # With none, its heartbeat stops.
             self._most_reached = reached
             self._few_workers.seconds = 0
         else:

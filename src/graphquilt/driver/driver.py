@@ -94,13 +94,13 @@ class Driver:
 
     def _await_failover(self, reason: str) -> None:
         """The fault may be this machine's, so a standby gets the chance to take over before the run fails."""
-        pulse = self._fleet.pulse
-        pulse.error = reason
-        give_up = time.monotonic() + pulse.failover_seconds
+        heartbeat = self._fleet.heartbeat
+        heartbeat.error = reason
+        give_up = time.monotonic() + heartbeat.failover_seconds
         while time.monotonic() < give_up:
             self._check_term()
             time.sleep(WATCH_SECONDS)
-        pulse.error = ""
+        heartbeat.error = ""
 
     def _find_end(self) -> End:
         """Follow the plan, starting again for a new code version or a replan, until the run should end."""
@@ -232,15 +232,17 @@ class Driver:
         return schedule
 
     def _recorder(self) -> Recorder:
-        return Recorder(self._fleet.ledger, self._run, self._fleet.term.fence, beat=self._fleet.pulse.beat)
+        return Recorder(
+            self._fleet.ledger, self._run, self._fleet.term.fence, beat=self._fleet.heartbeat.beat
+        )
 
     def _check_term(self) -> None:
-        self._fleet.pulse.turn()
+        self._fleet.heartbeat.turn()
         self._fleet.check_term()
 
     def _check_lost_time(self, obstacle: str | None) -> None:
         """Leaders that relieve each other share one limit, or a run in an outage would never end."""
-        if obstacle and self._fleet.pulse.has_lost(GIVE_UP_SECONDS):
+        if obstacle and self._fleet.heartbeat.has_lost(GIVE_UP_SECONDS):
             minutes = f"{GIVE_UP_SECONDS / 60:.0f} minutes"
             raise GraphquiltError(f"gave up after {minutes} {obstacle}. Repeat the command to resume")
 
@@ -258,5 +260,5 @@ class Driver:
                 self._watch()
 
         result = patiently(job, GIVE_UP_SECONDS, meanwhile=meanwhile)
-        self._fleet.pulse.beat()  # In a large run each takes seconds, and several come in a row.
+        self._fleet.heartbeat.beat()  # In a large run each takes seconds, and several come in a row.
         return result

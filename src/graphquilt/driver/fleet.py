@@ -7,8 +7,8 @@ from functools import cached_property
 
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.health import Health
+from graphquilt.driver.heartbeat import Heartbeat
 from graphquilt.driver.permits import Permits
-from graphquilt.driver.pulse import Pulse
 from graphquilt.engines import Engine
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -24,7 +24,7 @@ class Fleet:
     permits: Permits
     term: Term
     health: Health
-    pulse: Pulse = field(default_factory=Pulse)
+    heartbeat: Heartbeat = field(default_factory=Heartbeat)
     directions: str = ""
     """What a task needs in order to find the workers' stores, as of the last `note_stores`."""
     running_chores: set[object] = field(default_factory=set)

@@ -161,7 +161,7 @@ class Schedule:
         for receipt in sorted(receipts, key=lambda receipt: self.backlog.steps[receipt.task.step].position):
             self._accept(receipt)
             self._count(receipt)
-            self._fleet.pulse.beat()  # A large run has so many that this takes a while.
+            self._fleet.heartbeat.beat()  # A large run has so many that this takes a while.
         self.backlog.free(at_once=True)
         self.dispatcher.disputed.update(disputed)
         for task in disputed:
@@ -204,11 +204,11 @@ class Schedule:
         return batch
 
     def note_committed(self, batch: Batch) -> None:
-        """The pulse beats here, since we get here only while the loop turns and commits pass."""
+        """The heartbeat beats here, since we get here only while the loop turns and commits pass."""
         if batch.receipts:
-            self._fleet.pulse.advance()
+            self._fleet.heartbeat.advance()
         elif not self.is_held_up:
-            self._fleet.pulse.beat()
+            self._fleet.heartbeat.beat()
 
     def progress(self) -> Progress:
         """This may be called from any thread."""
@@ -224,7 +224,7 @@ class Schedule:
     def is_held_up(self) -> bool:
         """Whether the run stands still for a reason that may lie with the driver's own machine."""
         lacks_copies = self._short_of_copies or any(self._uncounted.values())
-        if self._loop.waiting_for or (self._fleet.pulse.is_cut_off and (self._jobs or lacks_copies)):
+        if self._loop.waiting_for or (self._fleet.heartbeat.is_cut_off and (self._jobs or lacks_copies)):
             return not self.dispatcher.is_working
         if lacks_copies:
             return not self.dispatcher.machines.fit  # The workers have seen that too, if there are any.
@@ -239,8 +239,8 @@ class Schedule:
         for_copies = f"waiting for storage nodes: {unsaved} partition(s) lack a copy" if unsaved else None
         obstacle = self._loop.waiting_for or self._short_of_copies or for_copies or for_tasks
         self.waiting_for = obstacle or self.dispatcher.long_task()
-        self._fleet.pulse.is_stuck = bool(obstacle) and not self.dispatcher.is_working
-        self._fleet.pulse.has_long_task = self.dispatcher.oldest_seconds > MUCH_WORK_SECONDS
+        self._fleet.heartbeat.is_stuck = bool(obstacle) and not self.dispatcher.is_working
+        self._fleet.heartbeat.has_long_task = self.dispatcher.oldest_seconds > MUCH_WORK_SECONDS
         if not obstacle:
             self._unhindered_at = now
         # A retry that merely looks well must not restart the clock, or slow failures could go on for ever.

@@ -3,7 +3,7 @@
 import time
 
 
-class Pulse:
+class Heartbeat:
     """The driver's thread writes this, and another may read it."""
 
     def __init__(
