@@ -12,7 +12,7 @@ import sys
 import threading
 from collections import defaultdict
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import cache, partial
 
 from benchmarks import dry_plan
@@ -96,7 +96,8 @@ def reply(disk: Disk, path: str, body: bytes) -> bytes:
         case "/audit" | "/scrub":
             parts = [Condition.SOUND.value] * len(items)
         case "/sections":
-            parts = [bytes(disk.section(*item)) for item in items]
+            with closing(disk.parts()) as reader:
+                parts = [bytes(reader.section(*item)) for item in items]
     return b"".join(wire.LENGTH.pack(len(part)) + part for part in parts)
 
 

@@ -34,7 +34,7 @@ from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 T = TypeVar("T")
 
 RUN = "dry"
-PATIENCE_SECONDS = 1800
+PATIENCE_SECONDS = 900
 ROLES = {"dask_setup": "scheduler", " coordinator ": "driver", "dry_machines": "machines", "etcd": "etcd"}
 
 
