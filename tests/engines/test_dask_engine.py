@@ -30,6 +30,7 @@ class Echo:
             raise OSError("its port is taken")
         self.name = name
         self._diary = folder.parent.parent / "diary"
+        self._cancelled = set()
         self._note("started")
 
     def warm(self, tell):
@@ -37,9 +38,12 @@ class Echo:
             tell(Machine(code_version="toy"))
 
     def cancel(self, call):
-        pass
+        self._cancelled.add(call)
 
     def perform(self, call, request):
+        if request == "endless":
+            eventually(lambda: call in self._cancelled)
+            self._note(f"killed-{call}")
         return Report(call, "answered", self.name, request)
 
     def close(self, *, remove_scratch=False):
@@ -114,6 +118,31 @@ def test_a_driver_never_gets_the_answer_to_a_call_of_the_one_that_it_replaced(da
         (dask.folder / "go").touch()
         theirs.result()
         assert new.answer() == "new"
+
+
+def test_a_share_is_one_task_of_dasks_and_each_of_its_calls_can_be_cancelled(dask, elect):
+    driver = elect()
+    tails = ["less", "s never", "s", "less"]
+    calls = [Call(number, "echo", "end", tail, "a", False) for number, tail in enumerate(tails)]
+    driver.engine.submit(calls, driver.reports.append)
+    eventually(lambda: driver.reports)
+    with dask.client() as client:
+        assert sum(map(len, client.processing().values())) == 1
+        eventually(
+            lambda: client.run_on_scheduler(lambda dask_scheduler: dask_scheduler.adaptive_target()) == 4
+        )
+    for call in (0, 1):
+        driver.engine.cancel(call)
+    driver.engine.submit([], driver.reports.append)
+    eventually(lambda: len(driver.reports) == 4)
+    assert [(report.call, report.text) for report in driver.reports] == [
+        (0, ""),
+        (2, ""),
+        (2, "ends"),
+        (3, ""),
+    ]
+    driver.engine.cancel(3)
+    eventually(lambda: diary(dask) == ["started", "killed-0", "killed-3"])
 
 
 def test_a_deposed_driver_leaves_the_workers_to_its_successor(dask, elect):

@@ -1,6 +1,6 @@
 """The one driver that carries out a plan, on any engine and any home.
 
-The engine queues calls, places them and tracks its workers. Ours is only the policy that the promises need.
+The engine carries calls, queues them and tracks its workers. Ours is the policy that the promises need.
 A night goes through these modules in turn:
 
 election     one process becomes the leader: the `caller`, which submitted the run, or a cluster's coordinator
@@ -9,12 +9,15 @@ dead_link    leaves one of two workers out of that engine, if they cannot reach 
 driver       follows the run's plan to its end, starting again when a step asks for another plan
 schedule     starts the tasks that are ready, makes receipts of their results, and remakes lost blobs
 backlog      the state behind that: the tasks that are left, and the blobs that they need
+tally        what `status` shows of each step
 dispatcher   sees each task through on the engine, with retries and races
 machines     which of them are fit for a task, and how busy they are
+health       which of them are rested, for failing or for being slow
 blame        whether a failure is the fault of the machine or of the task
 opinions     which result to believe, if machines differ or one of them would end the run
 requests     what a machine is sent, and what it answers
 executor     runs the task there, if `permits` allows it, and notes it in the `attempt_log`
+broadcast    fetches once for that machine what all of its tasks read
 bookkeeper   commits the receipts in batches, and then frees the scratch
 recorder     the fenced writes to the catalog: receipts, restarts and, in the end, publication
 
