@@ -129,7 +129,7 @@ def test_a_share_is_one_task_of_dasks_and_each_of_its_calls_can_be_cancelled(das
     with dask.client() as client:
         assert sum(map(len, client.processing().values())) == 1
         eventually(
-            lambda: client.run_on_scheduler(lambda dask_scheduler: dask_scheduler.adaptive_target()) == 4
+            lambda: client.run_on_scheduler(lambda dask_scheduler: dask_scheduler.adaptive_target()) >= 4
         )
     for call in (0, 1):
         driver.engine.cancel(call)

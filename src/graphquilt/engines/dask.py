@@ -92,6 +92,8 @@ class DaskEngine:
         self._cancelled = deque[tuple[_Share, int]]()
         """The calls whose workers have yet to be told."""
         self._most_calls = 1
+        self._has_told_scheduler = False
+        """Its plugin must say how long our demands count as, before the first one comes."""
         self._has_greetings = False
         """Whether any has come since the workers were last listed."""
         self._greetings: dict[str, tuple[str, Machine]] = {}
@@ -275,7 +277,7 @@ class DaskEngine:
             if is_due:
                 self._check_events(client)
                 look_at = time.monotonic() + self._look_seconds()
-            if self._may_adapt:
+            if self._may_adapt and self._has_told_scheduler:
                 self._demand_cores(client, demands)
             self._release_ended()
             self._closed.wait(min(LOOK_SECONDS, look_at - time.monotonic()))
@@ -337,6 +339,7 @@ class DaskEngine:
                 with suppress(Exception):  # A worker may die meanwhile. One that lives is reminded.
                     if self._term.alive and not self._closed.is_set():
                         client.register_plugin(plugin, name=name)
+                self._has_told_scheduler = True
 
         self._greetings = {}
         self._reached = set()

@@ -24,7 +24,7 @@ from graphquilt.engines import Call, Machine, Report
 from graphquilt.engines.call_queue import CallQueue
 from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
 
-DEMAND: Final = "graphquilt.demand"
+DEMAND: Final = "graphquilt.core_wanted"
 """The name of the tasks that tell an adaptive cluster how many cores we could use."""
 
 
