@@ -71,9 +71,11 @@ def latest(sources: I32, ages: I32) -> I32:
 def queries(vectors: F32, sources: I32 | I64, ages: I32, table: I8, targets: I32) -> F32:
     """Each vector turned towards the mean of its `latest` targets, which are rows of `table`.
 
-    The mean of targets that disagree is short, and so turns the vector little.
+    The mean of targets that disagree is short, and so turns the vector little. Nor does a large basket, which
+    has already shaped the vector.
     """
     bounds = np.searchsorted(sources, np.arange(len(vectors) + 1))
     weights = _decay(SECONDS[ages] - SECONDS[ages[bounds[sources]]], tuning.ATTENTION_DAYS)
-    shares = weights / np.bincount(sources, weights)[sources]
+    totals = np.bincount(sources, weights)[sources]
+    shares = weights / totals * np.minimum(tuning.LARGEST_BASKET / totals, 1)
     return unit(vectors + fixed_point.weighted_sums(table, bounds, targets, shares.astype(np.float32)))

@@ -41,6 +41,11 @@ ROOM_PER_TEMPERATURE = 2.9
 temperature, since a warmer softmax needs wider gaps to tell the same nodes apart."""
 DEGREE_OF_A_FAIR_PROBE = 8
 """The room is measured between nodes with so many edges. With fewer, a sparse log would train too cold."""
+THIN_SHARE_IF_DENSE = 1 / 3
+"""An arc is *thin* if an end has fewer edges than that. A graph with a larger share of them is *sparse*."""
+ROOM_PER_TEMPERATURE_IF_SPARSE = 0.3
+WARMEST_IF_SPARSE = 0.25
+"""These two hold if every arc is thin. Between that and a dense graph they change in proportion."""
 USUAL_SHARE_OF_TEMPERATURE = 0.92
 """On most graphs the bias does best at about this share of the temperature of training."""
 
@@ -230,6 +235,8 @@ LATEST_EDGES = 32
 """The most edges in a query. Eight were too few for a log with large baskets, and 64 gained nothing."""
 ATTENTION_DAYS = 4
 """The half-life of an edge in its source's query. Anything from 2 to 7 measured the same."""
+LARGEST_BASKET = 8
+"""If a query's edges weigh as much as twice so many new ones, they turn it only half as far."""
 TRUST_IN_RECENT = 1.15
 """Recent popularity says more than a degree does. Two real logs did best with so many times the weight."""
 SHARE_OF_ROOM = 1 / 3
