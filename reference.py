@@ -32,6 +32,9 @@ COLDEST = 0.0625
 LEAST_ROOM = 0.11
 ROOM_PER_TEMPERATURE = 2.9
 DEGREE_OF_A_FAIR_PROBE = 8
+THIN_SHARE_IF_DENSE = 1 / 3
+ROOM_PER_TEMPERATURE_IF_SPARSE = 0.3
+WARMEST_IF_SPARSE = 0.25
 USUAL_SHARE_OF_TEMPERATURE = 0.92
 OWN_VOTE = 0.08
 START_NOISE = 0.5
@@ -247,12 +250,17 @@ def stitch(graph: Graph, members: list[ndarray], vectors: ndarray) -> tuple[ndar
     # A node with few edges lies near its neighbours at any temperature, so its arcs do not judge that.
     degrees = np.minimum.outer(graph.degrees, graph.degrees) * (graph.arcs > 0)
     fair_arcs = degrees >= min(degrees.max(), DEGREE_OF_A_FAIR_PROBE)
+    # In a graph that is mostly such nodes, a cold softmax would learn the few edges by heart.
+    thin_share = np.average(degrees < DEGREE_OF_A_FAIR_PROBE, weights=graph.arcs > 0)
+    ends = THIN_SHARE_IF_DENSE, 1
+    slope = np.interp(thin_share, ends, (ROOM_PER_TEMPERATURE, ROOM_PER_TEMPERATURE_IF_SPARSE))
+    warmest = np.interp(thin_share, ends, (WARMEST, WARMEST_IF_SPARSE))
     for turn, rates in enumerate(RATES_OF_STITCHES):
         if turn > 0:
             # If neighbours have come so close that nothing tells them apart, the next round is colder.
             room = 1 - np.average(vectors @ vectors.T, weights=fair_arcs)
-            wanted = LEAST_ROOM + ROOM_PER_TEMPERATURE * temperature
-            temperature = float(np.clip(temperature * room / wanted, COLDEST, WARMEST))
+            wanted = LEAST_ROOM + slope * temperature
+            temperature = float(np.clip(temperature * room / wanted, COLDEST, warmest))
         exchanged = vectors.copy()
         for own in members:
             seen = exchanged.copy()

@@ -58,7 +58,9 @@ def main() -> None:
                     [*tested, "export", export, "--home", home],
                 ):
                     subprocess.run(command, check=True, stdout=sys.stderr)
-                shoppers = pd.read_parquet(export, columns=["id", "vector"], filters=[("type", "=", "shopper")])
+                shoppers = pd.read_parquet(
+                    export, columns=["id", "vector"], filters=[("type", "=", "shopper")]
+                )
             takeovers = pd.read_parquet(lake / "truth/takeovers.parquet")
             shares = shares_of_fellows(takeovers, shoppers)
             is_tonight = takeovers.hour == takeovers.hour.max()

@@ -7,7 +7,7 @@ import pytest
 
 from graphquilt.method import training, tuning
 from support.inprocess import prepare, run
-from support.shapes import communities, edge_table, noise, write_graph
+from support.shapes import communities, edge_table, node_table, noise, write_graph
 from tests.pipeline.embedding import by_id, cosines, embed
 
 MARKETS = communities(20_000, size=50, degree=20, mixing=0)
@@ -35,7 +35,21 @@ def test_many_separate_markets_are_trained_colder_and_so_do_not_shrink(markets):
 def test_a_crowd_of_nodes_with_few_edges_does_not_chill_a_graph(tmp_path, degree):
     leaves = np.stack([np.arange(30_000) % 1000, 1000 + np.arange(30_000) // degree])
     done = embed(tmp_path, edge_table(*noise(1000)), edge_table(*leaves), partitions=2)
-    assert temperature_of(done) == tuning.WARMEST
+    assert temperature_of(done) >= tuning.WARMEST
+
+
+def test_a_sparse_graph_is_trained_warmer_and_so_is_not_learnt_by_heart(tmp_path):
+    nodes = np.arange(20_000)
+    edges = communities(len(nodes), size=500, degree=4, mixing=0.2)
+    done = embed(tmp_path, edge_table(*edges), node_table(nodes), partitions=2)
+    with mock.patch.object(tuning, "THIN_SHARE_IF_DENSE", 2):
+        as_if_dense = done.again("train")
+
+    def cosine_in_a_community(run):
+        return cosines(by_id(run)[0], nodes, nodes ^ 1).mean()
+
+    assert temperature_of(done) > tuning.WARMEST >= temperature_of(as_if_dense)
+    assert cosine_in_a_community(done) > 1.2 * cosine_in_a_community(as_if_dense)
 
 
 @pytest.mark.parametrize("continuation", ["full", "incremental"])

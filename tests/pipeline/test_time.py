@@ -126,7 +126,8 @@ def test_a_query_is_the_vector_turned_towards_the_latest_targets(done):
     weights = 0.5 ** ((last_days[sources] - days) / 4) * (last_days[sources] - days <= 16)
     sums = np.zeros((SHOPPERS, 128))
     np.add.at(sums, sources, weights[:, None] * products.vectors[targets])
-    expected = unit((shoppers.vectors + sums / np.bincount(sources, weights)[:, None]).astype(np.float32))
+    totals = np.bincount(sources, weights)[:, None]
+    expected = unit((shoppers.vectors + sums / totals * np.minimum(8 / totals, 1)).astype(np.float32))
     assert (expected * shoppers.queries).sum(axis=1).min() > 0.99
     assert np.array_equal(products.queries, products.vectors)
 
@@ -167,6 +168,15 @@ def test_the_half_life_is_fitted_to_how_fast_fashions_change(tmp_path, fashion_d
     newest = holdout(embed(tmp_path, dated(events), partitions=2)).newest
     assert half_lives[0] <= newest.half_life_days <= half_lives[1]
     assert newest.recall > newest.popular_recall + 4 * newest.standard_error
+
+
+def test_the_half_life_is_fitted_though_hardly_any_test_edge_is_a_hit(tmp_path):
+    rng = np.random.default_rng(0)
+    products = (20_000 * rng.random(100_000) ** 1.5).astype(np.int64)
+    events = np.stack([rng.integers(0, 20_000, 100_000), products, rng.integers(0, 200, 100_000)])
+    newest = holdout(embed(tmp_path, dated(events), partitions=2)).newest
+    assert newest.recall < 0.02
+    assert newest.half_life_days >= 100
 
 
 def test_a_night_continues_one_whose_half_life_is_no_longer_on_offer(tmp_path):

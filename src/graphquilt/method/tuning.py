@@ -231,6 +231,8 @@ NEW_EDGE = 4
 """What a new edge adds to popularity. An edge with no time adds 1, however old it may be."""
 HEAD_START = 0.9
 """How much of the time before a node's first edge is made up for. It is at most a factor of ten."""
+CHANCE_OF_THE_UNSOLD = 0.1
+"""In the fit of the half-life, against 1 for an average target. More would favour long half-lives."""
 LATEST_EDGES = 32
 """The most edges in a query. Eight were too few for a log with large baskets, and 64 gained nothing."""
 ATTENTION_DAYS = 4

@@ -26,7 +26,7 @@ from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.kernels.ranking import Exclusions, count_better
 from graphquilt.method import recency, tuning
-from graphquilt.method.bias import HALF_LIVES, TEMPERATURES, Ranking, choose, usual_temperature
+from graphquilt.method.bias import HALF_LIVES, TEMPERATURES, Ranking, choose, likelihoods, usual_temperature
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import CoarseVectors, locate
 from graphquilt.pipeline.facts import DayHits, Forecast, Holdout, Recall, largest_that_fit
@@ -48,6 +48,7 @@ _DEEPEST = 2 * TOP
 _COSINE_WEIGHTS = np.array([1] * len(TEMPERATURES) + [0], np.float32)
 """An exam has a column for each of its rankings, and a last one that ranks by popularity alone."""
 _COLUMNS = Width(len(_COSINE_WEIGHTS))
+_RANKINGS = Width(len(TEMPERATURES))
 _MOST_RELATIONS = 32
 """Each relation has biases of its own, and so costs a pass over the nodes. The largest ones are tested."""
 _NEWEST_OF_A_SOURCE = 32
@@ -148,8 +149,8 @@ class _Shard(NamedTuple):
         positions[among] = np.arange(len(among))
         return positions[np.where(shards == self.task.index, ranks, -1)]
 
-    def biases(self, ranks: I32, relation: int) -> F32:
-        """A row for each of these distinct nodes, with the columns of the exam."""
+    def biases(self, ranks: I32, relation: int) -> tuple[F32, I64]:
+        """The biases of these distinct nodes in each column of the exam, and the popularity behind them."""
         rows = self.find(self.counts.numbers, among=ranks)
         theirs = (rows >= 0) & (self.counts.relations == relation)
         is_past = self.counts.ages >= self.exam.cutoff
@@ -180,7 +181,9 @@ class _Shard(NamedTuple):
         ]
         # Many nodes are equally popular, so a random fraction breaks their ties.
         fractions = hashes(derive("ties", self.task.index), ranks.astype(np.int64)) / 2**63
-        return np.stack([*columns, popularity(tuning.HALF_LIFE_DAYS) + fractions], axis=1, dtype=np.float32)
+        columns.append(popularity(tuning.HALF_LIFE_DAYS) + fractions)
+        popularities = [popularity(ranking.half_life_days) for ranking in self.exam.rankings]
+        return np.stack(columns, axis=1, dtype=np.float32), np.stack(popularities, axis=1)
 
 
 class Ends(Columns):
@@ -194,6 +197,7 @@ class Ends(Columns):
     returning: Mask
     """As in `DayHits`."""
     biases: Annotated[F32, _COLUMNS]
+    popularity: Annotated[I64, _RANKINGS]
     codes: Codes8
     queries: Codes8
 
@@ -228,9 +232,10 @@ def describe_ends(
         queries = make_queries(queries, nodes, latest, shared, exam.cutoff)
     relations = np.tile(edges.relations, 2)[slots]
     biases = np.empty((len(slots), _COLUMNS.values), np.float32)
+    popularity = np.empty((len(slots), _RANKINGS.values), np.int64)
     for relation in np.unique(relations):
         some = relations == relation
-        biases[some] = shard.biases(nodes, relation)[rows[some]]
+        biases[some], popularity[some] = (each[rows[some]] for each in shard.biases(nodes, relation))
     return Ends(
         slots=slots,
         types=listing.types[ranks],
@@ -238,6 +243,7 @@ def describe_ends(
         degrees=degrees.take(ranks).of(),
         returning=can_drift(history, degrees.relation_counts > 0)[ranks] | (task.spec.previous is None),
         biases=biases,
+        popularity=popularity,
         codes=codes[rows],
         queries=queries[rows],
     )
@@ -252,6 +258,7 @@ class Questions(Edges):
     cosines: F32
     scores: Annotated[F32, _COLUMNS]
     """Those that a rival must beat."""
+    target_popularity: Annotated[I64, _RANKINGS]
     target_types: I32
     source_degrees: I64
     target_degrees: I64
@@ -275,6 +282,7 @@ def pose_questions(_: Task, edges: TestEdges, ends: Ends) -> Questions:
         queries=sources.queries,
         cosines=cosines,
         scores=cosines[:, None] * _COSINE_WEIGHTS + targets.biases,
+        target_popularity=targets.popularity,
         target_types=targets.types,
         source_degrees=sources.degrees,
         target_degrees=targets.degrees,
@@ -288,6 +296,9 @@ class Rivals(Columns):
 
     better: Annotated[U8, _COLUMNS]
     """How many of its nodes beat the target."""
+    offered: I64
+    popularity: Annotated[I64, _RANKINGS]
+    """The sum over the nodes that it offered."""
     repeated: Mask
     """Whether any known edge joins the source and the target, so that the pair is not new."""
 
@@ -306,7 +317,12 @@ def rank_targets(
 ) -> Rivals:
     """Count the shard's nodes that beat each target. The vectors of other types, often most, are not read."""
     shard = _Shard(task, exam, labels, listing, degrees, counts)
-    found = Rivals(np.zeros_like(questions.scores, np.uint8), _are_joined(questions, known.rows))
+    found = Rivals(
+        better=np.zeros_like(questions.scores, np.uint8),
+        offered=np.zeros_like(questions.tickets),
+        popularity=np.zeros_like(questions.target_popularity),
+        repeated=_are_joined(questions, known.rows),
+    )
     offered = degrees.relation_counts > 0
     for kind in np.intersect1d(questions.target_types, listing.types[offered]):
         ranks = np.flatnonzero((listing.types == kind) & offered).astype(np.int32)
@@ -316,11 +332,14 @@ def rank_targets(
             some = of_kind & (questions.relations == relation)
             asked = questions.where(some)
             excluded = _exclusions(shard, ranks, asked, known.rows.where(known.rows.relations == relation))
+            biases, popularity = shard.biases(ranks, relation)
+            found.offered[some] = len(ranks)
+            found.popularity[some] = popularity.sum(axis=0)
             found.better[some] = count_better(
                 queries=published_vectors(asked.queries),
                 target_scores=asked.scores,
                 codes=codes,
-                biases=shard.biases(ranks, relation),
+                biases=biases,
                 cosine_weights=_COSINE_WEIGHTS,
                 excluded=excluded,
                 most=_DEEPEST,
@@ -356,6 +375,12 @@ class _Answers:
         shards = layout(task.spec).shards
         self.fair: Mask = rivals.repeated.reshape(shards, -1).sum(axis=0) == 0
         self.better = rivals.better.reshape(shards, -1, _COLUMNS.values).sum(axis=0)
+        self.credits: F64 = (1 - self.better[:, :-1] / _DEEPEST).clip(min=0)
+        self.likelihoods = likelihoods(
+            questions.target_popularity,
+            totals=rivals.popularity.reshape(shards, -1, _RANKINGS.values).sum(axis=0),
+            nodes=rivals.offered.reshape(shards, -1).sum(axis=0),
+        )
         self.tickets = questions.tickets
         # Recall is a mean over sources, so the edges of one source, relation and type of target share a vote.
         voters = np.stack([questions.sources, questions.relations, questions.target_types], axis=1)
@@ -364,10 +389,10 @@ class _Answers:
     def _votes(self, some: Mask) -> F64:
         return 1 / np.bincount(self.voters[some])[self.voters[some]]
 
-    def best_column(self, some: Mask, usual: int, first: int = 0) -> int:
+    def best_column(self, gains: F64, some: Mask, usual: int, first: int = 0) -> int:
         """The best ranking among those from the column `first` on."""
-        credits = (1 - self.better[some, first:-1] / _DEEPEST).clip(min=0)
-        return first + choose(credits * self._votes(some)[:, None], self.voters[some], usual - first)
+        weighed = gains[some, first:] * self._votes(some)[:, None]
+        return first + choose(weighed, self.voters[some], usual - first)
 
     def hits(self, columns: I64) -> Mask:
         """Each question is judged by its own column."""
@@ -424,7 +449,7 @@ def score(
         # The sample may only make the bias warmer. Sources that copy one another give a held-out edge away to
         # the cosine, and the sample then wants less of the bias than truly new edges would.
         usual = usual_temperature(agreed_temperature(night, proposals), questions.cosines[some])
-        return answers.best_column(some, usual=usual, first=usual)
+        return answers.best_column(answers.credits, some, usual=usual, first=usual)
 
     names = labels.relations_with_edges
     columns = np.zeros_like(questions.tickets)
@@ -497,14 +522,18 @@ def score_newest(
     """Fit the half-life, and add the score of the newest edges to that of the random sample.
 
     One night's edges are a small sample, so the half-life stays as it was unless they show a better one.
+    Few of them are hits, but each says how well popularity foresaw its target, so that decides.
     """
     answers = _Answers(task, questions, rivals)
     # Last night's code may have had other half-lives to choose among.
     usual = HALF_LIVES.index(min(HALF_LIVES, key=lambda days: abs(days - night.half_life_days)))
-    column = answers.best_column(answers.fair, usual)
+    column = answers.best_column(answers.likelihoods, answers.fair, usual)
     # There are few of these edges, so all are scored: each third by the half-life that the others choose.
     folds = questions.tickets % _FOLDS
-    chosen = [answers.best_column(answers.fair & (folds != fold), usual) for fold in range(_FOLDS)]
+    chosen = [
+        answers.best_column(answers.likelihoods, answers.fair & (folds != fold), usual)
+        for fold in range(_FOLDS)
+    ]
     columns = np.array(chosen)[folds]
     scored = answers.fair
     newest = Forecast(
