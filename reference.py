@@ -32,7 +32,7 @@ COLDEST = 0.0625
 LEAST_ROOM = 0.11
 ROOM_PER_TEMPERATURE = 2.9
 DEGREE_OF_A_FAIR_PROBE = 8
-THIN_SHARE_IF_DENSE = 1 / 3
+THIN_SHARES = (0.5, 0.9)
 ROOM_PER_TEMPERATURE_IF_SPARSE = 0.3
 WARMEST_IF_SPARSE = 0.25
 USUAL_SHARE_OF_TEMPERATURE = 0.92
@@ -252,9 +252,8 @@ def stitch(graph: Graph, members: list[ndarray], vectors: ndarray) -> tuple[ndar
     fair_arcs = degrees >= min(degrees.max(), DEGREE_OF_A_FAIR_PROBE)
     # In a graph that is mostly such nodes, a cold softmax would learn the few edges by heart.
     thin_share = np.average(degrees < DEGREE_OF_A_FAIR_PROBE, weights=graph.arcs > 0)
-    ends = THIN_SHARE_IF_DENSE, 1
-    slope = np.interp(thin_share, ends, (ROOM_PER_TEMPERATURE, ROOM_PER_TEMPERATURE_IF_SPARSE))
-    warmest = np.interp(thin_share, ends, (WARMEST, WARMEST_IF_SPARSE))
+    slope = np.interp(thin_share, THIN_SHARES, (ROOM_PER_TEMPERATURE, ROOM_PER_TEMPERATURE_IF_SPARSE))
+    warmest = np.interp(thin_share, THIN_SHARES, (WARMEST, WARMEST_IF_SPARSE))
     for turn, rates in enumerate(RATES_OF_STITCHES):
         if turn > 0:
             # If neighbours have come so close that nothing tells them apart, the next round is colder.

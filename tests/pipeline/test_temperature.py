@@ -42,7 +42,7 @@ def test_a_sparse_graph_is_trained_warmer_and_so_is_not_learnt_by_heart(tmp_path
     nodes = np.arange(20_000)
     edges = communities(len(nodes), size=500, degree=4, mixing=0.2)
     done = embed(tmp_path, edge_table(*edges), node_table(nodes), partitions=2)
-    with mock.patch.object(tuning, "THIN_SHARE_IF_DENSE", 2):
+    with mock.patch.object(tuning, "THIN_SHARES", (1, 2)):
         as_if_dense = done.again("train")
 
     def cosine_in_a_community(run):

@@ -41,11 +41,12 @@ ROOM_PER_TEMPERATURE = 2.9
 temperature, since a warmer softmax needs wider gaps to tell the same nodes apart."""
 DEGREE_OF_A_FAIR_PROBE = 8
 """The room is measured between nodes with so many edges. With fewer, a sparse log would train too cold."""
-THIN_SHARE_IF_DENSE = 1 / 3
-"""An arc is *thin* if an end has fewer edges than that. A graph with a larger share of them is *sparse*."""
+THIN_SHARES = (0.5, 0.9)
+"""An arc is *thin* if an end has fewer edges than that. A graph is dense up to the first share of such arcs,
+and sparse from the second."""
 ROOM_PER_TEMPERATURE_IF_SPARSE = 0.3
 WARMEST_IF_SPARSE = 0.25
-"""These two hold if every arc is thin. Between that and a dense graph they change in proportion."""
+"""Between dense and sparse they change in proportion: see journal/sparse-orders.md."""
 USUAL_SHARE_OF_TEMPERATURE = 0.92
 """On most graphs the bias does best at about this share of the temperature of training."""
 
@@ -225,7 +226,7 @@ to miss by this much, and not by nothing."""
 
 # Time, and the fit of the bias.
 
-HALF_LIFE_DAYS = 10.0
+HALF_LIFE_DAYS = 7.0
 """Unless a run fits another, an edge loses half of its weight in so many days. It suited two real logs."""
 NEW_EDGE = 4
 """What a new edge adds to popularity. An edge with no time adds 1, however old it may be."""
