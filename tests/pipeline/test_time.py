@@ -145,7 +145,7 @@ def test_a_shopper_who_has_changed_aisle_is_offered_the_new_one(done):
 def test_a_setting_gives_the_date_from_which_ages_are_reckoned(tmp_path):
     events = dated(log(size=4000))
     now = Read(embed(tmp_path / "now", events, holdout_share=0), "product")
-    later = Read(embed(tmp_path / "later", events, holdout_share=0, as_of="1970-03-21"), "product")
+    later = Read(embed(tmp_path / "later", events, holdout_share=0, as_of="1970-03-15"), "product")
     assert later.popularity.sum() == pytest.approx(now.popularity.sum() / 4, rel=0.1)
 
 
