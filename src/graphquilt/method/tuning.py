@@ -228,12 +228,14 @@ to miss by this much, and not by nothing."""
 
 HALF_LIFE_DAYS = 7.0
 """Unless a run fits another, an edge loses half of its weight in so many days. It suited two real logs."""
-NEW_EDGE = 4
-"""What a new edge adds to popularity. An edge with no time adds 1, however old it may be."""
+NEW_EDGE = 1
+"""What a new edge adds to popularity, as does one with no time. More would trust a few sales too far."""
 HEAD_START = 0.9
 """How much of the time before a node's first edge is made up for. It is at most a factor of ten."""
-CHANCE_OF_THE_UNSOLD = 0.1
-"""In the fit of the half-life, against 1 for an average target. More would favour long half-lives."""
+CHANCE_OF_THE_UNSOLD = 0.2
+"""In the fit of the half-life, against 1 for an average target."""
+LEAST_GAIN_OF_LIKELIHOOD = 0.05
+"""For each edge, or the half-life stays. A longer one gains up to this on rare targets, which no list has."""
 LATEST_EDGES = 32
 """The most edges in a query. Eight were too few for a log with large baskets, and 64 gained nothing."""
 ATTENTION_DAYS = 4

@@ -527,11 +527,12 @@ def score_newest(
     answers = _Answers(task, questions, rivals)
     # Last night's code may have had other half-lives to choose among.
     usual = HALF_LIVES.index(min(HALF_LIVES, key=lambda days: abs(days - night.half_life_days)))
-    column = answers.best_column(answers.likelihoods, answers.fair, usual)
+    gains = answers.likelihoods + tuning.LEAST_GAIN_OF_LIKELIHOOD * (np.arange(len(HALF_LIVES)) == usual)
+    column = answers.best_column(gains, answers.fair, usual)
     # There are few of these edges, so all are scored: each third by the half-life that the others choose.
     folds = questions.tickets % _FOLDS
     chosen = [
-        answers.best_column(answers.likelihoods, answers.fair & (folds != fold), usual)
+        answers.best_column(gains, answers.fair & (folds != fold), usual)
         for fold in range(_FOLDS)
     ]
     columns = np.array(chosen)[folds]
