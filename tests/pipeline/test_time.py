@@ -86,7 +86,7 @@ def expected_popularity(products, ages, half_life):
     first = np.ones(PRODUCTS)
     np.minimum.at(first, products, weights)
     first[np.bincount(products, minlength=PRODUCTS) == 0] = 0
-    return 4 * (first + (np.bincount(products, weights, PRODUCTS) - first) / (1 - 0.9 * first))
+    return first + (np.bincount(products, weights, PRODUCTS) - first) / (1 - 0.9 * first)
 
 
 def test_a_new_product_that_sells_as_fast_as_an_old_one_is_nearly_as_popular(tmp_path):
@@ -95,7 +95,7 @@ def test_a_new_product_that_sells_as_fast_as_an_old_one_is_nearly_as_popular(tmp
     events = np.stack([np.arange(len(days)), products, days])
     old, new, sold_once = Read(embed(tmp_path, dated(events), holdout_share=0), "product").popularity
     assert 0.7 * old < new < old
-    assert sold_once == pytest.approx(4, abs=0.01)
+    assert sold_once == pytest.approx(1, abs=0.01)
 
 
 def test_popularity_halves_with_age_while_degrees_and_undated_edges_stay_whole(done):

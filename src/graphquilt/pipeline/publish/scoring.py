@@ -531,10 +531,7 @@ def score_newest(
     column = answers.best_column(gains, answers.fair, usual)
     # There are few of these edges, so all are scored: each third by the half-life that the others choose.
     folds = questions.tickets % _FOLDS
-    chosen = [
-        answers.best_column(gains, answers.fair & (folds != fold), usual)
-        for fold in range(_FOLDS)
-    ]
+    chosen = [answers.best_column(gains, answers.fair & (folds != fold), usual) for fold in range(_FOLDS)]
     columns = np.array(chosen)[folds]
     scored = answers.fair
     newest = Forecast(
