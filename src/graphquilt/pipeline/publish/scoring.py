@@ -181,9 +181,9 @@ class _Shard(NamedTuple):
         ]
         # Many nodes are equally popular, so a random fraction breaks their ties.
         fractions = hashes(derive("ties", self.task.index), ranks.astype(np.int64)) / 2**63
-        columns.append(popularity(tuning.HALF_LIFE_DAYS) + fractions)
+        biases = np.stack([*columns, popularity(tuning.HALF_LIFE_DAYS) + fractions], axis=1, dtype=np.float32)
         popularities = [popularity(ranking.half_life_days) for ranking in self.exam.rankings]
-        return np.stack(columns, axis=1, dtype=np.float32), np.stack(popularities, axis=1)
+        return biases, np.stack(popularities, axis=1)
 
 
 class Ends(Columns):
