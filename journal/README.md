@@ -75,6 +75,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The frame in pieces](the-frame-in-pieces.md) | How the frame and the cut's seeds are spread over the fleet |
 | [A better cut](a-better-cut.md) | Why the two sides of a market went to different partitions, and which steps of the frame earn their place |
 | [Starting a run again under another plan](replanning.md) | What happens when the layout does not suit the graph |
+| [The cache](the-cache.md) | How a night reads only new files, with the same bits; a faster `parse`; long ids and huge row groups |
 
 ## Faults
 

@@ -388,3 +388,11 @@ def test_a_cluster_repairs_its_cache_and_does_not_wait_for_a_lost_one(lake, tmp_
     for store in cluster.names("store"):
         cluster.corrupt(store, cached(home, second, "collect.arcs")[0].digest)
     assert next_night().spec.cache is None
+
+
+def test_a_sparse_graph_is_planned_again_only_on_its_first_night(lake, tmp_path):
+    lake._add(lake.today, lake._rows(lake.today, 9000, dst=np.arange(9000) + 1000))
+    assert night(lake, tmp_path / "home").restarts == 1
+    lake.slide()
+    second = night(lake, tmp_path / "home")
+    assert not second.restarts and second.spec.cache

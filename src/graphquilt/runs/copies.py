@@ -74,13 +74,10 @@ def _kept_snapshot(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
 def verify_the_rest(
     ledger: Ledger, blobs: Blobs, verified: Collection[BlobRef], absent: Collection[str] = ()
 ) -> Verdict:
-    """Likewise for all else that the home keeps. A part of a cache that is gone has no copies to judge."""
-    inventory = Inventory(ledger, blobs)
+    """Likewise for all else that the home keeps."""
+    inventory = Inventory(ledger, blobs, absent)
     refs = sorted(set(inventory.refs()).difference(verified))
     cached = sorted(set(refs).difference(inventory.refs(with_caches=False)))
-    examined = zip(cached, blobs.examine(cached, deep=False, without=absent), strict=True)
-    gone = {ref for ref, copies in examined if not any(copies)}
-    refs = [ref for ref in refs if ref not in gone]
     problems = _problems(blobs, refs, absent)
     still_kept = set(inventory.refs() if problems else ())  # Nothing was held, so some may have been freed.
     notes = {digest: f" (run {run.id} did without it)" for run in ledger.runs() for digest in run.spec.lost}
@@ -180,7 +177,8 @@ def plan_without_lost_blobs(
 class Inventory:
     """Lists the blobs that the leader must keep repaired. It remembers only lists that can never change."""
 
-    def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
+    def __init__(self, ledger: Ledger, blobs: Blobs, absent: Collection[str] = ()) -> None:
+        self._absent = absent
         self._ledger = ledger
         self._blobs = blobs
         self._lists: dict[object, list[BlobRef]] = {}
@@ -189,11 +187,12 @@ class Inventory:
         """All the precious blobs that the catalog names. A run's driver may already know of more."""
         lists: dict[object, list[BlobRef]] = {}
         refs: list[BlobRef] = []
+        cached: list[BlobRef] = []
 
-        def add(name: object, read: Callable[[], list[BlobRef]]) -> None:
+        def listed(name: object, read: Callable[[], list[BlobRef]]) -> list[BlobRef]:
             with suppress(BlobLostError):
                 lists[name] = self._lists.get(name) or read()
-                refs.extend(lists[name])
+            return lists.get(name, [])
 
         needed = self._ledger.holds.spaces()
         for run, _ in self._ledger.all_stored():
@@ -202,14 +201,20 @@ class Inventory:
             if run.is_resumable:
                 refs += self._ledger.kept(run)  # It gains receipts with no change to its record.
             else:
-                add(run.space, partial(self._ledger.kept, run))
-                add(run.manifest, partial(sharing.published_again, self._blobs, run))
+                refs += listed(run.space, partial(self._ledger.kept, run))
+                refs += listed(run.manifest, partial(sharing.published_again, self._blobs, run))
             if run.has_snapshot:
                 refs.append(run.spec.snapshot.listing)
-                add(run.spec.snapshot.listing, partial(snapshot_blobs, self._blobs, run.spec.snapshot))
+                refs += listed(
+                    run.spec.snapshot.listing, partial(snapshot_blobs, self._blobs, run.spec.snapshot)
+                )
             if with_caches:
-                add(run.cache, partial(sharing.cached, self._blobs, run))
+                cached += listed(run.cache, partial(sharing.cached, self._blobs, run))
         self._lists = lists
+        # A part of a cache that has no copy left is no loss, and must raise no alarm.
+        refs += compress(
+            cached, map(any, self._blobs.examine(cached, deep=False, quick=True, without=self._absent))
+        )
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
         for url in graphs.urls():
             refs += graphs.blobs(url)

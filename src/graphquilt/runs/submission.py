@@ -428,6 +428,8 @@ def continuing(run: RunRecord, start: promotion.Start) -> RecordChanges:
     changes = {
         "previous": previous.manifest,
         "cache": None,
+        # A sparse graph would otherwise be read under the wrong layout first, every night.
+        "nodes": previous.spec.nodes,
         "previous_end": previous.newest_edge,
         "previous_is_later": start.is_later,
         "continuation": "space" if start.is_later else asked,
