@@ -86,8 +86,8 @@ def checksum_of_arc(seed: int, tail: int, head: int, is_backward: int, logarithm
 
 
 @inline
-def added(checksum: int, other: int) -> int:
-    return np.int64(np.uint64(checksum) + np.uint64(other))  # type: ignore[return-value]
+def added(checksum: int, other: int, times: int) -> int:
+    return np.int64(np.uint64(checksum) + np.uint64(other) * np.uint64(times))  # type: ignore[return-value]
 
 
 def have_other_edges(checksums_before: I64, checksums: I64) -> Mask:

@@ -340,7 +340,7 @@ def sample_of(task: Task, edges: SomeEdges, labels: Labels) -> SampledRows:
         hashes=ends.of(of_sources, of_targets),
         relations=ends.of(relations, relations),
         counts=ends.of(rows.counts, rows.counts),
-        others=ends.of(targets, sources),
+        others=ends.of(targets * rows.counts, sources * rows.counts),
     )
     ends = _Ends.low(sources // _NODES_FOR_EACH_ROW, targets // _NODES_FOR_EACH_ROW, limits)
     times = ends.of(rows.times, rows.times)

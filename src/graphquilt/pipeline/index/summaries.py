@@ -178,7 +178,7 @@ def _summarize(
                 relations_met += 1
             counts[relation] += rows
             signature = signatures.merged(signature, hashed[0, at])
-            checksum = signatures.added(checksum, hashed[1, at])
+            checksum = signatures.added(checksum, hashed[1, at], rows)
             imprints.keep_if_low(least, relation, hashed[2, at])
             time = times[arc] if len(times) else UNDATED
             if hashed[3, at] >= reserved_below:
@@ -279,5 +279,5 @@ def _merge(
         merged[node, 1] |= flags[row]
         merged[node, 2] = min(merged[node, 2], first_times[row] if flags[row] & IS_TRAINED else -UNDATED)
         merged[node, 3] = signatures.merged(merged[node, 3], signed[row])
-        merged[node, 4] = signatures.added(merged[node, 4], checksums[row])
+        merged[node, 4] = signatures.added(merged[node, 4], checksums[row], 1)
     return merged
