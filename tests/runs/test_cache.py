@@ -248,7 +248,7 @@ def test_a_night_reads_and_copies_only_the_new_files(lake, tmp_path, monkeypatch
     monkeypatch.setattr(Path, "open", lambda path, *a, **k: opened.add(path) or really_open(path, *a, **k))
     second = night(lake, home)
     assert {path for path in opened if lake.path in path.parents} == new
-    assert second.spec.cache.new_splits == 1
+    assert "the cache had 11 of the input's 12 splits" in command("status", "--home", home).output
     copied = sum(file.stat().st_size for file in (home / "blobs" / second.space).iterdir())
     assert copied < 1.5 * sum(file.stat().st_size for file in new)
 
@@ -396,3 +396,13 @@ def test_a_sparse_graph_is_planned_again_only_on_its_first_night(lake, tmp_path)
     lake.slide()
     second = night(lake, tmp_path / "home")
     assert not second.restarts and second.spec.cache
+
+
+def test_a_graph_keeps_its_layout_and_its_cache_until_it_has_grown_by_a_tenth(lake, tmp_path):
+    lake.options = {"task_memory_gib": 12_500 * 100 / 2**30, "max_alignment_error": 10}
+    found = []
+    for _ in range(4):
+        record = night(lake, tmp_path / "home")
+        found.append((record.partitions, record.spec.cache is not None))
+        lake.append()
+    assert found == [(4, False), (4, True), (8, False), (8, True)]

@@ -29,6 +29,8 @@ def print_status(status: RunStatus) -> None:
             echo(warning(concern))
     if status.digest:
         echo(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
+    if status.splits_read < status.splits:
+        echo(f"the cache had {status.splits - status.splits_read:,} of the input's {status.splits:,} splits")
     for line in status.census.skipped if status.census else ():
         echo(line)
     if holdout := status.holdout:

@@ -57,6 +57,8 @@ class RunSpec(Frozen):
     """The digests of the previous run's blobs that are lost, and that this run does without."""
     nodes: int | None = None
     """How many nodes the graph has, if a step has counted them and found that they change the layout."""
+    planned_rows: int | None = None
+    """The layout is that of so many rows of edges, if an earlier night had nearly as many as tonight."""
     recut: bool = False
     """Whether a step has found that the previous run's partitions do not suit this graph."""
     failed_inspections: dict[int, tuple[float, ...]] = Field(default_factory=dict)
@@ -77,6 +79,10 @@ class RunSpec(Frozen):
     def is_turned(self) -> bool:
         """Whether the trained vectors are rotated onto the previous run's."""
         return self.previous is not None and self.continuation in ("full", "space")
+
+    @property
+    def splits_to_read(self) -> int:
+        return self.cache.new_splits if self.cache else self.snapshot.splits
 
     def can_use(self, *refs: BlobRef | None) -> bool:
         """Whether the previous run has all these blobs, and none of them is lost."""

@@ -15,8 +15,9 @@ stored         keeps a graph's files in the home, for many runs
 schema         decides which of a file's columns supplies each value
 id_kinds       decides whether the ids in text are integers
 spans          tells what a window on time does to rows that are not read
+inspection     does all of the above but the copying, in order
 splits         divides the rows among tasks
-snapshot       does all of the above, in order
+snapshot       pins the files, and records the splits
 
 Then each task reads its split:
 

@@ -55,7 +55,8 @@ class Layout(NamedTuple):
 
 
 def layout(spec: RunSpec) -> Layout:
-    return layout_for(spec.snapshot.edge_rows, spec.snapshot.node_rows, spec.nodes or 0, spec.settings)
+    edge_rows = spec.planned_rows or spec.snapshot.edge_rows
+    return layout_for(edge_rows, spec.snapshot.node_rows, spec.nodes or 0, spec.settings)
 
 
 def layout_for(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings) -> Layout:

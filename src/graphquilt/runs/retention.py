@@ -23,6 +23,7 @@ from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, run_key
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
+from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.catalog.holds import FREED, space_key
 from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
@@ -300,7 +301,9 @@ def _sweep_orphans(
     notes = ledger.holds.notes()
     unknown = {space for space in orphans if not _is_accounted_for(space, notes)}
     unknown |= StoredGraphs(ledger.catalog, blobs).confirmed_later(orphans, notes)
-    _empty(sweep, orphans - unknown)
+    _empty(sweep, (orphans - unknown).difference(shared))
+    # Each of a month's refreshes may have left one of these.
+    in_parallel(lambda space: sweep(space, ()), (orphans - unknown).intersection(shared))
     if unknown:
         log.warning("keeping spaces that this catalog knows nothing of", extra={"spaces": len(unknown)})
     of_runs = [space for space in notes if not space.startswith(GRAPH_SPACE_PREFIX)]

@@ -67,6 +67,9 @@ class RunStatus(Frozen):
     holdout: Holdout | None
     source: str
     continues: str | None
+    splits: int
+    splits_read: int
+    """The cache had the others."""
     settings: RunSettings
     started: float
     ended: float | None
@@ -117,6 +120,8 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         holdout=facts.holdout if facts else None,
         source=run.spec.snapshot.source,
         continues=run.builds_on,
+        splits=run.spec.snapshot.splits,
+        splits_read=run.spec.splits_to_read,
         settings=run.spec.settings,
         started=run.snapshot_cost.started,
         ended=run.ended,

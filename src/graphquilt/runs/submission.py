@@ -45,6 +45,8 @@ REMINDER_SECONDS: Final = 60.0
 OVERDUE_SECONDS: Final = 60.0
 SNAPSHOT_TRIES: Final = 3
 _CHECK_HOLD_SECONDS: Final = 1.0
+_LAYOUT_SLACK: Final = 0.1
+"""A graph whose size wavers by this share keeps its layout, and so its cut and its cache."""
 
 
 def new_run_id() -> str:
@@ -425,7 +427,9 @@ def continuing(run: RunRecord, start: promotion.Start) -> RecordChanges:
     """The fields to change in a run's record, so that it sets out from there."""
     previous = start.run.record
     asked = "full" if run.spec.previous_is_later else run.spec.continuation
+    rows = previous.spec.planned_rows or previous.spec.snapshot.edge_rows
     changes = {
+        "planned_rows": rows if abs(run.spec.snapshot.edge_rows - rows) <= _LAYOUT_SLACK * rows else None,
         "previous": previous.manifest,
         "cache": None,
         # A sparse graph would otherwise be read under the wrong layout first, every night.

@@ -1,9 +1,14 @@
 """The index stage: give every node a number, and bring its edges to its holder.
 
-parse      reads the input, and agrees on its types and relations
+origins    tells which splits the cache has already
+parse      reads the others
+labels     agrees on the graph's types and relations
+kept       surveys the arcs that the cache has
+summaries  is what both tell a node's shard of its arcs
 distinct   counts the distinct edges from a sample
 row_sample keeps a sample of the rows that have times
 overlap    finds what has become of the last run's sample
+directory  merges a shard's kept keys with the new ones
 numbering  numbers the nodes, and chooses the landmarks
 holdout    sets a few edges aside, on which the run is scored
 route      sends the edges to the holders of their ends
