@@ -52,7 +52,7 @@ def _error_and_cosine(sound: Run, partition: int) -> tuple[float, float | None]:
 
 def _summary(trials: list[dict[str, list[Any]]], night: int) -> list[object]:
     every = {name: [value for trial in trials for value in trial[name]] for name in trials[0]}
-    firsts = [errors[0] for errors in every["errors"]]
+    firsts = [errors[0] or 0 for errors in every["errors"]]
     return [
         min(every["held_out_anchors"]),
         " / ".join(f"{error:.2f}" for error in np.percentile(firsts, [50, 99, 100])),
@@ -63,7 +63,10 @@ def _summary(trials: list[dict[str, list[Any]]], night: int) -> list[object]:
 
 
 def _least(outcomes: list[tuple[float, float | None]]) -> str:
-    errors, cosines = [error for error, _ in outcomes], [each for _, each in outcomes if each is not None]
+    errors, cosines = (
+        [error or 0 for error, _ in outcomes],
+        [each for _, each in outcomes if each is not None],
+    )
     return f"{min(errors):.2f}" + (f" ({min(cosines):.2f})" if cosines else "")
 
 
