@@ -28,7 +28,21 @@ The price is that a refresh saves 64 bytes for every node, and writes as many in
 We guessed that exchanging rows would be enough, and then that the few moving nodes shared poor negatives. Both were wrong. On a night, an account's old neighbours follow it part of the way, and in a refresh they hold it back.
 The extra weight stands in for that. The last round has the true weights, and must be short, or it undoes the rest.
 
-It does not harm ordinary growth. When a tenth of the accounts gain edges, their recall is .1094 after the refresh, and .1025 after a night (seed 2).
+## Ordinary change
+
+With `forecast.py` on Online Retail, where each of eight days is a refresh:
+
+| Seeds 0 and 1 | Recall | ... of new items |
+|---|---|---|
+| Full nights | .1176 | .089 |
+| The old refresh | .1169, .1183 | .108, .110 |
+| The first round blends every touched node into its neighbours, as on a night | .1150, .1142 | .082, .078 |
+| ... with four epochs a round; or without the extra weight | .1163, .1157; .1151 | .086, .080; .086 |
+| **It blends only the changed ones** | .1174, .1165 | .098, .091 |
+
+The old refresh was better than a night at new items, and we did not find out why. Blending less leaves the takeover at .477 and .443. It costs the benchmark's `growth`, which ranks by cosine alone:
+.097, against .109 with the blend and .103 on a night. We went by the real log.
+After 23 refreshes of a lake of 2 M rows, with the blend, the run's own recall was .222, and that of a night on the same rows .225.
 
 ## The next night
 
@@ -37,7 +51,7 @@ The night after a takeover then scores .490 and .460 with seeds 0 and 2, where i
 
 ## What the old tests found
 
-- With touched nodes moving only in the last round, a node kept a trace of an erased edge: .351 against a twin's .286. They now take part in the first round too, which blends them.
+- With touched nodes moving only in the last round, a node kept a trace of an erased edge: .351 against a twin's .286. They now take part in the first round too.
 - A new chain of 20 nodes is scattered over the partitions, and neighbours swapped places in every round, down to a cosine of .15. Taking back half of each such move mends it.
   Doing so for all changed nodes cost a new market 7% of its recall (.194 to .181), so only nodes with up to three arcs do it (.187). A night had the same flaw, and has the same cure.
 - With 84 touched nodes in four clumps, a shuffle scored .81 by luck, and passed. The last round of a refresh now has half the threshold for its witnesses.

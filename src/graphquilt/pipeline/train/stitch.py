@@ -200,7 +200,9 @@ def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objec
         # An untouched node that suits its neighbours could only wander.
         moving &= flags.touched | stitching.misfits(model, objective)
     if turn == 1 and not attempt.recut:
-        stitching.blend(model, objective, moving)
+        # A refresh is too short to train a vector anew for the sake of a small change.
+        blended = moving & flags.changed if flags and task.spec.is_incremental else moving
+        stitching.blend(model, objective, blended)
     phase = phase._replace(epochs=phase.epochs * attempt.effort)
     seed = derive(task.spec.settings.seed, attempt.seed, turn, task.index)
     with nullcontext() if following is None else stitching.meeting_halfway(model, objective, following):
