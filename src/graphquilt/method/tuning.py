@@ -106,8 +106,8 @@ START_NOISE = 0.5
 SPEED_OF_FOREIGN_ANCHORS = 0.1
 """Another partition's landmark shows only a slice of its neighbourhood here, so it should move little."""
 SPEED_OF_SETTLED_NODES = 0.06
-"""On a continued night, of the nodes whose place is known. They have been trained on all their arcs, and a
-partition alone sees only some. At full speed it would move them away, for the stitch to bring them back."""
+"""Of the unchanged nodes that are trained alone, as controls are. They have been trained on all their arcs,
+and a partition alone sees only some. At full speed it would move them away, for the stitch to bring back."""
 
 # The stitch.
 

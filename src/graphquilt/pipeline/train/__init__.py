@@ -2,6 +2,7 @@
 
 alone      trains one partition, rotates it onto the frame, and saves it
 attempts   retrains or re-cuts a partition that fails the gate
-stitch     trains against the neighbours in other partitions too
+halo       fetches the vectors of the neighbours in other partitions
+stitch     trains against those too
 proposals  agrees on the temperature of the next round
 """
