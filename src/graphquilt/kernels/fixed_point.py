@@ -9,7 +9,7 @@ import numpy as np
 from graphquilt.kernels import linalg
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.linalg import CACHE_LINE, empty_vectors, from_cache_line, set_scaled
+from graphquilt.kernels.linalg import CACHE_LINE, empty_vectors, from_cache_line, scratch, set_scaled
 from graphquilt.kernels.quantization import LEVELS_PER_UNIT, WIDTH_8, parts
 from graphquilt.kernels.simd import (
     WIDTH,
@@ -119,14 +119,30 @@ def _coarsen(table: I8, coarse: U8) -> None:
             coarse[row, k] = min(max(low, 0), 15) | (min(max(high, 0), 15) << 4)
 
 
+@inline
+def set_row(table: I8, row: int, factor: float, vectors: F32, i: int) -> None:
+    """Make table[row] stand for factor * vectors[i]."""
+    for k in range(0, DIMENSION, WIDTH):
+        raised = larger(fma(load(vectors, i, k), splat(factor * SCALE), splat(128.5)), splat(1))
+        store_bytes(table, row, k, floor(smaller(raised, splat(255))) - splat(128))
+
+
 @kernel("void(i1[:, ::1], i4[::1], f4[:, ::1])")
 def set_rows(table: I8, rows: I32, vectors: F32) -> None:
     """Set rows[i] of the table from vectors[i], which has length 1 or 0."""
     for i, row in enumerate(rows):
         prefetch_ahead(table, rows, i)
-        for k in range(0, DIMENSION, WIDTH):
-            raised = larger(fma(load(vectors, i, k), splat(SCALE), splat(128.5)), splat(1))
-            store_bytes(table, row, k, floor(smaller(raised, splat(255))) - splat(128))
+        set_row(table, row, 1, vectors, i)
+
+
+@kernel("void(i1[:, ::1], i4[::1], i1[:, ::1])")
+def copy_rows(table: I8, rows: I32, source: I8) -> None:
+    """table[rows] = source"""
+    words, new_words = table.view(np.float32), source.view(np.float32)
+    for i, row in enumerate(rows):
+        prefetch_ahead(table, rows, i)
+        for k in range(0, DIMENSION // 4, WIDTH):
+            store(words, row, k, load(new_words, i, k))
 
 
 @kernel("void(i1[:, ::1], i4[::1], u1[:, ::1])")
@@ -158,24 +174,41 @@ def projections(table: I8, rows: I32, axis: F32) -> F32:
     return result
 
 
+@inline
+def sum_row(sums: F32, i: int, table: I8, heads: I32, weights: F32, first: int, last: int) -> None:
+    """sums[i] = the sum over the arcs first:last of the weight times the head's vector."""
+    s0 = s1 = s2 = s3 = s4 = s5 = s6 = s7 = splat(0)  # These hold a whole vector in registers.
+    for arc in range(first, last):
+        prefetch_ahead(table, heads, arc)
+        head = heads[np.uint64(arc)]
+        weight = splat(weights[np.uint64(arc)] * np.float32(1 / SCALE))
+        s0 = fma(weight, load(table, head, 0 * WIDTH), s0)
+        s1 = fma(weight, load(table, head, 1 * WIDTH), s1)
+        s2 = fma(weight, load(table, head, 2 * WIDTH), s2)
+        s3 = fma(weight, load(table, head, 3 * WIDTH), s3)
+        s4 = fma(weight, load(table, head, 4 * WIDTH), s4)
+        s5 = fma(weight, load(table, head, 5 * WIDTH), s5)
+        s6 = fma(weight, load(table, head, 6 * WIDTH), s6)
+        s7 = fma(weight, load(table, head, 7 * WIDTH), s7)
+    for k, part in enumerate((s0, s1, s2, s3, s4, s5, s6, s7)):
+        store(sums, i, k * WIDTH, part)
+
+
 @kernel("void(i1[:, ::1], i8[::1], i4[::1], f4[::1], f4[:, ::1])")
 def sum_into(table: I8, bounds: I64, heads: I32, weights: F32, sums: F32) -> None:
     for i in range(len(sums)):
-        s0 = s1 = s2 = s3 = s4 = s5 = s6 = s7 = splat(0)  # These hold a whole vector in registers.
-        for arc in range(bounds[i], bounds[i + 1]):
-            prefetch_ahead(table, heads, arc)
-            head = heads[arc]
-            weight = splat(weights[arc] * np.float32(1 / SCALE))
-            s0 = fma(weight, load(table, head, 0 * WIDTH), s0)
-            s1 = fma(weight, load(table, head, 1 * WIDTH), s1)
-            s2 = fma(weight, load(table, head, 2 * WIDTH), s2)
-            s3 = fma(weight, load(table, head, 3 * WIDTH), s3)
-            s4 = fma(weight, load(table, head, 4 * WIDTH), s4)
-            s5 = fma(weight, load(table, head, 5 * WIDTH), s5)
-            s6 = fma(weight, load(table, head, 6 * WIDTH), s6)
-            s7 = fma(weight, load(table, head, 7 * WIDTH), s7)
-        for k, part in enumerate((s0, s1, s2, s3, s4, s5, s6, s7)):
-            store(sums, i, k * WIDTH, part)
+        sum_row(sums, i, table, heads, weights, bounds[i], bounds[i + 1])
+
+
+@kernel("i1[:, ::1](i1[:, ::1], i8[::1], i4[::1], f4[::1])")
+def table_of_sums(table: I8, bounds: I64, heads: I32, weights: F32) -> I8:
+    """`weighted_sums` as a table. No node's weights may sum to more than 1."""
+    result = scratch(len(bounds) - 1, DIMENSION // 4).view(np.int8)
+    sums = scratch(1, DIMENSION)
+    for i in range(len(result)):
+        sum_row(sums, 0, table, heads, weights, bounds[i], bounds[i + 1])
+        set_row(result, i, 1, sums, 0)
+    return result
 
 
 def weighted_sums(table: I8, bounds: I64, heads: I32, weights: F32) -> F32:

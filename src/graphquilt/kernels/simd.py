@@ -192,6 +192,14 @@ def store_bytes(builder, matrix, row, column, value):
     _store(builder, matrix(row, column), builder.trunc(builder.fptosi(value, _INTS), _integers(8)))
 
 
+@_operation(types.void)
+def store_halved(builder, matrix, row, column, source, source_row):
+    """Copy 64 signed bytes, halved and raised by 64 so that they lie from 0 to 127."""
+    kind = _integers(8, 4 * WIDTH)
+    numbers = builder.load(builder.bitcast(source(source_row, column), kind.as_pointer()), align=1)
+    _store(builder, matrix(row, column), builder.add(builder.ashr(numbers, kind(1)), kind(64)))
+
+
 @_operation(types.uint64)
 def load_word(builder, values, byte):
     """The eight bytes that begin so many bytes into a one-dimensional array."""
@@ -282,6 +290,44 @@ def _add_byte_products(builder, a, b, sums):
         factors = (builder.ashr(builder.shl(x, _INTS(shift)), _INTS(24)) for x in (a, b))
         sums = builder.add(sums, builder.mul(*factors))
     return sums
+
+
+def _interleave(builder, a, b, bits):
+    """Alternate the elements of two vectors within each 16 bytes, which is one instruction everywhere."""
+    count, lane = 32 * WIDTH // bits, 128 // bits
+    a, b = (builder.bitcast(each, _integers(bits, count)) for each in (a, b))
+    low = [i // lane * lane + i % lane // 2 + count * (i % 2) for i in range(count)]
+    return _shuffle(builder, a, b, low), _shuffle(builder, a, b, [i + lane // 2 for i in low])
+
+
+@_operation(types.void)
+def sum_byte_rows(builder, out, row, table, heads, weights, first, last):
+    """out[row] = the sum of weights[i] * table[heads[i]] for i in first:last, exactly.
+
+    The table has 128 signed bytes in a row. The weights are bytes from 0 to 127, and come in whole fours.
+    """
+
+    def words(address, kind=_INTS):
+        return builder.load(builder.bitcast(address, kind.as_pointer()), align=1)
+
+    halves = {left: [cgutils.alloca_once_value(builder, _INTS(0)) for _ in range(4)] for left in (0, 64)}
+    with cgutils.for_range_slice(builder, first, last, first.type(4)) as (at, _):
+        factors = builder.bitcast(_splat(builder, words(weights(at), ir.FloatType())), _INTS)
+        four = [builder.zext(builder.load(heads(at, offset=(i,))), at.type) for i in range(4)]
+        for left, sums in halves.items():
+            a, b, c, d = (words(table(head, at.type(left))) for head in four)
+            pairs = zip(_interleave(builder, a, b, 8), _interleave(builder, c, d, 8), strict=True)
+            fours = [each for pair in pairs for each in _interleave(builder, *pair, 16)]
+            for register, each in zip(sums, fours, strict=True):
+                numbers = builder.bitcast(each, _INTS)
+                builder.store(_add_byte_products(builder, factors, numbers, builder.load(register)), register)
+    for left, sums in halves.items():
+        # The interleaving has left the columns in blocks of four, which are transposed.
+        a, b, c, d = map(builder.load, sums)
+        joined = _shuffle(builder, a, b, range(2 * WIDTH)), _shuffle(builder, c, d, range(2 * WIDTH))
+        for lane in range(4):
+            part = _shuffle(builder, *joined, [i // 4 * WIDTH + 4 * lane + i % 4 for i in range(WIDTH)])
+            _store(builder, out(row, row.type(left + lane * WIDTH)), builder.sitofp(part, _FLOATS))
 
 
 @_operation(types.void)

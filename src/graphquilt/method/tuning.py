@@ -60,6 +60,8 @@ that are like its own neighbours."""
 SHARE_OF_GLOBAL_NEGATIVES = 0.25
 SHARE_OF_REGIONAL_NEGATIVES = 0.3
 """The rest are local. In a huge catalogue, hardly any global negative is from a node's own market."""
+PROBES_OF_A_BATCH = 64
+"""So many of its nodes say which of the drawn negatives matter."""
 GLOBAL_ANCHORS = 2048
 """Sixteen for each dimension determine a partition's rotation even if it touches no landmark."""
 SAMPLED_NODES = 32_768
@@ -78,9 +80,11 @@ class Phase(NamedTuple):
     learning_rates: tuple[float, float]
     most_nodes: tuple[float, float] = (1e6, 1e6)
     """A larger graph is treated as if it had so many nodes: see `negatives.Sampler`."""
+    kept: float = 0.4
+    """The share of the drawn negatives that push: see `negatives.resampled`."""
 
 
-ALONE = Phase(epochs=11, negatives=192, learning_rates=(1.5, 1.5))
+ALONE = Phase(epochs=6, negatives=192, learning_rates=(1.5, 1.5))
 """A partition by itself does not slow down, since the stitch moves everything again."""
 CHANGED_ALONE = ALONE._replace(epochs=4)
 """Among settled neighbours, a changed node soon finds its place."""
