@@ -94,6 +94,16 @@ def as_codes(table: I8) -> U8:
     return codes
 
 
+@kernel("i1[:, ::1](u1[:, ::1])")
+def from_codes(codes: U8) -> I8:
+    """A table of the directions of these eight-bit codes."""
+    integers = codes.view(np.int8)
+    table = scratch(len(codes), DIMENSION // 4).view(np.int8)
+    for row in range(len(codes)):
+        set_row(table, row, linalg.inverse_length(integers, row), integers, row)
+    return table
+
+
 def from_coarse(coarse: U8) -> I8:
     """A table with a row for each of these four-bit codes."""
     table = empty_table(len(coarse))
@@ -120,7 +130,7 @@ def _coarsen(table: I8, coarse: U8) -> None:
 
 
 @inline
-def set_row(table: I8, row: int, factor: float, vectors: F32, i: int) -> None:
+def set_row(table: I8, row: int, factor: float, vectors: linalg.Rows, i: int) -> None:
     """Make table[row] stand for factor * vectors[i]."""
     for k in range(0, DIMENSION, WIDTH):
         raised = larger(fma(load(vectors, i, k), splat(factor * SCALE), splat(128.5)), splat(1))

@@ -26,7 +26,7 @@ def dot(a: Rows, i: int, b: Rows, j: int) -> np.float32:
 
 
 @inline
-def add_scaled(a: F32, i: int, factor: float, b: F32, j: int) -> None:
+def add_scaled(a: F32, i: int, factor: float, b: Rows, j: int) -> None:
     """a[i] += factor * b[j]"""
     for k in range(0, DIMENSION, WIDTH):
         store(a, i, k, fma(splat(factor), load(b, j, k), load(a, i, k)))

@@ -9,7 +9,7 @@ from typing import Annotated, TypeAlias
 import numpy as np
 
 from graphquilt.kernels.columns import F32, I8, U8, Mask, Width
-from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.linalg import dot, empty_vectors, inverse_length, set_scaled
 from graphquilt.kernels.simd import WIDTH, larger, largest, load, splat
 from graphquilt.settings import DIMENSION
@@ -26,16 +26,23 @@ LEVELS_PER_UNIT = 34
 """Sixteen levels then span 2.7 standard deviations either way, which suits a normal distribution best."""
 
 
+@inline
+def encode_row(integers: I8, row: int, vectors: F32, i: int) -> np.float32:
+    """Write the integers of the code of vectors[i], and return its scale."""
+    peak = splat(1e-30)
+    for k in range(0, DIMENSION, WIDTH):
+        peak = larger(peak, larger(load(vectors, i, k), splat(0) - load(vectors, i, k)))
+    scale = np.float32(largest(peak) / 127)
+    factor = np.float32(1) / scale
+    for k in range(DIMENSION):
+        integers[row, k] = np.int32(np.rint(vectors[i, k] * factor))
+    return scale
+
+
 @kernel("void(f4[:, ::1], i1[:, ::1], f4[:])")
 def _encode(vectors: F32, integers: I8, scales: F32) -> None:
     for i in range(len(vectors)):
-        peak = splat(1e-30)
-        for k in range(0, DIMENSION, WIDTH):
-            peak = larger(peak, larger(load(vectors, i, k), splat(0) - load(vectors, i, k)))
-        scales[i] = largest(peak) / 127
-        factor = np.float32(1) / scales[i]
-        for k in range(DIMENSION):
-            integers[i, k] = np.int32(np.rint(vectors[i, k] * factor))
+        scales[i] = encode_row(integers, i, vectors, i)
 
 
 @kernel("void(i1[:, ::1], f4[:], f4[:, ::1])")

@@ -25,6 +25,7 @@ from numba.extending import intrinsic, lower_builtin, models, register_model, ty
 WIDTH = 16
 TILE = (8, 2 * WIDTH)
 """The rows and columns of a matrix product that are computed at once."""
+_ROWS_AHEAD = 96
 
 
 def _integers(bits, count=WIDTH):
@@ -301,10 +302,11 @@ def _interleave(builder, a, b, bits):
 
 
 @_operation(types.void)
-def sum_byte_rows(builder, out, row, table, heads, weights, first, last):
+def sum_byte_rows(builder, out, row, table, heads, weights, first, last, count):
     """out[row] = the sum of weights[i] * table[heads[i]] for i in first:last, exactly.
 
     The table has 128 signed bytes in a row. The weights are bytes from 0 to 127, and come in whole fours.
+    There are `count` heads in all, and the rows of later ones are prefetched.
     """
 
     def words(address, kind=_INTS):
@@ -314,6 +316,11 @@ def sum_byte_rows(builder, out, row, table, heads, weights, first, last):
     with cgutils.for_range_slice(builder, first, last, first.type(4)) as (at, _):
         factors = builder.bitcast(_splat(builder, words(weights(at), ir.FloatType())), _INTS)
         four = [builder.zext(builder.load(heads(at, offset=(i,))), at.type) for i in range(4)]
+        ahead = builder.add(at, at.type(_ROWS_AHEAD)), builder.sub(count, at.type(4))
+        later = _call(builder, "smin.i64", at.type, *ahead)
+        for i, left in product(range(4), halves):
+            head = builder.zext(builder.load(heads(later, offset=(i,))), at.type)
+            _prefetch(builder, table(head, at.type(left)))
         for left, sums in halves.items():
             a, b, c, d = (words(table(head, at.type(left))) for head in four)
             pairs = zip(_interleave(builder, a, b, 8), _interleave(builder, c, d, 8), strict=True)

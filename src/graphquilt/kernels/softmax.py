@@ -9,9 +9,9 @@ negatives does.
 import numpy as np
 
 from graphquilt.kernels import simd
-from graphquilt.kernels.columns import F32, I8, I32, U8
+from graphquilt.kernels.columns import F32, I8, I32
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.fixed_point import SCALE, prefetch_ahead, prefetch_row
+from graphquilt.kernels.fixed_point import SCALE, prefetch_row
 from graphquilt.kernels.linalg import add_scaled, scratch
 from graphquilt.kernels.randomness import fraction, mix
 from graphquilt.kernels.simd import TILE, WIDTH, fma, load, splat, store
@@ -129,7 +129,7 @@ def _slope(temperature: float) -> float:
 def _score(
     table: I8, block: I32, negatives: I32, itself: int, by_dimension: F32, xs: F32, scores: F32
 ) -> int:
-    """Score up to eight nodes. The search for them among the negatives goes on from `itself`, and is returned."""
+    """Score up to eight nodes. They are sought among the negatives from `itself` on, which is returned."""
     x_bytes = xs.view(np.uint8)
     for b, node in enumerate(block):
         for k in range(0, DIMENSION, 4 * WIDTH):
