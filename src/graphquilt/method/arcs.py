@@ -101,11 +101,6 @@ class Arcs(NamedTuple):
         )
         return both
 
-    def split(self, heads: Mask) -> tuple["Arcs", "Arcs"]:
-        """The arcs that lead to these heads, and the other arcs. The mask may end before the rows do."""
-        is_chosen = _are_among(self.heads, heads)
-        return self.where(is_chosen), self.where(~is_chosen)
-
     def sums(self, table: I8) -> F32:
         """For each node, the sum over its arcs of the weight times the head's vector in the table."""
         return fixed_point.weighted_sums(table, self.bounds, self.heads, self.weights)
@@ -115,15 +110,6 @@ class Arcs(NamedTuple):
         weights = np.empty_like(self.weights)
         _normalise(self.bounds, self.heads, self.weights, by_head, weights)
         return self._replace(weights=weights)
-
-
-@kernel("b1[::1](i4[::1], b1[::1])")
-def _are_among(rows: I32, chosen: Mask) -> Mask:
-    found = np.zeros(len(rows), np.bool_)
-    last = len(chosen) - 1
-    for i in range(len(rows) if len(chosen) else 0):
-        found[i] = chosen[np.uint32(min(rows[i], last))] & (rows[i] <= last)
-    return found
 
 
 def _unfilled(bounds: I64) -> Arcs:
@@ -173,15 +159,16 @@ def count_arcs_in(heads: I32, rows: int) -> I32:
 
 @kernel(f"void({ARCS}, f4[::1], f4[::1])")
 def _normalise(bounds: I64, heads: I32, weights: F32, by_head: F32, result: F32) -> None:
-    for arc in range(len(heads)):
-        prefetch_head(by_head, heads, arc)
-        result[arc] = weights[arc] * by_head[np.uint32(heads[arc])]
     for node in range(len(bounds) - 1):
-        around = result[bounds[node] : bounds[node + 1]]
+        arcs = range(np.uint64(bounds[node]), np.uint64(bounds[node + 1]))
         whole = 1e-30
-        for weight in around:
-            whole += weight
-        around *= 1 / whole
+        for arc in arcs:
+            prefetch_head(by_head, heads, np.int64(arc))
+            result[arc] = weights[arc] * by_head[np.uint32(heads[arc])]
+            whole += result[arc]
+        scale = np.float32(1 / whole)
+        for arc in arcs:
+            result[arc] *= scale
 
 
 @inline

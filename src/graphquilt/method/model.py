@@ -6,10 +6,12 @@ import numpy as np
 
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I8, I32, I64, Mask
-from graphquilt.kernels.linalg import unit
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.linalg import add_scaled, inverse_length, scratch, set_scaled, unit
 from graphquilt.method import handles, tuning
-from graphquilt.method.arcs import Arcs
+from graphquilt.method.arcs import ARCS, Arcs
 from graphquilt.method.negatives import Population
+from graphquilt.settings import DIMENSION
 
 _ROWS_AT_ONCE = 512
 
@@ -45,15 +47,28 @@ class Model(NamedTuple):
 
     def move_towards_neighbours(self, arcs: Arcs, rows: I32, own_weight: float) -> None:
         """Mix each of these rows' vectors with the mean direction of its neighbours, which has weight 1."""
-        blocks = in_blocks(rows)
-        moved = []
-        for block in blocks:
-            mixed = unit(arcs.of_nodes(block).sums(self.table), in_place=True)
-            if own_weight:
-                mixed += np.float32(own_weight) * self.vectors(block)
-            moved.append(fixed_point.table_of(unit(mixed, in_place=True)))
-        for block, new in zip(blocks, moved, strict=True):  # Only now, so that all saw the same neighbours.
-            self.table[block] = new
+        fixed_point.copy_rows(self.table, rows, self.among_neighbours(arcs, rows, own_weight))
+
+    def among_neighbours(self, arcs: Arcs, rows: I32, own_weight: float = 0) -> I8:
+        """A table of where `move_towards_neighbours` would put the rows."""
+        if 4 * len(rows) > 3 * arcs.nodes:
+            return _mix(self.table, *arcs, rows, rows, own_weight)
+        # The kernel prefetches along the arcs, which would be in vain if it passed over most.
+        return _mix(self.table, *arcs.of_nodes(rows), np.arange(len(rows), dtype=np.int32), rows, own_weight)
+
+
+@kernel(f"i1[:, ::1](i1[:, ::1], {ARCS}, i4[::1], i4[::1], f4)")
+def _mix(table: I8, bounds: I64, heads: I32, weights: F32, nodes: I32, rows: I32, own_weight: float) -> I8:
+    """rows[i] has the arcs of nodes[i]."""
+    mixed = np.empty((len(rows), DIMENSION), np.int8)
+    mean = scratch(1, DIMENSION)
+    for i, node in enumerate(nodes):
+        fixed_point.sum_row(mean, 0, table, heads, weights, bounds[node], bounds[node + 1])
+        if own_weight:
+            set_scaled(mean, 0, inverse_length(mean, 0), mean, 0)
+            add_scaled(mean, 0, own_weight * inverse_length(table, rows[i]), table, rows[i])
+        fixed_point.set_row(mixed, i, inverse_length(mean, 0), mean, 0)
+    return mixed
 
 
 class Objective(NamedTuple):
