@@ -163,7 +163,7 @@ def _normalise(bounds: I64, heads: I32, weights: F32, by_head: F32, result: F32)
         arcs = range(np.uint64(bounds[node]), np.uint64(bounds[node + 1]))
         whole = 1e-30
         for arc in arcs:
-            prefetch_head(by_head, heads, np.int64(arc))
+            prefetch_head(by_head, heads, np.int64(arc))  # type: ignore[arg-type]
             result[arc] = weights[arc] * by_head[np.uint32(heads[arc])]
             whole += result[arc]
         scale = np.float32(1 / whole)

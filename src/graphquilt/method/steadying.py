@@ -79,7 +79,7 @@ def _add(codes: U8, factors: F32, others: I8) -> None:
     """Add factors[i] * others[i] to the direction of each code whose factor is not zero."""
     integers, scales = codes.view(np.int8), codes.view(np.float32)[:, -1]
     vector = scratch(1, DIMENSION)
-    for row in np.flatnonzero(factors):
+    for row in np.arange(len(codes))[factors != 0]:
         set_scaled(vector, 0, inverse_length(integers, row), integers, row)
         add_scaled(vector, 0, factors[row], others, row)
         scales[row] = quantization.encode_row(integers, row, vector, 0) * inverse_length(vector, 0)
@@ -90,7 +90,7 @@ def _fits(pulls: PlainPulls, own: I8, wanted: Mask) -> F32:
     """Each wanted node's mean cosine with its neighbours."""
     fits = np.zeros(len(own), np.float32)
     sums = scratch(1, DIMENSION)
-    for node in np.flatnonzero(wanted):
+    for node in np.arange(len(wanted))[wanted]:
         inner = sum_moving(sums, 0, own, pulls, node) * dot(sums, 0, own, node)
         fits[node] = (inner + dot(pulls[-1], node, own, node)) / SCALE**2
     return fits
@@ -125,13 +125,13 @@ def _means(pulls: PlainPulls, table: I8, among: Mask, wanted: Mask) -> tuple[I8,
     has_any = np.zeros(len(table), np.bool_)
     sums = scratch(1, DIMENSION)
     counts = among.view(np.uint8)
-    for node in np.flatnonzero(wanted):
+    for node in np.arange(len(wanted))[wanted]:
         sum_moving(sums, 0, table, pulls, node)
         whole = 0
         for four in range(bounds[node], bounds[node + 1], 4):
             for i in range(4):
                 arc = np.uint64(four + i)
-                whole += np.int64(weights[arc] * counts[np.uint32(heads[arc])])
+                whole += int(weights[arc] * counts[np.uint32(heads[arc])])
         fixed_point.set_row(means, node, 1 / (SCALE * max(whole, 1)), sums, 0)
         has_any[node] = whole > 0
     return means, has_any

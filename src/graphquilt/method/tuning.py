@@ -62,6 +62,9 @@ SHARE_OF_REGIONAL_NEGATIVES = 0.3
 """The rest are local. In a huge catalogue, hardly any global negative is from a node's own market."""
 PROBES_OF_A_BATCH = 64
 """So many of its nodes say which of the drawn negatives matter."""
+LEAST_IMPORTANCE = 0.5
+"""This share of the mean is added to what each matters. A cold softmax has negatives that matter to one node
+alone, and those that the probes miss would be kept seldom, with huge weights."""
 GLOBAL_ANCHORS = 2048
 """Sixteen for each dimension determine a partition's rotation even if it touches no landmark."""
 SAMPLED_NODES = 32_768
