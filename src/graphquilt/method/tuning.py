@@ -83,15 +83,15 @@ class Phase(NamedTuple):
     learning_rates: tuple[float, float]
     most_nodes: tuple[float, float] = (1e6, 1e6)
     """A larger graph is treated as if it had so many nodes: see `negatives.Sampler`."""
-    kept: float = 0.4
-    """The share of the drawn negatives that push: see `negatives.resampled`."""
+    kept: float = 0.15
+    """The least share of the drawn negatives that push: see `negatives.resampled`."""
 
 
-ALONE = Phase(epochs=6, negatives=192, learning_rates=(1.5, 1.5))
+ALONE = Phase(epochs=6, negatives=192, learning_rates=(1.5, 1.5), kept=0.05)
 """A partition by itself does not slow down, since the stitch moves everything again."""
 CHANGED_ALONE = ALONE._replace(epochs=4)
 """Among settled neighbours, a changed node soon finds its place."""
-EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6))
+EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6), kept=0.13)
 """Each round but the last is short, since the neighbours are moving too."""
 LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_nodes=(2e6, 8e6))
 """Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
