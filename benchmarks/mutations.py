@@ -49,7 +49,7 @@ MUTATIONS = {
         tests="method/test_training.py",
     ),
     "every batch gets as many negatives": Mutation(
-        before="np.sqrt(arcs.counts().mean() / self._usual_arcs)",
+        before="np.sqrt(len(arcs.heads) / arcs.nodes / self._usual_arcs)",
         after="1",
         tests="method/test_training.py",
     ),
