@@ -45,7 +45,7 @@ RELIABILITY_EXPONENT = 0.78
 DEGREE_OF_HALF_RELIABILITY = 20
 
 # The learning rate of each epoch.
-RATES_ALONE = [1.5] * 11
+RATES_ALONE = [1.5] * 6
 RATES_OF_STITCHES = [np.geomspace(1.6, 0.9, 4)] * 3 + [np.geomspace(1.1, 0.3, 4)]
 
 

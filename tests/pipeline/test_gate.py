@@ -434,7 +434,7 @@ def test_a_partition_passes_at_once_though_the_frame_reaches_few_of_its_nodes(tm
 
 def test_a_recut_rescues_a_partition_with_few_anchors_that_was_trained_until_it_forgot_its_start(tmp_path):
     edges = edge_table(*around_hubs(56))
-    done = embed(tmp_path, edges, partitions=1, nodes_per_landmark=1000, effort=16, until="train")
+    done = embed(tmp_path, edges, partitions=1, nodes_per_landmark=1000, effort=176 / 6, until="train")
     [(trained, retrained, recut)] = done.facts("train", "errors")
     assert min(trained, retrained) > THRESHOLD > recut
 

@@ -83,7 +83,7 @@ class Phase(NamedTuple):
     learning_rates: tuple[float, float]
     most_nodes: tuple[float, float] = (1e6, 1e6)
     """A larger graph is treated as if it had so many nodes: see `negatives.Sampler`."""
-    kept: float = 0.15
+    kept: float = 0.18
     """The least share of the drawn negatives that push: see `negatives.resampled`."""
 
 
