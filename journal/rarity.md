@@ -1,0 +1,39 @@
+# A neighbour weighs by its rarity
+
+**Problem.** Cleora found the market's communities better than we did, .896 against .886. Less damping of hubs was [known to help there](hubs-first.md#a-second-try-at-the-markets-floors), and to harm yelp and blogcatalog.
+
+**Where the loss was.** A vote of each node's neighbours, given their true communities, scores only .892. We beat it for products, and were .013 to .019 behind it for shoppers with three neighbours or more.
+Those leaned on their obscure products, though in the market a product with 300 edges says as much about its buyer as one with 16. The mean cosine across an arc shows it:
+
+| The head's degree, about | 14 | 110 | 860 |
+|---|---|---|---|
+| The market | .59 | .54 | .50 |
+| Gowalla | .67 | .49 | .34 |
+| Blogcatalog | .40 | .23 | .16 |
+
+A thousand edges reach a tenth of blogcatalog, and a thousandth of the market. So the weight became a power of ln(2 + nodes / degree), in the loss and in the smoothing.
+
+We trained each graph whole, with 1 in place of that 2. Yelp and blogcatalog are means of four seeds. Partitioned runs score about .002 less on the market.
+
+| | Market: community, link | Yelp | Blogcatalog | Gowalla-val |
+|---|---|---|---|---|
+| As it was | .8874, .7157 | .484, .226 | .318, .146 | .213 |
+| ... smoothing three times as hard | .8915, .7141 | .471, .227 | .315, .147 | .211 |
+| ... or by the ratio of the neighbours' degrees to the node's | .8971, .7112 | .443, .226 | .303, .148 | .210 |
+| Rarity in the loss, to the power 1 | .8937, .7179 | .483, .223 | .318, .145 | .216 |
+| To the power 1.3, and to the power 3 in the smoothing | .8921, .7185 | .489, .224 | .324, .147 | .216 |
+| ... and 4, smoothing harder towards popular neighbours | .8965, .7135 | .488, .224 | .325, .147 | .216 |
+
+We took 1.3 and 4, with the smoothing as strong as before. **That misses Cleora's score.** The last row reached .8960 in a partitioned run, but its `link` fell from .7139 to .7107,
+and markets of other seeds are already at that score's floor of .710. Favouring the neighbours that a node is far from gave `link` back, and took as much from `fine_link` and yelp.
+Whitening the result, as Cleora does, lost .017.
+
+The number of nodes cannot tell one large market from many small ones, and gowalla-14 pays about .001 for that. Weights from the cosines of the first table could, but need another quantity that all partitions agree on. We did not build that.
+
+## Accounts that are taken over
+
+We meant to double the share of fellows among a victim's ten nearest, which a trial on other data had put at .10 to .33. On `synth --lake`, `python -m benchmarks takeovers` gives 6f955a3 .87 already,
+and .81 on the night itself. Its victims have only a few other edges, so seven purchases decide their place.
+
+The strangers among the ten are shoppers with one or two edges, and 87% share a neighbour with the victim. Such a shopper lies on its one product, which can be nearer to a victim than a fellow is.
+Trained whole, rarity in the loss raised the share from .913 to .943, and harder smoothing lowered it again.
