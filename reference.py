@@ -20,8 +20,6 @@ MAX_ALIGNMENT_ERROR = 0.85
 
 # src/graphquilt/method/tuning.py gives the reason for each of these.
 DAMPING_EXPONENT = -0.27
-RARITY_EXPONENT = 1.3
-NODES_FOR_RARITY = (1e4, 1e6)
 ECHO = 0.7
 MASS_EXPONENT = 0.8
 MASS_OF_A_LEAF = 0.03
@@ -43,8 +41,7 @@ START_NOISE = 0.5
 SPEED_OF_FOREIGN_ANCHORS = 0.1
 OWN_WEIGHT_IN_BLEND = 0.05
 SMOOTHING = 2.7
-RELIABILITY_EXPONENT = 1.4
-RARITY_EXPONENT_IN_SMOOTHING = 4
+RELIABILITY_EXPONENT = 0.78
 DEGREE_OF_HALF_RELIABILITY = 20
 
 # The learning rate of each epoch.
@@ -276,7 +273,6 @@ def stitch(graph: Graph, members: list[ndarray], vectors: ndarray) -> tuple[ndar
 
     # A node with few edges is placed better by its neighbours than by training.
     reliability = graph.degrees**RELIABILITY_EXPONENT / (graph.degrees + DEGREE_OF_HALF_RELIABILITY)
-    reliability *= rarity(graph) ** RARITY_EXPONENT_IN_SMOOTHING
     neighbours = shares(graph.arcs * reliability) @ vectors
     return unit(vectors + SMOOTHING / graph.degrees[:, None] * neighbours), crowding, temperature
 
@@ -288,12 +284,7 @@ def distance(vectors: ndarray, before: ndarray) -> float:
 
 def attention(graph: Graph) -> ndarray:
     """Each neighbour's share of a node's pull. A hub says little, and a leaf only echoes the node itself."""
-    return shares(graph.arcs * (rarity(graph) ** RARITY_EXPONENT * (1 - ECHO / graph.degrees)))
-
-
-def rarity(graph: Graph) -> ndarray:
-    """How much it tells to have each node as a neighbour, like a word's inverse document frequency."""
-    return np.log(2 + NODES_FOR_RARITY[0] / graph.degrees)
+    return shares(graph.arcs * (graph.degrees**DAMPING_EXPONENT * (1 - ECHO / graph.degrees)))
 
 
 def random_vectors(count: int, random: Generator) -> ndarray:

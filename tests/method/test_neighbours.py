@@ -40,16 +40,6 @@ def test_a_neighbour_pulls_less_if_it_is_a_hub_or_has_no_other_edge():
     assert 0 < hub < 0.5 * ordinary
 
 
-def test_a_thousand_edges_make_less_of_a_hub_in_a_large_graph():
-    def weight_of_hub(graph_size):
-        nodes, _ = nodes_with([2, 8, 1024])
-        population = Population.of(nodes, np.ones(1, np.int32), np.full(1, graph_size, np.float32))
-        ordinary, hub = Objective.of(nodes, arcs_of_node_0([1, 2]), population, temperature=1).arcs.weights
-        return hub / ordinary
-
-    assert 1.5 * weight_of_hub(1e4) < weight_of_hub(1e6) == weight_of_hub(2e9) < 0.7
-
-
 def test_a_popular_stranger_pushes_harder_than_an_obscure_one():
     _, _, obscure, popular = after_one_step([8, 8, 16, 128], heads=[1], population=[1, 2, 3])
     assert popular < 3 * obscure < 0
@@ -58,8 +48,7 @@ def test_a_popular_stranger_pushes_harder_than_an_obscure_one():
 def test_smoothing_takes_a_node_with_one_edge_to_its_neighbour_and_leaves_one_with_many():
     def cosine_with_neighbour(degree):
         nodes, model = nodes_with([degree, 50])
-        codes = stitching.smoothed(model, nodes, arcs_of_node_0([1]), 1000, chosen=np.zeros(1, np.int32))
-        return unit(quantization.decode(codes))[0, 1]
+        return unit(quantization.decode(stitching.smoothed(model, nodes, arcs_of_node_0([1]))))[0, 1]
 
     assert cosine_with_neighbour(1) > 0.6
     assert cosine_with_neighbour(100) < 0.1

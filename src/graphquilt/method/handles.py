@@ -68,13 +68,6 @@ def damping(handles: I64) -> F32:
     return _DAMPING.take(grades(handles))
 
 
-def rarities(nodes: float, exponent: float) -> F32:
-    """For each grade, a power of how much it tells to have such a neighbour among so many nodes: its IDF."""
-    fewest, most = tuning.NODES_FOR_RARITY
-    rarity = elementary.log(2 + min(max(nodes, fewest), most) / DEGREES)
-    return elementary.power(rarity / rarity[0], exponent).astype(np.float32)
-
-
 def confidence(handles: I64) -> F32:
     """The factor by which the node's base bias is scaled, which rises to 1 with its degree."""
     counts = degrees(handles)

@@ -85,8 +85,7 @@ class Objective(NamedTuple):
         cls, nodes: I64, arcs: Arcs, population: Population, temperature: float, usable: Mask | None = None
     ) -> Self:
         """Arcs to hubs and to leaves count for less, and those to rows that are not `usable` for nothing."""
-        rarity = handles.rarities(population.nodes, tuning.RARITY_EXPONENT).take(handles.grades(nodes))
-        factors = rarity * (1 - np.float32(tuning.ECHO) / handles.degrees(nodes))
+        factors = handles.damping(nodes) * (1 - np.float32(tuning.ECHO) / handles.degrees(nodes))
         if usable is not None:
             factors *= usable
         return cls(nodes, arcs.normalised(factors), population, temperature)

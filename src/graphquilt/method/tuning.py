@@ -10,12 +10,7 @@ from typing import NamedTuple
 # The loss.
 
 DAMPING_EXPONENT = -0.27
-"""Outside the loss an arc weighs its head's degree to this power, since a popular neighbour says little."""
-RARITY_EXPONENT = 1.3
-"""In the loss it weighs ln(2 + nodes / that degree) to this power. A thousand edges make a hub of a small
-graph, but only the centre of one community in a large one. With 1, small dense graphs predict links worse."""
-NODES_FOR_RARITY = (1e4, 1e6)
-"""The range in which that was tuned. A smaller or larger graph is weighed as if it were at the nearer end."""
+"""An arc weighs its head's degree to this power, since sharing a popular neighbour says little."""
 ECHO = 0.7
 """A neighbour's vector partly echoes the node's own, and wholly so if it has no other edge. So its weight is
 also multiplied by 1 - ECHO / its degree."""
@@ -131,11 +126,10 @@ WEIGHT_OF_A_CHANGED_NEIGHBOUR = 2
 """In the middle rounds of an incremental run. With 1, it finds half as many taken-over accounts."""
 SMOOTHING = 2.7
 """This, over its degree, is how much of its neighbours' mean is added to a node's vector at the end."""
-RELIABILITY_EXPONENT = 1.4
-RARITY_EXPONENT_IN_SMOOTHING = 4
+RELIABILITY_EXPONENT = 0.78
 DEGREE_OF_HALF_RELIABILITY = 20
-"""In that mean, a neighbour of degree d weighs rarity^4 * d^1.4 / (d + 20). One with few edges has an
-uncertain vector, and one with very many an unspecific one."""
+"""In that mean, a neighbour of degree d weighs d^0.78 / (d + 20). One with few edges has an uncertain vector,
+and one with very many an unspecific one."""
 NODES_TO_TURN_BACK_BY = 65_536
 """At most so many fit the last rotation of a continued night. Its error is then a thousandth of the drift."""
 LEAST_FIT_OF_A_SETTLED_NODE = 0.75

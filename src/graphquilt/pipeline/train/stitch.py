@@ -115,13 +115,14 @@ def last_stitch(
     """Do the last round, smooth the vectors for publishing, and take back what they have only wandered."""
 
     def finish(model: Model) -> U8:
-        smoothed = partial(stitching.smoothed, model, graph.handles, graph.arcs, objective.population.nodes)
         if task.spec.is_incremental and last_night and flags:
             touched = np.flatnonzero(flags.rows.touched).astype(np.int32)
             codes = last_night.rows.codes.copy()
-            codes[touched] = smoothed(touched)
+            codes[touched] = stitching.smoothed(model, graph.handles, graph.arcs, touched)
             return codes
-        codes = smoothed(np.arange(graph.arcs.nodes, dtype=np.int32))
+        codes = stitching.smoothed(
+            model, graph.handles, graph.arcs, np.arange(graph.arcs.nodes, dtype=np.int32)
+        )
         if last_night and flags:
             steadying.steady(
                 codes, last_night.rows.codes, flags.rows.rewired, graph.handles, graph.arcs, model.table
