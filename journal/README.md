@@ -49,7 +49,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [A refresh is a night](a-refresh-is-a-night.md) | One path for both, and how a refresh finds takeovers |
 | [What the fixes cost](what-the-fixes-cost.md) | Scores, time and CPU time before and after those changes |
 | [Sparse orders](sparse-orders.md) | A warmer softmax for sparse graphs, the half-life by likelihood, and the forecasts' margin |
-| [Rarity](rarity.md) | What a popular neighbour weighs; the market's communities; accounts that are taken over |
+| [Rarity](rarity.md) | A try at the market's communities that lost elsewhere; accounts that are taken over |
 | [Reserved pairs](reserved-pairs.md) | A score that needs no record of pairs |
 
 ## Speed and size

@@ -1,4 +1,4 @@
-# A neighbour weighs by its rarity
+# Weighing a neighbour by its rarity: not kept
 
 **Problem.** Cleora found the market's communities better than we did, .896 against .886. Less damping of hubs was [known to help there](hubs-first.md#a-second-try-at-the-markets-floors), and to harm yelp and blogcatalog.
 
@@ -11,7 +11,7 @@ Those leaned on their obscure products, though in the market a product with 300 
 | Gowalla | .67 | .49 | .34 |
 | Blogcatalog | .40 | .23 | .16 |
 
-A thousand edges reach a tenth of blogcatalog, and a thousandth of the market. So the weight became a power of ln(2 + nodes / degree), in the loss and in the smoothing.
+A thousand edges reach a tenth of blogcatalog, and a thousandth of the market. So we made the weight a power of ln(2 + nodes / degree), in the loss and in the smoothing.
 
 We trained each graph whole, with 1 in place of that 2. Yelp and blogcatalog are means of four seeds. Partitioned runs score about .002 less on the market.
 
@@ -24,11 +24,21 @@ We trained each graph whole, with 1 in place of that 2. Yelp and blogcatalog are
 | To the power 1.3, and to the power 3 in the smoothing | .8921, .7185 | .489, .224 | .324, .147 | .216 |
 | ... and 4, smoothing harder towards popular neighbours | .8965, .7135 | .488, .224 | .325, .147 | .216 |
 
-We took 1.3 and 4, with the smoothing as strong as before. **That misses Cleora's score.** The last row reached .8960 in a partitioned run, but its `link` fell from .7139 to .7107,
+The last row reached .8960 in a partitioned run, but its `link` fell from .7139 to .7107,
 and markets of other seeds are already at that score's floor of .710. Favouring the neighbours that a node is far from gave `link` back, and took as much from `fine_link` and yelp.
 Whitening the result, as Cleora does, lost .017.
 
-The number of nodes cannot tell one large market from many small ones, and gowalla-14 pays about .001 for that. Weights from the cosines of the first table could, but need another quantity that all partitions agree on. We did not build that.
+We built 1.3 and 4, with the smoothing as strong as before (commit RARITY). In partitioned runs, with a figure for each seed:
+
+| | Market: community, link | Yelp's community | Blogcatalog's | Gowalla | Gowalla-14, whose floor is .182 |
+|---|---|---|---|---|---|
+| 162af8d | .8858, .7139 | .467, .480, .469 | .310, .310, .310 | .1908, .1896, .1903 | .1882, .1884 |
+| 0a4c1135, on which it was measured | | | | | .1854 |
+| With rarity | .8924, .7157 | .482, .480, .477 | .319, .316, .318 | .1898, .1893, .1892 | **.1819**, .1850 |
+
+**So we removed it.** It still missed Cleora's score, and paid with our best likeness of a huge real graph. The number of nodes cannot tell one large market from many small ones.
+
+**What to try next.** The cosines of the first table can tell them apart: their slope against the degree is −.04 in the market, and −.15 or steeper in gowalla, yelp and blogcatalog. Partitions could agree on it as they do on τ, and damp by twice that.
 
 ## Accounts that are taken over
 

@@ -47,7 +47,7 @@ We also tried to measure the room with each arc left out of its ends' pulls. Tha
 
 So the share of thin arcs lowers the room that is wanted, and raises the limit. The room still counts, so a large catalogue stays colder. In whole runs:
 
-| With an earlier curve from that share, and with [rarity](rarity.md) | Before | After | τ |
+| With an earlier curve from that share, and with [rarity](rarity.md), which was not kept | Before | After | τ |
 |---|---|---|---|
 | 15%, 30% and 50% of gowalla-val | .038, .101, .146 | .066, .111, .149 | .22, .16, .13 |
 | 14 copies of the first | .057 | .068 | .13 |
