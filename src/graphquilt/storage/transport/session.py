@@ -8,6 +8,7 @@ import logging
 import selectors
 import socket
 import ssl
+import threading
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator
@@ -29,6 +30,10 @@ _MOST_HEADERS = 100
 _CHUNK_BYTES = 256 << 10
 CHUNK_SECONDS = 0.25
 """A chunk is sent at least this often, so that the client can tell a slow disk from a dead node."""
+
+_TURN_SECONDS = 0.005
+"""A thread that has its turn for longer is waiting for the disk, and the others go on beside it."""
+_turn = threading.Lock()
 
 Part = bytes | memoryview
 Parts = Iterator[Part]
@@ -85,6 +90,9 @@ class Session:
         """The request's body, in pieces that share one buffer."""
         buffer = memoryview(bytearray(min(self.unread, _CHUNK_BYTES)))
         while self.unread:
+            # While much is yet to come, do not wake for each TLS record.
+            least = _CHUNK_BYTES // 2 if self.unread > 2 * _CHUNK_BYTES else 1
+            self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least)
             got = self._incoming.readinto(buffer[: self.unread])
             if not got:
                 raise ConnectionResetError("the client left in the middle of its request")
@@ -138,7 +146,7 @@ class Session:
                 pass
 
     def _send(self, pieces: Iterable[list[Part]]) -> None:
-        for chunk, is_last in _chunks(pieces):
+        for chunk, is_last in _in_turn(_chunks(pieces)):
             # The headers go out with the first chunk. A small reply then takes a single write, and a request
             # that turns out to be bad can still be refused.
             head = b"" if self._is_replying else b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
@@ -168,6 +176,19 @@ def _chunks(pieces: Iterable[list[Part]]) -> Iterator[tuple[list[Part], bool]]:
             yield chunk, False
             chunk, size, due = [], 0, time.monotonic() + CHUNK_SECONDS
     yield chunk, True
+
+
+def _in_turn(chunks: Iterator[tuple[list[Part], bool]]) -> Iterator[tuple[list[Part], bool]]:
+    """Threads that make their chunks side by side spend longer on passing the GIL than on the chunks."""
+    is_last = False
+    while not is_last:
+        has_turn = _turn.acquire(timeout=_TURN_SECONDS)
+        try:
+            chunk, is_last = next(chunks)
+        finally:
+            if has_turn:
+                _turn.release()
+        yield chunk, is_last
 
 
 def _splice(client: socket.socket, node: socket.socket) -> None:
