@@ -45,6 +45,15 @@ def test_every_promise_is_kept_while_machines_fail(tmp_path: Path) -> None:
     assert sum(event.op in ("fault", "outage") for event in events) == len(FAULTS)
 
 
+def test_every_promise_is_kept_while_machines_fail_under_multiplexers(tmp_path: Path) -> None:
+    load = recorder.Load(seed=0, edges=5e5, partitions=8)
+    environment = mishaps.environment(tmp_path) | {"MULTIPLEXED": "1"}
+    events = history.load(recorder.record_local(tmp_path, load, recorder.Havoc(FAULTS), environment))
+
+    assert checker.check(events) == []
+    assert sum(event.op in ("fault", "outage") for event in events) == len(FAULTS)
+
+
 def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path) -> None:
     load = recorder.Load(0, 4e5, 4, episodes=("chain", "deliver_unattended"), settings=recorder.IN_PIECES)
     path = recorder.record_local(tmp_path, load, recorder.Havoc(NIGHTLY), mishaps.environment(tmp_path))
