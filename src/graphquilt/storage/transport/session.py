@@ -90,9 +90,6 @@ class Session:
         """The request's body, in pieces that share one buffer."""
         buffer = memoryview(bytearray(min(self.unread, _CHUNK_BYTES)))
         while self.unread:
-            # While much is yet to come, do not wake for each TLS record.
-            least = _CHUNK_BYTES // 2 if self.unread > 2 * _CHUNK_BYTES else 1
-            self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least)
             got = self._incoming.readinto(buffer[: self.unread])
             if not got:
                 raise ConnectionResetError("the client left in the middle of its request")
