@@ -45,8 +45,9 @@ def plant(stores: Stores, blobs: int, seal: Callable[[int], Sealed]) -> list[Blo
     return refs
 
 
-def read(name: str, task: int) -> None:
+def read(name: str, computing: float, task: int) -> None:
     reads[name](task)
+    time.sleep(computing)
 
 
 def keep_heap() -> None:
@@ -60,7 +61,9 @@ def count_requests(stores: Stores) -> float:
     return float(np.mean([node.requests() for node in stores.nodes[:8]]))
 
 
-def measure(stores: Stores, pool: ProcessPoolExecutor, name: str, repeats: int) -> dict[str, object]:
+def measure(
+    stores: Stores, pool: ProcessPoolExecutor, name: str, repeats: int, computing: float
+) -> dict[str, object]:
     pids = [node.process.pid for node in stores.nodes]
 
     def clocks() -> np.ndarray:
@@ -69,7 +72,7 @@ def measure(stores: Stores, pool: ProcessPoolExecutor, name: str, repeats: int) 
 
     requests, before, began = count_requests(stores) + 1, clocks(), time.monotonic()
     for _ in range(repeats):
-        list(pool.map(read, [name] * TASKS, range(TASKS)))
+        list(pool.map(read, [name] * TASKS, [computing] * TASKS, range(TASKS)))
     wall = (time.monotonic() - began) / repeats
     reader, store = (clocks() - before) * 1e3 / (repeats * len(pids))
     return {
@@ -95,6 +98,7 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=150, help="how many a reader gathers from each table")
     parser.add_argument("--repeats", type=int, default=4)
     parser.add_argument("--direct", action="store_true", help="without the multiplexer")
+    parser.add_argument("--computing", type=float, default=0, help="seconds that each task then sleeps")
     options = parser.parse_args()
     random, count = np.random.default_rng(0), options.stores * TASKS
     table = random.integers(0, 256, (options.table_rows, ROW_BYTES), np.uint8)
@@ -122,5 +126,8 @@ def main() -> None:
         reads["one row"] = lambda n: blobs.gather_rows(list(zip(tables, picks[n, :, :1], strict=True)))
         reads[f"{options.rows} rows"] = lambda n: blobs.gather_rows(list(zip(tables, picks[n], strict=True)))
         print_table(
-            [measure(stores, pool, name, options.repeats if at else 1) for at, name in enumerate(reads)]
+            [
+                measure(stores, pool, name, options.repeats if at else 1, options.computing)
+                for at, name in enumerate(reads)
+            ]
         )
