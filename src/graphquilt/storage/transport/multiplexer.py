@@ -24,9 +24,6 @@ _MOST_IN_FLIGHT: Final = 64
 _BYTES_IN_FLIGHT: Final = 16 << 20
 _BATCH_BYTES: Final = 8 << 20
 """Of requests and replies together. Merging more would save nothing, and hold up the small ones."""
-_BULKY_BYTES: Final = 64 << 10
-_BULKY_AT_ONCE: Final = 4
-"""If all the tasks shared the link, all would wait, and then all compute while the link is idle."""
 _LINE_BYTES: Final = 1 << 20
 _RECEIVED_AT_ONCE: Final = 256 << 10
 _PIECES_SENT_AT_ONCE: Final = 32
@@ -104,21 +101,19 @@ class _Multiplexer:
         self._lines: set[_Line] = set()
         self._stores: StoreConnections | None = None
         self._waiting: dict[Target, deque[_Wish]] = {}
-        self._bulky: deque[tuple[_Line, list[Ask]]] = deque()
-        """The large readings that wait until the link has nothing else to do."""
         self._running: dict[StoreCall, _Batch] = {}
         self._heartbeat_at = 0.0
 
     def serve(self) -> NoReturn:
         while True:
             self._attend(HEARTBEAT_SECONDS if self._lines else None)
-            if self._stores and (self._waiting or self._bulky):
+            if self._stores and self._waiting:
                 self._exchange(self._stores)
 
     def _exchange(self, stores: StoreConnections) -> None:
         with RequestGroup(stores, stores.timing.patience) as group:
             group.silent_after = 2 * group.late_after  # Some other task may always be making progress.
-            while self._waiting or self._bulky or self._running:
+            while self._waiting or self._running:
                 self._start_batches(group)
                 for call in group.advance(self._selector.fileno()) if self._running else ():
                     self._settle(call)
@@ -181,13 +176,7 @@ class _Multiplexer:
             stores.use(order.urls, order.relays)
         if order.doubts_addresses:
             stores.renew()
-        if order.asks[0].size >= _BULKY_BYTES and len(order.asks) > _FEWEST_IN_FLIGHT:
-            self._bulky.append((line, order.asks))
-        else:
-            self._enqueue(line, order.asks)
-
-    def _enqueue(self, line: _Line, asks: list[Ask]) -> None:
-        for ask in asks:
+        for ask in order.asks:
             self._waiting.setdefault(ask.target, deque()).append(_Wish(line, ask))
 
     def _start_batches(self, group: RequestGroup) -> None:
@@ -196,11 +185,8 @@ class _Multiplexer:
         in_flight = sum(punctual.values())
         while len(punctual) < (_MOST_IN_FLIGHT if in_flight < _BYTES_IN_FLIGHT else _FEWEST_IN_FLIGHT):
             if not (target := next((each for each in self._waiting if each not in punctual), None)):
-                if not self._bulky:
-                    return
-                for _ in range(min(len(self._bulky), _BULKY_AT_ONCE)):
-                    self._enqueue(*self._bulky.popleft())
-            elif wishes := self._next_wishes(target):
+                return
+            if wishes := self._next_wishes(target):
                 batch = _Batch(target, wishes)
                 self._running[group.start(target.node, batch.request)] = batch
                 punctual[target] = batch.size
