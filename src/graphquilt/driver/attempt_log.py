@@ -18,26 +18,19 @@ from numpy.typing import NDArray
 
 from graphquilt.driver.requests import TaskRequest
 from graphquilt.storage.blobs import Blobs
-from graphquilt.storage.blobs.write_behind import WriteBehind
 
 _FILE_BYTES: Final = 64 << 20
-_PUTS: Final = {
-    Blobs.put.__name__,
-    Blobs.put_sections.__name__,
-    Blobs.put_table.__name__,
-    WriteBehind.flush.__name__,
-}
+_PUTS: Final = {Blobs.put.__name__, Blobs.put_sections.__name__, Blobs.put_table.__name__}
 
 
 class AttemptLog:
     """Appends to `task-starts.jsonl` and `task-costs.jsonl` in a node's folder."""
 
-    def __init__(self, folder: Path, blobs: WriteBehind) -> None:
+    def __init__(self, folder: Path, blobs: Blobs) -> None:
         self._folder = folder
         self._timed = _TimedBlobs(blobs)
         self.blobs = cast("Blobs", self._timed)
         """Tasks use these blobs, so that their time in storage is counted."""
-        self.flush: Callable[[], None] = self._timed.flush
 
     @contextmanager
     def attempt(self, request: TaskRequest, started: float) -> Iterator[None]:
@@ -72,7 +65,7 @@ class AttemptLog:
 class _TimedBlobs:
     """Passes every call on to a blob store, and adds up the `_clocks` of its reads and of its puts."""
 
-    def __init__(self, blobs: WriteBehind) -> None:
+    def __init__(self, blobs: Blobs) -> None:
         self._blobs = blobs
         self.reading, self.putting = np.zeros(3), np.zeros(3)
 

@@ -27,7 +27,6 @@ from graphquilt.errors import BrokenPromiseError, UnavailableError
 from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import Stopwatch
 from graphquilt.storage.blobs import Blobs, is_scratch
-from graphquilt.storage.blobs.write_behind import WriteBehind
 
 log = logging.getLogger(__name__)
 
@@ -48,7 +47,7 @@ class Executor:
         """`memory` is shared with the machine's other task processes."""
         self._pipeline = pipeline
         self._permits = permits
-        self._log = AttemptLog(data_dir, WriteBehind(blobs))
+        self._log = AttemptLog(data_dir, blobs)
         self._blobs = self._log.blobs
         broadcast = BroadcastBlobs(self._blobs, memory or shared_memory(), data_dir / "broadcast.lock")
         self._broadcast = cast("Blobs", broadcast)
@@ -126,10 +125,7 @@ class Executor:
                 broadcast=self._broadcast if step.tasks > 1 else None,
                 threads=min(request.threads, usable_cores()),  # Slots may outnumber cores.
             )
-            try:
-                result = step.work(task)
-            finally:
-                self._log.flush()
+            result = step.work(task)
         if any(is_scratch(ref.space) for name, ref in result.blobs.items() if name in step.keeps):
             raise BrokenPromiseError("it passed scratch on as an output to be kept, and must write it again")
         return result
