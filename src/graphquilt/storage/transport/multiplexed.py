@@ -1,7 +1,6 @@
 """A task's side of its machine's `multiplexer`, and what the two say to each other."""
 
 import logging
-import pickle
 import socket
 import struct
 import time
@@ -9,6 +8,8 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from enum import IntEnum
 from typing import Final, NamedTuple, TypeVar
+
+from pydantic import ConfigDict, TypeAdapter
 
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import Calls, RequestGroup, StoreCall, StoreConnections, Timing
@@ -62,6 +63,9 @@ class Order(NamedTuple):
     keys: wire.Keys
     timing: Timing
     doubts_addresses: bool
+
+
+ORDER: Final = TypeAdapter(Order, config=ConfigDict(ser_json_bytes="base64", val_json_bytes="base64"))
 
 
 class _NoMultiplexerError(Exception):
@@ -147,7 +151,7 @@ class _MultiplexedCalls:
         order = Order(
             asks, stores.urls, stores.relays, stores.keys, stores.timing, self._entrance.doubts_addresses
         )
-        message = pickle.dumps(order)
+        message = ORDER.dump_json(order)
         with _speaking():
             self._line.sendall(wire.LENGTH.pack(len(message)) + message)
         self._ordered = len(self._calls)

@@ -6,7 +6,6 @@ and chooses another store when it hears that one is late or has failed.
 """
 
 import itertools
-import pickle
 import selectors
 import socket
 import time
@@ -17,7 +16,15 @@ from typing import Final, NamedTuple, NoReturn
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import RequestGroup, StoreCall, StoreConnections
 from graphquilt.storage.transport.links import HttpRequest, StatusError
-from graphquilt.storage.transport.multiplexed import FRAME, HEARTBEAT_SECONDS, Ask, Event, Order, Target
+from graphquilt.storage.transport.multiplexed import (
+    FRAME,
+    HEARTBEAT_SECONDS,
+    ORDER,
+    Ask,
+    Event,
+    Order,
+    Target,
+)
 
 _FEWEST_IN_FLIGHT: Final = 12
 _MOST_IN_FLIGHT: Final = 64
@@ -63,7 +70,7 @@ class _Line:
         orders = []
         size = wire.LENGTH.size
         while len(self._received) >= (end := size + int.from_bytes(self._received[:size], "little")):
-            orders.append(pickle.loads(self._received[size:end]))
+            orders.append(ORDER.validate_json(self._received[size:end]))
             del self._received[:end]
         return orders
 
