@@ -52,7 +52,18 @@ A small fleet does without it, and so do a machine with one core and a read of a
 
 Keeping a request's files open took a section from 11 µs in a single task's request to 5 µs in a batch of seven.
 
-## Puts
+## A store's threads take turns
 
-A task's puts go to three threads, up to 64 MB at a time, and the task reports only once all have ended. A read waits for the puts of the blobs that it names.
-They do not go through the multiplexer, since each is large and has one receiver. A task process keeps four connections for them.
+Eight threads of one store process spent most of their time on passing the GIL. Each now holds a lock while it makes a chunk of sections or rows, and the others wait 5 ms at most, so a disk that hangs stops nobody.
+With eight stores and no multiplexer, a store's ms for a pair fell from 32 to 14 for empty sections, 37 to 18 for 8 KB, 50 to 28 for one row and 45 to 35 for 150 rows. Those are medians of three runs.
+Python's TLS still passes the GIL for each record that it sends. Encrypting a chunk in memory would end that.
+
+## What failed
+
+| Tried | Measured | Why |
+|---|---|---|
+| A task's puts go on in three threads while it computes (fe5f8534) | On 5 M edges, with each put slowed to a core's share of 1 Gbit/s, tasks waited 43 s in place of 40. With a bucket's delays they took 34.6 s in place of 35.9. Single runs | Tasks write at their end. The overlap must be with the *next* task, which takes more slots than cores, or a slot that is freed before the puts end |
+| Only four large readings have the link at a time, so that those tasks compute while the others read (BULKY) | 9.1 s in place of 9.0, on a link of 150 Mbit/s, with `--computing 1.6`. The link alone needs 6.6 s. Single runs | The first task gets ahead by itself |
+| A store wakes for a put only once 128 KB have come (LOWAT) | 3.8 CPU seconds a GB of scratch in place of 3.9 | |
+
+Puts do not go through the multiplexer, since each is large and has one receiver. A task process keeps four connections for them.

@@ -124,6 +124,7 @@ class _Answer:
         session = self._session
         route = request.target if request.method == "POST" else request.method
         self._admit(route, request.headers)
+        session.takes_turns = route in ("/sections", "/rows")
         match request.method:
             case "GET":
                 session.send_whole(HTTPStatus.OK, generate_latest(self._store))

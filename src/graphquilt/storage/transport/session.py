@@ -56,6 +56,8 @@ class Session:
         self.role = wire.common_name(connection)
         self.unread = 0
         """How much of the request's body is yet to come."""
+        self.takes_turns = False
+        """Whether the reply is of many small parts. One that hashes or fetches must delay no other."""
         self._connection = connection
         self._count = count
         self._incoming = connection.makefile("rb")
@@ -143,7 +145,8 @@ class Session:
                 pass
 
     def _send(self, pieces: Iterable[list[Part]]) -> None:
-        for chunk, is_last in _in_turn(_chunks(pieces)):
+        chunks = _chunks(pieces)
+        for chunk, is_last in _in_turn(chunks) if self.takes_turns else chunks:
             # The headers go out with the first chunk. A small reply then takes a single write, and a request
             # that turns out to be bad can still be refused.
             head = b"" if self._is_replying else b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
