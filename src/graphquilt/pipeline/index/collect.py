@@ -73,14 +73,29 @@ def collect(
     own = Marked.received(announced)
     own = own.take(np.argsort(own.holders(task.spec) != task.index, kind="stable"))
     sent = RoutedArcs.concatenated([routed.rows, forwarded.rows]) if forwarded else routed.rows
+    kept = None
+    if renumbered and len(renumbered.rows.handles):
+        kept = _Batch.kept(task, renumbered, labels, staying=True)
+    nodes, tails, heads, values = _joined(own, sent, kept, shards)
+    del kept
+    order, lengths, heads = in_order(
+        tails, heads, values.kinds, values.times, values.logarithms, len(own.marks)
+    )
+    columns = {column.name: getattr(values, column.name) for column in schema(ArcValues)}
+    for column in columns.values():
+        column[:] = take(column, order)  # A second copy of them all would set the peak of memory.
+    return Collected(
+        nodes=HeldNodes(**vars(ShardNodes.of(nodes.handles, len(lengths), shards)), marks=nodes.marks),
+        arcs=RawArcs(**columns, lengths=lengths, heads=heads),
+    )
+
+
+def _joined(own: Marked, sent: RoutedArcs, kept: _Batch | None, shards: int) -> _Batch:
     tail_numbers = sent.tail_ranks * np.int64(shards) + sent.tail_shards
     _, tails = number_rows(own.handles, tail_numbers << handles.NUMBER_SHIFT, shards)
     values: ArcValues = sent
     named = Marked(sent.head_handles, sent.head_marks)
-
-    kept = None
-    if renumbered and len(renumbered.rows.handles):
-        kept = _Batch.kept(task, renumbered, labels, staying=True)
+    if kept:
         rows = len(kept.nodes.handles)
         is_used = count_arcs_in(kept.tails, rows) + count_arcs_in(kept.heads, rows) > 0
         named = Marked.concatenated([named, kept.nodes.where(is_used)])
@@ -94,11 +109,4 @@ def collect(
         tails = np.append(tails, take(new_rows, kept.tails))
         heads = np.append(heads, take(new_rows, kept.heads))
         values = ArcValues.concatenated([values, kept.values])
-
-    order, lengths, heads = in_order(
-        tails, heads, values.kinds, values.times, values.logarithms, len(own.marks)
-    )
-    return Collected(
-        nodes=HeldNodes(**vars(ShardNodes.of(nodes, len(lengths), shards)), marks=marks),
-        arcs=RawArcs(**vars(_values_at(values, order)), lengths=lengths, heads=heads),
-    )
+    return _Batch(Marked(nodes, marks), tails, heads, values)

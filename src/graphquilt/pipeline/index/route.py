@@ -6,7 +6,7 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64
-from graphquilt.kernels.grouping import take
+from graphquilt.kernels.grouping import scatter, spread, take
 from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline.common import locate
@@ -61,17 +61,20 @@ def holders_of_arcs(task: Task, nodes: Marked, tails: I32, heads: I32, times: I6
 
 
 def to_holders(task: Task, nodes: Marked, tails: I32, heads: I32, values: ArcValues) -> Shuffle[RoutedArcs]:
+    places, bounds = spread(
+        holders_of_arcs(task, nodes, tails, heads, values.times), count_holders(task.spec)
+    )
+    tails = scatter(tails, places)
+    heads = scatter(heads, places)
     shards, ranks = locate(handles.numbers(nodes.handles), layout(task.spec).shards)
     arcs = RoutedArcs(
-        **vars(values),
+        **{name: scatter(column, places) for name, column in vars(values).items()},
         tail_shards=take(shards, tails),
         tail_ranks=take(ranks, tails),
         head_handles=take(nodes.handles, heads),
         head_marks=take(nodes.marks, heads),
     )
-    return Shuffle.by(
-        arcs, holders_of_arcs(task, nodes, tails, heads, values.times), count_holders(task.spec)
-    )
+    return Shuffle(arcs, bounds)
 
 
 def _count_repeats_among_giants(nodes: Marked, ends: I32, values: ArcValues) -> tuple[I32, ArcValues]:
