@@ -1,9 +1,15 @@
 """A continued night keeps last night's cut, and one vote a night keeps that good and even."""
 
+from contextlib import closing, suppress
+
 import numpy as np
 import pytest
 
+import graphquilt
+from graphquilt.errors import HeldError
+from graphquilt.home import Home
 from graphquilt.method import tuning
+from graphquilt.runs.ledger import Ledger
 from support.inprocess import Run, prepare, run, whole_graph
 from support.shapes import communities, edge_table, pairs, write_graph
 from tests.pipeline.embedding import by_id
@@ -91,3 +97,16 @@ def test_another_number_of_partitions_is_cut_anew_and_then_kept(nights, first, p
     assert done.spec.continues
     assert arcs_cut(done) < 1.1 * arcs_cut(nights.after(None, EDGES, partitions))
     assert nights.after(done, EDGES, partitions).spec.keeps_cut
+
+
+def test_a_graph_that_churns_every_night_is_not_started_twice_every_night(tmp_path):
+    home, found = tmp_path / "home", []
+    for night, visits in enumerate([0, 1, 2, 2, 2]):
+        edges = edge_table(*communities(3000) + np.array([[3000 * visits], [0]]), src_type="visit")
+        with suppress(HeldError):
+            graphquilt.embed(edges, home=home, run_id=f"n{night}", workers=1, progress=False).close()
+        with closing(Home(home).catalog()) as catalog:
+            record = Ledger(catalog).run(f"n{night}")
+            Ledger(catalog).promote(record.id)
+        found.append((record.spec.keeps_cut, record.restarts))
+    assert found[1:] == [(False, 1), (False, 0), (False, 0), (True, 0)]

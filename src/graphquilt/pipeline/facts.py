@@ -224,6 +224,8 @@ class Census(Facts):
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)
     renamed: dict[str, dict[str, Renamed]] = Field(default_factory=dict)
     """Both are for each of the largest relations, and by type."""
+    has_churned: bool = False
+    """Whether too much was new to keep the cut. The next night then cuts anew at once, with no replan."""
     other_kind_of_id: list[str] = Field(default_factory=list)
     """The types whose ids were integers in the run that is continued and are now strings, or the reverse."""
 

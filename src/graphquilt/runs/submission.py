@@ -435,6 +435,7 @@ def continuing(run: RunRecord, start: promotion.Start) -> RecordChanges:
         # A sparse graph would otherwise be read under the wrong layout first, every night.
         "nodes": previous.spec.nodes,
         "previous_end": previous.newest_edge,
+        "recut": asked == "full" and bool(previous.census and previous.census.has_churned),
         "previous_is_later": start.is_later,
         "continuation": "space" if start.is_later else asked,
     }

@@ -265,6 +265,7 @@ def census(
         checksum=labels.checksum,
         survivors=counts.survivors,
         renamed=tonight.compare(last_night, labels.relations_with_edges, list(labels.types)),
+        has_churned=task.spec.previous is not None and _has_churned(labels, counts),
         other_kind_of_id=_types_with_other_ids(task, labels),
     ).fitting()
 
@@ -282,10 +283,12 @@ def _reason_to_recut(task: Task, labels: Labels, counts: NodeCounts) -> str | No
     partitions = last_run(task).partition_count
     if partitions != layout(task.spec).partitions:
         return f"last night's run had {partitions:,} partition(s)"
+    return "too much of the graph is new to keep last night's cut" if _has_churned(labels, counts) else None
+
+
+def _has_churned(labels: Labels, counts: NodeCounts) -> bool:
     arcs = 2 * sum(edges.count for edges in labels.relations.values())
-    if counts.arcs_of_new_nodes > tuning.MOST_NEW_ARCS_OF_A_KEPT_CUT * arcs or not counts.changes.are_few:
-        return "too much of the graph is new to keep last night's cut"
-    return None
+    return counts.arcs_of_new_nodes > tuning.MOST_NEW_ARCS_OF_A_KEPT_CUT * arcs or not counts.changes.are_few
 
 
 def _reason_for_a_full_night(changes: Changes) -> str | None:
