@@ -7,7 +7,7 @@ that a large fleet would send: the blobs' second copies, and every read of a blo
 number wrote. The input does not count. `traffic` checks such figures on a real cluster.
 
 A *barrier* is a wait for every task of a step. Steps that run side by side share theirs, so this counts them
-along the longest path through the plan. `halo` is how many rows a full gather fetches for each node.
+along the longest path through the plan. `halo` is how many outside neighbours a partition gathers for each node.
 """
 
 import ctypes
@@ -16,13 +16,18 @@ import subprocess
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
 
 from benchmarks.common import GRAPHQUILT, make_parser, print_table
 from graphquilt.dataflow.tasks import Step
+from graphquilt.published.format import Manifest
 from graphquilt.storage.blobs import SCRATCH, BlobRef, Sealed
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows
 from graphquilt.storage.formats import FOR_NEXT_RUN
+from graphquilt.tools.evaluation.scores import evaluate
 from support.inprocess import Run, prepare
 
 _M_TRIM_THRESHOLD = -1
@@ -102,6 +107,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--steps", action="store_true", help="list the steps of the first and last nights")
     parser.add_argument("--reread", action="store_true", help="use no cache")
+    parser.add_argument("--versus-fresh", action="store_true", help="score the last night and a fresh run")
     options = parser.parse_args()
 
     # Like a worker's processes, these keep their freed memory, and do not fault it in again.
@@ -130,8 +136,21 @@ def main() -> None:
                     nights.append({"night": night, **describe(run, sent)})
                     if options.steps and night in (0, last):
                         print_table([{"step": step, **costs(run, sent, [step])} for step in sent])
+                    if options.versus_fresh and night == last:
+                        subprocess.run([*GRAPHQUILT, *synth, "--only-truth"], check=True, capture_output=True)
+                        compare_with_fresh(run, lake)
                 free_scratch(run)
     print_table(nights)
+
+
+def compare_with_fresh(last: Run, lake: Path) -> None:
+    spec = last.spec.model_copy(update={"previous": None, "cache": None})
+    fresh = Run(spec, last.blobs, processes=last.processes).finish()
+    rows = []
+    for name, run in ("continued", last), ("fresh", fresh):
+        published = SimpleNamespace(id=name, blobs=run.blobs, manifest=Manifest.read(run.blobs, run.manifest))
+        rows.append({"run": name, **quality(run), **evaluate(published, lake).scores})
+    print_table(rows)
 
 
 def costs(run: Run, sent: dict[str, float], steps: Sequence[str]) -> dict[str, object]:
@@ -143,12 +162,12 @@ def costs(run: Run, sent: dict[str, float], steps: Sequence[str]) -> dict[str, o
 
 
 def describe(run: Run, sent: dict[str, float]) -> dict[str, object]:
+    steps = list(run.steps.values())
+    return {**costs(run, sent, list(sent)), "barriers": barriers(steps), "steps": len(steps), **quality(run)}
+
+
+def quality(run: Run) -> dict[str, object]:
     facts = run.results["write_manifest"][0].facts
-    rows = sum(len(run.output("pack", index, "graph").handles) for index in range(facts["partitions"]))
-    return {
-        **costs(run, sent, list(sent)),
-        "barriers": barriers(list(run.steps.values())),
-        "steps": len(run.steps),
-        "halo": round(rows / facts["nodes"] - 1, 3),
-        "recall": facts["holdout"]["recall"],
-    }
+    graphs = (run.output("pack", index, "graph") for index in range(facts["partitions"]))
+    rows = sum(np.count_nonzero(np.bincount(graph.heads)[len(graph.lengths) :]) for graph in graphs)
+    return {"halo": round(rows / facts["nodes"], 3), "recall": facts["holdout"]["recall"]}
