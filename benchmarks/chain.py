@@ -7,7 +7,7 @@ that a large fleet would send: the blobs' second copies, and every read of a blo
 number wrote. The input does not count. `traffic` checks such figures on a real cluster.
 
 A *barrier* is a wait for every task of a step. Steps that run side by side share theirs, so this counts them
-along the longest path through the plan. `halo` is how many outside neighbours a partition gathers for each node.
+along the longest path through the plan. `halo` is how many outside neighbours are gathered for each node.
 """
 
 import ctypes

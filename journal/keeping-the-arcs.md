@@ -1,0 +1,41 @@
+# Keeping the arcs
+
+## The problem
+
+About 97% of a lake's rows are last night's, and they were all routed again. To keep them, a partition must end with exactly what a reread would give it. But nearly all that training sees is relative to tonight:
+node numbers, degrees, tempered weights, the reserved pairs, and hubs' samples.
+
+## The choices
+
+Each holder keeps raw arcs, and derives the rest every night. We weighed the alternatives on paper, and built none of them.
+
+| Question | Chosen | Instead of | Because |
+|---|---|---|---|
+| Numbers | Tonight's, as ever. Arcs name rows of a table of nodes, which the shards translate. | Stable numbers | A holder must hear its neighbours' grades and owners anyway. Stable numbers would have to be published, or decide no bit, and landmarks and samples rely on ranks. |
+| Deletions | Each arc has the tag of its split, and dropped tags are filtered out. | Negative rows | No split's edges are kept or routed twice, and no deletion can fail to find its row. |
+| Hubs | All their arcs are kept. A giant's are spread over all holders, by the head's shard and the time. | A sample with a reserve | A reserve runs out when a hub shrinks, which would cost a reread. A hash of the row would also keep all of its repeats or none. |
+| Moves | Raw arcs follow their node a night late, by `forward`. | With the trainable arcs | They are written once a night. The same step serves giants that come and go, a fresh cut, and another number of partitions. |
+| Storage | Rewritten by each run | A base with deltas | Any dropped file may be an erasure, whose bytes must go that night, and a sliding window drops files every night. |
+
+Two cases would still swamp a holder. Equal rows between two giants all hash alike, so a split counts them and sends one. And hubs gather in a few partitions, which train
+only samples of them, so a node with over 2,048 edges is held by a partition that its shard chooses, and sends its sample every night.
+
+A giant's sample is drawn slice by slice, and each slice counts by its rows and not by their weight. So one literal weight that outweighs a whole giant would dominate only its slice.
+
+## What it costs
+
+Nanoseconds of CPU for each row of the lake of 10 M, with 3% of it new, on a busy machine.
+
+| `call_roll` | `route` | `forward` | `collect` | `revise` | `assign`, `note_owners` | `pack` | All |
+|---|---|---|---|---|---|---|---|
+| 6 | 10 | 34 | 211 | 115 | 20 | 84 | 480 |
+
+By arithmetic, three readings and one writing of the arcs, with four passes over the trainable ones, need about 100. No function has over a tenth of the whole.
+A fresh night pays for the keeping: on 20 M rows without times, the steps up to `pack` went from 1.21 to 1.40 µs a row.
+
+## What we tried
+
+- **Sorting equal pairs in a second pass** cost 63 ns a row (5515872e). The spare bits of the sort key now settle nearly all ties, and NumPy's SIMD sort of those keys takes 10.
+- **Sorting dropped arcs to the end**, to save one copy of each column, measured the same: 207 against 211.
+- **Unaligned loads and joined writes in the bit packing** were a quarter faster by themselves, which is about 1% of a night. They were left out.
+- **Deriving the trainable arcs again in `pack`** would let its output have one copy. By arithmetic that saves 6.5 bytes a row for 80 ns, and it was not built.
