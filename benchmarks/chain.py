@@ -16,18 +16,15 @@ import subprocess
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 
 from benchmarks.common import GRAPHQUILT, make_parser, print_table
 from graphquilt.dataflow.tasks import Step
-from graphquilt.published.format import Manifest
 from graphquilt.storage.blobs import SCRATCH, BlobRef, Sealed
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows
 from graphquilt.storage.formats import FOR_NEXT_RUN
-from graphquilt.tools.evaluation.scores import evaluate
 from support.inprocess import Run, prepare
 
 _M_TRIM_THRESHOLD = -1
@@ -107,7 +104,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--steps", action="store_true", help="list the steps of the first and last nights")
     parser.add_argument("--reread", action="store_true", help="use no cache")
-    parser.add_argument("--versus-fresh", action="store_true", help="score the last night and a fresh run")
+    parser.add_argument("--versus-fresh", action="store_true", help="run the last night from nothing too")
     options = parser.parse_args()
 
     # Like a worker's processes, these keep their freed memory, and do not fault it in again.
@@ -137,20 +134,11 @@ def main() -> None:
                     if options.steps and night in (0, last):
                         print_table([{"step": step, **costs(run, sent, [step])} for step in sent])
                     if options.versus_fresh and night == last:
-                        subprocess.run([*GRAPHQUILT, *synth, "--only-truth"], check=True, capture_output=True)
-                        compare_with_fresh(run, lake)
+                        afresh = spec.model_copy(update={"previous": None, "cache": None})
+                        fresh = Run(afresh, run.blobs, processes=processes).finish()
+                        nights.append({"night": f"{night}, fresh", **quality(fresh)})
                 free_scratch(run)
     print_table(nights)
-
-
-def compare_with_fresh(last: Run, lake: Path) -> None:
-    spec = last.spec.model_copy(update={"previous": None, "cache": None})
-    fresh = Run(spec, last.blobs, processes=last.processes).finish()
-    rows = []
-    for name, run in ("continued", last), ("fresh", fresh):
-        published = SimpleNamespace(id=name, blobs=run.blobs, manifest=Manifest.read(run.blobs, run.manifest))
-        rows.append({"run": name, **quality(run), **evaluate(published, lake).scores})
-    print_table(rows)
 
 
 def costs(run: Run, sent: dict[str, float], steps: Sequence[str]) -> dict[str, object]:
