@@ -63,7 +63,7 @@ Python's TLS still passes the GIL for each record that it sends. Encrypting a ch
 | Tried | Measured | Why |
 |---|---|---|
 | A task's puts go on in three threads while it computes (fe5f8534) | On 5 M edges, with each put slowed to a core's share of 1 Gbit/s, tasks waited 43 s in place of 40. With a bucket's delays they took 34.6 s in place of 35.9. Single runs | Tasks write at their end. The overlap must be with the *next* task, which takes more slots than cores, or a slot that is freed before the puts end |
-| Only four large readings have the link at a time, so that those tasks compute while the others read (BULKY) | 9.1 s in place of 9.0, on a link of 150 Mbit/s, with `--computing 1.6`. The link alone needs 6.6 s. Single runs | The first task gets ahead by itself |
-| A store wakes for a put only once 128 KB have come (LOWAT) | 3.8 CPU seconds a GB of scratch in place of 3.9 | |
+| Only four large readings have the link at a time, so that those tasks compute while the others read (93d3e3fd) | 9.1 s in place of 9.0, on a link of 150 Mbit/s, with `--computing 1.6`. The link alone needs 6.6 s. Single runs | The first task gets ahead by itself |
+| A store wakes for a put only once 128 KB have come (4b8ee0b1) | 3.8 CPU seconds a GB of scratch in place of 3.9 | |
 
 Puts do not go through the multiplexer, since each is large and has one receiver. A task process keeps four connections for them.

@@ -28,6 +28,9 @@ A commit fell from 65 ms to 39, and a read from 13.6 to 8.7. These are single ru
 
 What is left with one worker is the coordinators' own polling, which no fleet changes. A commit stays far above etcd's own 5 ms, since it is five rounds, and three of them sync.
 
+Times follow the machine's load: those above had a load average of 17 to 26, and at 130 a commit still took 94 ms.
+An idle worker fell from 4.1% of a core to 1.4%, since Dask's own monitors and our metrics now run less often. An idle store stayed at 1.5%.
+
 The leader lists the disks of a hundred stores in one commit, so 600 restarts cost 12 commits and not 1,200. A disk that is new still lists itself, with one commit.
 
 ## A stall that the faster calls showed
