@@ -78,11 +78,12 @@ def assert_mended(mended, sound, *, is_to_the_bit):
 @pytest.fixture(scope="module")
 def refreshed(sound, tmp_path_factory):
     """An incremental run in which every node is trained, since a weight has changed."""
-    graph = write_graph(tmp_path_factory.mktemp("graph"), edge_table(*EDGES, weight=1.01))
+    graph = write_graph(tmp_path_factory.mktemp("graph"), edge_table(*EDGES, weight=1.1))
     snapshot = take_snapshot(str(graph), sound.blobs, "input", InputSettings())
     changes = {"snapshot": snapshot, "previous": sound.manifest, "continuation": "incremental"}
     done = run(sound.spec.model_copy(update=changes), sound.blobs)
     assert done.spec.is_incremental
+    assert done.output("number", 0, "history").touched.all()
     return done
 
 
