@@ -1,8 +1,8 @@
 """How much CPU time and memory does it take to export a gigabyte, in each precision?
 
-    python -m benchmarks export --home DIR --to FOLDER_OR_URL [--shards N]
+    python -m benchmarks export --home DIR --to FOLDER_OR_URL [--partitions N]
 
-One thread writes the first shards of the current run, as a worker's tasks would, and leaves the files there.
+One thread writes the first partitions of the current run, as a worker would, and leaves the files there.
 """
 
 import resource
@@ -16,11 +16,13 @@ from graphquilt.published.export.options import ExportOptions, Precision, place_
 from graphquilt.reader import Run
 
 
-def measure(run: Run, to: str, precision: Precision, shards: int) -> dict[str, object]:
+def measure(run: Run, to: str, precision: Precision, partitions: int) -> dict[str, object]:
     options = ExportOptions(place=place_named(f"{to}/{precision}", run.id), precision=precision)
     places.prepare(options, run.id)
-    contents = run.manifest.model_copy(update={"shards": run.manifest.shards[:shards]})
-    nodes = sum(shard.vectors.count for shard in contents.shards)
+    contents = run.manifest.model_copy(
+        update={"parts": run.manifest.parts[:partitions], "partition_count": partitions}
+    )
+    nodes = sum(part.vectors.count for part in contents.parts)
     next(run.scan())  # This loads the kernels.
 
     def in_turn(some: Sequence[tasks.ExportTask]) -> list[tasks.Written]:
@@ -42,7 +44,7 @@ def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--home", required=True)
     parser.add_argument("--to", required=True, help="an empty folder or S3 prefix")
-    parser.add_argument("--shards", type=int, default=2)
+    parser.add_argument("--partitions", type=int, default=2)
     options = parser.parse_args()
     with graphquilt.open(options.home) as run:
-        print_table([measure(run, options.to, each, options.shards) for each in ("float32", "float16")])
+        print_table([measure(run, options.to, each, options.partitions) for each in ("float32", "float16")])

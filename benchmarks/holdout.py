@@ -11,7 +11,7 @@ import sys
 
 from benchmarks.common import make_parser
 
-STEPS = ("set_random_exam", "describe_ends", "rank_targets", "score")
+STEPS = ("set_exams", "describe_ends", "pose_questions", "rank_targets", "score")
 
 
 def main() -> None:
@@ -21,7 +21,7 @@ def main() -> None:
     all_cpu = sum(stage["cpu_seconds"] for stage in status["stages"])
     cpu = sum(steps[name]["cpu_seconds"] for name in STEPS)
     # Setting the exam runs beside other steps, so only the time after `publish` is added to the run.
-    wall = steps["score"]["ended"] - steps["publish"]["ended"]
+    wall = steps["score"]["ended"] - steps["last_stitch"]["ended"]
     print(f"CPU: {cpu:.2f} s of {all_cpu:.1f} s, which is {cpu / all_cpu:.1%}")
     print(f"wall: {wall:.2f} s of {status['seconds']:.1f} s, which is {wall / status['seconds']:.1%}")
     print({name: value for name, value in status["holdout"].items() if not name.startswith("by_")})

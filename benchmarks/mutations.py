@@ -149,12 +149,12 @@ MUTATIONS = {
         tests="pipeline/test_inspection.py",
     ),
     "a broken vector is published": Mutation(
-        before="if sound != len(keys):",
+        before="if not is_sound.all():",
         after="if False:",
         tests="pipeline/test_publish.py",
     ),
     "vectors are not counted": Mutation(
-        before="if set(counts.values()) != {nodes}:",
+        before="if set(counts.values()) != {total}:",
         after="if False:",
         tests="pipeline/test_publish.py",
     ),

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, cast
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, outputs
+from graphquilt.dataflow import outputs
 from graphquilt.dataflow.cache import write_index
 from graphquilt.dataflow.planning import StepCall
 from graphquilt.dataflow.tasks import PARTITION_STEP, Continuation, Output, Result, RunSpec, Step, Task
@@ -27,10 +27,10 @@ from graphquilt.kernels.columns import F32, I32, I64
 from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.arcs import Arcs
-from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.index.origins import cache_use
 from graphquilt.pipeline.plan import layout, plan
-from graphquilt.published.format import Manifest, published_vectors, read_shard
+from graphquilt.published.directory import read_shard
+from graphquilt.published.format import Manifest, gather_codes, published_vectors
 from graphquilt.settings import InputSettings, RunSettings
 from graphquilt.storage.blobs import SCRATCH, BlobRef, Blobs
 from graphquilt.storage.blobs.folder import FolderBlobs
@@ -155,14 +155,13 @@ class Run:
 
     def published(self) -> Published:
         manifest = Manifest.read(self.blobs, self.manifest)
-        entries = [read_shard(self.blobs, shard) for shard in manifest.shards]
+        entries = [read_shard(self.blobs, shard, number) for number, shard in enumerate(manifest.shards)]
+        codes = [gather_codes(self.blobs, manifest.vector_tables, each.tables, each.rows) for each in entries]
         return Published(
             manifest,
             Keys.joined([each.keys for each in entries]),
             np.concatenate([each.partitions for each in entries]),
-            published_vectors(
-                Lookup(self.blobs, [shard.vectors for shard in manifest.shards], Vectors).read().codes
-            ),
+            published_vectors(np.concatenate(codes)),
         )
 
     def _measure(self, step: str, work: Work | None, index: int) -> tuple[Result, float, int]:

@@ -17,16 +17,9 @@ from graphquilt.method.bias import TEMPERATURE, Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.facts import RunFacts
-from graphquilt.published.cells import CellNodes, Directory, write_cells, write_directory
-from graphquilt.published.format import (
-    Manifest,
-    NodeRows,
-    NodeType,
-    Shard,
-    bucket_count,
-    buckets_of,
-    write_shard,
-)
+from graphquilt.published.directory import Buckets, Entries
+from graphquilt.published.format import Manifest, NodeType, Part, Shard
+from graphquilt.published.parts import CellList, PartNodes, write_part
 from graphquilt.runs.ledger import Ledger, Stored
 from graphquilt.runs.records import Cost, RunRecord
 from graphquilt.settings import DIMENSION, RunSettings
@@ -71,20 +64,24 @@ def _degrees(places) -> Degrees:
     return Degrees.count(nodes, relations, counts[nodes, relations], len(places))
 
 
-def _index(blobs, space, keys, vectors, type_count):
+def _parts(blobs, space, keys, vectors, type_count):
+    """The parts, their cell list, and each node's row in its part."""
     places = np.arange(len(keys))
     degrees = _degrees(places)
     popularity = Degrees(degrees.relation_counts, degrees.relations, POPULARITY_SCALE * degrees.edge_counts)
     codes = encode(vectors)
     normalise(codes)
-    nodes = CellNodes.of(keys, codes, base_bias_of(places), degrees, popularity)
+    nodes = PartNodes.of(keys, base_bias_of(places), degrees, popularity)
     ranking = Ranking(temperature=TEMPERATURE)
-    written = [
-        write_cells(blobs, space, at, nodes.take(places[at::4]), ranking, RELATIONS) for at in range(4)
-    ]
-    columns = zip(*(vars(directory).values() for _, directory in written), strict=True)
-    directory = Directory(*map(np.concatenate, columns))
-    return [cells for cells, _ in written], write_directory(blobs, space, directory, type_count)
+    parts, cells, rows = [], [], np.empty(len(keys), np.int32)
+    for at in range(4):
+        part = write_part(
+            blobs, space, at, nodes.take(places[at::4]), codes[at::4].copy(), ranking, RELATIONS
+        )
+        parts.append(Part(partition=at, nodes=part.nodes, vectors=part.vectors))
+        cells.append(part.cells)
+        rows[at::4] = np.argsort(part.order)
+    return parts, CellList.concatenated(cells).write(blobs, space, type_count), rows
 
 
 def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> RunRecord:
@@ -98,17 +95,17 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
         parts.append(Keys.of(np.full(len(ids), number, np.int32), array))
     keys, vectors = Keys.joined(parts), np.concatenate([vectors for _, vectors in nodes.values()])
     with closing(Home(home).blobs()) as blobs, closing(Home(home).catalog()) as catalog:
+        parts, cell_list, part_rows = _parts(blobs, space, keys, vectors, len(types))
         written, places = [], keys.hash_ranges(names, shards)
         for shard in range(shards):
             rows = np.flatnonzero(places == shard).astype(np.int32)
-            buckets = buckets_of(keys.take(rows), names, shards, bucket_count(len(rows)))
-            some = NodeRows(
-                keys.take(rows), rows % 4, encode(vectors[rows]), base_bias_of(rows), _degrees(rows)
+            buckets = Buckets.of(keys.take(rows), names, shards)
+            entries = buckets.of_entries(Entries(keys.take(rows), rows % 4, rows % 4, part_rows[rows]))
+            degrees = blobs.put_sections(space, buckets.of_degrees(base_bias_of(rows), _degrees(rows)), shard)
+            written.append(
+                Shard(keys=blobs.put_sections(space, entries, shard), degrees=degrees, signatures=degrees)
             )
-            shard_blobs = write_shard(blobs, space, shard, some, buckets)
-            written.append(Shard(**shard_blobs._asdict(), signatures=shard_blobs.degrees))
         nothing = blobs.put_sections(space, [b"", b"", b""])
-        cells, directory = _index(blobs, space, keys, vectors, len(types))
         manifest = Manifest(
             types=types,
             relations=RELATIONS,
@@ -116,9 +113,8 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
             shards=written,
             partition_count=4,
             night=0,
-            cells=cells,
-            directory=directory,
-            unseen=nothing,
+            parts=parts,
+            cell_lists=[cell_list],
             latest=0,
         )
         snapshot = Snapshot(

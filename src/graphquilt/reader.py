@@ -24,9 +24,9 @@ from graphquilt.kernels.linalg import unit
 from graphquilt.pin import Pin
 from graphquilt.published import index, lookup
 from graphquilt.published.export.options import ExportOptions, Format, Precision, place_named
-from graphquilt.published.format import Manifest, NodeType
+from graphquilt.published.format import BiasFormula, Manifest, NodeType
 from graphquilt.published.ids import Id, Ids, id_array, listed, lists_for, plain_ids, unknown
-from graphquilt.published.scan import BiasFormula, batches
+from graphquilt.published.scan import batches
 from graphquilt.published.search import Candidates, Neighbour, Rankings, Search
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
@@ -116,7 +116,8 @@ class Run:
         formula = self._formula(relation)
         kinds = self.manifest.types if type is None else [self.kind(type)]
         types = {self.manifest.types.index(kind): kind for kind in kinds}
-        return (b for shard in self.manifest.shards for _, b in batches(self.blobs, shard, types, formula))
+        sources = self.manifest.parts or self.manifest.shards
+        return (batch for source in sources for _, batch in batches(self.blobs, source, types, formula))
 
     def export(
         self,
@@ -277,7 +278,7 @@ class Run:
         Otherwise each search fetches the parts that it needs, which is slow from a bucket. Pass the relation
         that the searches will name.
         """
-        if self.manifest.directory:
+        if self.manifest.cell_lists:
             self._index(self.kind(among), relation).preload()
 
     def _search(
@@ -289,7 +290,7 @@ class Run:
         formula = self._formula(search.relation)
         if only is not None:
             return search.best(queries, excluded, [self._candidates(kind, only, formula)])
-        if self.manifest.directory is None:
+        if not self.manifest.cell_lists:
             every_id = (batch["id"] for batch in self.scan(kind.name))
             return search.best(queries, excluded, (self._candidates(kind, ids, formula) for ids in every_id))
         cells = self._index(kind, search.relation)

@@ -215,7 +215,7 @@ def test_a_failed_export_leaves_only_whole_files_and_is_finished_by_repeating_it
 
     def failing(blobs, shard, *others):
         yield from batches(blobs, shard, *others)
-        if shard == run.manifest.shards[3]:
+        if shard == run.manifest.parts[3]:
             raise UnavailableError("storage is down")
 
     run.export(out)

@@ -21,8 +21,10 @@ def test_counts_match_scoring_every_candidate(candidates, asked):
         target_rows=rng.integers(-1, candidates, asked, np.int32),
     )
 
-    codes = encode(vectors)
-    better = (queries @ unit(decode(codes)).T)[:, :, None] * weights + biases >= bars[:, None]
+    codes, queries = encode(vectors), encode(queries)
+    better = (unit(decode(queries)) @ unit(decode(codes)).T)[:, :, None] * weights + biases >= bars[
+        :, None
+    ] - 1e-5
     for query, (own_list, target) in enumerate(
         zip(excluded.list_of_query, excluded.target_rows, strict=True)
     ):
@@ -37,7 +39,4 @@ def test_a_target_loses_a_tie_so_collapsed_vectors_do_not_look_perfect():
     only_itself = Exclusions(np.zeros(1, "i8"), np.zeros(0, "i8"), np.zeros(0, "i4"), np.zeros(1, "i4"))
     codes = encode(vectors)
     one = np.ones((1, 1), "f4")
-    assert (
-        count_better(unit(decode(codes[:1])), one, codes, np.zeros((50, 1), "f4"), one[0], only_itself, 99)
-        == 49
-    )
+    assert count_better(codes[:1], one, codes, np.zeros((50, 1), "f4"), one[0], only_itself, 99) == 49

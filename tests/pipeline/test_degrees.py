@@ -8,7 +8,7 @@ import pytest
 from graphquilt.method.arcs import MOST_ARCS
 from graphquilt.method.bias import TEMPERATURE, Ranking
 from graphquilt.method.recency import POPULARITY_SCALE
-from graphquilt.published.format import read_degrees
+from graphquilt.published.directory import read_degrees
 from support.shapes import communities, edge_table, node_table
 from tests.pipeline.embedding import embed, keys_of
 

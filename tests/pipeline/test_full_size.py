@@ -10,12 +10,11 @@ from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.common import ShardSize, is_landmark, locate
 from graphquilt.pipeline.layout import layout_for
 from graphquilt.pipeline.wanted import number_rows
+from graphquilt.published.directory import bucket_count, buckets_of
 from graphquilt.published.format import (
     Manifest,
     NodeType,
     Shard,
-    bucket_count,
-    buckets_of,
     read_outline,
     read_shards,
 )

@@ -68,14 +68,14 @@ def test_a_broken_partition_fails_every_attempt_and_is_never_saved(sound, damage
 @pytest.mark.parametrize("damage", DAMAGES)
 @pytest.mark.parametrize("continuation", ["incremental", "full"])
 def test_a_broken_partition_fails_on_a_continued_night_too(sound, tmp_path, damage, continuation):
-    tonight = next_night(sound, tmp_path, continuation, "send_last_night")
+    tonight = next_night(sound, tmp_path, continuation, "read_last_night")
     assert first_error(tonight, 0) < THRESHOLD
     with DAMAGES[damage]():
         assert first_error(tonight, 0) > THRESHOLD
 
 
 def test_the_held_out_anchors_alone_show_scrambled_anchors(sound, tmp_path):
-    continued = [next_night(sound, tmp_path, kind, "send_last_night") for kind in ("full", "incremental")]
+    continued = [next_night(sound, tmp_path, kind, "read_last_night") for kind in ("full", "incremental")]
     with DAMAGES["scrambled anchors"](), without_seals():
         assert all(first_error(night, 0) > THRESHOLD for night in (sound, *continued))
 

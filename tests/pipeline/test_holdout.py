@@ -6,18 +6,21 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.method import handles, tuning
 from graphquilt.method.bias import TEMPERATURE, TEMPERATURES
 from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.facts import Holdout
 from graphquilt.pipeline.index.holdout import fits
-from graphquilt.published.format import Manifest, published_vectors, read_degrees
+from graphquilt.pipeline.publish.edges import Ties
+from graphquilt.published.directory import read_degrees
+from graphquilt.published.format import Manifest, published_vectors
 from graphquilt.published.index import TypeIndex
 from support.inprocess import Run, prepare, run
 from support.shapes import communities, edge_table, pairs, star, write_graph
 from tests.pipeline.embedding import embed, keys_of
 
-EARLY = "weigh"
+EARLY = "set_exams"
 """By this step, the test edges are chosen and training's graph is built."""
 
 
@@ -65,14 +68,19 @@ def names(done: Run):
     }
 
 
+def exam_edges(done: Run, *, newest):
+    edges = done.output("set_exams", 0, "edges")
+    return edges.where(edges.is_newest == newest)
+
+
 def scored_edges(done: Run):
-    edges = done.output("set_random_exam", 0, "edges")
+    edges = exam_edges(done, newest=False)
     return named(done, edges.take(np.flatnonzero(~fits(edges.tickets))))
 
 
 def held_out_edges(done: Run):
     """Those that fit the bias too."""
-    return named(done, done.output("set_random_exam", 0, "edges"))
+    return named(done, exam_edges(done, newest=False))
 
 
 def named(done: Run, asked):
@@ -99,7 +107,8 @@ def trained_pairs(done: Run):
 
 def loose_nodes(done: Run):
     name = names(done)
-    ties = (done.output("set_aside", holder, "ties") for holder in range(done.steps["set_aside"].tasks))
+    sent = [result.blobs["ties"] for result in done.results["set_aside"]]
+    ties = (read_shuffle(done.blobs, Ties, sent, owner).rows for owner in range(sent[0].count))
     return {name[number] for some in ties for number in handles.numbers(some.tails).tolist()}
 
 
@@ -141,9 +150,10 @@ class Nights:
         graph = write_graph(self.folder / "after the loss", *tables)
         settings = {"holdout_share": 0.1, "partitions": 2} | settings
         spec, blobs = prepare(graph, self.folder / "blobs", self.manifest, **settings)
-        lost = Manifest.read(blobs, self.manifest).unseen
-        blobs.delete([lost])
-        self.runs.append(done := run(spec.model_copy(update={"lost": (lost.digest,)}), blobs))
+        if lost := Manifest.read(blobs, self.manifest).unseen:
+            blobs.delete([lost])
+            spec = spec.model_copy(update={"lost": (lost.digest,)})
+        self.runs.append(done := run(spec, blobs))
         self.manifest = done.manifest
         return done
 
@@ -253,7 +263,7 @@ def test_each_relation_is_given_the_temperature_that_suits_it(tmp_path):
 def test_the_sample_may_warm_the_bias_but_never_cool_it(tmp_path, monkeypatch, best, is_followed):
     """Where sources copy one another, the sample is sure of a cold bias that fails on truly new edges."""
     ranks = np.where(np.append(TEMPERATURES, 0) == best, 0, 30)
-    monkeypatch.setattr("graphquilt.pipeline.publish.scoring.count_better", lambda **_: ranks)
+    monkeypatch.setattr("graphquilt.pipeline.publish.rivals.count_better", lambda **_: ranks)
     done = embed(tmp_path, table(noise(edges=6000)), partitions=2, holdout_share=0.1)
     assert (holdout(done).temperatures["chose"] == best) == is_followed
 
@@ -351,7 +361,7 @@ def test_a_night_takes_only_the_threshold_from_an_earlier_versions_record(nights
     assert 100 < len(scored_edges(second)) < holdout(second).seen_before * 2
     assert not pairs_of(scored_edges(second)) & trained_pairs(first)
     before, after = first.published().manifest, second.published().manifest
-    assert (after.unseen.digest, after.spare_unseen) == (before.unseen.digest, ())
+    assert (after.unseen_below, after.unseen, after.spare_unseen) == (before.unseen_below, None, ())
 
 
 def test_after_a_night_that_held_nothing_out_there_is_no_score_until_a_fresh_run(nights):

@@ -3,15 +3,15 @@
 import numpy as np
 import pytest
 
-from graphquilt.dataflow import Lookup
 from graphquilt.kernels.linalg import unit
-from graphquilt.pipeline.common import Vectors
-from graphquilt.published.format import Manifest, published_vectors, read_degrees
-from graphquilt.published.scan import BiasFormula
+from graphquilt.published import lookup
+from graphquilt.published.directory import read_degrees
+from graphquilt.published.format import BiasFormula, Manifest
 from support.shapes import edge_table
 from tests.pipeline.embedding import embed, keys_of
 from tests.pipeline.test_holdout import (
     Nights,
+    exam_edges,
     holdout,
     loose_nodes,
     named,
@@ -57,10 +57,9 @@ class Read:
         ]
         buckets = [(shard, bucket) for shard in manifest.shards for bucket in range(shard.degrees.count)]
         self.vectors = published.vectors[rows]
-        self.queries = published_vectors(Lookup(done.blobs, manifest.query_tables, Vectors).read().codes)[
-            rows
-        ]
-        biases, degrees = BiasFormula.of(manifest, relation).read(done.blobs, buckets)
+        found = lookup.find(done.blobs, manifest, published.keys, BiasFormula.of(manifest, relation))
+        self.queries = found.vectors(done.blobs, manifest.query_tables)[rows]
+        biases, degrees = found.biases, found.degrees
         base_bias, _ = read_degrees(done.blobs, [(shard.degrees, bucket) for shard, bucket in buckets])
         self.degrees = degrees[rows]
         self.popularity = np.expm1(biases / manifest.ranking.temperature_of(relation) - 8 * base_bias)[rows]
@@ -149,10 +148,14 @@ def test_a_setting_gives_the_date_from_which_ages_are_reckoned(tmp_path):
     assert later.popularity.sum() == pytest.approx(now.popularity.sum() / 4, rel=0.1)
 
 
-def test_a_graph_without_times_has_no_step_or_blob_for_them(tmp_path):
+def test_a_graph_without_times_has_no_exchange_or_blob_for_them(tmp_path):
     done = embed(tmp_path, edge_table(*log(size=4000)[:2]))
-    assert "date_edges" not in done.steps
-    assert [(shard.queries, shard.popularity) for shard in done.published().manifest.shards] == [(None, None)]
+    read = {output.blob for step in done.steps.values() for output in step.reads_all}
+    assert not read & {"dated", "latest", "dated_before", "known_before"}
+    manifest = done.published().manifest
+    assert (
+        [part.queries for part in manifest.parts] == [each.popularity for each in manifest.shards] == [None]
+    )
     assert holdout(done).newest is None
 
 
@@ -198,7 +201,7 @@ def test_no_night_has_trained_on_the_newest_edges_that_are_scored(tmp_path):
         done = nights.next(
             dated(known), dated(known[[1, 0, 2]], "chosen_by", "product", "shopper"), holdout_share=0.01
         )
-        tested = named(done, done.output("set_newest_exam", 0, "edges"))
+        tested = named(done, exam_edges(done, newest=True))
         trained |= trained_pairs(done)
         assert len(tested) > 20
         assert not pairs_of(tested) & trained
@@ -216,9 +219,11 @@ def last_rows(events):
 
 def newest_pairs(done):
     """Those that are scored."""
-    asked = done.output("set_newest_exam", 0, "edges")
-    rivals = [done.output("rank_targets-2", shard) for shard in range(len(done.results["number"]))]
-    return pairs_of(named(done, asked.where(~np.any([each.repeated for each in rivals], axis=0))))
+    asked = done.output("set_exams", 0, "edges")
+    scored = asked.is_newest.copy()
+    for partition in range(done.steps["rank_targets-2"].tasks):
+        scored[done.output("rank_targets-2", partition).repeated] = False
+    return pairs_of(named(done, asked.where(scored)))
 
 
 def trained_among_the_newest(folder, rows, window, holdout_edges=3000):
@@ -251,7 +256,7 @@ def test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest(tmp
 def handed_on(done):
     """All that a run keeps besides its nodes and their vectors."""
     manifest = done.published().manifest
-    of_nodes = {*manifest.cells, manifest.directory, *(ref for shard in manifest.shards for _, ref in shard)}
+    of_nodes = {*manifest.cell_lists, *(ref for each in manifest.shards + manifest.parts for _, ref in each)}
     records = {*manifest.refs} - of_nodes | {shard.signatures for shard in manifest.shards}
     return {ref.digest for ref in records}, manifest.spare_unseen, manifest.unseen_below
 
@@ -356,7 +361,8 @@ def test_the_newest_edges_do_not_give_themselves_away(tmp_path, continued):
         nights.next(dated(log(days=39)), holdout_share=share)
     done = nights.next(dated(np.hstack([log(days=39), baskets])), holdout_share=share)
     found = holdout(done).newest
-    assert done.output("pose_questions-2", 0).cosines.mean() < 0.06
+    is_newest = done.output("set_exams", 0, "edges").is_newest
+    assert done.output("pose_questions", 0, "traits").cosines[is_newest].mean() < 0.06
     assert found.edges > 500
     assert found.recall < 0.05
     assert found.popular_recall < 0.01

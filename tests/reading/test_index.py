@@ -98,13 +98,13 @@ def test_a_search_reads_only_a_few_cells_and_only_once(run, monkeypatch):
     read_sections = FolderBlobs.read_sections
 
     def counted(blobs, wanted):
-        read.extend(section for ref, section in wanted if ref in run.manifest.cells)
+        read.extend(section for ref, section in wanted if ref in [part.nodes for part in run.manifest.parts])
         return read_sections(blobs, wanted)
 
     monkeypatch.setattr(FolderBlobs, "read_sections", counted)
     first = run.similar("product", "p1")
     count = len(read)
-    assert 0 < count < sum(ref.count for ref in run.manifest.cells) / 4
+    assert 0 < count < sum(part.nodes.count - 1 for part in run.manifest.parts) / 4
     assert run.similar("product", "p1") == first
     assert len(read) == count
 

@@ -52,7 +52,7 @@ def run(request, home, monkeypatch):
         monkeypatch.setattr(index, "SMALL_TYPE", 10)
     with graphquilt.open(home) as run:
         if request.param == "with no index":
-            run.manifest = run.manifest.model_copy(update={"directory": None})
+            run.manifest = run.manifest.model_copy(update={"cell_lists": ()})
         yield run
 
 

@@ -67,7 +67,7 @@ def second_night(home, graph):
 )
 def test_the_nodes_of_a_lost_shard_are_trained_again(tmp_path, graph, part, how):
     manifest, _ = first_night(tmp_path, graph)
-    damage(tmp_path, [getattr(manifest.shards[1], part), manifest.unseen], how)
+    damage(tmp_path, [getattr(manifest.parts[1] if part == "vectors" else manifest.shards[1], part)], how)
     exit_code, status = second_night(tmp_path, graph)
     assert (exit_code, status["state"]) == (0, "published")
     assert status["nodes"] == sum(kind.nodes for kind in manifest.types)
@@ -77,7 +77,7 @@ def test_the_nodes_of_a_lost_shard_are_trained_again(tmp_path, graph, part, how)
 
 def test_verify_fails_for_a_blob_that_a_later_run_did_without_until_it_is_back(tmp_path, graph):
     manifest, _ = first_night(tmp_path, graph)
-    ref = manifest.shards[1].vectors
+    ref = manifest.parts[1].vectors
     [file] = tmp_path.rglob(f"{ref.space}/{ref.digest}")
     sound = file.read_bytes()
     damage(tmp_path, [ref], "zeroed")
@@ -95,7 +95,7 @@ def test_verify_fails_for_a_blob_that_a_later_run_did_without_until_it_is_back(t
 def late_damage(cli, graph):
     """Publish a night. Returns a file of its vectors, and the environment in which that is zeroed late."""
     manifest, _ = first_night(cli.home.path, graph)
-    ref = manifest.shards[1].vectors
+    ref = manifest.parts[1].vectors
     [file] = cli.home.path.rglob(f"{ref.space}/{ref.digest}")
     return file, {PIPELINE_VARIABLE: "tests.runs.late_damage", "DAMAGE_BEFORE_PUBLISH": file}
 
@@ -121,7 +121,7 @@ def test_damage_that_comes_after_training_costs_nothing(tmp_path, graph, flag):
 def test_damage_that_comes_before_training_is_made_good_by_any_kind_of_night(tmp_path, graph, flag):
     cli = Commands(tmp_path)
     manifest, _ = first_night(cli.home.path, graph)
-    ref = manifest.shards[1].vectors
+    ref = manifest.parts[1].vectors
     damage(cli.home.path, [ref], "zeroed")
     cli.call(
         "run", graph, "--run-id=two", "--workers=2", flag, **{PIPELINE_VARIABLE: "graphquilt.pipeline.plan"}
@@ -217,7 +217,7 @@ def test_a_night_waits_for_two_disks_that_went_together(tmp_path, graph, end):
 def test_a_previous_run_that_cannot_be_read_is_not_taken_for_lost(tmp_path, graph, monkeypatch, error):
     """Only a file that still gives a disk's error when it is overdue is done without."""
     manifest, ref = first_night(tmp_path, graph)
-    unreadable = manifest.shards[1].vectors
+    unreadable = manifest.parts[1].vectors
 
     def failing(opener):
         def fail_or_open(path, *rest, **options):

@@ -20,7 +20,7 @@ What a step returns decides how it travels:
     Lookup[T]    columns from which any task can gather single rows
     Frozen       a small document, as JSON in one blob
     Facts        a few numbers, which travel with the task's result and need no blob
-    BlobRef      a blob that the step wrote itself, in a format of its own
+    BlobRef      a blob that the step wrote itself, in a format of its own. It may be optional
     Outputs      a record with several of the above
 
 A task gets the output of the task with its own index, or the only one if that step runs once. `every`,

@@ -72,6 +72,7 @@ def fields_of(result: Any) -> list[Field]:
     fields = []
     for name, hint in hints.items():
         kind, *marks = get_args(hint) if get_origin(hint) is Annotated else (hint,)
+        kind = BlobRef if kind == BlobRef | None else kind
         fields.append(Field(name, kind, kept="kept" in marks, cached="cached" in marks))
     if sum(field.blob is None for field in fields) > 1:
         raise TypeError(f"{result.__name__} has more than one field of facts")
@@ -95,7 +96,9 @@ def store(task: Task, returned: object) -> Result:
     caching = replace(task, space=step_space(task.space) + FOR_NEXT_RUN)
     writers = {field.name: caching if field.cached else task for field in fields_of(type(returned))}
     blobs = {
-        name: _write(writers[name], value) for name, value in values.items() if not isinstance(value, Facts)
+        name: _write(writers[name], value)
+        for name, value in values.items()
+        if not isinstance(value, Facts | None)
     }
     facts = (value.model_dump(mode="json") for value in values.values() if isinstance(value, Facts))
     return Result(blobs=blobs, facts=next(facts, {}))
@@ -133,9 +136,9 @@ def load_each(task: Task, field: Field, results: Sequence[Result]) -> list[Any]:
     """This output of each result, apart."""
     if is_a(field.kind, Facts):
         return [field.kind.model_validate(result.facts) for result in results]
-    refs = [result.blobs[field.name] for result in results]
     if is_a(field.kind, BlobRef):
-        return refs
+        return [result.blobs.get(field.name) for result in results]
+    refs = [result.blobs[field.name] for result in results]
     if is_a(field.kind, Frozen):
         documents = task.blobs.read_sections([(ref, 0) for ref in refs])
         return [field.kind.model_validate_json(bytes(document)) for document in documents]

@@ -2,6 +2,7 @@
 
 In each ranking, a candidate's score is a multiple of its dot product with the query, plus a bias. Popular
 candidates are visited first, and a query stops as soon as enough have beaten its target in every ranking.
+Most blocks of candidates fall short even if their best cosine is added to their highest bias, and are passed.
 """
 
 from typing import NamedTuple
@@ -12,8 +13,8 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import inverse, paired
-from graphquilt.kernels.linalg import aligned, inverse_length, multiply_into, scratch, set_scaled
-from graphquilt.kernels.simd import TILE, WIDTH, transpose_tile
+from graphquilt.kernels.linalg import aligned, inverse_length, multiply_into, scratch, set_scaled, unit
+from graphquilt.kernels.simd import TILE, WIDTH, larger, largest, load, transpose_tile
 from graphquilt.settings import DIMENSION
 
 _BLOCK = DIMENSION
@@ -34,7 +35,7 @@ class Exclusions(NamedTuple):
 
 
 def count_better(
-    queries: F32,
+    queries: U8,
     target_scores: F32,
     codes: U8,
     biases: F32,
@@ -44,8 +45,8 @@ def count_better(
 ) -> I32:
     """For each query and ranking, how many candidates score as well as the target does, up to `most`.
 
-    The candidates are the unit vectors of these 8-bit codes. The scores and the biases have a column for each
-    ranking, and the last column of biases decides the order of the visits.
+    Queries and candidates are the unit vectors of 8-bit codes. The scores and the biases have a column for
+    each ranking, and the last column of biases decides the order of the visits.
     """
     order = np.argsort(-biases[:, -1], kind="stable").astype(np.int32)
     positions = np.append(inverse(order), np.int32(-1))
@@ -53,7 +54,7 @@ def count_better(
     skips = np.sort(paired(excluded.lists, positions.take(excluded.rows)))
     integers, _ = quantization.parts(codes)
     return _scan(
-        queries=aligned(np.pad(queries, ((0, TILE[0]), (0, 0)))),
+        queries=aligned(np.pad(unit(quantization.decode(queries)), ((0, TILE[0]), (0, 0)))),
         bars=target_scores - _ROUNDING,
         next_skips=np.searchsorted(skips, paired(excluded.list_of_query, 0)),
         last_skips=np.searchsorted(skips, paired(excluded.list_of_query + 1, 0)),
@@ -75,6 +76,41 @@ def _load_block(integers: I8, rows: I32, block: F32, columns: F32) -> None:
     for j in range(0, _BLOCK, WIDTH):
         for k in range(0, DIMENSION, WIDTH):
             transpose_tile(block, j, k, columns)
+
+
+@inline
+def _best(products: F32, row: int, count: int) -> np.float32:
+    best = load(products, row, 0)
+    for j in range(WIDTH, count, WIDTH):
+        best = larger(best, load(products, row, j))
+    return largest(best)  # type: ignore[no-any-return]
+
+
+def nearest(codes: U8, rows: I32, centres: F32) -> I32:
+    """For each of these rows of the codes, the first centre that has the highest dot product with it."""
+    padded = np.pad(centres, ((0, -len(centres) % TILE[1]), (0, 0)), "edge")
+    return _nearest(quantization.parts(codes)[0], rows, np.ascontiguousarray(padded.T))
+
+
+@kernel("i4[::1](i1[:, ::1], i4[::1], f4[:, ::1])")
+def _nearest(integers: I8, rows: I32, columns: F32) -> I32:
+    count = columns.shape[1]
+    vectors = scratch(TILE[0], DIMENSION)
+    products = scratch(TILE[0], count)
+    found = np.empty_like(rows)
+    vectors[:] = 0
+    for first in range(0, len(rows), TILE[0]):
+        some = rows[first : first + TILE[0]]
+        for i, row in enumerate(some):
+            set_scaled(vectors, i, 1.0, integers, row)
+        multiply_into(products, vectors, columns, TILE[0], DIMENSION, count)
+        for i in range(len(some)):
+            best = _best(products, i, count)
+            place = np.int32(count)
+            for j in range(np.int32(count)):
+                place = min(place, np.int32(j if products[i, j] == best else count))
+            found[first + i] = place
+    return found
 
 
 @kernel(
@@ -101,6 +137,7 @@ def _scan(
     block = scratch(_BLOCK, DIMENSION)
     columns = scratch(DIMENSION, _BLOCK)
     cosines = scratch(TILE[0], _BLOCK)
+    top_biases = np.empty_like(cosine_weights)
     counts = np.zeros(bars.shape, np.int32)
     query_at = np.arange(len(bars))
     still_open = len(bars)
@@ -108,10 +145,13 @@ def _scan(
     for start in range(0, len(order), _BLOCK):
         stop = min(start + _BLOCK, len(order))
         _load_block(integers, order[start:stop], block, columns)
+        for ranking in range(len(biases)):
+            top_biases[ranking] = biases[ranking, start:stop].max()
         for first in range(0, still_open, TILE[0]):
             multiply_into(cosines, queries[first:], columns, TILE[0], DIMENSION, _BLOCK)
             for row in range(min(TILE[0], still_open - first)):
                 query = query_at[first + row]
+                best = _best(cosines, row, _BLOCK)
                 # No comparison with NaN is true, so an excluded candidate beats nothing.
                 while next_skips[query] < last_skips[query] and skipped[next_skips[query]] < stop:
                     cosines[row, skipped[next_skips[query]] - start] = np.nan
@@ -119,8 +159,8 @@ def _scan(
                 if start <= targets[query] < stop:
                     cosines[row, targets[query] - start] = np.nan
                 for ranking, weight in enumerate(cosine_weights):
-                    if counts[query, ranking] < most:
-                        bar = bars[query, ranking]
+                    bar = bars[query, ranking]
+                    if weight * best + top_biases[ranking] >= bar and counts[query, ranking] < most:
                         better = np.int32(0)
                         for j in range(np.uint64(stop - start)):
                             score = weight * cosines[row, j] + biases[ranking, np.uint64(start) + j]

@@ -3,15 +3,14 @@
 A search then judges each cell by its centre and its highest bias, and reads only the most promising ones.
 """
 
-from itertools import pairwise
-
 import numpy as np
 
-from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels.columns import F32, I32, I64, U8
 from graphquilt.kernels.grouping import group
-from graphquilt.kernels.linalg import multiply, unit
+from graphquilt.kernels.linalg import unit
+from graphquilt.kernels.ranking import nearest
 from graphquilt.method.partitioning import bisect
-from graphquilt.settings import DIMENSION
 
 _CELL_SIZE = 256
 _MOST_CELLS = 64
@@ -21,34 +20,37 @@ _BAND = 0.4
 _SAMPLE_OF_A_CELL = 64
 
 
-def divide(types: I32, vectors: F32, biases: F32) -> tuple[I32, I64]:
-    """Return (order, bounds). The rows order[bounds[c]:bounds[c + 1]] are cell c, and have one type."""
-    cells = np.empty(len(types), np.int64)
+def divide(nodes: I64, types: I32, codes: U8, biases: F32) -> tuple[I32, I64]:
+    """Return (order, bounds) for these rows. Cell c is order[bounds[c]:bounds[c + 1]], and has one type."""
+    types = types[nodes]
+    biases = biases[nodes]
+    cells = np.empty(len(nodes), np.int32)
     used = 0
-    for kind in np.unique(types):
+    for kind in np.flatnonzero(np.bincount(types)):
         rows = np.flatnonzero(types == kind)
-        bands = ((biases[rows] - np.median(biases[rows])) // _BAND).clip(min=0)
-        for band in np.unique(bands):
+        bands = ((biases[rows] - np.median(biases[rows])) / _BAND).clip(min=0).astype(np.int32)
+        for band in np.flatnonzero(np.bincount(bands)):
             members = rows[bands == band]
-            cells[members] = used + _cluster(vectors[members])
+            cells[members] = used + _cluster(codes, nodes[members].astype(np.int32))
             used += _MOST_CELLS
-    order, bounds = group(cells.astype(np.int32), used)
-    return order, np.unique(bounds)  # Without the empty cells.
+    order, bounds = group(cells, used)
+    return nodes[order].astype(np.int32), np.unique(bounds)  # Without the empty cells.
 
 
-def centres(vectors: F32, order: I32, bounds: I64) -> F32:
-    """The mean direction of each cell."""
-    sums = [vectors.take(order[start:end], axis=0).sum(axis=0) for start, end in pairwise(bounds)]
-    return unit(np.array(sums, np.float32).reshape(-1, DIMENSION))
+def centres(codes: U8, bounds: I64) -> U8:
+    """The mean direction of each cell, whose codes lie between these bounds."""
+    integers, scales = quantization.parts(codes)
+    rows = np.arange(len(codes), dtype=np.int32)
+    return quantization.encode(unit(fixed_point.weighted_sums(integers, bounds, rows, scales.copy())))
 
 
-def _cluster(vectors: F32) -> I64:
+def _cluster(codes: U8, members: I32) -> I32:
     """Bisect a sample. Each vector then goes to the nearest centre, which mends what a plane cut through."""
-    count = min(-(-len(vectors) // _CELL_SIZE), _MOST_CELLS)
-    sample = vectors[:: -(-len(vectors) // (count * _SAMPLE_OF_A_CELL))].copy()
-    labels, _ = bisect(sample, work=np.ones(len(sample), np.int64), partitions=count, seed=0)
+    count = min(-(-len(members) // _CELL_SIZE), _MOST_CELLS)
+    if count == 1:
+        return np.zeros_like(members)
+    sample = codes[members[:: -(-len(members) // (count * _SAMPLE_OF_A_CELL))]]
+    work = np.ones(len(sample), np.int64)
+    labels, _ = bisect(quantization.decode(sample), work=work, partitions=count, seed=0)
     order, bounds = group(labels, count)
-    columns = np.zeros((DIMENSION, DIMENSION), np.float32)
-    columns[:, :count] = centres(sample, order, bounds).T
-    nearest: I64 = multiply(vectors, columns)[:, :count].argmax(axis=1)
-    return nearest
+    return nearest(codes, members, quantization.decode(centres(sample[order], bounds)))

@@ -9,23 +9,24 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Lookup, Task
+from graphquilt.dataflow import Facts, Task
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures, tuning
-from graphquilt.pipeline.common import Signed, Vectors
+from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.survivors import SEVERAL_EDGES, Survey
+from graphquilt.published.directory import read_degrees, read_shard
 from graphquilt.published.format import (
     Outline,
     Shard,
-    read_degrees,
+    gather_codes,
     read_outline,
     read_relations,
-    read_shard,
     read_shards,
+    read_vector_tables,
 )
 from graphquilt.settings import Frozen
 
@@ -39,7 +40,7 @@ _NODES_PER_CONTROL = 6
 class History(Columns):
     """What the previous run had of each node. The first three columns are NEW for a node that it lacked."""
 
-    shards: I32
+    tables: I32
     rows: I32
     partitions: I32
     base_bias: F32
@@ -99,7 +100,7 @@ class Changes(Frozen):
 
 
 class _Before(NamedTuple):
-    shards: I32
+    tables: I32
     rows: I32
     partitions: I32
     base_bias: F32
@@ -113,7 +114,7 @@ class _Before(NamedTuple):
     @classmethod
     def of_new_nodes(cls, count: int) -> "_Before":
         return cls(
-            shards=np.full(count, NEW, np.int32),
+            tables=np.full(count, NEW, np.int32),
             rows=np.full(count, NEW, np.int32),
             partitions=np.full(count, NEW, np.int32),
             base_bias=np.zeros(count, np.float32),
@@ -193,7 +194,7 @@ def compare_with_last_run(
         without_checksums=before.lacks_checksum.sum(),
     )
     history = History(
-        shards=before.shards,
+        tables=before.tables,
         rows=before.rows,
         partitions=before.partitions,
         base_bias=before.base_bias,
@@ -232,14 +233,14 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
     count = manifest.shard_count
     numbers = range(task.index * count // shards, -(-(task.index + 1) * count // shards))
     for number, shard in zip(numbers, _last_shards(task, numbers), strict=True):
-        if not task.spec.can_use(shard.keys, shard.vectors):
+        if not task.spec.can_use(shard.keys):
             continue  # Its nodes count as new.
-        entries = read_shard(task.blobs, shard)
+        entries = read_shard(task.blobs, shard, number)
         rows = entries.keys.find(wanted)
         known = np.flatnonzero(rows >= 0)
         rows = rows[known]
-        found.shards[known] = number
-        found.rows[known] = rows
+        found.tables[known] = entries.tables[rows]
+        found.rows[known] = entries.rows[rows]
         found.partitions[known] = entries.partitions[rows]
         if task.spec.can_use(shard.degrees, shard.signatures):
             buckets = [(shard.degrees, bucket) for bucket in range(shard.degrees.count)]
@@ -260,17 +261,19 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
             survey.add(entries.keys.types, degrees, known=known, rows=rows, is_first=is_first)
             if is_first:
                 survey.last_imprints += summed[1:2]
+    if task.spec.lost:  # So do the nodes whose vectors are lost, though they have survived.
+        tables = read_vector_tables(task.blobs, task.spec.previous)
+        is_lost = np.isin(found.tables, [at for at, ref in enumerate(tables) if not task.spec.can_use(ref)])
+        for column, blank in zip(found, _Before.of_new_nodes(1), strict=True):
+            np.asarray(column)[is_lost] = blank
     return found
 
 
-def last_codes(task: Task, shards: I32, rows: I32) -> U8:
+def last_codes(task: Task, tables: I32, rows: I32) -> U8:
     """The codes that were published last night at these places of a `History`. New nodes get zeros."""
     codes = np.zeros((len(rows), quantization.WIDTH_8), np.uint8)
     known = np.flatnonzero(rows != NEW)
     if len(known):
-        used = np.bincount(shards[known]) > 0
-        tables = [shard.vectors for shard in _last_shards(task, np.flatnonzero(used).tolist())]
-        table_of_shard = np.cumsum(used, dtype=np.int32) - 1
-        parts = table_of_shard.take(shards[known])
-        codes[known] = Lookup(task.blobs, tables, Vectors).gather(parts, rows[known]).codes
+        refs = read_vector_tables(task.blobs, task.spec.previous)
+        codes[known] = gather_codes(task.blobs, refs, tables[known], rows[known])
     return codes

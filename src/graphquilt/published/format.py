@@ -1,33 +1,27 @@
-"""The format of a published run.
-
-Nodes are spread over *shards* by a hash of (type, id), and within a shard over *buckets* by the same hash.
-So a lookup reads one bucket of keys and one row of vectors, and nobody needs a table of all the ids.
-"""
+"""The manifest of a published run, which names all its blobs."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from functools import lru_cache
-from typing import Annotated, Any, NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
-from pydantic import Field, JsonValue, model_validator
+from pydantic import Field, JsonValue, TypeAdapter, model_validator
 
-from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
+from graphquilt.dataflow.transport import Lookup
+from graphquilt.errors import UsageError, brief
 from graphquilt.forks import cached_property
-from graphquilt.kernels import bitpack
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, RaggedBy
-from graphquilt.kernels.grouping import bounds_of, group, inverse, ranges
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
-from graphquilt.kernels.quantization import decode
+from graphquilt.kernels.quantization import Codes8, decode
 from graphquilt.method.bias import TEMPERATURE, Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
-KEYS_PER_BUCKET = 256
 _FEW_SHARDS = 16
+_TABLES = TypeAdapter(list[BlobRef])
 
 
 class NodeType(Frozen):
@@ -37,19 +31,32 @@ class NodeType(Frozen):
     nodes: int
 
 
-class Shard(Frozen):
-    keys: BlobRef
-    """Two sections for each bucket: its entries, and the text of its string ids."""
+class Part(Frozen):
+    """The vectors of one partition: see `published.parts`."""
+
+    partition: int
+    nodes: BlobRef
+    """A section for each cell, and a last one for the nodes without edges."""
     vectors: BlobRef
     """A table of 8-bit codes."""
+    queries: BlobRef | None = None
+    """A table like `vectors`, if the run's edges have times."""
+
+
+class Shard(Frozen):
+    """A piece of the directory: see `published.directory`."""
+
+    keys: BlobRef
+    """Two sections for each bucket: its entries, and the text of its string ids."""
     degrees: BlobRef
     """One section for each bucket: its nodes' base biases and degrees."""
     signatures: BlobRef
-    """Two sections, by which the next night tells whose edges have changed. Up to 0.3 there was one."""
-    queries: BlobRef | None = None
-    """A table like `vectors`. Only a run whose edges have times has this and `popularity`."""
+    """By which the next night tells whose edges have changed."""
     popularity: BlobRef | None = None
-    """Like `degrees`, with each edge weighed by its age: see `recency.popularity`."""
+    """Like `degrees`, with each edge weighed by its age, if edges have times: see `recency.popularity`."""
+    vectors: BlobRef | None = None
+    queries: BlobRef | None = None
+    """Up to version 0.4 a run had no parts, and each shard had these two tables."""
 
     @property
     def buckets(self) -> list[tuple["Shard", int]]:
@@ -63,12 +70,13 @@ class Outline(Frozen):
     relations: tuple[str, ...] | None = None
     """Version 0.3 did not write this."""
     shard_count: int
+    part_count: int = 0
     partition_count: int
     night: int
     row_sample: BlobRef | None = None
     training_temperature: float = TEMPERATURE
     unseen_below: int | None = None
-    unseen: BlobRef
+    unseen: BlobRef | None = None
     spare_unseen: tuple[int, ...] = ()
     latest: int = UNDATED
     ranking: Ranking = Ranking(temperature=TEMPERATURE)
@@ -83,6 +91,9 @@ class Manifest(Frozen):
     """`Degrees.relations` are positions in this list."""
     ranking: Ranking
     shards: tuple[Shard, ...]
+    parts: tuple[Part, ...] = ()
+    cell_lists: tuple[BlobRef, ...] = ()
+    """By which a search chooses the cells to read. A run of version 0.2 has none."""
     partition_count: int
     night: int
     """How many runs there have been since the last fresh one."""
@@ -91,12 +102,11 @@ class Manifest(Frozen):
     row_sample: BlobRef | None = None
     """By which the next night is checked. A run whose edges have no times has none, nor has 0.4."""
     cells: tuple[BlobRef, ...] = ()
-    directory: BlobRef | None = None
-    """These two are the search index: see `published.cells`. A run of version 0.2 has none."""
+    """Only versions 0.3 and 0.4 wrote these, one for each partition."""
     unseen_below: int | None = None
     """Which pairs the next night may be scored on: see `reserve.Reserve`. Versions up to 0.4 lack this."""
-    unseen: BlobRef
-    """The last word of its first section is the same threshold. Readers of 0.4 open no run without it."""
+    unseen: BlobRef | None = None
+    """They have this instead. The last word of its first section is that threshold."""
     spare_unseen: tuple[int, ...] = ()
     """Only version 0.4 wrote this. Its last number is no higher than that threshold."""
     latest: int = UNDATED
@@ -106,9 +116,10 @@ class Manifest(Frozen):
 
     @model_validator(mode="before")
     @classmethod
-    def _with_ranking(cls, fields: dict[str, Any]) -> dict[str, Any]:
-        """A run of version 0.2 has only a temperature."""
-        return {"ranking": {"temperature": fields.get("temperature")}} | fields
+    def _as_written_today(cls, fields: dict[str, Any]) -> dict[str, Any]:
+        """Version 0.2 had a temperature for a ranking, and the next two a "directory" for a cell list."""
+        cell_lists = [fields["directory"]] if fields.get("directory") else []
+        return {"ranking": {"temperature": fields.get("temperature")}, "cell_lists": cell_lists} | fields
 
     @classmethod
     def read(cls, blobs: Blobs, ref: BlobRef) -> Self:
@@ -116,19 +127,18 @@ class Manifest(Frozen):
 
     @property
     def digests(self) -> list[str]:
-        """Of the blobs that a run's digest covers. The search index is made from these, and is left out."""
-        return [
-            blob.digest
-            for shard in self.shards
-            for blob in (shard.keys, shard.vectors, shard.degrees, shard.queries, shard.popularity)
-            if blob
-        ]
+        """Of the blobs that a run's digest covers. What else a reader reads is made from these."""
+        return [blob.digest for part in self.parts for _, blob in part if isinstance(blob, BlobRef)]
 
     @property
     def refs(self) -> list[BlobRef]:
         """Every blob that it names."""
-        values = [value for part in (self, *self.shards) for _, value in part]
-        return [*self.cells, *(value for value in values if isinstance(value, BlobRef))]
+        values = [value for each in (self, *self.shards, *self.parts) for _, value in each]
+        return [*self.cells, *self.cell_lists, *(value for value in values if isinstance(value, BlobRef))]
+
+    @property
+    def has_queries(self) -> bool:
+        return self.shards[0].popularity is not None
 
     @property
     def type_names(self) -> list[str]:
@@ -136,28 +146,29 @@ class Manifest(Frozen):
 
     @property
     def outline(self) -> Outline:
-        shared = {name: getattr(self, name) for name in Outline.model_fields if name != "shard_count"}
-        return Outline(**shared, shard_count=len(self.shards))
+        shared = {name: value for name, value in self if name in Outline.model_fields}
+        return Outline(**shared, shard_count=len(self.shards), part_count=len(self.parts))
 
     def write(self, blobs: Blobs, space: str) -> BlobRef:
-        """After the whole document come its outline and each shard, for tasks that need only those."""
-        documents = [self, self.outline, *self.shards]
-        return blobs.put_sections(space, [each.model_dump_json().encode() for each in documents])
+        """After the whole document come pieces of it, for the tasks that need only those."""
+        documents = [self, self.outline, *self.shards, *self.parts]
+        sections = [each.model_dump_json().encode() for each in documents]
+        return blobs.put_sections(space, [*sections, _TABLES.dump_json(self.vector_tables)])
 
     @cached_property
     def vector_tables(self) -> list[BlobRef]:
-        return [shard.vectors for shard in self.shards]
+        return [each.vectors for each in self.parts or self.shards if each.vectors]
 
     @cached_property
     def query_tables(self) -> list[BlobRef]:
-        return [shard.queries or shard.vectors for shard in self.shards]
+        return [each.queries for each in self.parts or self.shards if each.queries] or self.vector_tables
 
     @cached_property
     def _bucket_counts(self) -> I64:
         return np.array([shard.keys.count // 2 for shard in self.shards], np.int64)
 
     def locate(self, keys: Keys) -> tuple[I64, I64]:
-        """Each key's shard and bucket: `Keys.hash_ranges` and `buckets_of`, for all shards at once."""
+        """Each key's shard and bucket: `Keys.hash_ranges` and `Buckets.of`, for all shards at once."""
         finest = keys.hash_ranges(self.type_names, 1 << 31).astype(np.int64)
         shards = finest * len(self.shards) >> 31
         counts = self._bucket_counts[shards]
@@ -186,114 +197,49 @@ def read_shards(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> list
     return [Shard.model_validate_json(bytes(section)) for section in sections]
 
 
-@dataclass(frozen=True)
-class Entries:
-    """What a run knows of some nodes, their vectors aside."""
-
-    keys: Keys
-    partitions: I32
-    rows: I32
-    """Each node's row in its shard's table of vectors."""
+def _read_tables(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:
+    if not read_outline(blobs, manifest).part_count:
+        return _whole_manifest(blobs, manifest).vector_tables
+    return _TABLES.validate_json(bytes(blobs.read_sections([(manifest, manifest.count - 1)])[0]))
 
 
-class NodeRows(NamedTuple):
-    """Everything that is published about the nodes of one shard, in any order."""
-
-    keys: Keys
-    partitions: I32
-    codes: U8
-    """The vectors, in 8 bits."""
-    base_bias: F32
-    degrees: Degrees
+read_vector_tables: Callable[..., list[BlobRef]] = lru_cache(1)(_read_tables)
 
 
-class _BiasedDegrees(Columns):
-    """What a bucket of `Shard.degrees` holds."""
-
-    base_bias: F32
-    relation_counts: I64
-    relations: Annotated[I32, RaggedBy("relation_counts")]
-    edge_counts: Annotated[I64, RaggedBy("relation_counts")]
+class _Vectors(Columns):
+    codes: Codes8
 
 
-class ShardBlobs(NamedTuple):
-    keys: BlobRef
-    vectors: BlobRef
-    degrees: BlobRef
-
-
-def write_shard(blobs: Blobs, space: str, shard: int, nodes: NodeRows, buckets: I32) -> ShardBlobs:
-    """Write the nodes in the order of their `buckets`, which come from `buckets_of`."""
-    order, bounds = _by_bucket(buckets)
-    keys = nodes.keys.take(order)
-    entries = bitpack.pack(
-        [
-            (bounds[:-1], np.arange(len(bounds))),  # Each bucket's first row.
-            (keys.words, bounds),
-            (keys.types, bounds),
-            (keys.lengths, bounds),
-            (nodes.partitions[order], bounds),
-        ]
-    )
-    texts = np.split(keys.text, bounds_of(keys.lengths)[bounds[1:-1]])
-    sections = [part for pair in zip(entries, texts, strict=True) for part in pair]
-    return ShardBlobs(
-        keys=blobs.put_sections(space, sections, shard),
-        vectors=blobs.put_table(space, nodes.codes.take(order, axis=0), shard),
-        degrees=write_degrees(blobs, space, shard, nodes.base_bias, nodes.degrees, buckets),
-    )
-
-
-def published_rows(buckets: I32) -> I32:
-    """The row that `write_shard` gives each node."""
-    order, _ = _by_bucket(buckets)
-    return inverse(order)
-
-
-def write_degrees(
-    blobs: Blobs, space: str, shard: int, base_bias: F32, degrees: Degrees, buckets: I32
-) -> BlobRef:
-    order, bounds = _by_bucket(buckets)
-    rows = _BiasedDegrees(base_bias=base_bias[order], **vars(degrees.take(order)))
-    return blobs.put_sections(space, pack_sections(Shuffle(rows, bounds)), shard)
-
-
-def read_degrees(blobs: Blobs, wanted: Sequence[tuple[BlobRef, int]]) -> tuple[F32, Degrees]:
-    """The base biases and the degrees of the nodes in these buckets, in the order of `read_buckets`."""
-    rows = unpack_sections(_BiasedDegrees, blobs.read_sections(wanted)).rows
-    return rows.base_bias, Degrees(rows.relation_counts, rows.relations, rows.edge_counts)
-
-
-def _by_bucket(buckets: I32) -> tuple[I32, I64]:
-    return group(buckets, bucket_count(len(buckets)))
-
-
-def bucket_count(nodes: int) -> int:
-    return nodes // KEYS_PER_BUCKET + 1
-
-
-def buckets_of(keys: Keys, type_names: Sequence[str], shards: int, buckets: int) -> I32:
-    """For keys that all lie in one shard, which has so many buckets."""
-    return keys.hash_ranges(type_names, shards * buckets) % np.int32(buckets)
-
-
-def read_buckets(blobs: Blobs, wanted: Sequence[tuple[Shard, int]]) -> Entries:
-    sections = [(shard.keys, 2 * bucket + half) for shard, bucket in wanted for half in (0, 1)]
-    parts = blobs.read_sections(sections)
-    text = np.frombuffer(bytearray().join(parts[1::2]), np.uint8)
-    packed = bitpack.Unpacker(parts[::2])
-    rows = ranges(packed.next(np.int64), packed.counts())
-    words = packed.next(np.int64)
-    types = packed.next(np.int32)
-    lengths = packed.next(np.int32)
-    return Entries(Keys(types, words, lengths, text), packed.next(np.int32), rows)
-
-
-def read_shard(blobs: Blobs, shard: Shard) -> Entries:
-    """Every entry, in the order of the shard's vectors."""
-    return read_buckets(blobs, shard.buckets)
+def gather_codes(blobs: Blobs, refs: Sequence[BlobRef], tables: I32, rows: I32) -> U8:
+    """Row rows[i] of the table refs[tables[i]], for each i."""
+    return Lookup(blobs, refs, _Vectors).gather(tables, rows).codes
 
 
 def published_vectors(codes: U8) -> F32:
-    """Rows of a shard's table, as the unit vectors that users get."""
+    """Rows of a part's table, as the unit vectors that users get."""
     return unit(decode(codes))
+
+
+class BiasFormula(NamedTuple):
+    """Says which bias a reader wants. Biases are not stored, but computed when they are read."""
+
+    ranking: Ranking
+    name: str | None
+    relation: int | None
+    """The name's position in the manifest's list of relations. Both are None for all relations together."""
+
+    @classmethod
+    def of(cls, contents: Manifest, relation: str | None) -> Self:
+        if relation is not None and relation not in contents.relations:
+            names = brief(", ".join(map(repr, contents.relations))) or "none"
+            raise UsageError(f"the run has no edges of the relation {relation!r}; it has {names}")
+        code = None if relation is None else contents.relations.index(relation)
+        return cls(contents.ranking, relation, code)
+
+    def biases(self, base_bias: F32, degrees: Degrees, popularity: Degrees) -> F32:
+        return self.ranking.biases(
+            self.name,
+            popularity=popularity.of(self.relation),
+            degrees=degrees.of(self.relation),
+            base_bias=base_bias,
+        )

@@ -1,4 +1,4 @@
-"""Choosing and reading the cells of the search index. Its format is in `published.cells`."""
+"""Choosing and reading the cells of the search index. Its format is in `published.parts`."""
 
 from collections.abc import Iterable, Iterator
 from typing import Final
@@ -9,9 +9,8 @@ from graphquilt.dataflow.transport import unpack_sections
 from graphquilt.forks import cached_property
 from graphquilt.kernels.columns import F32, I64
 from graphquilt.kernels.grouping import bounds_of
-from graphquilt.published.cells import CellNodes, Directory
-from graphquilt.published.format import Manifest, NodeType
-from graphquilt.published.scan import BiasFormula
+from graphquilt.published.format import BiasFormula, Manifest, NodeType
+from graphquilt.published.parts import CellList, read_cells
 from graphquilt.published.search import Candidates, dot_products
 from graphquilt.storage.blobs import Blobs
 
@@ -39,14 +38,13 @@ class TypeIndex:
     """
 
     def __init__(self, blobs: Blobs, manifest: Manifest, kind: NodeType, relation: str | None) -> None:
-        assert manifest.directory
         self.blobs = blobs
-        self._parts = manifest.cells
+        self._manifest = manifest
         self._kind = kind
         self._formula = BiasFormula.of(manifest, relation)
-        sections = blobs.read_sections([(manifest.directory, manifest.types.index(kind))])
-        self._directory = unpack_sections(Directory, sections).rows
-        self._size = int(self._directory.sizes.sum())
+        sections = blobs.read_sections([(ref, manifest.types.index(kind)) for ref in manifest.cell_lists])
+        self._cells = unpack_sections(CellList, sections).rows
+        self._size = int(self._cells.sizes.sum())
         self._cache: dict[int, Candidates] = {}
         self._cached_nodes = 0
         self._most_cached: float = _CACHED_NODES
@@ -68,11 +66,11 @@ class TypeIndex:
 
         It reads the most promising cells, and then as many again while the later half has any of the best.
         """
-        [promise] = dot_products(query[None], self._directory.centres)
+        [promise] = dot_products(query[None], self._cells.centres)
         if with_bias:
-            promise += self._directory.top_bias(self._formula.relation)
+            promise += self._cells.top_bias(self._formula.relation)
         order = np.argsort(-promise)
-        sizes = self._directory.sizes
+        sizes = self._cells.sizes
         before = bounds_of(sizes[order])[:-1]
         enough = max(
             FEWEST_CANDIDATES,
@@ -123,11 +121,11 @@ class TypeIndex:
         return (self._read(block)[0] for block in self._blocks())
 
     def _blocks(self) -> list[I64]:
-        return self._in_blocks(np.arange(len(self._directory.sizes)))
+        return self._in_blocks(np.arange(len(self._cells.sizes)))
 
     def _in_blocks(self, cells: I64) -> list[I64]:
         """These cells, in groups of about the size of a small type."""
-        blocks = bounds_of(self._directory.sizes[cells])[:-1] // SMALL_TYPE
+        blocks = bounds_of(self._cells.sizes[cells])[:-1] // SMALL_TYPE
         return [cells[blocks == block] for block in np.unique(blocks)]
 
     def _cached(self, cells: I64) -> list[Candidates]:
@@ -143,16 +141,15 @@ class TypeIndex:
 
     def _read(self, cells: I64) -> tuple[Candidates, list[int]]:
         """Their nodes, and the bounds of each cell's."""
-        parts = [self._parts[partition] for partition in self._directory.partitions[cells].tolist()]
-        wanted = list(zip(parts, self._directory.sections[cells].tolist(), strict=True))
-        nodes = unpack_sections(CellNodes, self.blobs.read_sections(wanted)).rows
-        kept = np.flatnonzero(nodes.relation_counts)
-        if len(kept) < len(nodes.types):
-            nodes = nodes.take(kept)
+        parts = self._cells.parts[cells]
+        nodes, codes = read_cells(self.blobs, self._manifest, parts, self._cells.sections[cells])
         candidates = Candidates(
             ids=nodes.keys.ids(textual=self._kind.textual).to_numpy(zero_copy_only=False),
-            codes=nodes.codes,
+            codes=codes,
             biases=nodes.biases(self._formula),
             degrees=nodes.degrees.of(self._formula.relation),
         )
-        return candidates, np.searchsorted(kept, bounds_of(self._directory.sizes[cells])).tolist()
+        kept = np.flatnonzero(nodes.relation_counts)
+        if len(kept) < len(codes):
+            candidates = candidates.take(kept)
+        return candidates, np.searchsorted(kept, bounds_of(self._cells.sizes[cells])).tolist()

@@ -1,31 +1,25 @@
-"""Reading a few nodes of a published run by key. `published.scan` reads whole shards."""
+"""Reading a few nodes of a published run by key. `published.scan` reads them all."""
 
 from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.dataflow.transport import Lookup
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
+from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import distinct, paired
 from graphquilt.kernels.keys import Keys
-from graphquilt.kernels.quantization import Codes8
-from graphquilt.published.format import Manifest, published_vectors, read_buckets
-from graphquilt.published.scan import BiasFormula
+from graphquilt.published.directory import read_biases, read_buckets
+from graphquilt.published.format import BiasFormula, Manifest, gather_codes, published_vectors
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 _BUCKETS_AT_ONCE = 4096
 """These hold about a million keys, which bounds a lookup's memory however many nodes it asks for."""
 
 
-class _Vectors(Columns):
-    codes: Codes8
-
-
 class Located(NamedTuple):
     """What the buckets say about some nodes. A node that is not in the run has the row -1."""
 
-    shards: I64
+    tables: I32
     rows: I32
     partitions: I32
     biases: F32
@@ -41,12 +35,9 @@ class Located(NamedTuple):
         return published_vectors(self.codes(blobs, tables))
 
     def codes(self, blobs: Blobs, tables: Sequence[BlobRef]) -> U8:
-        """Read these nodes' rows of the shards' tables, in one round trip and each only once."""
-        firsts, row_of = distinct(paired(self.shards, self.rows))
-        found = Lookup(blobs, tables, _Vectors).gather(
-            self.shards[firsts].astype(np.int32), self.rows[firsts]
-        )
-        return found.codes.take(row_of, axis=0)
+        """Read these nodes' rows of the run's tables, in one round trip and each only once."""
+        firsts, row_of = distinct(paired(self.tables.astype(np.int64), self.rows))
+        return gather_codes(blobs, tables, self.tables[firsts], self.rows[firsts]).take(row_of, axis=0)
 
 
 def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | None = None) -> Located:
@@ -55,7 +46,7 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
     _, firsts, bucket_of = np.unique(paired(shards, buckets), return_index=True, return_inverse=True)
     wanted = [(manifest.shards[shards[at]], int(buckets[at])) for at in firsts]
     located = Located(
-        shards=shards,
+        tables=np.zeros(len(keys), np.int32),
         rows=np.full(len(keys), -1, np.int32),
         partitions=np.zeros(len(keys), np.int32),
         biases=np.zeros(len(keys), np.float32),
@@ -64,15 +55,16 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
     )
     for start in range(0, len(wanted), _BUCKETS_AT_ONCE):
         some = wanted[start : start + _BUCKETS_AT_ONCE]
-        entries = read_buckets(blobs, some)
+        entries = read_buckets(blobs, some, shards[firsts[start : start + _BUCKETS_AT_ONCE]])
         asked = np.flatnonzero(bucket_of // _BUCKETS_AT_ONCE == start // _BUCKETS_AT_ONCE)
         hits = entries.keys.find(keys.take(asked))
         asked = asked[hits >= 0]
         hits = hits[hits >= 0]
+        located.tables[asked] = entries.tables[hits]
         located.rows[asked] = entries.rows[hits]
         located.partitions[asked] = entries.partitions[hits]
         if formula:
-            biases, degrees = formula.read_by_relation(blobs, some)
+            biases, degrees = read_biases(blobs, some, formula)
             located.biases[asked] = biases[hits]
             located.degrees[asked] = degrees.of(formula.relation)[hits]
             located.has_edges[asked] = degrees.relation_counts[hits] > 0

@@ -1,61 +1,52 @@
-"""Reading whole shards of a run, as the Arrow batches that scans and exports are made of."""
+"""Reading all of a run, as the Arrow batches that scans and exports are made of."""
 
-from collections.abc import Iterator, Mapping, Sequence
-from typing import NamedTuple, Self
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
 
-from graphquilt.errors import UsageError, brief
-from graphquilt.kernels.columns import F32, I64
-from graphquilt.method.bias import Ranking
-from graphquilt.method.degrees import Degrees
-from graphquilt.method.recency import POPULARITY_SCALE
-from graphquilt.published.format import (
-    Manifest,
-    NodeType,
-    Shard,
-    published_vectors,
-    read_degrees,
-    read_shard,
-)
+from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels.keys import Keys
+from graphquilt.published.directory import read_biases, read_shard
+from graphquilt.published.format import BiasFormula, Manifest, NodeType, Part, Shard, published_vectors
+from graphquilt.published.parts import read_part
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 BATCH_ROWS = 32_768
 
+Source: TypeAlias = Part | Shard
+"""What holds a table of vectors. Up to version 0.4 that was a shard."""
 
-class BiasFormula(NamedTuple):
-    """Says which bias a reader wants. Biases are not stored, but computed when they are read."""
 
-    ranking: Ranking
-    name: str | None
-    relation: int | None
-    """The name's position in the manifest's list of relations. Both are None for all relations together."""
+def sources_of(manifest: Manifest) -> list[tuple[Source, ...]]:
+    """Those of each partition, or else each shard."""
+    if not manifest.parts:
+        return [(shard,) for shard in manifest.shards]
+    return [manifest.parts[first :: manifest.partition_count] for first in range(manifest.partition_count)]
 
-    @classmethod
-    def of(cls, contents: Manifest, relation: str | None) -> Self:
-        if relation is not None and relation not in contents.relations:
-            names = brief(", ".join(map(repr, contents.relations))) or "none"
-            raise UsageError(f"the run has no edges of the relation {relation!r}; it has {names}")
-        code = None if relation is None else contents.relations.index(relation)
-        return cls(contents.ranking, relation, code)
 
-    def read(self, blobs: Blobs, buckets: Sequence[tuple[Shard, int]]) -> tuple[F32, I64]:
-        """The bias and the degree of every node in these buckets."""
-        biases, by_relation = self.read_by_relation(blobs, buckets)
-        return biases, by_relation.of(self.relation)
+class Listing(NamedTuple):
+    """The nodes of a source."""
 
-    def read_by_relation(self, blobs: Blobs, buckets: Sequence[tuple[Shard, int]]) -> tuple[F32, Degrees]:
-        """The same, with the degrees in every relation."""
-        base_bias, by_relation = read_degrees(blobs, [(shard.degrees, bucket) for shard, bucket in buckets])
-        degrees = by_relation.of(self.relation)
-        popularity = POPULARITY_SCALE * degrees
-        if recent := [(shard.popularity, bucket) for shard, bucket in buckets if shard.popularity]:
-            _, weighed = read_degrees(blobs, recent)
-            popularity = weighed.of(self.relation)
-        biases = self.ranking.biases(self.name, popularity=popularity, degrees=degrees, base_bias=base_bias)
-        return biases, by_relation
+    keys: Keys
+    rows: I32
+    partitions: I32
+    biases: F32
+    degrees: I64
+
+
+def list_nodes(blobs: Blobs, source: Source, formula: BiasFormula) -> Listing:
+    if isinstance(source, Shard):
+        entries = read_shard(blobs, source, number=0)
+        biases, degrees = read_biases(blobs, source.buckets, formula)
+        return Listing(entries.keys, entries.rows, entries.partitions, biases, degrees.of(formula.relation))
+    nodes = read_part(blobs, source)
+    partitions = np.full_like(nodes.rows, source.partition)
+    return Listing(
+        nodes.keys, nodes.rows, partitions, nodes.biases(formula), nodes.degrees.of(formula.relation)
+    )
 
 
 def schema(*, textual: bool, has_queries: bool, precision: str = "float32") -> pa.Schema:
@@ -74,30 +65,30 @@ def schema(*, textual: bool, has_queries: bool, precision: str = "float32") -> p
 
 
 def batches(
-    blobs: Blobs, shard: Shard, types: Mapping[int, NodeType], formula: BiasFormula
+    blobs: Blobs, source: Source, types: Mapping[int, NodeType], formula: BiasFormula
 ) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
-    """Yield the shard's nodes of these types, given by number, in batches that each hold one type."""
-    entries = read_shard(blobs, shard)
-    biases, degrees = formula.read(blobs, shard.buckets)
+    """Yield the source's nodes of these types, given by number, in batches that each hold one type."""
+    nodes = list_nodes(blobs, source, formula)
     for number, kind in types.items():
-        members = np.flatnonzero(entries.keys.types == number)
-        fields = schema(textual=kind.textual, has_queries=shard.queries is not None)
+        members = np.flatnonzero(nodes.keys.types == number)
+        fields = schema(textual=kind.textual, has_queries=source.queries is not None)
         for start in range(0, len(members), BATCH_ROWS):
-            rows = members[start : start + BATCH_ROWS]
+            some = members[start : start + BATCH_ROWS]
+            tables = filter(None, (source.vectors, source.queries))
+            vectors, *queries = (_read_vectors(blobs, table, nodes.rows[some]) for table in tables)
             columns = [
-                pa.repeat(kind.name, len(rows)),
-                entries.keys.take(rows).ids(textual=kind.textual),
-                _read_vectors(blobs, shard.vectors, rows),
-                entries.partitions[rows],
-                biases[rows],
-                degrees[rows],
+                pa.repeat(kind.name, len(some)),
+                nodes.keys.take(some).ids(textual=kind.textual),
+                vectors,
+                nodes.partitions[some],
+                nodes.biases[some],
+                nodes.degrees[some],
+                *queries,
             ]
-            if shard.queries:
-                columns.append(_read_vectors(blobs, shard.queries, rows))
             yield kind, pa.record_batch(columns, schema=fields)
 
 
-def _read_vectors(blobs: Blobs, table: BlobRef, rows: I64) -> pa.Array:
+def _read_vectors(blobs: Blobs, table: BlobRef, rows: I32) -> pa.Array:
     vectors = published_vectors(blobs.gather_rows([(table, rows.astype(np.uint32))]))
     return pa.FixedSizeListArray.from_arrays(vectors.reshape(-1), DIMENSION)
 

@@ -10,9 +10,9 @@ from graphquilt.kernels.grouping import group, scatter, take
 from graphquilt.method import gate, partitioning
 from graphquilt.method.arcs import MOST_ARCS, Arcs
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.common import Adjacency, Bids, Owners, Prices, Vectors
+from graphquilt.pipeline.common import Adjacency, Bids, Owners, Prices
 from graphquilt.pipeline.held import HeldNodes, Marked, count_holders
-from graphquilt.pipeline.history import History, last_codes
+from graphquilt.pipeline.history import History
 from graphquilt.pipeline.index.route import holders_of_shard
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import ask
@@ -113,15 +113,3 @@ def note_owners(task: Task, own: Marked, told: Shuffle[Owners], history: History
         arcs = np.minimum(degrees.of(), MOST_ARCS) * ~history.stale
     flags = Rewired(history.changed, history.touched, history.rewired, kept, arcs)
     return Noted(Owners(owners), Shuffle(flags.take(order), bounds))
-
-
-@step("cut", per="shard")
-def send_last_night(task: Task, owners: Owners, history: History) -> Shuffle[Vectors]:
-    """Send each member's vector of last night after it, or zeros if the node has changed.
-
-    A partition's nodes are scattered over all of last night's shards. If it gathered them itself, and they
-    did not fit in memory, a page would come from the disk for every row.
-    """
-    order, bounds = group(owners.partitions, layout(task.spec).partitions)
-    codes = last_codes(task, history.shards[order], history.rows_to_start_from()[order])
-    return Shuffle(Vectors(codes), bounds)

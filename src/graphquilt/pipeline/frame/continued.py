@@ -23,6 +23,6 @@ def keep_frame(task: Task, own: Nodes, history: History, size: ShardSize) -> Las
     landmarks = slice(size.landmarks)
     # A landmark must not get the edges that it has lost, or reserved ones, from its place in the frame.
     rows = np.where(history.displaced | history.was_idle, np.int32(NEW), history.rows)
-    codes = last_codes(task, history.shards[landmarks], rows[landmarks])
+    codes = last_codes(task, history.tables[landmarks], rows[landmarks])
     seals = seals_of(own.handles[landmarks], quantization.decode(codes))
     return LastFrame(Lookup.write(task, FrameVectors(codes, seals)), offer(task, own, size))

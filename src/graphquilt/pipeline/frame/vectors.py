@@ -86,7 +86,7 @@ def link(task: Task, pairs: Shuffle[Cooccurrences], own: Nodes, history: History
     returning = slice(size.landmarks if task.spec.continues else 0)
     # A landmark must not get the edges that it has lost, or reserved ones, from its place in the frame.
     rows = np.where(history.shrunken | history.was_idle, np.int32(NEW), history.rows)
-    last_night = last_codes(task, history.shards[returning], rows[returning])
+    last_night = last_codes(task, history.tables[returning], rows[returning])
     return Linked(
         links=Lookup.write(task, Links(links)),
         nodes=offer(task, own, size),

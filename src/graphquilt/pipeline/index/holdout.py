@@ -14,16 +14,12 @@ from typing import Self
 
 import numpy as np
 
-from graphquilt.dataflow import Shuffle, Task
+from graphquilt.dataflow import Task
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.randomness import derive, hashes
-from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED, ages_of
-from graphquilt.pipeline.common import locate
-from graphquilt.pipeline.held import HeldNodes, RawArcs
 from graphquilt.pipeline.index.reserve import HELD_OUT_FOR_EACH_SCORED, NEWEST_SHARE, TICKETS, Reserve
 from graphquilt.pipeline.index.stray_times import Marks, end_of_log, first_stray
-from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
 
 _MOST_DRAWN = 0.2
@@ -49,6 +45,8 @@ class Edges(Columns):
 class TestEdges(Edges):
     """Each asks whether its target is among the best that its source does not have yet, by that relation."""
 
+    is_newest: Mask
+    """Otherwise it is in the random sample."""
     tickets: I64
     """Edges that share a ticket were chosen together."""
     times: I64
@@ -56,35 +54,16 @@ class TestEdges(Edges):
     repeats: I64
     """How many rows of the input each stands for."""
 
-    @classmethod
-    def of(cls, nodes: HeldNodes, raw: RawArcs, arcs: I32 | I64, tickets: I64, period: "Period") -> Self:
-        times = period.believed(raw.times[arcs])
-        repeats = raw.repeats[arcs].astype(np.int64)
-        return cls(**vars(_edges(nodes, raw, arcs)), tickets=tickets, times=times, repeats=repeats).merged()
-
     def merged(self) -> Self:
-        """The distinct edges, in order of ticket."""
-        identities = np.stack([self.tickets, self.sources, self.relations, self.targets], axis=1)
+        """The distinct edges, in order of exam and ticket."""
+        identities = np.stack(
+            [self.is_newest, self.tickets, self.sources, self.relations, self.targets], axis=1
+        )
         _, firsts, rows = np.unique(identities, axis=0, return_index=True, return_inverse=True)
         repeats = np.bincount(rows, self.repeats, len(firsts)).astype(np.int64)
         times = self.times[firsts]
         np.minimum.at(times, rows, self.times)
         return replace(self.take(firsts), times=times, repeats=repeats)
-
-
-def _edges(nodes: HeldNodes, raw: RawArcs, arcs: I32 | I64) -> Edges:
-    sources = handles.numbers(nodes.own[raw.tails[arcs]])
-    return Edges(sources, raw.kinds[arcs] >> 1, handles.numbers(nodes.handles[raw.heads[arcs]]))
-
-
-def known_edges(task: Task, nodes: HeldNodes, raw: RawArcs, arcs: I32) -> Shuffle[Edges]:
-    """These arcs of tested nodes, whose heads must not compete with a test edge's target.
-
-    Each goes to its head's shard, so even a hub's are spread over the fleet.
-    """
-    known = _edges(nodes, raw, arcs)
-    shards = layout(task.spec).shards
-    return Shuffle.by(known, locate(known.targets, shards)[0], shards)
 
 
 class Period(Frozen):

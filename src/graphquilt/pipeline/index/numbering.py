@@ -31,7 +31,7 @@ from graphquilt.pipeline.index.reserve import unseen_last_night
 from graphquilt.pipeline.index.route import announce
 from graphquilt.pipeline.index.summaries import HAS_NEW_TEST_EDGE, IS_SAMPLED
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.returning import Returning, can_drift, sample_by_type, sample_of_all, with_codes
+from graphquilt.pipeline.returning import Returning, can_drift, sample_of_all, with_codes
 from graphquilt.pipeline.survivors import Survey
 from graphquilt.settings import Frozen
 
@@ -59,7 +59,6 @@ class Numbered(Outputs):
     history: History
     imprints: Sample
     last_imprints: Imprints
-    for_drift: Returning
     for_turning: Returning
     for_forecast: Returning
     """The drawn nodes, as they were before their newest edges. It is empty in a fresh run."""
@@ -138,7 +137,6 @@ def number(
         history=history,
         imprints=sampled_imprints,
         last_imprints=Imprints.from_bytes(survey.last_imprints),
-        for_drift=sample_by_type(task, history, has_edges, keys.types),
         for_turning=sample_of_all(task, history, is_trained),
         for_forecast=with_codes(task, history, np.flatnonzero(drawn & task.spec.continues)),
         marked=marked,

@@ -78,7 +78,7 @@ def unseen_last_night(task: Task) -> int | None:
     last = last_run(task)
     if last.unseen_below is not None:
         return last.unseen_below
-    if task.spec.can_use(last.unseen):
+    if last.unseen and task.spec.can_use(last.unseen):
         [words] = task.blobs.read_sections([(last.unseen, 0)])
         return int(np.frombuffer(words, np.int64)[-1])
     if last.spare_unseen:

@@ -1,17 +1,15 @@
-"""Deriving from a holder's raw arcs what tonight trains on, and what it sets aside."""
+"""Deriving from a holder's raw arcs what tonight trains on."""
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights
-from graphquilt.kernels.grouping import distinct, paired
+from graphquilt.dataflow import Task
+from graphquilt.kernels.columns import F32, I32, I64
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs, neighbourhoods
 from graphquilt.method.recency import SECONDS, UNDATED
 from graphquilt.method.weights import Tempering
 from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
-from graphquilt.pipeline.index.holdout import Edges, TestEdges, known_edges
 from graphquilt.pipeline.index.labels import Labels
 
 
@@ -63,52 +61,3 @@ def hidden_newest(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) ->
     heads = nodes.marked.take(raw.heads[arcs])
     is_asked = tails.has(Mark.DRAWN) | heads.has(Mark.DRAWN)
     return np.asarray(arcs[is_asked & tails.has(Mark.ESTABLISHED) & heads.has(Mark.ESTABLISHED)])
-
-
-class Ties(Columns):
-    """The arcs of the loose nodes. Their ends are handles."""
-
-    tails: I64
-    heads: I64
-    weights: Weights
-    tickets: I64
-    head_is_loose: Mask
-
-
-class SetAside(Outputs):
-    sampled: TestEdges
-    known: Shuffle[Edges]
-    ties: Ties
-
-
-@step("index", per="shard")
-def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) -> SetAside:
-    """Find the holder's edges of the random sample, their sources' other edges, and the loose nodes' arcs."""
-    is_tested = nodes.marked.has(Mark.SAMPLED)
-    arcs, tails = raw.leaving(is_tested)
-    heads = raw.heads[arcs]
-    is_sampled = (raw.tickets[arcs] < labels.reserve.sampled) & is_tested[heads]
-    is_forward = raw.kinds[arcs] % 2 == 0
-    sample = arcs[is_sampled & is_forward]
-    counts = is_forward | (handles.types(nodes.handles[tails]) == handles.types(nodes.handles[heads]))
-    return SetAside(
-        sampled=TestEdges.of(nodes, raw, sample, raw.tickets[sample], labels.period),
-        known=known_edges(task, nodes, raw, arcs[counts & ~is_sampled]),
-        ties=_ties(task, nodes, raw, labels),
-    )
-
-
-def _ties(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) -> Ties:
-    """The distinct arcs of the loose nodes that get a new vector tonight."""
-    arcs, tails = raw.leaving(nodes.tails.has(Mark.LOOSE) & nodes.tails.has(Mark.STALE))
-    weights = final_weights(task, labels, raw.kinds[arcs], raw.logarithms[arcs]) * raw.repeats[arcs]
-    firsts, repeats = distinct(paired(tails.astype(np.int64), raw.heads[arcs]))
-    sums = np.bincount(repeats, weights).clip(max=np.finfo(np.float32).max)
-    heads = nodes.marked.take(raw.heads[arcs[firsts]])
-    return Ties(
-        tails=nodes.own[tails[firsts]],
-        heads=heads.handles,
-        weights=sums.astype(np.float32),
-        tickets=raw.tickets[arcs[firsts]],
-        head_is_loose=heads.has(Mark.LOOSE),
-    )

@@ -1,9 +1,21 @@
-"""The publish stage: write the vectors for readers, and judge them.
+"""The publish stage: each partition writes its vectors for readers, and they are judged.
 
-shards        writes each node's vector under its key, and at the very end the manifest
-inspection    applies the gate to the vectors as they were written
-review        applies it to those that an incremental run would keep, before any training
-recent        adds queries and recent popularity, if edges have times
-scoring       fits the bias, and measures recall on the held-out edges
-search_index  writes each node again, among those that are like it
+These need no trained vector, and so run before the training:
+
+members     tells each partition who its nodes are, and reads their vectors of last night
+edges       tells it how old their edges are, and finds the edges that the exams need
+exams       chooses the test edges, and describes their ends
+review      applies the gate to the vectors that an incremental run would keep
+
+These follow the stitch:
+
+folding     places the nodes that have only reserved edges
+turning     fits the rotation that brings the vectors back onto last night's
+rivals      counts the nodes that beat each test edge's target
+scoring     fits the bias, and measures recall
+vectors     writes each partition's part of the run, and the directory that leads to the parts
+inspection  applies the gate to the vectors as they were written
+manifest    names all the blobs
+
+`drift` compares the vectors with last night's, and `queries` turns them towards their latest targets.
 """

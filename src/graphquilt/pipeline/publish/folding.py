@@ -1,50 +1,63 @@
 """Placing the loose nodes, whose every edge is reserved, at the mean of their neighbours.
 
 That is about where training puts a node with one edge. But it comes after all training, and the next night
-starts such a node anew, so no other vector learns of the pair. One task does it, since the reserve is small.
+starts such a node anew, so no other vector learns of the pair.
 """
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Shuffle, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
+from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import I64
+from graphquilt.kernels.columns import I32
 from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import handles
-from graphquilt.pipeline.common import Addresses, Embedding, locate, look_up
-from graphquilt.pipeline.index.weighing import Ties
-from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.common import Addresses, CoarseVectors, Embedding, look_up
+from graphquilt.pipeline.publish.edges import Ties
 
 
 class Placed(Embedding):
-    """Vectors that replace those which training gave these nodes."""
+    """Vectors that replace those which training gave the partition's nodes in these rows."""
 
-    numbers: I64
+    rows: I32
 
-    def to_shards(self, task: Task) -> Shuffle["Placed"]:
-        shards = layout(task.spec).shards
-        return Shuffle.by(self, locate(self.numbers, shards)[0], shards)
+    def among(self, task: Task, finished: Embedding) -> Embedding:
+        """Write them into the partition's finished vectors, scale all to unit length, and check them."""
+        finished.codes[self.rows] = self.codes
+        finished.base_bias[self.rows] = self.base_bias
+        is_sound = quantization.normalise(finished.codes) & np.isfinite(finished.base_bias)
+        if not is_sound.all():
+            counts = f"{is_sound.sum()} sound vectors for {len(is_sound)} nodes"
+            raise BrokenPromiseError(f"partition {task.index} has {counts}")
+        return finished
 
-    def write_into(self, task: Task, shard: Embedding) -> None:
-        _, ranks = locate(self.numbers, layout(task.spec).shards)
-        shard.codes[ranks] = self.codes
-        shard.base_bias[ranks] = self.base_bias
+
+class Folded(Outputs):
+    placed: Placed
+    targets: Lookup[CoarseVectors]
+    """If edges have times, a smaller copy of all the vectors, from which queries are made."""
 
 
-@step("publish", per="run")
+@step("publish", per="partition")
 def fold(
-    task: Task, ties: Ties, addresses: Lookup[Addresses], finished: Lookup[Embedding]
-) -> Shuffle[Placed]:
-    """Put each loose node among its trained neighbours, and send it to its shard."""
-    at = look_up(addresses, ties.heads)
-    return folded(task, ties, finished.gather(at.partitions, at.rows)).to_shards(task)
+    task: Task, ties: Shuffle[Ties], addresses: Lookup[Addresses], finished: Lookup[Embedding]
+) -> Folded:
+    """Put each of the partition's loose nodes among its trained neighbours."""
+    nodes = np.unique(ties.rows.tails)
+    at = look_up(addresses, np.append(nodes, ties.rows.heads))
+    heads = finished.gather(at.partitions[len(nodes) :], at.rows[len(nodes) :])
+    placed = Placed(**vars(_means(task, ties.rows, heads)), rows=at.rows[: len(nodes)])
+    codes = placed.codes[:0]
+    if task.spec.snapshot.has_times:
+        codes = placed.among(task, finished.part(task.index).read()).codes
+    return Folded(placed, Lookup.write(task, CoarseVectors(quantization.coarsen_codes(codes))))
 
 
-def folded(task: Task, ties: Ties, heads: Embedding) -> Placed:
+def _means(task: Task, ties: Ties, heads: Embedding) -> Embedding:
     """`heads` has a row for each tie. Two loose neighbours meet in a random direction of their own."""
     is_sound = quantization.normalise(heads.codes)
-    heads.codes[~is_sound] = 0  # For `publish` to report.
+    heads.codes[~is_sound] = 0  # For its owner to report.
     vectors = quantization.decode(heads.codes)
     seed = derive(task.spec.settings.seed, "loose pairs")
     vectors[ties.head_is_loose] = random_vectors(seed, ties.tickets[ties.head_is_loose])
@@ -56,4 +69,4 @@ def folded(task: Task, ties: Ties, heads: Embedding) -> Placed:
     means = np.zeros((len(nodes), vectors.shape[1]), np.float32)
     np.add.at(means, rows, shares.astype(np.float32)[:, None] * vectors)
     base_bias = handles.confidence(nodes) * np.bincount(rows, shares * crowding)
-    return Placed(quantization.encode(unit(means)), base_bias.astype(np.float32), handles.numbers(nodes))
+    return Embedding(quantization.encode(unit(means)), base_bias.astype(np.float32))

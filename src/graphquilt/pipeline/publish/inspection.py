@@ -1,7 +1,7 @@
 """Judging every partition once more, by a sample of its arcs and the vectors that are about to be published.
 
 Each partition has judged its own vectors, and has tried again if they failed. But it cannot see what befalls
-them on their way to the shards, or the vectors that an incremental run keeps. If it fails here, all that
+them as they are turned and written, or the vectors that an incremental run keeps. If it fails here, all that
 follows the saved partitions is done again: to the bit, then with that one retrained, and then with it re-cut.
 """
 
@@ -12,11 +12,12 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, Refused, Replan, Task, step
 from graphquilt.kernels.columns import I32, U8
-from graphquilt.method import gate, handles
-from graphquilt.pipeline.common import Addresses, Vectors, locate, look_up
+from graphquilt.method import gate
+from graphquilt.pipeline.common import Addresses, Rows, look_up
 from graphquilt.pipeline.cut.assignment import Probes
 from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.layout import layout
+from graphquilt.published.format import gather_codes
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -76,14 +77,19 @@ class ProbeCounts(Frozen):
 
 @step("publish", per="shard")
 def inspect(
-    task: Task, everyones: Sequence[Probes], places: Lookup[Addresses], vectors: Sequence[BlobRef]
+    task: Task,
+    everyones: Sequence[Probes],
+    addresses: Lookup[Addresses],
+    rows: Lookup[Rows],
+    vectors: Sequence[BlobRef],
 ) -> ProbeCounts:
     """Test the shard's probes on the published vectors. In a large graph, only the first shards have any."""
     probes = Probes.of_shard(task, everyones)
     if not len(probes.tails):
         return ProbeCounts()
     ends = np.concatenate([probes.tails, probes.heads])
-    found = look_up(places, ends)
-    shards, _ = locate(handles.numbers(ends), len(vectors))
-    codes = Lookup(task.blobs, vectors, Vectors).gather(shards, found.rows).codes
+    found = look_up(addresses, ends)
+    codes = gather_codes(
+        task.blobs, vectors, found.partitions, rows.gather(found.partitions, found.rows).rows
+    )
     return ProbeCounts.of(task, probes, found.partitions, codes)

@@ -14,13 +14,13 @@ from graphquilt.pipeline.publish.inspection import ProbeCounts
 
 
 class LastPlaces(Addresses):
-    shards: I32
+    tables: I32
 
 
 @step("frame", per="shard", one_copy=True)
 def locate_last_night(task: Task, history: History) -> Lookup[LastPlaces]:
     """Say where last night's run has each of the shard's unchanged nodes."""
-    return Lookup.write(task, LastPlaces(history.partitions, history.rows_to_start_from(), history.shards))
+    return Lookup.write(task, LastPlaces(history.partitions, history.rows_to_start_from(), history.tables))
 
 
 @step("pack", per="shard")
@@ -33,7 +33,7 @@ def inspect_last_night(task: Task, everyones: Sequence[Probes], places: Lookup[L
     kept = np.flatnonzero((found.rows != NEW).reshape(2, -1).all(axis=0))
     found = found.take(np.append(kept, kept + len(probes.tails)))
     return ProbeCounts.of(
-        task, probes.take(kept), found.partitions, last_codes(task, found.shards, found.rows)
+        task, probes.take(kept), found.partitions, last_codes(task, found.tables, found.rows)
     )
 
 

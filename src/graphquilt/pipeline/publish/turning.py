@@ -22,14 +22,11 @@ from graphquilt.settings import DIMENSION
 class Turn(Columns):
     rotation: Annotated[F32, Width(DIMENSION)]
 
-    def applied(self, codes: U8, has_edges: Mask) -> U8:
+    def apply(self, codes: U8, has_edges: Mask) -> None:
         """A node without edges was not trained, and so has not turned with the others."""
-        codes = codes.copy()
-        is_sound = quantization.normalise(codes)
-        codes[~is_sound] = 0  # For `publish` to report.
-        for rows in in_blocks(np.flatnonzero(has_edges & is_sound).astype(np.int32)):
+        for rows in in_blocks(np.flatnonzero(has_edges).astype(np.int32)):
             codes[rows] = quantization.encode(multiply(quantization.decode(codes[rows]), self.rotation))
-        return codes
+        quantization.normalise(codes)
 
 
 @step("publish", per="run")
@@ -39,7 +36,7 @@ def turn_back(
     """Fit the rotation that brings a sample of the returning nodes nearest to where they were last night."""
     at = addresses.gather(*locate(returning.numbers, len(addresses.parts)))
     codes = finished.gather(at.partitions, at.rows).codes
-    is_sound = quantization.normalise(codes)  # Any other is for `publish` to report.
+    is_sound = quantization.normalise(codes)  # Any other is for its owner to report.
     tonight = quantization.decode(codes[is_sound])
     last_night = quantization.decode(returning.codes[is_sound])
     return Turn(procrustes.fit(tonight, last_night, weights=np.ones(len(tonight), np.float32)).rotation)

@@ -38,13 +38,15 @@ def train(
     sample: NodeSample,
     anchors: Anchors,
     size: PartitionSize,
-    last_night: Shuffle[Vectors] | None,
+    last_night: Vectors | None,
     flags: Shuffle[Rewired] | None,
     night: Night,
 ) -> Trained | Refused:
     """Train the partition, rotate it onto the frame, and save it if it passes the gate."""
     owned = graph.arcs.nodes
-    codes = last_night.rows.codes if last_night else np.empty((0, quantization.WIDTH_8), np.uint8)
+    if not task.spec.continues:  # It was given only so that no partition is saved before it has been read.
+        last_night = None
+    codes = last_night.codes if last_night else np.empty((0, quantization.WIDTH_8), np.uint8)
     whole = Subgraph(
         handles=graph.handles,
         arcs=graph.arcs,

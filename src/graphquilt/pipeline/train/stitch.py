@@ -109,7 +109,7 @@ def last_stitch(
     handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals | None,
     night: Night,
-    last_night: Shuffle[Vectors] | None,
+    last_night: Vectors | None,
     flags: Shuffle[Rewired] | None,
 ) -> Lookup[Embedding] | Refused:
     """Do the last round, smooth the vectors for publishing, and take back what they have only wandered."""
@@ -117,7 +117,7 @@ def last_stitch(
     def finish(model: Model) -> U8:
         if task.spec.is_incremental and last_night and flags:
             touched = np.flatnonzero(flags.rows.touched).astype(np.int32)
-            codes = last_night.rows.codes.copy()
+            codes = last_night.codes.copy()
             codes[touched] = stitching.smoothed(model, graph.handles, graph.arcs, touched)
             return codes
         codes = stitching.smoothed(
@@ -125,7 +125,7 @@ def last_stitch(
         )
         if last_night and flags:
             steadying.steady(
-                codes, last_night.rows.codes, flags.rows.rewired, graph.handles, graph.arcs, model.table
+                codes, last_night.codes, flags.rows.rewired, graph.handles, graph.arcs, model.table
             )
         return codes
 

@@ -1,7 +1,7 @@
 """Which files an export has, and the bytes of each.
 
-Parquet has a file for each shard, so that a fleet can write it. A file of the other formats covers every
-shard, so they suit only small runs.
+Parquet has a file for each partition, so that a fleet can write it. A file of the other formats covers every
+partition, so they suit only small runs.
 """
 
 import hashlib
@@ -19,7 +19,7 @@ from graphquilt.errors import UsageError
 from graphquilt.published import scan
 from graphquilt.published.export.options import Precision
 from graphquilt.published.export.places import Claim
-from graphquilt.published.format import Manifest, NodeType, Shard
+from graphquilt.published.format import BiasFormula, Manifest, NodeType
 from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.blobs import Blobs
 
@@ -41,10 +41,10 @@ class File(Frozen):
     name: str
     content: Content
     """A Parquet table, one column as a NumPy array, or one of word2vec's two texts."""
-    shards: tuple[Shard, ...]
+    sources: tuple[scan.Source, ...]
     types: dict[int, NodeType]
     """The types that it holds, by their number in the run."""
-    formula: scan.BiasFormula
+    formula: BiasFormula
     precision: Precision
     has_queries: bool
 
@@ -57,8 +57,8 @@ class File(Frozen):
         return self.nodes * _MOST_BYTES_OF_A_NODE
 
     def batches(self, blobs: Blobs) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
-        for shard in self.shards:
-            yield from scan.batches(blobs, shard, self.types, self.formula)
+        for source in self.sources:
+            yield from scan.batches(blobs, source, self.types, self.formula)
 
     def chunks(self, blobs: Blobs) -> Iterator[bytes]:
         """The file's bytes, a batch of nodes at a time."""
@@ -81,15 +81,15 @@ def list_files(contents: Manifest, claim: Claim) -> list[File]:
     whole = File(
         name="",
         content="table",
-        shards=contents.shards,
+        sources=contents.parts or contents.shards,
         types=chosen_types(contents, claim),
-        formula=scan.BiasFormula.of(contents, claim.relation),
+        formula=BiasFormula.of(contents, claim.relation),
         precision=claim.precision,
-        has_queries=contents.shards[0].queries is not None,
+        has_queries=contents.has_queries,
     )
     match claim.format:
         case "parquet":
-            return list(_parquet_files(whole, claim))
+            return list(_parquet_files(contents, whole, claim))
         case "npy":
             return list(_numpy_files(whole))
         case "word2vec" if claim.precision == "float32":
@@ -100,21 +100,21 @@ def list_files(contents: Manifest, claim: Claim) -> list[File]:
     raise UsageError(f"an export cannot have the format {claim.format} and the precision {claim.precision}")
 
 
-def _parquet_files(whole: File, claim: Claim) -> Iterator[File]:
+def _parquet_files(contents: Manifest, whole: File, claim: Claim) -> Iterator[File]:
     """A column has one data type, so integer ids and string ids go to separate files."""
     # If someone empties a place and uses it again, this keeps a late file of the old export from passing.
     tag = hashlib.sha256(claim.model_dump_json().encode()).hexdigest()[:12]
     integer = {number: kind for number, kind in whole.types.items() if not kind.textual}
     textual = {number: kind for number, kind in whole.types.items() if kind.textual}
-    for number, shard in enumerate(whole.shards):
+    for number, sources in enumerate(scan.sources_of(contents)):
         for prefix, types in ("int", integer), ("string", textual):
             if types:
                 name = f"{prefix}-{number:05}-{tag}.parquet"
-                yield whole.model_copy(update={"name": name, "shards": (shard,), "types": types})
+                yield whole.model_copy(update={"name": name, "sources": sources, "types": types})
     if integer and textual:
         # Readers of a whole folder take the schema of its first file. This one, which has no rows, tells them
         # to read every id as a string.
-        yield whole.model_copy(update={"name": f"0-schema-{tag}.parquet", "shards": (), "types": textual})
+        yield whole.model_copy(update={"name": f"0-schema-{tag}.parquet", "sources": (), "types": textual})
 
 
 def _table(blobs: Blobs, file: File) -> Iterator[bytes]:

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from graphquilt.errors import BadInputError
 from graphquilt.kernels.keys import Keys
 from graphquilt.published import lookup
-from graphquilt.published.scan import BiasFormula
+from graphquilt.published.format import BiasFormula
 from graphquilt.reader import Run
 from graphquilt.settings import Frozen
 from graphquilt.tools.evaluation import measures

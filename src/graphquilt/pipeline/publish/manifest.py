@@ -1,0 +1,112 @@
+"""The last step: prove that each node has exactly one vector, and name all the blobs in a manifest."""
+
+import hashlib
+from collections.abc import Sequence
+
+from graphquilt.dataflow import Kept, Outputs, Refused, Replan, Task, step
+from graphquilt.errors import BrokenPromiseError
+from graphquilt.method.bias import Ranking
+from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts, fitting_names
+from graphquilt.pipeline.history import Night
+from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.publish.drift import Likeness
+from graphquilt.pipeline.publish.inspection import ProbeCounts
+from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
+from graphquilt.published.format import Manifest, NodeType, Part, Shard
+from graphquilt.published.parts import CellList
+from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef
+
+_FEWEST_NODES_FOR_DRIFT = 10
+"""In a smaller type, a few nodes that have really changed would pass for a wreck."""
+
+
+class Concluded(Outputs):
+    manifest: Kept[BlobRef]
+    cell_list: Kept[BlobRef]
+    facts: RunFacts
+
+
+@step("publish", per="run")
+def write_manifest(
+    task: Task,
+    keys: Sequence[BlobRef],
+    nodes: Sequence[BlobRef],
+    vectors: Sequence[BlobRef],
+    degrees: Sequence[BlobRef],
+    signatures: Sequence[BlobRef],
+    queries: Sequence[BlobRef | None],
+    popularity: Sequence[BlobRef | None],
+    ranking: Ranking,
+    cells: CellList,
+    likeness: Likeness,
+    trained: PartitionFacts,
+    census: Census,
+    row_sample: BlobRef | None,
+    holdout: Holdout,
+    labels: Labels,
+    statistics: Frozen,
+    inspected: ProbeCounts,
+    proposals: Proposals | None,
+    night: Night,
+) -> Concluded | Refused | Replan:
+    """Write the one blob that names all the others. To publish the run is then to point at that blob."""
+    total = sum(census.nodes.values())
+    counts = {"in partitions": trained.nodes, "published": sum(table.count for table in vectors)}
+    if set(counts.values()) != {total}:
+        raise BrokenPromiseError(f"the graph has {total} nodes, but the counts of vectors are {counts}")
+    if objection := inspected.objection(task):
+        return objection
+    listed = cells.write(task.blobs, task.space, type_count=len(labels.types))
+    manifest = Manifest(
+        types=tuple(
+            NodeType(name=name, textual=textual, nodes=count)
+            for (name, textual), count in zip(labels.types.items(), census.nodes.values(), strict=True)
+        ),
+        relations=tuple(labels.relations_with_edges),
+        ranking=ranking,
+        shards=tuple(
+            Shard(
+                keys=keys[shard],
+                degrees=degrees[shard],
+                signatures=signatures[shard],
+                popularity=popularity[shard],
+            )
+            for shard in range(len(keys))
+        ),
+        partition_count=layout(task.spec).partitions,
+        night=night.number,
+        row_sample=row_sample,
+        parts=tuple(
+            Part(partition=number, nodes=nodes[number], vectors=vectors[number], queries=queries[number])
+            for number in range(len(vectors))
+        ),
+        cell_lists=(listed,),
+        training_temperature=agreed_temperature(night, proposals),
+        unseen_below=labels.reserve.unseen,
+        latest=labels.period.latest,
+        statistics={
+            "cut": statistics.model_dump(mode="json"),
+            "worst_published_error": max(inspected.errors().values(), default=None),
+        },
+    )
+    content = [*labels.types.items(), manifest.relations, ranking.model_dump(), manifest.digests]
+    facts = RunFacts(
+        nodes=total,
+        edges=sum(tally.edges for tally in census.tables),
+        partitions=manifest.partition_count,
+        digest=hashlib.sha256(ascii(content).encode()).hexdigest(),
+        drift=likeness.drift(likeness.returning) if likeness.returning else None,
+        drift_by_type=fitting_names(
+            {
+                name: likeness.drift([name])
+                for name, count in likeness.returning.items()
+                if count >= _FEWEST_NODES_FOR_DRIFT
+            }
+        ),
+        moved=fitting_names(likeness.moved),
+        census=census,
+        holdout=holdout,
+    )
+    return Concluded(manifest=manifest.write(task.blobs, task.space), cell_list=listed, facts=facts)

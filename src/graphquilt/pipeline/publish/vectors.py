@@ -1,0 +1,159 @@
+"""Each partition writes its part of the run. Each shard then lists where its nodes' vectors are."""
+
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from graphquilt.dataflow import Kept, Lookup, Outputs, Shuffle, Task, step
+from graphquilt.errors import BrokenPromiseError
+from graphquilt.kernels.columns import F32, I32, I64, U8
+from graphquilt.kernels.grouping import inverse, spread
+from graphquilt.kernels.keys import Keys
+from graphquilt.method.bias import Ranking
+from graphquilt.method.degrees import Degrees
+from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE
+from graphquilt.pipeline.common import Addresses, CoarseVectors, Embedding, Owners, Rows, Signed, locate
+from graphquilt.pipeline.history import History
+from graphquilt.pipeline.imprints import Sample
+from graphquilt.pipeline.index.labels import Labels, with_relation
+from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.publish.drift import DriftSample, Likeness
+from graphquilt.pipeline.publish.edges import DatedEdges
+from graphquilt.pipeline.publish.folding import Placed
+from graphquilt.pipeline.publish.members import Members
+from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
+from graphquilt.pipeline.publish.turning import Turn
+from graphquilt.published.directory import Buckets, Entries
+from graphquilt.published.parts import CellList, PartNodes, write_part
+from graphquilt.storage.blobs import BlobRef
+
+
+class Listings(Degrees):
+    """What a partition tells the shards of its members. The counts are of their popularity."""
+
+    tables: I32
+    rows: I32
+    base_bias: F32
+
+
+class Published(Outputs):
+    nodes: Kept[BlobRef]
+    vectors: Kept[BlobRef]
+    queries: Kept[BlobRef | None]
+    cells: CellList
+    listings: Shuffle[Listings]
+    rows: Lookup[Rows]
+    """Each member's row in `vectors`."""
+    likeness: Likeness
+
+
+@step("publish", per="partition")
+def publish(
+    task: Task,
+    members: Shuffle[Members],
+    keys: Shuffle[Keys],
+    finished: Lookup[Embedding],
+    placed: Placed,
+    turn: Turn | None,
+    dated: Shuffle[DatedEdges] | None,
+    latest: Shuffle[LatestEdges] | None,
+    targets: Lookup[CoarseVectors],
+    addresses: Lookup[Addresses],
+    drift: DriftSample | None,
+    ranking: Ranking,
+    labels: Labels,
+) -> Published:
+    """Write the partition's vectors in search cells, with their keys, degrees, popularity and queries."""
+    own = members.rows
+    embedding = placed.among(task, finished.read())
+    codes = embedding.codes
+    if len(codes) != len(own.numbers):
+        raise BrokenPromiseError(
+            f"partition {task.index} has {len(codes)} vectors for {len(own.numbers)} nodes"
+        )
+    if turn:
+        turn.apply(codes, has_edges=own.relation_counts > 0)
+    popularity = _popularity(own, dated, ranking)
+    nodes = PartNodes.of(keys.rows, embedding.base_bias, own.degrees, popularity)
+    part = write_part(task.blobs, task.space, task.index, nodes, codes, ranking, labels.relations_with_edges)
+
+    def fetch(numbers: I64) -> U8:
+        at = addresses.gather(*locate(numbers, len(addresses.parts)))
+        return targets.gather(at.partitions, at.rows).codes
+
+    queries = None
+    rows = inverse(part.order)
+    if latest:
+        sources = rows[own.rows_of(latest.rows.sources)]
+        turned = make_queries(codes[part.order], sources, latest.rows, fetch, turn.rotation if turn else None)
+        queries = task.blobs.put_table(task.space, turned, task.index)
+    listings = Listings(
+        **vars(popularity), tables=np.full_like(rows, task.index), rows=rows, base_bias=embedding.base_bias
+    )
+    return Published(
+        nodes=part.nodes,
+        vectors=part.vectors,
+        queries=queries,
+        cells=part.cells,
+        listings=Shuffle(listings, members.bounds),
+        rows=Lookup.write(task, Rows(rows)),
+        likeness=drift.compare(codes, labels.types) if drift else Likeness(),
+    )
+
+
+def _popularity(members: Members, dated: Shuffle[DatedEdges] | None, ranking: Ranking) -> Degrees:
+    """Like the degrees, it counts held-out edges too."""
+    degrees = members.degrees
+    if not dated:
+        return replace(degrees, edge_counts=POPULARITY_SCALE * degrees.edge_counts)
+    sums = dated.rows
+    nodes = np.arange(len(members.numbers)).repeat(degrees.relation_counts)
+    entries = np.searchsorted(
+        with_relation(nodes, degrees.relations), with_relation(members.rows_of(sums.numbers), sums.relations)
+    )
+    popularity = sums.popularity(degrees.edge_counts, entries.astype(np.int32), cutoff=0)
+    return replace(degrees, edge_counts=popularity[:, HALF_LIVES.index(ranking.half_life_days)])
+
+
+class Listed(Outputs):
+    keys: Kept[BlobRef]
+    degrees: Kept[BlobRef]
+    popularity: Kept[BlobRef | None]
+    signatures: Kept[BlobRef]
+
+
+@step("publish", per="shard")
+def write_directory(
+    task: Task,
+    listings: Shuffle[Listings],
+    owners: Owners,
+    keys: Keys,
+    degrees: Degrees,
+    signed: Signed,
+    imprints: Sample,
+    history: History,
+    labels: Labels,
+) -> Listed:
+    """Check that each of the shard's nodes has one vector, and write under its key where that is."""
+    shape = layout(task.spec)
+    places, bounds = spread(owners.partitions, shape.partitions)
+    if not np.array_equal(bounds, listings.bounds):
+        raise BrokenPromiseError(f"shard {task.index} was not told of one vector for each of its nodes")
+    told = listings.rows
+    entries = Entries(keys, owners.partitions, told.tables[places], told.rows[places])
+    base_bias = told.base_bias[places]
+    buckets = Buckets.of(keys, list(labels.types), shape.shards)
+    popularity = []
+    if task.spec.snapshot.has_times:
+        counts = Degrees(told.relation_counts, told.relations, told.edge_counts).take(places)
+        popularity = buckets.of_degrees(np.zeros_like(base_bias), counts)
+    signed = signed.take(buckets.order)
+    baselines = [history.baselines[buckets.order]] if task.spec.is_incremental else []
+    put = partial(task.blobs.put_sections, task.space, affinity=task.index)
+    return Listed(
+        keys=put(buckets.of_entries(entries)),
+        degrees=put(buckets.of_degrees(base_bias, degrees)),
+        popularity=put(popularity) if popularity else None,
+        signatures=put([signed.signatures, signed.checksums, imprints.to_bytes(), *baselines]),
+    )

@@ -1,0 +1,167 @@
+"""The format of a run's *parts*, which hold its vectors. Each partition writes its own.
+
+A part lists its nodes cell after cell (see `method.cells`), so a search reads only those that are like its
+query. The nodes without edges come last, and are in no cell. The *cell list* describes the cells of all the
+parts, and has a section for each type.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Annotated, Final, NamedTuple, Self
+
+import numpy as np
+
+from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Ragged, RaggedBy, Width
+from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.quantization import Codes8
+from graphquilt.method import cells
+from graphquilt.method.bias import Ranking
+from graphquilt.method.degrees import Degrees
+from graphquilt.published.format import BiasFormula, Manifest, Part, gather_codes
+from graphquilt.storage.blobs import BlobRef, Blobs
+
+_RANKINGS: Final = 16
+"""The cell list has each cell's highest bias overall, and for as many relations as fit in so many columns."""
+
+
+class PartNodes(Columns):
+    """What a part has of some nodes besides vectors: their `Keys`, base biases, `Degrees` and popularity."""
+
+    types: I32
+    words: I64
+    lengths: I32
+    text: Ragged[U8]
+    rows: I32
+    """In the part's tables."""
+    base_bias: F32
+    relation_counts: I64
+    relations: Annotated[I32, RaggedBy("relation_counts")]
+    edge_counts: Annotated[I64, RaggedBy("relation_counts")]
+    popularity_counts: Annotated[I64, RaggedBy("relation_counts")]
+
+    @classmethod
+    def of(cls, keys: Keys, base_bias: F32, degrees: Degrees, popularity: Degrees) -> Self:
+        return cls(
+            types=keys.types,
+            words=keys.without_hashes().words,
+            lengths=keys.lengths,
+            text=keys.text,
+            rows=np.arange(len(keys), dtype=np.int32),
+            base_bias=base_bias,
+            relation_counts=degrees.relation_counts,
+            relations=degrees.relations,
+            edge_counts=degrees.edge_counts,
+            popularity_counts=popularity.edge_counts,
+        )
+
+    @property
+    def keys(self) -> Keys:
+        return Keys(types=self.types, words=self.words, lengths=self.lengths, text=self.text)
+
+    @property
+    def degrees(self) -> Degrees:
+        return Degrees(self.relation_counts, self.relations, self.edge_counts)
+
+    @property
+    def popularity(self) -> Degrees:
+        return Degrees(self.relation_counts, self.relations, self.popularity_counts)
+
+    def biases(self, formula: BiasFormula) -> F32:
+        return formula.biases(self.base_bias, self.degrees, self.popularity)
+
+    def take(self, rows: I32 | I64) -> Self:
+        some = self.of(
+            self.keys.take(rows), self.base_bias[rows], self.degrees.take(rows), self.popularity.take(rows)
+        )
+        return replace(some, rows=self.rows[rows])
+
+
+class _OldCell(PartNodes):
+    """Versions 0.3 and 0.4 kept the vectors in the shards. Their cells have a copy in place of each row."""
+
+    rows: Codes8  # type: ignore[assignment]
+
+
+class CellList(Columns):
+    """A row for each cell."""
+
+    types: I32
+    parts: I32
+    sections: I32
+    """Where the cell is in its part's `nodes`."""
+    sizes: I64
+    centres: Codes8
+    top_biases: Annotated[F32, Width(_RANKINGS)]
+
+    def top_bias(self, relation: int | None) -> F32:
+        """A relation that has no column of its own is judged by the overall bias."""
+        column = 0 if relation is None or relation + 1 >= _RANKINGS else relation + 1
+        return self.top_biases[:, column]
+
+    def write(self, blobs: Blobs, space: str, type_count: int) -> BlobRef:
+        return blobs.put_sections(space, pack_sections(Shuffle.by(self, self.types, type_count)))
+
+
+class WrittenPart(NamedTuple):
+    nodes: BlobRef
+    vectors: BlobRef
+    cells: CellList
+    order: I32
+    """Which of the given nodes each row holds."""
+
+
+def write_part(
+    blobs: Blobs,
+    space: str,
+    partition: int,
+    nodes: PartNodes,
+    codes: U8,
+    ranking: Ranking,
+    relations: Sequence[str],
+) -> WrittenPart:
+    """Divide a partition's nodes into cells, and write them in that order."""
+    formulas = [BiasFormula(ranking, name=None, relation=None)]
+    formulas += [BiasFormula(ranking, name, code) for code, name in enumerate(relations[: _RANKINGS - 1])]
+    biases = [nodes.biases(formula) for formula in formulas]
+    has_edges = nodes.relation_counts > 0
+    in_cells, bounds = cells.divide(np.flatnonzero(has_edges), nodes.types, codes, biases[0])
+    firsts = bounds[:-1]
+    top_biases = np.zeros((len(firsts), _RANKINGS), np.float32)
+    for column, some in enumerate(biases):
+        top_biases[:, column] = np.maximum.reduceat(some[in_cells], firsts)
+
+    order = np.append(in_cells, np.flatnonzero(~has_edges).astype(np.int32))
+    nodes = replace(nodes.take(order), rows=np.arange(len(order), dtype=np.int32))
+    codes = codes.take(order, axis=0)
+    sections = pack_sections(Shuffle(nodes, np.append(bounds, len(order))))
+    return WrittenPart(
+        nodes=blobs.put_sections(space, sections, partition),
+        vectors=blobs.put_table(space, codes, partition),
+        cells=CellList(
+            types=nodes.types[firsts],
+            parts=np.full(len(firsts), partition, np.int32),
+            sections=np.arange(len(firsts), dtype=np.int32),
+            sizes=np.diff(bounds),
+            centres=cells.centres(codes, bounds),
+            top_biases=top_biases,
+        ),
+        order=order,
+    )
+
+
+def read_part(blobs: Blobs, part: Part) -> PartNodes:
+    sections = blobs.read_sections([(part.nodes, section) for section in range(part.nodes.count)])
+    return unpack_sections(PartNodes, sections).rows
+
+
+def read_cells(blobs: Blobs, manifest: Manifest, parts: I32, sections: I32) -> tuple[PartNodes, U8]:
+    """The nodes of these cells, and their codes."""
+    refs = [manifest.parts[part].nodes if manifest.parts else manifest.cells[part] for part in parts]
+    found = blobs.read_sections(list(zip(refs, sections.tolist(), strict=True)))
+    if not manifest.parts:
+        old = unpack_sections(_OldCell, found).rows
+        return old, old.rows
+    read = unpack_sections(PartNodes, found)
+    nodes = read.rows
+    return nodes, gather_codes(blobs, manifest.vector_tables, parts.repeat(np.diff(read.bounds)), nodes.rows)
