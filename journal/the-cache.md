@@ -33,6 +33,9 @@ Keeping each node's summary would save at most the 0.04 of its kernel. The rest 
 So small a lake has only 20 splits, of which 2 to 4 are new. With integer ids and no times, `parse` and `number` take .45, against .61 before and .41 in version 0.4.
 The home of that graph of 20 M rows grew from 386 to 654 MB, or by 13 bytes a row. A lake of UUIDs adds 38 for the copies of its files, unless it is in a bucket.
 
+Through the command, on a lake of 20 M rows and its third night, the snapshot and the whole index stage took 0.6 and 21.8 CPU seconds. With `--reread` they took 5.7 and 34.0, and gave the same digest.
+The cache had 16 bytes a row, besides the copies.
+
 ## What each change gained in a fresh `parse`
 
 | Change | Before | After |
