@@ -292,3 +292,20 @@ def test_a_machine_with_a_sixth_of_the_speed_costs_little_more_than_its_absence(
 def test_a_machine_is_not_taken_for_slow_because_one_of_its_partitions_is_large():
     bench = play_rounds(lambda start: 30 if start.request.task.number == 11 else 1)
     assert not any(start.request.avoid for start in bench.starts)
+
+
+def test_one_hiccup_of_a_large_machine_does_not_rest_it():
+    bench = Bench(step("x", 32), workers=[(name, 8) for name in "abcd"], roster="abcd")
+    for names in ("abc", "d"):
+        for start in [start for start in bench.running() if start.worker in names]:
+            bench.finish(start)
+        bench.wait(5)
+    assert not bench.health.resting(bench.now)
+
+
+def test_calls_find_the_one_worker_that_other_people_have_left_free():
+    bench = Bench(step("x", 1), step("y", 1, reads_all=(Output("x"),)), workers=fleet("abcd"))
+    bench.engine.paused.update("abc")
+    bench.finish(bench.latest("x"))
+    bench.wait(20)
+    assert bench.latest("y").worker == "d"

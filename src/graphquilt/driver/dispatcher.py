@@ -29,7 +29,7 @@ from pydantic_core import to_json
 from graphquilt.driver import blame
 from graphquilt.driver.blame import Trouble
 from graphquilt.driver.fleet import Fleet
-from graphquilt.driver.health import Health
+from graphquilt.driver.health import Health, Timing
 from graphquilt.driver.loop import TICK_SECONDS, Loop
 from graphquilt.driver.machines import CALLS_PER_SLOT, Machines
 from graphquilt.driver.opinions import MOST_FROM_ONE_MACHINE, Opinion, Opinions
@@ -101,6 +101,7 @@ class Assignment:
     """Once an attempt has succeeded, when that began."""
     moves: int = 0
     """How often it was moved. Each move doubles the next wait, since all may be busy with others' work."""
+    moved_from: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass(eq=False)
@@ -343,7 +344,8 @@ class Dispatcher:
         bisect.insort(self._slot_seconds[task.step], held)
         usual = _quantile(self._slot_seconds[task.step], 0.5)
         # If a duplicate has beaten it, the size of its partition is no excuse.
-        self._health.note_pace(attempt.machine, task if attempt.is_loser else task.number, held, usual, now)
+        timing = Timing(task if attempt.is_loser else task.number, held, usual)
+        self._health.note_pace(attempt.machine, task.step, timing, now)
 
     def _believe(self, assignment: Assignment, opinion: Opinion) -> None:
         task = assignment.task
@@ -507,6 +509,11 @@ class Dispatcher:
                     move_at += max(MOVE_SECONDS, _quantile(self._seconds[assignment.task.step], 0.5) / 2)
             if now > move_at and (machine := self._place_duplicate(attempt, idle)):
                 assignment.moves += 1
+                assignment.moved_from[attempt.machine] = now
+                if attempt.slot_since < now:
+                    step = assignment.task.step
+                    timing = Timing(step, now - attempt.slot_since, _quantile(self._slot_seconds[step], 0.5))
+                    self._health.note_pace(attempt.machine, step, timing, now)
                 self._cancel(attempt)
                 self._send(assignment, machine)
         if not has_surplus:  # Otherwise the idle machines will soon have better things to do.
@@ -546,6 +553,7 @@ class Dispatcher:
             unfit.update(opinions.machines)
         trouble = self._troubles.get(attempt.assignment.task)
         failed_at = trouble.machines if trouble else {}
+        tried_at = attempt.assignment.moved_from | failed_at
         if trouble and self._seconds_running(attempt) > THIRD_ATTEMPT_SECONDS:
             # An idle machine can never clear its name, and a doubtful racer is better than none.
             lately = self._loop.now() - THIRD_ATTEMPT_SECONDS
@@ -553,8 +561,10 @@ class Dispatcher:
             unfit.update(trouble.errors if trouble.is_last_try else ())
         elif trouble and (trouble.errors or attempt.has_started):
             unfit.update(trouble.machines, self._health.strikes)
-        candidates = itertools.islice((name for name in idle if name not in unfit), _CANDIDATES)
-        machine = self.machines.next_in_turn(candidates, failed_at)
+        candidates = itertools.islice(
+            (name for name in idle if name not in unfit), _CANDIDATES + len(tried_at)
+        )
+        machine = self.machines.next_in_turn(candidates, tried_at)
         if machine and self.machines.load[machine] + 1 >= self.machines.fit[machine].slots:
             idle.remove(machine)
         return machine

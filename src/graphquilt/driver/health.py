@@ -10,7 +10,7 @@ import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Final
+from typing import Final, NamedTuple
 
 from graphquilt.errors import brief
 
@@ -27,6 +27,15 @@ SLOW_SECONDS: Final = 1.0
 _PACES_KEPT: Final = 8
 
 
+class Timing(NamedTuple):
+    """For how long a machine has had a slot for one task, and what is usual in that task's step."""
+
+    part: object
+    """The part of the graph that the task works on."""
+    seconds: float
+    usual: float
+
+
 @dataclass
 class _Rests:
     rests: int = 0
@@ -40,8 +49,9 @@ class _Rests:
 
 @dataclass
 class _Pace(_Rests):
-    latest: deque[tuple[object, float, float]] = field(default_factory=lambda: deque(maxlen=_PACES_KEPT))
-    """Of each task its part of the graph, its seconds, and those that are usual in its step."""
+    latest: deque[Timing] = field(default_factory=lambda: deque(maxlen=_PACES_KEPT))
+    slow_since: str = ""
+    """The step in which it was first found slow, if it still is."""
 
     @property
     def is_slow(self) -> bool:
@@ -85,11 +95,16 @@ class Health:
         self.doubted[machine] = reason
         self.strike(machine, None, reason, now)
 
-    def note_pace(self, machine: str, part: object, seconds: float, usual: float, now: float) -> None:
-        """It has had a slot for a task on this `part` of the graph for so many `seconds`."""
+    def note_pace(self, machine: str, step: str, timing: Timing, now: float) -> None:
+        """It is rested once it has been slow in two steps. One pause delays all the tasks that it has."""
         pace = self._paces[machine]
-        pace.latest.append((part, seconds, usual))
-        if seconds > SLOW_RATIO * usual and pace.rest_ends <= now and pace.is_slow:
+        pace.latest.append(timing)
+        is_late = timing.seconds > SLOW_RATIO * timing.usual
+        if not ((is_late or pace.slow_since) and pace.is_slow):
+            pace.slow_since = ""
+        elif not pace.slow_since:
+            pace.slow_since = step
+        elif is_late and step != pace.slow_since and pace.rest_ends <= now:
             log.warning("resting a slow machine", extra={"machine": machine})
             if now > pace.rest_ends + LONGEST_REST_SECONDS:
                 pace.rests = 0
