@@ -71,9 +71,9 @@ class Bench:
     def latest(self, step, number=0):
         return [start for start in self.starts if start.request.task[:2] == (step, number)][-1]
 
-    def finish(self, start, cost=COST, **fields):
+    def finish(self, start, cost=COST, storage_seconds=0, **fields):
         result = Result(blobs={"out": ref(*start.request.task[:2])}, **fields)
-        self.engine.answer(start, TaskSuccess(result=result, cost=cost))
+        self.engine.answer(start, TaskSuccess(result=result, cost=cost, storage_seconds=storage_seconds))
         self.settle()
 
     def fail(self, start, kind, *refs):

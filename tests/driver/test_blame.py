@@ -271,13 +271,15 @@ def test_a_driver_that_misses_stores_takes_no_single_workers_word_that_scratch_i
     assert bench.started()[3:] == ["x/0"] * is_lost
 
 
-def play_rounds(seconds_of):
+def play_rounds(seconds_of, *, is_waiting=False):
+    """If a task `is_waiting`, it waits for storage for all but a second."""
     plan = (step(f"x{n}", 12, reads_all=(Output(f"x{n - 1}"),) if n else ()) for n in range(20))
     bench, began = Bench(*plan, workers=fleet("abcd"), roster="abcd"), {}
     while not bench.end:
         for start in bench.running():
             if bench.now >= began.get(start.call.id, bench.now) + seconds_of(start):
-                bench.finish(start, cost=COST.model_copy(update={"seconds": seconds_of(start)}))
+                cost = COST.model_copy(update={"seconds": seconds_of(start)})
+                bench.finish(start, cost, storage_seconds=is_waiting * (cost.seconds - 1))
         began = {start.call.id: bench.now for start in bench.running()} | began
         bench.wait(0.5)
     return bench
@@ -309,3 +311,8 @@ def test_calls_find_the_one_worker_that_other_people_have_left_free():
     bench.finish(bench.latest("x"))
     bench.wait(20)
     assert bench.latest("y").worker == "d"
+
+
+def test_a_machine_is_not_taken_for_slow_because_its_tasks_wait_for_anothers_store():
+    bench = play_rounds(lambda start: 4 if start.worker == "d" else 1, is_waiting=True)
+    assert not any(start.request.avoid for start in bench.starts)

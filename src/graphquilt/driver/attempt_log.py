@@ -32,6 +32,12 @@ class AttemptLog:
         self.blobs = cast("Blobs", self._timed)
         """Tasks use these blobs, so that their time in storage is counted."""
 
+    @property
+    def storage_seconds(self) -> float:
+        """For how long the latest attempt waited for stores."""
+        wall, on_a_core, queued = self._timed.reading + self._timed.putting
+        return round(float(wall - on_a_core - queued), 4)
+
     @contextmanager
     def attempt(self, request: TaskRequest, started: float) -> Iterator[None]:
         line = {"time": started, "run": request.run_id, **request.task._asdict()}

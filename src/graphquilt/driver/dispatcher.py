@@ -160,7 +160,7 @@ class Dispatcher:
         self._seconds: defaultdict[str, list[float]] = defaultdict(list)
         """How long each step's tasks took, shortest first."""
         self._slot_seconds: defaultdict[str, list[float]] = defaultdict(list)
-        """Likewise, for how long they had a slot."""
+        """Likewise, for how long they had a slot and did not wait for storage."""
         self._idle_since = math.inf
         self._tick_due = -math.inf
         self._ticked = loop.now()
@@ -308,7 +308,7 @@ class Dispatcher:
     def _on_success(self, attempt: _Attempt, success: TaskSuccess, now: float) -> None:
         assignment = attempt.assignment
         task = assignment.task
-        self._note_pace(attempt, success.cost.seconds, now)
+        self._note_pace(attempt, success, now)
         if attempt.machine not in self._health.doubted:
             self._health.clear(attempt.machine, task.step)
         self.machines.note_success(attempt.machine, attempt.since)
@@ -337,9 +337,11 @@ class Dispatcher:
             self._cancel(queued)
         self._retry_if_no_attempt_is_left(assignment, pause=0)
 
-    def _note_pace(self, attempt: _Attempt, seconds: float, now: float) -> None:
+    def _note_pace(self, attempt: _Attempt, success: TaskSuccess, now: float) -> None:
+        """Waits for storage do not count, since one slow machine's store delays the tasks of all."""
         task = attempt.assignment.task
-        held = max(now - attempt.slot_since, seconds)
+        seconds = success.cost.seconds
+        held = max(now - attempt.slot_since, seconds) - min(success.storage_seconds, seconds)
         bisect.insort(self._seconds[task.step], seconds)
         bisect.insort(self._slot_seconds[task.step], held)
         usual = _quantile(self._slot_seconds[task.step], 0.5)

@@ -65,7 +65,10 @@ class Executor:
         try:
             result = self._perform(REQUEST.validate_json(request), stopwatch.started)
             crash_point("before-reporting")
-            answer = TaskSuccess(result=result, cost=stopwatch.cost()).model_dump_json().encode()
+            success = TaskSuccess(
+                result=result, cost=stopwatch.cost(), storage_seconds=self._log.storage_seconds
+            )
+            answer = success.model_dump_json().encode()
             if len(answer) > LONGEST_OUTCOME_BYTES:
                 raise ValueError(
                     f"its result has {len(answer):,} bytes, and may have {LONGEST_OUTCOME_BYTES:,}"

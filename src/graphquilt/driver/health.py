@@ -24,7 +24,7 @@ _REASON_CHARACTERS: Final = 300
 SLOW_RATIO: Final = 3.0
 SLOW_SECONDS: Final = 1.0
 """A machine is slow if its latest tasks have taken so many times the usual, and so much more in all."""
-_PACES_KEPT: Final = 8
+_PACES_KEPT: Final = 16
 
 
 class Timing(NamedTuple):

@@ -93,6 +93,8 @@ class RepairRequest(Request):
 class TaskSuccess(Frozen):
     result: Result
     cost: Cost
+    storage_seconds: float = 0
+    """For how long it waited for stores, which says little about its own machine."""
 
 
 class TaskFailure(Frozen):

@@ -282,7 +282,12 @@ class Schedule:
 
         def write() -> BlobRef:
             self._fleet.roster_of(space)
-            return write_step_index(self._fleet.blobs, space, source.all_results(), list(source.all_readers))
+            blobs = self._fleet.blobs
+            blobs.avoid(self.dispatcher.machines.avoided)
+            try:
+                return write_step_index(blobs, space, source.all_results(), list(source.all_readers))
+            finally:
+                blobs.avoid(())  # Repairs must reach every store.
 
         self._step_indexes[name] = None
         self._await(write, lambda ref: self._step_indexes.update({name: ref}))
