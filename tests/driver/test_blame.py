@@ -316,3 +316,10 @@ def test_calls_find_the_one_worker_that_other_people_have_left_free():
 def test_a_machine_is_not_taken_for_slow_because_its_tasks_wait_for_anothers_store():
     bench = play_rounds(lambda start: 4 if start.worker == "d" else 1, is_waiting=True)
     assert not any(start.request.avoid for start in bench.starts)
+
+
+def test_a_machine_rests_while_its_timers_are_late_and_the_others_are_not():
+    health = Health(3)
+    for lags, resting in [((0, 0.01, 0.4), ["c"]), ((0.3, 0.3, 0.4), []), ((0, 0, 0.02), [])]:
+        health.note_lags(dict(zip("abc", lags, strict=True)))
+        assert health.resting(0) == resting

@@ -7,8 +7,9 @@ no task, but would slow every step.
 
 import logging
 import math
+import statistics
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
@@ -24,6 +25,7 @@ _REASON_CHARACTERS: Final = 300
 SLOW_RATIO: Final = 3.0
 SLOW_SECONDS: Final = 1.0
 """A machine is slow if its latest tasks have taken so many times the usual, and so much more in all."""
+LAG_SECONDS: Final = 0.1
 _PACES_KEPT: Final = 16
 
 
@@ -82,6 +84,7 @@ class Health:
         """The machines that have given a wrong result, with the latest. Success does not clear this."""
         self.lossy: dict[str, float] = {}
         """The machines that rest because their links lose packets, and until when."""
+        self._lagging: list[str] = []
         self._paces: defaultdict[str, _Pace] = defaultdict(_Pace)
 
     def strike(self, machine: str, step: str | None, reason: str, now: float) -> None:
@@ -110,6 +113,11 @@ class Health:
                 pace.rests = 0
             pace.rest(now)
 
+    def note_lags(self, lags: Mapping[str, float]) -> None:
+        """From any thread. A machine whose timers are late is rested before it has taken any blobs."""
+        limit = max(LAG_SECONDS, SLOW_RATIO * statistics.median_low(lags.values() or [0]))
+        self._lagging = [machine for machine, lag in lags.items() if lag > limit]
+
     def note_lossy(self, machines: Iterable[str], now: float) -> None:
         """Call this again and again, from any one thread."""
         still = {machine: until for machine, until in self.lossy.items() if until > now}
@@ -128,7 +136,7 @@ class Health:
     def resting(self, now: float) -> list[str]:
         struck = [machine for machine, strikes in self.strikes.items() if strikes.rest_ends > now]
         slow = [machine for machine, pace in self._paces.items() if pace.rest_ends > now]
-        return list(dict.fromkeys([*struck, *self.lossy, *slow]))
+        return list(dict.fromkeys([*struck, *self.lossy, *self._lagging, *slow]))
 
     def failing(self) -> dict[str, str]:
         """Each machine that was rested and has not yet recovered, or is doubted, with its latest failure."""
