@@ -1,4 +1,4 @@
-"""Retention never takes the copies that a snapshot has borrowed from an earlier run."""
+"""Retention never takes a blob that a run has borrowed from an earlier one."""
 
 import time
 
@@ -7,7 +7,10 @@ import pytest
 from graphquilt.dataflow.tasks import Result, Step
 from graphquilt.home import Config
 from graphquilt.inputs.snapshot import snapshot_blobs
+from graphquilt.method.bias import Ranking
+from graphquilt.published.format import Manifest
 from graphquilt.runs import caches
+from graphquilt.runs.copies import Inventory, verify
 from graphquilt.runs.submission import Submission, Submitter
 
 
@@ -63,3 +66,24 @@ def test_a_snapshot_is_taken_again_if_the_cache_goes_before_it_is_queued(nights,
     pause(replace_the_lender)
     refs = snapshot_blobs(nights.blobs, submit(nights, "borrower").spec.snapshot)
     assert all(is_there(nights, ref) for ref in refs)
+
+
+def test_a_blob_that_a_refresh_publishes_again_is_kept_and_verified_with_that_run(nights):
+    night = nights.submit("night")
+    shared = nights.blobs.put_sections(night.space_of("publish"), [b"vectors"])
+    unshared = nights.blobs.put_sections(night.space_of("publish"), [b"others"])
+    nights.complete(night)
+    refresh = nights.submit("refresh", incremental=True)
+    nights.complete(refresh)
+    empty = {"types": (), "relations": (), "shards": (), "partition_count": 1, "night": 1}
+    manifest = Manifest(**empty, ranking=Ranking(temperature=1), cells=(shared,))
+    written = manifest.write(nights.blobs, refresh.space_of("manifest"))
+    assert nights.ledger.change(nights.ledger.stored("refresh"), expect={}, manifest=written)
+
+    assert nights.clean_up(keep=1) == ["refresh"]
+    assert is_there(nights, shared) and not is_there(nights, unshared)
+    assert shared in verify(nights.ledger, nights.blobs, nights.ledger.run("refresh")).refs
+    assert shared in Inventory(nights.ledger, nights.blobs).refs(with_caches=False)
+    nights.publish("next")
+    assert nights.clean_up(keep=1) == ["next"]
+    assert not is_there(nights, shared)
