@@ -60,3 +60,6 @@ The night after a takeover then scores .490 and .460 with seeds 0 and 2, where i
 
 An hour's rows touch 2.3% of the nodes, which have 7% of the arcs, and change 0.3%. Training and the stitch then take 0.24 CPU µs a row of the whole graph. Under a twentieth of that is the epochs.
 The rest is paid for each partition: reading and writing its tables, drawing negatives, and the gate.
+
+At bb42f9aa, on a busier machine, a whole refresh took 2.1 µs a row, of which those steps took 0.28. A night took 2.9, and had taken 7.3 at 162af8d. So the aim of 0.06 of that old night is missed fivefold.
+Most of a refresh is passes over all the kept arcs and all the nodes, before and after training. A smaller graph for the middle rounds would save about 4% by arithmetic, and was not built.

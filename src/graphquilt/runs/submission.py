@@ -65,7 +65,7 @@ class Submission:
     # continued ones had 1.1% more recall, at 4d30587. Off, because its vectors cannot be compared with last
     # night's. Turn it on for an unrelated graph. See journal/every-node-every-night.md.
     fresh: bool = False
-    # Trains an hour's rows in a fifth of a night's CPU time for training. Off, because it never moves a node
+    # Trains an hour's rows in a third of a night's CPU time for training. Off, because it never moves a node
     # whose own edges are as they were. Turn it on for a quick refresh between nights.
     # See journal/a-refresh-is-a-night.md.
     incremental: bool = False
