@@ -28,7 +28,7 @@ The last row reached .8960 in a partitioned run, but its `link` fell from .7139 
 and markets of other seeds are already at that score's floor of .710. Favouring the neighbours that a node is far from gave `link` back, and took as much from `fine_link` and yelp.
 Whitening the result, as Cleora does, lost .017.
 
-We built 1.3 and 4, with the smoothing as strong as before (commit RARITY). In partitioned runs, with a figure for each seed:
+We built 1.3 and 4, with the smoothing as strong as before (commit 3daa6af8). In partitioned runs, with a figure for each seed:
 
 | | Market: community, link | Yelp's community | Blogcatalog's | Gowalla | Gowalla-14, whose floor is .182 |
 |---|---|---|---|---|---|
