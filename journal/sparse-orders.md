@@ -86,4 +86,8 @@ Steadying costs Beauty .0009 with each seed. Both mend wrong answers, so we soug
 We looked at the scored days while choosing, and they gained more than the earlier ones. The third change also lets Beauty bear the warmer bias that comes with a warmer τ:
 at *T* = .196 and with an edge counting 4 it had fallen to .135. It costs a log whose products hardly sell within a half-life: Beauty 30 loses .001 to .004.
 
-With all of this the shop scores .044, and the old shop .063 against ALS's .060. Those leads are about one standard error of the test, and ALS was not tuned.
+With all of this the shop scores .044, and the old shop .063 against ALS's .060. With the faster trainer that came next, three seeds gave .0428 to .0434 against ALS's .0419, and .060 to .064.
+Those leads are under one standard error of the test, and ALS was not tuned.
+
+A home of 6f955a3 warms on its next night: a tenth of gowalla rose from .025 to .045, where a fresh run gives .052. The shop, continued with no new edges, kept its short half-life and scored only .026.
+A small graph's nights have too few test edges to change that, so it takes a fresh run.
