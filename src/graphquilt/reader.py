@@ -23,7 +23,7 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pin import Pin
 from graphquilt.published import index, lookup
-from graphquilt.published.export.options import ExportOptions, Format, Precision, place_named
+from graphquilt.published.export.options import Baseline, ExportOptions, Format, Precision, place_named
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
 from graphquilt.published.ids import Id, Ids, id_array, listed, lists_for, plain_ids, unknown
 from graphquilt.published.scan import batches
@@ -127,6 +127,7 @@ class Run:
         relation: str | None = None,
         format: Format = "parquet",
         precision: Precision = "float32",
+        changed_since: str | None = None,
         # Gives the fleet no work, and waits for no worker; the gain was not measured. Off, because one client
         # scanned 226,000 vectors a second, which is 2.6 hours for 2.1 B. Turn it on for a folder or
         # credentials that only this machine has. See journal/the-fleet-exports.md.
@@ -136,10 +137,10 @@ class Run:
         """Write all types, or those named, to a folder or an s3:// URL, and return how many vectors that is.
 
         On a cluster the fleet writes Parquet, unless `here` is set. `say` is given messages about progress.
-        """
-        from graphquilt.published.export import places, tasks
-        from graphquilt.runs.exporting.client import ExportClient
 
+        With `changed_since`, which is the ID of another run, only the nodes whose row differs from that run's
+        are written. Those that are gone have a row too, in which the column `removed` is true.
+        """
         self._formula(relation)  # An unknown relation or type is refused before the place is touched.
         chosen = {self.kind(name).name for name in types}
         options = ExportOptions(
@@ -149,14 +150,35 @@ class Run:
             types=tuple(name for name in self.types if name in chosen),
             relation=relation,
         )
+        if changed_since is None:
+            return self._export(options, None, here=here, say=say)
+        if format != "parquet":
+            raise UsageError(
+                f"an export of changes must be Parquet, since {format} cannot list removed nodes"
+            )
+        with Run(self._open_pin().home.location, changed_since) as other:
+            record = other._pin.record
+            assert record.manifest
+            since = Baseline(run_id=record.id, space=record.space, manifest=record.manifest)
+            options = options.model_copy(update={"changed_since": since})
+            return self._export(options, other.manifest, here=here, say=say)
+
+    def _export(
+        self, options: ExportOptions, baseline: Manifest | None, *, here: bool, say: Callable[[str], None]
+    ) -> int:
+        from graphquilt.published.export import places, tasks
+        from graphquilt.runs.exporting.client import ExportClient
+
         pin = self._open_pin()
-        if pin.home.cluster and format == "parquet" and not here:
+        if pin.home.cluster and options.format == "parquet" and not here:
             if pin.home.credentials.is_node:
                 return ExportClient(pin.ledger, pin.blobs, say, has_fleet=True).export(pin.record, options)
             say(f"this machine is writing {options.place} alone, because a reader cannot give the fleet work")
         places.prepare(options, self.id)
         threads = tasks.in_threads(pin.blobs)
-        return tasks.write_export(self.manifest, options, threads, run_id=self.id, digest=self.digest).vectors
+        return tasks.write_export(
+            self.manifest, options, threads, run_id=self.id, digest=self.digest, baseline=baseline
+        ).vectors
 
     def recommend(
         self,

@@ -66,3 +66,17 @@ def test_the_next_run_keeps_its_space_though_its_record_of_unseen_pairs_is_lost(
         assert new.id != "old"
         assert new.manifest.unseen_below > 0
         assert (new.vectors("shopper", SHOPPERS) * before).sum(1).mean() > 0.5
+
+
+def test_a_run_of_0_4_is_searched_in_its_own_cells_and_finishes_its_own_export(tmp_path):
+    with tarfile.open(Path(__file__).parents[1] / "fixtures/homes-0.4.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    [then] = pq.read_table(tmp_path / "export-folder").combine_chunks().to_batches()
+    (tmp_path / "export-folder/_SUCCESS").unlink()
+    with graphquilt.open(tmp_path / "folder") as run:
+        assert run.manifest.cells and not run.manifest.parts
+        for row, vector in zip(then.to_pylist(), vectors_of(then), strict=True):
+            [found] = run.nearest(vector, row["type"], k=len(then))
+            [itself] = (each for each in found if each.id == row["id"])
+            assert (itself.cosine, itself.bias) == pytest.approx((1, row["bias"]), abs=1e-5)
+        assert run.export(tmp_path / "export-folder") == len(then)

@@ -206,6 +206,10 @@ def export(
     relation: RelationOption = None,
     format: Annotated[Format, Option(help="The kind of files to write.")] = "parquet",
     precision: PrecisionOption = "float32",
+    changed_since: Annotated[
+        str | None,
+        Option(metavar="RUN", help="Write only the nodes that differ from that run's, or are gone."),
+    ] = None,
     # `Run.export` says what this gains, why it is off and when to turn it on.
     here: Annotated[bool, Option("--here", help="Write from this machine, not the fleet.")] = False,
 ) -> None:
@@ -214,6 +218,13 @@ def export(
 
     with graphquilt.open(home.location, run_id) as run:
         written = run.export(
-            out, types=types or (), relation=relation, format=format, precision=precision, here=here, say=say
+            out,
+            types=types or (),
+            relation=relation,
+            format=format,
+            precision=precision,
+            changed_since=changed_since,
+            here=here,
+            say=say,
         )
     echo(f"exported {written:,} vectors of run {run.id} to {place_named(out, run.id)}")

@@ -217,7 +217,7 @@ def gather_codes(blobs: Blobs, refs: Sequence[BlobRef], tables: I32, rows: I32) 
 
 def published_vectors(codes: U8) -> F32:
     """Rows of a part's table, as the unit vectors that users get."""
-    return unit(decode(codes))
+    return unit(decode(codes), in_place=True)
 
 
 class BiasFormula(NamedTuple):

@@ -1,12 +1,12 @@
 """Reading all of a run, as the Arrow batches that scans and exports are made of."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
 
-from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.published.directory import read_biases, read_shard
 from graphquilt.published.format import BiasFormula, Manifest, NodeType, Part, Shard, published_vectors
@@ -65,12 +65,17 @@ def schema(*, textual: bool, has_queries: bool, precision: str = "float32") -> p
 
 
 def batches(
-    blobs: Blobs, source: Source, types: Mapping[int, NodeType], formula: BiasFormula
+    blobs: Blobs,
+    source: Source,
+    types: Mapping[int, NodeType],
+    formula: BiasFormula,
+    choose: Callable[[Blobs, Source, Listing], Mask] | None = None,
 ) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
     """Yield the source's nodes of these types, given by number, in batches that each hold one type."""
     nodes = list_nodes(blobs, source, formula)
+    chosen = choose(blobs, source, nodes) if choose else True
     for number, kind in types.items():
-        members = np.flatnonzero(nodes.keys.types == number)
+        members = np.flatnonzero((nodes.keys.types == number) & chosen)
         fields = schema(textual=kind.textual, has_queries=source.queries is not None)
         for start in range(0, len(members), BATCH_ROWS):
             some = members[start : start + BATCH_ROWS]

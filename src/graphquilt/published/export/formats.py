@@ -8,7 +8,7 @@ import hashlib
 import io
 import re
 from collections.abc import Iterator
-from typing import Final, Literal
+from typing import Any, Final, Literal
 from urllib.parse import quote
 
 import numpy as np
@@ -17,6 +17,7 @@ import pyarrow.parquet as pq
 
 from graphquilt.errors import UsageError
 from graphquilt.published import scan
+from graphquilt.published.changes import Earlier, Removals
 from graphquilt.published.export.options import Precision
 from graphquilt.published.export.places import Claim
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
@@ -47,6 +48,9 @@ class File(Frozen):
     formula: BiasFormula
     precision: Precision
     has_queries: bool
+    earlier: Earlier | None = None
+    removals: Removals | None = None
+    """In an export of changes, a file has one of these two."""
 
     @property
     def nodes(self) -> int:
@@ -57,8 +61,12 @@ class File(Frozen):
         return self.nodes * _MOST_BYTES_OF_A_NODE
 
     def batches(self, blobs: Blobs) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
+        choose = self.earlier.changed if self.earlier else None
         for source in self.sources:
-            yield from scan.batches(blobs, source, self.types, self.formula)
+            yield from scan.batches(blobs, source, self.types, self.formula, choose)
+
+    def count_changed(self, blobs: Blobs) -> int:
+        return sum(len(batch) for _, batch in self.batches(blobs)) if self.earlier else 0
 
     def chunks(self, blobs: Blobs) -> Iterator[bytes]:
         """The file's bytes, a batch of nodes at a time."""
@@ -77,7 +85,7 @@ def chosen_types(contents: Manifest, claim: Claim) -> dict[int, NodeType]:
     return {number: kind for number, kind in numbered if not claim.types or kind.name in claim.types}
 
 
-def list_files(contents: Manifest, claim: Claim) -> list[File]:
+def list_files(contents: Manifest, claim: Claim, baseline: Manifest | None = None) -> list[File]:
     whole = File(
         name="",
         content="table",
@@ -89,7 +97,7 @@ def list_files(contents: Manifest, claim: Claim) -> list[File]:
     )
     match claim.format:
         case "parquet":
-            return list(_parquet_files(contents, whole, claim))
+            return list(_parquet_files(contents, whole, claim, baseline))
         case "npy":
             return list(_numpy_files(whole))
         case "word2vec" if claim.precision == "float32":
@@ -100,28 +108,67 @@ def list_files(contents: Manifest, claim: Claim) -> list[File]:
     raise UsageError(f"an export cannot have the format {claim.format} and the precision {claim.precision}")
 
 
-def _parquet_files(contents: Manifest, whole: File, claim: Claim) -> Iterator[File]:
+def _parquet_files(
+    contents: Manifest, whole: File, claim: Claim, baseline: Manifest | None
+) -> Iterator[File]:
     """A column has one data type, so integer ids and string ids go to separate files."""
     # If someone empties a place and uses it again, this keeps a late file of the old export from passing.
     tag = hashlib.sha256(claim.model_dump_json().encode()).hexdigest()[:12]
-    integer = {number: kind for number, kind in whole.types.items() if not kind.textual}
-    textual = {number: kind for number, kind in whole.types.items() if kind.textual}
+    pieces = {}
     for number, sources in enumerate(scan.sources_of(contents)):
-        for prefix, types in ("int", integer), ("string", textual):
-            if types:
-                name = f"{prefix}-{number:05}-{tag}.parquet"
-                yield whole.model_copy(update={"name": name, "sources": sources, "types": types})
-    if integer and textual:
+        earlier = Earlier.of(number, contents, baseline, claim.relation) if baseline else None
+        pieces[f"{number:05}"] = whole.model_copy(update={"sources": sources, "earlier": earlier})
+    if baseline:
+        gone = whole.model_copy(update={"sources": (), "types": chosen_types(baseline, claim)})
+        for number in range(len(baseline.shards)):
+            removals = Removals.of(number, contents, baseline)
+            pieces[f"removed-{number:05}"] = gone.model_copy(update={"removals": removals})
+    last = {}
+    for stem, piece in pieces.items():
+        for prefix, textual in ("int", False), ("string", True):
+            if types := {number: kind for number, kind in piece.types.items() if kind.textual == textual}:
+                last[prefix] = piece.model_copy(
+                    update={"name": f"{prefix}-{stem}-{tag}.parquet", "types": types}
+                )
+                yield last[prefix]
+    if len(last) > 1:
         # Readers of a whole folder take the schema of its first file. This one, which has no rows, tells them
         # to read every id as a string.
-        yield whole.model_copy(update={"name": f"0-schema-{tag}.parquet", "sources": (), "types": textual})
+        empty = {"name": f"0-schema-{tag}.parquet", "sources": (), "types": last["string"].types}
+        yield next(iter(pieces.values())).model_copy(update=empty)
+
+
+class _Pieces(io.RawIOBase):
+    """Keeps what is written as it comes. `BytesIO` would copy it twice, while no other thread could run."""
+
+    def __init__(self) -> None:
+        self._written: list[bytes] = []
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, piece: Any) -> int:
+        self._written.append(bytes(piece))
+        return len(piece)
+
+    def take(self) -> list[bytes]:
+        taken, self._written = self._written, []
+        return taken
 
 
 def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
     """A row group holds one type, so that a reader can skip the others."""
     textual = any(kind.textual for kind in file.types.values())
     schema = scan.schema(textual=textual, has_queries=file.has_queries, precision=file.precision)
-    sink = io.BytesIO()
+    batches = (batch for _, batch in file.batches(blobs))
+    if file.earlier or file.removals:
+        schema = schema.append(pa.field("removed", pa.bool_(), nullable=False))
+        batches = (batch.append_column("removed", pa.repeat(False, len(batch))) for batch in batches)
+    if file.removals:
+        batches = (
+            pa.record_batch(some).select(schema.names) for some in file.removals.batches(blobs, file.types)
+        )
+    sink = _Pieces()
     with pq.ParquetWriter(
         sink,
         schema,
@@ -130,12 +177,10 @@ def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
         write_statistics=["type", "id", "partition", "bias", "degree"],
         write_batch_size=1 << 13,
     ) as writer:
-        for _, batch in file.batches(blobs):
+        for batch in batches:
             writer.write_batch(batch.cast(schema))
-            yield sink.getvalue()
-            sink.seek(0)
-            sink.truncate()
-    yield sink.getvalue()
+            yield from sink.take()
+    yield from sink.take()
 
 
 def same_table(found: Iterator[bytes], wanted: Iterator[bytes]) -> bool:

@@ -1,15 +1,30 @@
 """What a user asks of an export."""
 
 import os
-from typing import Literal, TypeAlias
+from typing import Annotated, Literal, TypeAlias
+
+from pydantic import Field
 
 from graphquilt.errors import UsageError
 from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.settings import Frozen
+from graphquilt.storage.formats import BlobRef
 from graphquilt.storage.object_stores import is_object_url, tidy_url
 
 Format: TypeAlias = Literal["parquet", "npy", "word2vec"]
 Precision: TypeAlias = Literal["float32", "float16"]
+
+
+class Baseline(Frozen):
+    """The run that an export of changes is compared with."""
+
+    run_id: str
+    space: str = Field(repr=False)
+    manifest: BlobRef = Field(repr=False)
+
+
+ChangedSince: TypeAlias = Annotated[Baseline | None, Field(exclude_if=lambda baseline: baseline is None)]
+"""It is left out of a whole export's JSON, from whose hash the names of its files are made."""
 
 
 class ExportOptions(Frozen):
@@ -21,6 +36,7 @@ class ExportOptions(Frozen):
     """The types to export. If there are none, all are exported."""
     relation: str | None = None
     """The relation that biases and degrees are for. By default they are for all relations together."""
+    changed_since: ChangedSince = None
 
 
 def place_named(given: str | os.PathLike[str], run_id: str) -> str:

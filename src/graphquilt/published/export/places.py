@@ -25,7 +25,7 @@ from obstore import exceptions, open_writer
 from pydantic import ValidationError
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.published.export.options import ExportOptions, Format, Precision
+from graphquilt.published.export.options import ChangedSince, ExportOptions, Format, Precision
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.object_stores import (
@@ -79,6 +79,7 @@ class Claim(Frozen):
     precision: Precision
     types: tuple[str, ...]
     relation: str | None
+    changed_since: ChangedSince = None
 
     @classmethod
     def of(cls, options: ExportOptions, *, run_id: str, digest: str) -> Self:

@@ -47,6 +47,8 @@ class ExportTask(Frozen):
 class Written(Frozen):
     bytes: int = 0
     """The size of the whole export. Only the task that marks it gives this."""
+    changed: int = 0
+    """The vectors in a file of an export of changes."""
     draft: str = ""
     is_marked: bool = False
 
@@ -68,20 +70,23 @@ def write_export(
     run_id: str,
     digest: str,
     may_claim: bool = True,
+    baseline: Manifest | None = None,
 ) -> Exported:
     """See an export through. This touches the place only by its tasks.
 
     `perform_all` asks whether the export is still due. A rollback that it does not see deletes the draft.
     """
     claim = Claim.of(options, run_id=run_id, digest=digest)
-    files = formats.list_files(contents, claim)
+    files = formats.list_files(contents, claim, baseline)
     task = partial(ExportTask, place=options.place, claim=claim)
     if may_claim:
         perform_all([task(action="claim")])
-    perform_all([task(action=file) for file in files])
+    written = perform_all([task(action=file) for file in files])
     crash_point("before-marking-export")
     names = tuple(file.name for file in files)
     vectors = sum(kind.nodes for kind in formats.chosen_types(contents, claim).values())
+    if baseline:
+        vectors = sum(each.changed for each in written)
     for _ in range(_DRAFTS):
         [drafted] = perform_all([task(action="draft")])
         [marked] = perform_all([task(action=Mark(names=names, draft=drafted.draft))])
@@ -117,6 +122,7 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
                 _require_sound(blobs, place, file)
             else:
                 place.write(file.name, _Chunks(blobs, place, task.claim, file), file.most_bytes)
+            return Written(changed=file.count_changed(blobs))
         case "draft":
             return _draft(place, task.claim)
         case Mark(names=names, draft=draft):

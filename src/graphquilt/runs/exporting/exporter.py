@@ -17,7 +17,7 @@ from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports, NotDu
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.records import RunRecord
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, PerformAll, Written
@@ -77,10 +77,9 @@ def write(
     from graphquilt.published.export.tasks import write_export  # These load the compiler, which is slow.
     from graphquilt.published.format import Manifest
 
-    def read_manifest() -> Manifest:
-        assert run.manifest
+    def read_manifest(ref: BlobRef) -> Manifest:
         try:
-            return Manifest.read(blobs, run.manifest)
+            return Manifest.read(blobs, ref)
         except BlobLostError as error:
             if error.unreached:
                 raise UnavailableError(str(error)) from error
@@ -88,11 +87,19 @@ def write(
         except ValidationError as error:
             raise GraphquiltError(f"this version cannot read the manifest of run {run.id}") from error
 
-    assert run.facts, "only a run that has vectors is exported"
+    assert run.facts and run.manifest, "only a run that has vectors is exported"
     began = time.monotonic()
-    contents = patiently(read_manifest)
+    contents = patiently(partial(read_manifest, run.manifest))
+    since = export.options.changed_since
+    baseline = patiently(partial(read_manifest, since.manifest)) if since else None
     exported = write_export(
-        contents, export.options, perform_all, run_id=run.id, digest=run.facts.digest, may_claim=may_claim
+        contents,
+        export.options,
+        perform_all,
+        run_id=run.id,
+        digest=run.facts.digest,
+        may_claim=may_claim,
+        baseline=baseline,
     )
     seconds = round(time.monotonic() - began, 2)
     return {"state": "complete", "reason": None, "seconds": seconds, **exported._asdict()}

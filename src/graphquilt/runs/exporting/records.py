@@ -175,7 +175,9 @@ class Exports:
 
     def spaces_in_use(self) -> set[str]:
         """The runs that retention must spare, even if the clients that asked for their exports have gone."""
-        return {export.space for export, _ in self.due()}
+        return {
+            each.space for export, _ in self.due() for each in (export, export.options.changed_since) if each
+        }
 
     def latest(self, export: ExportRecord) -> ExportRecord | None:
         """The record as it is now, or None if a request with other options has replaced it."""
