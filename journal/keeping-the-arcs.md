@@ -33,6 +33,18 @@ Nanoseconds of CPU for each row of the lake of 10 M, with 3% of it new, on a bus
 By arithmetic, three readings and one writing of the arcs, with four passes over the trainable ones, need about 100. No function has over a tenth of the whole.
 A fresh night pays for the keeping: on 20 M rows without times, the steps up to `pack` went from 1.21 to 1.40 µs a row.
 
+The kept arcs and their nodes take 14.6 bytes a row, and their second copy is sent every night.
+
+With the other stages' changes, at bb42f9aa, the second continued night of `chain --edges 10e6` missed two of its three targets. Each figure is one run, on a busy machine.
+
+| | CPU µs a row | Bytes a row | Barriers |
+|---|---|---|---|
+| 6f955a3 | 5.5 | 353 | 50 |
+| Now | 3.5 | 170 | 20 |
+| Target | 2.2 | 100 | 20 |
+
+Of those bytes, the index has 55, the cut and the packing 15, training 56, and publishing 44. So small a lake has few splits, and parses far more than 3% again.
+
 ## What we tried
 
 - **Sorting equal pairs in a second pass** cost 63 ns a row (5515872e). The spare bits of the sort key now settle nearly all ties, and NumPy's SIMD sort of those keys takes 10.
