@@ -60,6 +60,26 @@ Milliseconds for one early round of that partition. Each is a single run, and th
 In the cache the pull now takes 1.6 ns an arc, and the step 40 ns a node. In a real partition they take half as long again, or twice, in waiting for memory.
 Steadying takes seven sums over the same arcs. With them rounded once, and no floats between the kernels, it went from 1.2 s to 0.3 s.
 
+## Where it ended
+
+CPU µs an edge in training and the stitch, on `synth --edges 15e6`, with 6f955a3 and 7166a87f side by side. Each cell has two runs. The continued night also gains from
+[letting settled nodes wait](last-night-is-the-frame.md). **The aim of a half was missed on a fresh night.**
+
+| | Before | After | Ratio |
+|---|---|---|---|
+| Fresh, 3 partitions of production's size | 1.83, 1.50 | 1.12, 1.12 | .61, .75 |
+| Fresh, 24 partitions | 1.70, 1.99 | 1.25, 1.23 | .74, .62 |
+| Continued, 3 partitions | 1.67, 1.64 | .77, .96 | .46, .58 |
+| Continued, 24 partitions | 1.59, 1.89 | .89, .95 | .56, .50 |
+
+With seed 0 the market scores .8862, .7135 and .5963, one catalogue .1877, and gowalla .1916 after ten nights.
+
+## Tried in a working copy, and dropped
+
+- **Prefetching the pull's rows during the push.** The push went from 277 ms to 300, and the pull from 171 to 168.
+- **Finding a batch's arcs within the kernel that copies them** gained nothing that we could measure.
+- **Unpacking repeats in a second pass** took a value from 1.3 ns to 0.4. All unpacking is 3% of a night, and the other widths take under 1 ns already.
+
 ## Not built
 
 - **AMX.** No machine at hand had it, so it could not be tested.
