@@ -3,7 +3,6 @@
 import gc
 import logging
 import random
-import sys
 import time
 from collections import Counter as Tally
 from collections.abc import Sequence
@@ -98,7 +97,6 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     # Each object is searched for cycles once. A pass over all those of a run would take seconds.
     gc.freeze()
     gc.set_threshold(5_000, 2**30, 2**30)
-    sys.setswitchinterval(0.0005)  # Dask's thread waits so long behind a busy one, after each system call.
     ledger = Ledger(home.catalog())
     blobs = home.blobs()
     Jobs().repeat(partial(home.tell_of_new_stores, blobs), PING_SECONDS)
