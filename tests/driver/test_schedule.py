@@ -6,8 +6,9 @@ import pytest
 
 from graphquilt.dataflow.tasks import Output
 from graphquilt.driver import chores, dispatcher
-from graphquilt.driver.requests import read_step_index
+from graphquilt.driver.requests import TaskFailure, read_step_index
 from graphquilt.engines import Report
+from graphquilt.errors import BlobLostError
 from graphquilt.runs.patience import GIVE_UP_SECONDS
 from graphquilt.runs.records import TaskId
 from graphquilt.storage.formats import copies_wanted, is_scratch
@@ -206,6 +207,25 @@ def test_scratch_with_one_copy_is_remade_in_one_step_and_its_input_is_freed_with
         bench.finish(bench.latest(name))
     assert bench.started()[3:] == ["y/0", "z/0"]
     assert bench.schedule.unneeded == [ref("y"), ref("x")]
+
+
+def test_all_the_single_copies_of_a_silent_store_are_remade_at_the_first_miss():
+    """A thorough search waits for that store several times over, and then for a second worker's word."""
+    bench = Bench(step("x", 3, one_copy=True), CHAIN[1], workers=[("a", 3), ("b", 3)], roster="abc")
+    blobs = [ref("x", number)._replace(space=bench.latest("x").request.space) for number in range(3)]
+    for number, blob in enumerate(blobs):
+        bench.finish(bench.latest("x", number), blob=blob)
+    lost = blobs[::2]
+    bench.lost = set(lost)
+    bench.blobs.unreachable = lambda seconds: ["c"]
+    failure = TaskFailure.of(BlobLostError([lost[0].digest], unreached=["c"]))
+    bench.engine.answer(bench.latest("y"), failure)
+    bench.wait(0.5)
+    assert [(str(s.request.task), s.request.avoid) for s in bench.running()] == [
+        ("x/0", ("c",)),
+        ("x/2", ("c",)),
+    ]
+    assert not bench.blobs.deep_repairs
 
 
 def test_queued_tasks_whose_input_is_lost_wait_until_it_is_remade():

@@ -76,6 +76,12 @@ class Machines:
         stores = [name for name in self._health.lossy if name not in fit]
         self.avoided = (*resting, *self._gone, *stores)[:MOST_AVOIDED]
 
+    def note_unreached(self, stores: Iterable[str], now: float) -> None:
+        """A machine that went before this driver came is known only by its silent store."""
+        if gone := set(stores).difference(self.fit, self._gone):
+            self._gone |= dict.fromkeys(sorted(gone), now)
+            self.choose_usable(now)
+
     def strike(self, machine: str, step: str | None, reason: str, now: float) -> None:
         """A machine that fails fast must get no further task from the moment at which it is to rest."""
         self._health.strike(machine, step, reason, now)

@@ -38,6 +38,7 @@ from graphquilt.runs.copies import (
     found_again,
     is_of_previous_run,
     is_snapshot_lost,
+    missing_singles,
     plan_without_lost_blobs,
     short_of_copies,
 )
@@ -442,6 +443,8 @@ class Schedule:
         """A task could not read some blobs. They may be step indexes, outputs, or older than the run."""
         digests = set(failure.digests)
         self._missed_by_task[task] |= digests
+        workers = set(self._rosters.get(self.backlog.steps[task.step].space) or ())
+        self.dispatcher.machines.note_unreached(workers.intersection(failure.unreached), self._loop.now())
         for digest in digests:
             self._note_absent(digest).machines.add(machine)
         for name, ref in self._step_indexes.items():
@@ -459,6 +462,8 @@ class Schedule:
 
         def audit() -> tuple[list[BlobRef], bool]:
             self._fleet.note_stores()
+            if singles := missing_singles(blobs, suspects, self.backlog.stored):
+                return singles, False
             lost = find_lost(blobs, sorted(suspects), self.backlog.stored)
             return lost, bool(lost and blobs.unreachable(SHORT_PING_SECONDS))
 
