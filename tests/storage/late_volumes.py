@@ -60,6 +60,9 @@ def main(path: Path) -> None:
     with closing(cluster.home.blobs()) as blobs:
         # No run keeps that blob, so the leader drops the first disks by itself.
         eventually(lambda: blobs.surely_lost([ref], overdue=False, were_stored=False) == [ref])
+        assert blobs.surely_lost([ref], overdue=True) == [], "disks that never had it prove nothing"
+        blobs.write_off(stores, [ref])
+        assert blobs.surely_lost([ref], overdue=False) == [ref]
         blobs.put_sections("run", [b"the new disks take this"])
 
 
