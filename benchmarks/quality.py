@@ -45,7 +45,7 @@ CASES = {
     "gowalla-50-ten-nights": Case("gowalla-50", None, {"recall": 0.182}, continued_nights=10),
     "one-catalogue": Case("one-catalogue", None, {"recall": 0.185}),
     "words": Case("words", 64, {"recall": 0.413}, sources=2000),
-    "fewer-words": Case("fewer-words", 64, {"recall": 0.494}, sources=2000),
+    "fewer-words": Case("fewer-words", 64, {"recall": 0.515}, sources=2000),
     "yelp": Case("yelp", 16, {"community": 0.465, "link": 0.22}),
     "blogcatalog": Case("blogcatalog", 8, {"community": 0.305, "link": 0.145}),
     "market": Case(20e6, 32, MARKET_FLOORS[20e6]),
