@@ -24,7 +24,12 @@ def test_a_hub_keeps_few_arcs_and_its_expected_weights_and_its_rare_relation():
     assert [each.counts()[0] for each in trials] == pytest.approx([MOST_ARCS] * 40, rel=0.15)
     light, heavy = sum(np.bincount(each.heads[:-5] % 2, each.weights[:-5]) for each in trials)
     assert heavy / light == pytest.approx(9, rel=0.06)
-    assert all(each.heads[-6:].tolist() == heads[-6:].tolist() for each in trials)
+    common = weights[: count - 1].sum() ** 0.75
+    assert (light + heavy) / 40 == pytest.approx(MOST_ARCS, rel=0.06)
+    for each in trials:
+        assert each.heads[-6:].tolist() == heads[-6:].tolist()
+        assert each.weights[-6] == pytest.approx(MOST_ARCS * 9**0.75 / (common + 9**0.75), rel=1e-4)
+        assert each.weights[-5:] == pytest.approx(weights[-5:] / weights[-5:].mean())
 
 
 def test_the_slices_of_a_giant_add_up_to_one_sample():

@@ -285,6 +285,7 @@ def test_a_new_market_of_nodes_that_were_only_listed_gets_its_structure(nights):
     listed = [node_table(np.arange(NODES + 500))]
     last = nights.embed(edge_table(SOURCES, TARGETS), more=listed)
     tonight = nights.embed(with_edges(NODES + communities(500)), last, more=listed)
+    assert tonight.spec.is_incremental
     assert finds_its_communities(tonight, 500)
 
 

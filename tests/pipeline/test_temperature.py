@@ -36,6 +36,8 @@ def test_a_crowd_of_nodes_with_few_edges_does_not_chill_a_graph(tmp_path, degree
     leaves = np.stack([np.arange(30_000) % 1000, 1000 + np.arange(30_000) // degree])
     done = embed(tmp_path, edge_table(*noise(1000)), edge_table(*leaves), partitions=2)
     assert temperature_of(done) >= tuning.WARMEST
+    with mock.patch.object(tuning, "THIN_SHARES", (1, 2)):  # A sparse graph's warmth could hide a chill.
+        assert temperature_of(done.again("train")) == tuning.WARMEST
 
 
 def test_a_sparse_graph_is_trained_warmer_and_so_is_not_learnt_by_heart(tmp_path):

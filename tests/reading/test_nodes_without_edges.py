@@ -1,6 +1,8 @@
 """A node of which nothing is known has a random vector, so no search may offer it or go by it."""
 
 import json
+import tarfile
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -99,7 +101,7 @@ def test_the_command_says_why_nothing_is_like_a_node(home):
 
 
 @pytest.mark.parametrize("small_type", [100, 10**6])
-def test_the_cells_of_earlier_versions_hold_nodes_without_edges(tmp_path, monkeypatch, small_type):
+def test_a_search_by_the_vector_of_a_node_without_edges_finds_another(tmp_path, monkeypatch, small_type):
     monkeypatch.setattr(index, "SMALL_TYPE", small_type)
     publish(tmp_path, random_nodes(product=range(3000)))
     has_edges = degree_of(np.arange(3000)) > 0
@@ -108,3 +110,15 @@ def test_the_cells_of_earlier_versions_hold_nodes_without_edges(tmp_path, monkey
         cosines = np.where(has_edges, vectors[~has_edges] @ vectors.T, -1)
         found = run.nearest(vectors[~has_edges], "product", k=1)
     assert [best.id for [best] in found] == cosines.argmax(axis=1).tolist() != []
+
+
+@pytest.mark.parametrize("small_type", [5, 10**6])
+def test_the_cells_of_earlier_versions_hold_nodes_without_edges(tmp_path, monkeypatch, small_type):
+    """Commit 6f955a3 made the fixture, from a list of twenty products of which the first ten were sold."""
+    monkeypatch.setattr(index, "SMALL_TYPE", small_type)
+    with tarfile.open(Path(__file__).parents[1] / "fixtures/unsold-0.4.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    with graphquilt.open(tmp_path) as run:
+        sold, unsold = np.split(run.vectors("product", range(20)), 2)
+        found = run.nearest(unsold, "product", k=1)
+    assert [best.id for [best] in found] == (unsold @ sold.T).argmax(axis=1).tolist()
