@@ -63,7 +63,7 @@ Steadying takes seven sums over the same arcs. With them rounded once, and no fl
 ## Where it ended
 
 CPU µs an edge in training and the stitch, on `synth --edges 15e6`, with 6f955a3 and 7166a87f side by side. Each cell has two runs. The continued night also gains from
-[letting settled nodes wait](last-night-is-the-frame.md). **The aim of a half was missed on a fresh night.**
+[letting settled nodes wait](last-night-is-the-frame.md). **The aim of a half was missed.**
 
 | | Before | After | Ratio |
 |---|---|---|---|
@@ -72,10 +72,15 @@ CPU µs an edge in training and the stitch, on `synth --edges 15e6`, with 6f955a
 | Continued, 3 partitions | 1.67, 1.64 | .77, .96 | .46, .58 |
 | Continued, 24 partitions | 1.59, 1.89 | .89, .95 | .56, .50 |
 
+On an idle EPYC of 32 cores with neither VNNI nor AMX, the two commits took turns three times at `graphquilt run --partitions 32` on `synth --edges 80e6`.
+The medians went from 496 CPU seconds (397 to 512) to 274 (271 to 319) on the fresh night, and from 453 (419 to 504) to 255 (244 to 291) on the next.
+
 With seed 0 the market scores .8862, .7135 and .5963, one catalogue .1877, and gowalla .1916 after ten nights.
 
 ## Tried in a working copy, and dropped
 
+- **Five epochs alone and three in each round,** at higher rates, saved 18% and left the market as it was, but took gowalla-14 from .1886 to .1860. With two in the early rounds it scored .1839.
+- **Batches of 2,048** saved nothing that we could measure.
 - **Prefetching the pull's rows during the push.** The push went from 277 ms to 300, and the pull from 171 to 168.
 - **Finding a batch's arcs within the kernel that copies them** gained nothing that we could measure.
 - **Unpacking repeats in a second pass** took a value from 1.3 ns to 0.4. All unpacking is 3% of a night, and the other widths take under 1 ns already.
