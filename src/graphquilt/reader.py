@@ -157,6 +157,12 @@ class Run:
                 f"an export of changes must be Parquet, since {format} cannot list removed nodes"
             )
         with Run(self._open_pin().home.location, changed_since) as other:
+            for name in options.types or self.types:
+                if name in other.types and other.kind(name).textual != self.kind(name).textual:
+                    raise UsageError(
+                        f"the ids of type {name!r} have changed between integers and strings since run "
+                        f"{other.id}, so load a whole export of it"
+                    )
             record = other._pin.record
             assert record.manifest
             since = Baseline(run_id=record.id, space=record.space, manifest=record.manifest)

@@ -96,6 +96,16 @@ def test_an_unknown_run_or_another_format_is_refused_before_the_place_is_made(ho
     assert not (tmp_path / "out").exists()
 
 
+def test_a_type_whose_ids_have_changed_their_kind_is_refused(tmp_path):
+    """Whoever reads the folder gets every id as a string, and would write 17 and then delete "17"."""
+    publish(tmp_path / "home", random_nodes(aisle=[1], product=["17"]), "one")
+    publish(tmp_path / "home", random_nodes(aisle=[2], product=[17]), "two")
+    with graphquilt.open(tmp_path / "home") as run, pytest.raises(UsageError, match="'product'"):
+        run.export(tmp_path / "out", changed_since="one")
+    assert not (tmp_path / "out").exists()
+    assert check_changes(tmp_path / "home", tmp_path, "one", "two", types=["aisle"])[1] == {("aisle", 1)}
+
+
 def test_retention_spares_both_runs_while_it_is_due(tmp_path):
     one, two = (publish(tmp_path, random_nodes(product=np.arange(9)), name) for name in ("one", "two"))
     since = Baseline(run_id=one.id, space=one.space, manifest=one.manifest)
