@@ -80,3 +80,11 @@ When each task stepped over their headers it still cost 3.7 s, because pages are
 
 The largest process of the nightly benchmark, which had grown to 1.3 GB, is the command `export`: no process of the run exceeds 0.6 GB.
 The growth did not show again. On one home and 16 cores, version 0.4 took 1.15 GB and the later code 1.18, once each.
+
+## An independent test
+
+Someone who wrote none of this ran over 120 nights and refreshes on small lakes, each also with `--reread` on a copy of the home. No fact, verdict, message or published blob differed.
+They covered rewritten, swapped and moved files, CSV, Delta, tables in memory, bad rows, windows, settings, doubling and halving, and held, cancelled, restored and rolled-back runs.
+Two killed commands also ended with the digests of a reread. A home of 0.4 gave the same searches and the same exported bytes as under 0.4.
+
+One fault showed, in `--changed-since`. When a type's ids went from strings to integers, whoever read the folder wrote 17 and then deleted "17", and so lost the whole type. That export is now refused.
