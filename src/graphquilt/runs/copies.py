@@ -37,6 +37,12 @@ def absent_stores(blobs: Blobs, say: Callable[[str], None]) -> list[str]:
     return blobs.unreachable(LONG_PING_SECONDS)
 
 
+def are_readable(blobs: Blobs, refs: list[BlobRef]) -> bool:
+    """Whether the nodes that answer promptly have a sound copy of each, and no corrupt one."""
+    found = blobs.examine(refs, without=blobs.unreachable(SHORT_PING_SECONDS))
+    return all(copies.sound and not copies.corrupt for copies in found)
+
+
 def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str] = ()) -> Verdict:
     """Read every copy of every blob that the run keeps. Copies on the `absent` nodes do not count."""
     kept = _lasting(ledger, blobs, run)

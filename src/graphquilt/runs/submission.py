@@ -23,6 +23,7 @@ from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
 from graphquilt.inputs.tables import Graph, canonical, name_of
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import promotion, undated
+from graphquilt.runs.copies import are_readable
 from graphquilt.runs.dates import Date, date_of_id
 from graphquilt.runs.exporting.records import ExportRecord, require_relation
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, past_key, run_key
@@ -407,7 +408,8 @@ class Submitter:
             try:
                 refs = snapshot_blobs(self._blobs, old)
                 # Reading every byte is worthwhile only after a failure, which a corrupt blob may have caused.
-                if not self._blobs.secure(refs, deep=record.state == "failed"):
+                is_suspect = record.state == "failed" and not are_readable(self._blobs, refs)
+                if not self._blobs.secure(refs, deep=is_suspect):
                     return record
             except BlobLostError:
                 log.warning("the snapshot's listing is lost")
