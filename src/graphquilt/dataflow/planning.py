@@ -160,7 +160,9 @@ def step(
 
     `saved` marks the one step whose tasks, once they have a receipt, are never repeated.
     With `one_copy` its scratch stays on one machine, and if that goes, its tasks there are done again.
-    That suits a step that is cheap for its bytes, and whose inputs have two copies.
+    That saves sending the second copy, but no step uses it: its readers wait for a silent worker, and a deaf
+    one stalls the run. Turn it on, for steps that are cheap for their bytes, once the driver does without
+    such a worker at once. See journal/where-a-fleets-time-goes.md.
     The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.
     """
     return lambda function: StepFunction(

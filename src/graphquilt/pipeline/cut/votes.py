@@ -63,7 +63,7 @@ class Weighed(Outputs):
     cooccurrences: Shuffle[Cooccurrences]
 
 
-@step("index", per="shard", one_copy=True)
+@step("index", per="shard")
 def weigh(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, sizes: Sequence[ShardSize]) -> Weighed:
     """Merge the arcs of the shard's nodes, and tell landmarks which other landmarks they occur with."""
     arcs = trainable_arcs(task, nodes, raw, labels)
@@ -103,7 +103,7 @@ class Revised(FinalBids):
     adjacency: Adjacency
 
 
-@step("cut", per="partition", one_copy=True)
+@step("cut", per="partition")
 def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Night) -> Revised:
     """Merge the arcs of the partition's residents, and let those bid for where their neighbours were."""
     arcs = trainable_arcs(task, nodes, raw, labels)

@@ -43,14 +43,14 @@ class Identities(Columns):
     """In the codes of the cache's night."""
 
 
-@step("index", per="shard", one_copy=True)
+@step("index", per="shard")
 def identify(task: Task, roll: Shuffle[Wanted]) -> Shuffle[Identities]:
     """Tell each part who its nodes are."""
     keys = read_columns(task.blobs, Keys, [cache.left_for(task, "number.keys")])
     return answer(roll, Identities(keys.hashes([kind.name for kind in last_run(task).types]), keys.types))
 
 
-@step("index", per="shard", one_copy=True)
+@step("index", per="shard")
 def renumber_kept(task: Task, roll: Shuffle[Wanted], ranks: Rows, marked: Marked) -> Shuffle[Marked]:
     """Tell each part what its nodes are tonight. One that has gone has no live arc, so anything will do."""
     nobody = Marked(np.zeros(1, np.int64), np.zeros(1, np.int32))

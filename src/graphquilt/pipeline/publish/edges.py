@@ -117,7 +117,7 @@ class _Holder(NamedTuple):
         return self.send(ties, arcs[firsts])
 
 
-@step("pack", per="shard", one_copy=True)
+@step("pack", per="shard")
 def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels: Labels) -> SetAside:
     """Find the exams' edges and the loose nodes' arcs, and sum up how old each node's edges are."""
     holder = _Holder(task, nodes, raw, owners, labels)

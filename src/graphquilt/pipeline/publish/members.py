@@ -64,7 +64,7 @@ class LastNight(Outputs):
     drift: DriftSample
 
 
-@step("pack", per="partition", one_copy=True)
+@step("pack", per="partition")
 def read_last_night(task: Task, members: Shuffle[Members], history: Shuffle[History]) -> LastNight:
     """Read the members' published vectors. Those that have not moved are in the partition's own part."""
     before = history.rows

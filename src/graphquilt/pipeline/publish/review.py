@@ -17,7 +17,7 @@ class LastPlaces(Addresses):
     tables: I32
 
 
-@step("frame", per="shard", one_copy=True)
+@step("frame", per="shard")
 def locate_last_night(task: Task, history: History) -> Lookup[LastPlaces]:
     """Say where last night's run has each of the shard's unchanged nodes."""
     return Lookup.write(task, LastPlaces(history.partitions, history.rows_to_start_from(), history.tables))
