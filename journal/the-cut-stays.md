@@ -32,6 +32,18 @@ Loads stayed between 0.88 and 1.08 of the mean on every night, the first include
 - **Sending a new node that hears no vote after its largest new neighbour** gained 1% to 2% on the first night, and about nothing by the fourth. It was tried only in that simulation.
 - **Taking last night's prices** would save a barrier. We did not build it, since a new market would then overload its partitions for a night.
 
+## Sixty nights
+
+`python -m benchmarks chain --edges 2e6 --partitions 16 --nights 60 --versus-fresh`, once, at a387edb9. The lake's rows were all replaced twice, and no night was cut anew.
+The last three columns are scores of `graphquilt evaluate`, which we computed beside it.
+
+| Night 60 | Rows gathered for each node | The run's own recall | `community` | `link` | `seam_link` |
+|---|---|---|---|---|---|
+| Continued | 3.44 | .2337 | .784 | .485 | .167 |
+| Fresh | 3.48 | .2349 | .783 | .482 | .200 |
+
+The two cuts have different seams, so `seam_link` scores different edges. We did not look into its fall.
+
 ## When the graph is cut anew
 
 `census` starts the run again with a fresh cut, and last night's vectors, if the number of partitions has changed, if new nodes have over a quarter of the arcs, or if the average node has lost half of
