@@ -91,3 +91,8 @@ Those leads are under one standard error of the test, and ALS was not tuned.
 
 A home of 6f955a3 warms on its next night: a tenth of gowalla rose from .025 to .045, where a fresh run gives .052. The shop, continued with no new edges, kept its short half-life and scored only .026.
 A small graph's nights have too few test edges to change that, so it takes a fresh run.
+
+## What the floors then showed
+
+On words, made again from this machine's files (12 M edges), 162af8d scores .4066, .4061 and .4065, and 0a4c1135, with all of the above, .4061 and .4070. At 31a169ff it has fallen to .3954, .3944 and .4024. ALS scores .3895.
+The faster trainer came in between, and is the likely cause. We did not try it without its resampling of negatives. `takeover.py` on the next night went from .474 to .460 with seed 0, and its fresh run from .533 to .547.
