@@ -38,4 +38,4 @@ once the rest were spread over a minute. This is open. The gateway should put wa
 
 Eight steps kept one copy of their scratch, from fb496a90 until 2c44a6da, and so did the nights above. Records of faults then showed two stalls. Readers waited 15 s for a worker that had fallen silent.
 And a worker that could call out but not be called was never rested, so the lost scratch was made again on that very machine: a night of 20 s took 89.
-All scratch has two copies again. Bytes that other entries give for those commits are too low by these steps' second copies, mostly the halo's.
+All scratch has two copies again. That takes a continued night of `benchmarks chain --edges 10e6` from 170 bytes a row to 207, and a fresh one from 288 to 304.
