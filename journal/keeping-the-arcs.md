@@ -51,3 +51,16 @@ Of those bytes, the index has 55, the cut and the packing 15, training 56, and p
 - **Sorting dropped arcs to the end**, to save one copy of each column, measured the same: 207 against 211.
 - **Unaligned loads and joined writes in the bit packing** were a quarter faster by themselves, which is about 1% of a night. They were left out.
 - **Deriving the trainable arcs again in `pack`** would let its output have one copy. By arithmetic that saves 6.5 bytes a row for 80 ns, and it was not built.
+
+## All the changes together, at 300 M rows
+
+`synth --lake --edges 300e6` on an AMD EPYC of 32 cores, alternating three runs of each commit. The first pair ran on a busier host.
+
+| Wall seconds | 6f955a3 | 9f1850b9 | Ratio of the medians: wall; CPU |
+|---|---|---|---|
+| A fresh night | 224, 219, 219 | 171, 161, 183 | 0.78; 0.70 |
+| The next night | 212, 202, 164 | 132, 111, 114 | 0.56; 0.62 |
+| An hour's refresh, over that old night | | 65, 59, 55 | 0.29; 0.29 |
+| An export | 45, 46, 37 | 52, 49, 44 | 1.08; 0.99 |
+
+The next night's own recall was .191 and .199. The home took 19 GB and 31. Every target was missed.
