@@ -10,6 +10,7 @@ from unittest.mock import Mock
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.health import Health
+from graphquilt.driver.loop import Loop
 from graphquilt.driver.requests import TaskRequest
 from graphquilt.engines import Call, Machine, Report
 from graphquilt.errors import BlobLostError
@@ -113,6 +114,9 @@ class FakeLoop:
         self._delay = delay
         self.waiting_for: str | None = None
         self.is_closed = False
+        self.awaited: dict[object, float] = {}
+
+    wait_for = Loop.wait_for
 
     def now(self) -> float:
         return self._agenda.now

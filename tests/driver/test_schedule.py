@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from graphquilt.dataflow.tasks import Output
-from graphquilt.driver import chores, dispatcher
+from graphquilt.driver import chores, dispatcher, racing
 from graphquilt.driver.requests import TaskFailure, read_step_index
 from graphquilt.engines import Report
 from graphquilt.errors import BlobLostError
@@ -103,7 +103,7 @@ def test_a_step_whose_tasks_differ_widely_is_not_raced():
 
 def test_a_duplicate_that_has_lost_holds_nothing_up():
     bench = Bench(*CHAIN)
-    bench.wait(dispatcher.RACE_BLIND_SECONDS + 1)
+    bench.wait(racing.RACE_BLIND_SECONDS + 1)
     original, duplicate = bench.starts
     bench.finish(original)
     bench.wait(0.5)
@@ -460,11 +460,11 @@ def test_making_lost_scratch_again_is_progress_however_long_it_takes():
 @pytest.mark.parametrize("fault", ["restart", "unavailable", "crash"])
 def test_a_straggler_is_raced_again_on_a_machine_where_its_racer_failed(fault):
     bench = Bench(step("x", 1))
-    bench.wait(dispatcher.RACE_BLIND_SECONDS + 1)
+    bench.wait(racing.RACE_BLIND_SECONDS + 1)
     bench.restart("b") if fault == "restart" else bench.fail(bench.latest("x"), fault)
-    bench.wait(dispatcher.THIRD_ATTEMPT_SECONDS / 2)
+    bench.wait(racing.THIRD_ATTEMPT_SECONDS / 2)
     assert workers_tried(bench) == list("ab")
-    bench.wait(dispatcher.THIRD_ATTEMPT_SECONDS)
+    bench.wait(racing.THIRD_ATTEMPT_SECONDS)
     assert workers_tried(bench) == list("abb")
 
 
@@ -487,7 +487,7 @@ def test_a_lone_task_is_measured_against_the_work_before_it(stage, loops):
 
 
 def test_a_first_task_that_loops_is_given_a_day(monkeypatch):
-    monkeypatch.setattr(dispatcher, "LONGEST_TICK_SECONDS", dispatcher.ENDLESS_SECONDS)
+    monkeypatch.setattr(dispatcher, "LONGEST_TICK_SECONDS", racing.ENDLESS_SECONDS)
     bench = Bench(step("x", 1), workers=[("a", 1)])
     for hour in range(24):
         assert not bench.end, hour
@@ -499,7 +499,7 @@ def test_a_first_task_that_loops_is_given_a_day(monkeypatch):
 def test_a_task_is_not_taken_to_loop_because_everything_was_paused_or_its_step_is_slow():
     paused, slow = Bench(step("x", 2), workers=[("a", 1)]), Bench(step("x", 2), workers=[("a", 1)])
     paused.finish(paused.latest("x", 0))
-    paused.agenda.now += 2 * dispatcher.ENDLESS_SECONDS
+    paused.agenda.now += 2 * racing.ENDLESS_SECONDS
     paused.wait(10)
     slow.finish(slow.latest("x", 0), cost=COST.model_copy(update={"seconds": 600.0}))
     slow.wait(2 * GIVE_UP_SECONDS)

@@ -7,10 +7,14 @@ election     one process becomes the leader: the `caller`, which submitted the r
 fleet        what it then works with: the engine, the blobs and the catalog
 dead_link    leaves one of two workers out of that engine, if they cannot reach each other
 driver       follows the run's plan to its end, starting again when a step asks for another plan
-schedule     starts the tasks that are ready, makes receipts of their results, and remakes lost blobs
-backlog      the state behind that: the tasks that are left, and the blobs that they need
+schedule     makes receipts of the results, and finds when the run ends
+dealing      starts the tasks that are ready, each on the machine that holds its blobs
+recovery     has lost blobs made again
+backlog      the state behind those: the tasks that are left, and the blobs that they need
 tally        what `status` shows of each step
-dispatcher   sees each task through on the engine, with retries and races
+dispatcher   sees each task through on the engine, with retries
+board        its tasks, and their attempts
+racing       gives idle machines the calls that are queued or slow elsewhere
 machines     which of them are fit for a task, and how busy they are
 health       which of them are rested, for failing or for being slow
 blame        whether a failure is the fault of the machine or of the task

@@ -13,7 +13,8 @@ from collections.abc import Collection, Sequence
 from typing import Final
 
 from graphquilt.dataflow.tasks import Result, Step
-from graphquilt.runs.records import RunRecord, TaskId
+from graphquilt.driver.tally import Tally
+from graphquilt.runs.records import Receipt, RunRecord, TaskId
 from graphquilt.storage.formats import ONE_COPY, SCRATCH, BlobRef
 
 _BLOBS_PER_RESULT: Final = 100
@@ -30,6 +31,8 @@ class StepState:
         self.space = run.space_of(step.name) + ("" if is_precious else ONE_COPY if step.one_copy else SCRATCH)
         """A task writes all its outputs here, so they are all precious if one of them is."""
         self.results: dict[int, Result] = {}
+        self.receipts: dict[int, Receipt] = {}
+        self.tally = Tally(step)
         self.due = set(range(step.tasks))
         self.candidates = set() if step.reads_own else set(self.due)
         """The tasks that may have become ready. It has every ready task that is not under way."""

@@ -8,7 +8,8 @@ from contextlib import ExitStack, closing, suppress
 from typing import TYPE_CHECKING, Final
 
 from graphquilt.dataflow.tasks import Result
-from graphquilt.driver.dispatcher import Assignment, Dispatcher
+from graphquilt.driver.board import Assignment
+from graphquilt.driver.dispatcher import Dispatcher
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Loop

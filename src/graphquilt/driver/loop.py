@@ -31,6 +31,8 @@ class Loop:
         self._actions = queue.SimpleQueue[Callable[[], object]]()
         self._waiting_for: dict[object, str] = {}
         self._closed = threading.Event()
+        self.awaited: dict[object, float] = {}
+        """When each began, of the jobs on storage for which the run is waiting."""
 
     def now(self) -> float:
         return time.monotonic()
@@ -74,6 +76,16 @@ class Loop:
             self._waiting_for.pop(job, None)
 
         threading.Thread(target=copy_context().run, args=[work], daemon=True).start()
+
+    def wait_for(self, job: Callable[[], T], then: Callable[[T], object]) -> None:
+        """Like `later`, for a job that holds the run up."""
+
+        def on_done(result: T) -> None:
+            del self.awaited[job]
+            then(result)
+
+        self.awaited[job] = self.now()
+        self.later(job, on_done)
 
     def after(self, seconds: float, action: Callable[[], object]) -> None:
         """Take the action at the first `turn` after a pause."""

@@ -136,8 +136,8 @@ def blames_the_run(dispatcher):
     dispatcher.Dispatcher._on_failure = fail
 
 
-def never_races(dispatcher):
-    dispatcher.Dispatcher._place_duplicate = lambda *_: None
+def never_races(racing):
+    racing.Racer._place_duplicate = lambda *_: None
 
 
 def never_sees_a_hang(hangs):
@@ -243,7 +243,7 @@ BUGS = {
     "founds-unasked": {"cluster.membership.starting": founds_unasked},
     "blames-the-run": {"driver.dispatcher": blames_the_run},
     "waits-for-ever": {
-        "driver.dispatcher": never_races,
+        "driver.racing": never_races,
         "engines.hangs": never_sees_a_hang,
     },
     "one-version": {"driver.driver": fails_other_versions},

@@ -1,0 +1,125 @@
+"""Deals the tasks that are ready to the machines that hold their blobs."""
+
+import math
+from collections.abc import Collection, Sequence
+from functools import partial
+from typing import Final
+
+from graphquilt.dataflow.tasks import Step
+from graphquilt.driver.backlog import Backlog, StepState
+from graphquilt.driver.board import Assignment
+from graphquilt.driver.dispatcher import Dispatcher
+from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.loop import Loop
+from graphquilt.driver.opinions import Opinion
+from graphquilt.driver.requests import StepRequest, TaskSuccess, excerpt, write_step_index
+from graphquilt.runs.records import RunRecord, TaskId
+from graphquilt.storage.blobs import SCRATCH, BlobRef
+from graphquilt.storage.grouping import grouped
+
+INLINE_TASKS: Final = 8
+"""A step with this many tasks or fewer needs no step index, since its results fit inside each request."""
+TASKS_PER_SUBMISSION: Final = 1000
+"""The first machines get their shares of a step while the others' are prepared."""
+LONGEST_TASK_SHARE: Final = 2
+LONGEST_TRAINING_SHARE: Final = 100
+"""No sound task takes this many times as long as all the run's work before it, at the usual effort."""
+
+
+class Dealer:
+    def __init__(
+        self, run: RunRecord, backlog: Backlog, dispatcher: Dispatcher, fleet: Fleet, loop: Loop
+    ) -> None:
+        self._run = run
+        self._backlog = backlog
+        self._dispatcher = dispatcher
+        self._fleet = fleet
+        self._loop = loop
+        self.rosters: dict[str, Sequence[str] | None] = {}
+        """The machines that hold each step's blobs, in order, or None while they are being chosen."""
+        self.step_indexes: dict[str, BlobRef | None] = {}
+        """The step index of each large step that has finished, or None while it is being written."""
+
+    def deal(self, held_back: Collection[TaskId]) -> None:
+        """Start every task that is ready and is not under way. Call the dispatcher's `submit` afterwards."""
+        for state in self._backlog.steps.values():
+            if state.due and state.candidates and self._dispatcher.machines.fit and self._prepare(state):
+                self._start_ready_tasks(state, held_back)
+
+    def _prepare(self, state: StepState) -> bool:
+        """Ask for the roster and the step indexes that a step needs, and return whether it has them all."""
+        large = {name: source for name, source in state.reads_all.items() if source.step.tasks > INLINE_TASKS}
+        for name, source in large.items():
+            if not source.due and name not in self.step_indexes:
+                self.write_step_index(source)
+        if not state.has_shared_inputs:
+            return False
+        if state.space not in self.rosters:
+            self.rosters[state.space] = None
+            choose = partial(self._fleet.roster_of, state.space)
+            self._loop.later(choose, lambda roster: self.rosters.update({state.space: roster}))
+        return all(map(self.step_indexes.get, large)) and self.rosters.get(state.space) is not None
+
+    def write_step_index(self, source: StepState) -> None:
+        name = source.step.name
+        space = self._run.space_of(f"index_of_{name}") + SCRATCH
+
+        def write() -> BlobRef:
+            self._fleet.roster_of(space)
+            blobs = self._fleet.blobs
+            blobs.avoid(self._dispatcher.machines.avoided)
+            try:
+                return write_step_index(blobs, space, source.all_results(), list(source.all_readers))
+            finally:
+                blobs.avoid(())  # Repairs must reach every store.
+
+        self.step_indexes[name] = None
+        self._loop.wait_for(write, lambda ref: self.step_indexes.update({name: ref}))
+
+    def _start_ready_tasks(self, state: StepState, held_back: Collection[TaskId]) -> None:
+        """Task number p goes to the machine that holds the first copy of its blobs."""
+        step = state.step
+        machines = self._dispatcher.machines
+        roster = (self.rosters[state.space] or ()) if step.tasks > 1 else ()
+        indexes = {name: ref for name in state.reads_all if (ref := self.step_indexes.get(name))}
+        request = StepRequest(
+            run_id=self._run.id,
+            spec=self._run.spec,
+            work_space=self._run.work_space,
+            space=state.space,
+            every={name: each.all_results() for name, each in state.reads_all.items() if name not in indexes},
+            step_indexes=indexes,
+            # A task gets more than one core only if its step could not fill the cores otherwise.
+            threads=max(1, machines.slots // step.tasks) if step.threaded else 1,
+        )
+        # If the step that it reads is not finished, a task jumps the queue. Otherwise a machine would run all
+        # of one step and then all of the next, and so use first only its network and then only its cores.
+        follows_on = any(source.due for source in state.reads_own.values())
+        longest_seconds = self._longest_seconds(step)
+        own_outputs = grouped(step.reads_own).items()
+        for count, number in enumerate(state.candidates_by_home(len(roster)), 1):
+            task = TaskId(step.name, number)
+            if task in self._dispatcher.assignments or task in held_back or not state.is_next(number):
+                continue
+            own = {name: excerpt(state.reads_own[name].results[number], some) for name, some in own_outputs}
+            assignment = Assignment(
+                task,
+                request,
+                particulars={"task": task, "own": own},
+                step_size=step.tasks,
+                home=machines.home_of(number, step.tasks, roster),
+                is_urgent=step.tasks == 1 or follows_on,
+                longest_seconds=longest_seconds,
+            )
+            if known := state.receipts.get(number):
+                assignment.recorded = Opinion(known.worker, TaskSuccess(result=known.result, cost=known.cost))
+            self._dispatcher.start(assignment)
+            if count % TASKS_PER_SUBMISSION == 0:
+                self._dispatcher.submit()
+        state.candidates.clear()
+
+    def _longest_seconds(self, step: Step) -> float:
+        so_far = sum(each.tally.seconds for each in self._backlog.steps.values()) or math.inf
+        if step.stage in ("frame", "train", "stitch"):
+            return so_far * LONGEST_TRAINING_SHARE * max(1, self._run.spec.settings.effort)
+        return so_far * LONGEST_TASK_SHARE

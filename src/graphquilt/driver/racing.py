@@ -1,0 +1,174 @@
+"""Times the tasks, and gives idle machines the calls that are queued or slow elsewhere."""
+
+import bisect
+import itertools
+import math
+from collections import Counter, defaultdict
+from typing import Final
+
+from graphquilt.driver.board import Assignment, Attempt, Board
+from graphquilt.driver.health import Health, Timing
+from graphquilt.driver.loop import Loop
+from graphquilt.driver.machines import CALLS_PER_SLOT
+from graphquilt.driver.requests import TaskSuccess
+from graphquilt.errors import GraphquiltError
+from graphquilt.runs.records import HistoryEntry
+
+RACE_RATIO: Final = 2.0
+RACE_QUANTILE: Final = 0.9
+"""A task is raced once it has run for twice this quantile of its step. Many sound ones take two medians."""
+RACE_AT_LEAST_SECONDS: Final = 1.0
+RACE_BLIND_SECONDS: Final = 30.0
+"""When to race a task whose step has too few finished tasks to tell by."""
+RACE_BLIND_SHARE: Final = 0.02
+"""The share of such a step that may be raced at once. It is small, as its tasks may all simply be long."""
+RACE_BLIND_AT_LEAST: Final = 4
+THIRD_ATTEMPT_SECONDS: Final = 60.0
+"""How long a second attempt must run before it is raced too. There is never a fourth attempt."""
+MOVE_SECONDS: Final = 0.5
+"""A call that is still queued when another machine has been idle for this long is moved there."""
+FIRST_STUCK_SECONDS: Final = 2.0
+"""A call that has been queued for this long behind someone else's work is moved too."""
+LONG_TASK_MINUTES: Final = 60
+"""`status` names a task that has run for this long. No task is taken to be in an endless loop any sooner."""
+ENDLESS_RATIO: Final = 50
+"""A task is taken to loop once it has run for this many times the longest that its step has finished."""
+ENDLESS_SECONDS: Final = 24 * 3600.0
+"""No task is thought to need longer than this."""
+_CANDIDATES: Final = 16
+"""A duplicate goes to the best of so many idle machines."""
+
+
+class Racer:
+    def __init__(self, board: Board, loop: Loop, health: Health, history: list[HistoryEntry]) -> None:
+        self._board = board
+        self._loop = loop
+        self._health = health
+        self._machines = board.machines
+        self._history = history
+        self._seconds: defaultdict[str, list[float]] = defaultdict(list)
+        """How long each step's tasks took, shortest first."""
+        self._slot_seconds: defaultdict[str, list[float]] = defaultdict(list)
+        """Likewise, for how long they had a slot and did not wait for storage."""
+        self._idle_since = math.inf
+
+    def note_pace(self, attempt: Attempt, success: TaskSuccess, now: float) -> None:
+        """Waits for storage do not count, since one slow machine's store delays the tasks of all."""
+        task = attempt.assignment.task
+        seconds = success.cost.seconds
+        held = max(now - attempt.slot_since, seconds) - min(success.storage_seconds, seconds)
+        bisect.insort(self._seconds[task.step], seconds)
+        bisect.insort(self._slot_seconds[task.step], held)
+        usual = _quantile(self._slot_seconds[task.step], 0.5)
+        # If a duplicate has beaten it, the size of its partition is no excuse.
+        timing = Timing(task if attempt.is_loser else task.number, held, usual)
+        self._health.note_pace(attempt.machine, task.step, timing, now)
+
+    def end_if_endless(self, assignment: Assignment) -> None:
+        """A task that loops is never taken for hung, and would block every later run."""
+        seconds = self._seconds[assignment.task.step]
+        is_known = 2 * len(seconds) >= assignment.step_size
+        longest = ENDLESS_RATIO * seconds[-1] if is_known else assignment.longest_seconds
+        limit = min(max(60 * LONG_TASK_MINUTES, longest), ENDLESS_SECONDS)
+        overdue = [attempt for attempt in assignment.attempts if attempt.watched_seconds >= limit]
+        # One machine may merely be slow. If no other has tried the task, there may yet be one that does.
+        has_second_opinion = len(overdue) >= min(2, self._health.machines)
+        if has_second_opinion or any(attempt.watched_seconds >= 2 * ENDLESS_SECONDS for attempt in overdue):
+            where = ", ".join(attempt.machine for attempt in overdue)
+            raise GraphquiltError(
+                f"task {assignment.task} did not end in {limit / 60:.0f} minutes (on {where}), "
+                "and seems to be in an endless loop. Repeat the command to resume"
+            )
+
+    def use_idle_machines(self, now: float) -> None:
+        """Move queued calls to the machines that are idle, newest first. Then race the oldest stragglers."""
+        queued = [a for a in reversed(self._board.attempts.values()) if not (a.has_started or a.is_loser)]
+        # A machine is not idle while its own calls are on their way. So an engine that lags gets no moves.
+        unheard = {attempt.machine for attempt in queued}
+        idle = [
+            name
+            for name in self._machines.usable
+            if self._machines.busyness(name) < 1 and name not in unheard
+        ]
+        idle.sort(key=self._machines.busyness)
+        self._idle_since = min(self._idle_since, now) if idle else math.inf
+        if not idle:
+            return
+        has_surplus = False
+        for attempt in queued:
+            assignment = attempt.assignment
+            move_at = max(attempt.since, self._idle_since)
+            busyness = self._machines.busyness(attempt.machine)
+            if busyness <= 1:  # It is behind someone else's work.
+                move_at += FIRST_STUCK_SECONDS * 2**assignment.moves
+            else:
+                has_surplus |= assignment.task not in self._board.troubles
+                if busyness <= CALLS_PER_SLOT:  # It is next in line, and is better off at home.
+                    move_at += max(MOVE_SECONDS, _quantile(self._seconds[assignment.task.step], 0.5) / 2)
+            if now > move_at and (machine := self._place_duplicate(attempt, idle)):
+                assignment.moves += 1
+                assignment.moved_from[attempt.machine] = now
+                if attempt.slot_since < now:
+                    step = assignment.task.step
+                    timing = Timing(step, now - attempt.slot_since, _quantile(self._slot_seconds[step], 0.5))
+                    self._health.note_pace(attempt.machine, step, timing, now)
+                self._board.cancel(attempt)
+                self._board.send(assignment, machine)
+        if not has_surplus:  # Otherwise the idle machines will soon have better things to do.
+            self._race_stragglers(idle, now)
+
+    def _race_stragglers(self, idle: list[str], now: float) -> None:
+        races = Counter(task.step for task, each in self._board.assignments.items() if len(each.attempts) > 1)
+        for task, assignment in self._board.assignments.items():
+            if not (idle and 1 <= len(assignment.attempts) <= 2):
+                continue
+            latest = assignment.attempts[-1]
+            if latest.is_loser:
+                continue
+            limit = self._race_after(assignment, races[task.step], len(idle))
+            if self._board.seconds_running(latest) > limit and (
+                machine := self._place_duplicate(latest, idle)
+            ):
+                races[task.step] += 1
+                self._history.append(HistoryEntry(now, "raced", machine, task))
+                self._board.send(assignment, machine)
+
+    def _race_after(self, assignment: Assignment, races: int, idle_machines: int) -> float:
+        """The seconds after which to race this task, when so many of its step are being raced already."""
+        seconds = self._seconds[assignment.task.step]
+        limit = RACE_RATIO * _quantile(seconds, RACE_QUANTILE)
+        if 2 * len(seconds) < assignment.step_size:
+            if races >= max(RACE_BLIND_AT_LEAST, RACE_BLIND_SHARE * assignment.step_size):
+                return math.inf
+            # The more machines are waiting for a single task, the less a wasted attempt matters.
+            waiting = idle_machines if assignment.step_size == 1 else 1
+            if not self._health.has_just_stalled(assignment.attempts[-1].machine):
+                limit = max(limit, RACE_BLIND_SECONDS / waiting)
+        return max(limit, RACE_AT_LEAST_SECONDS if len(assignment.attempts) == 1 else THIRD_ATTEMPT_SECONDS)
+
+    def _place_duplicate(self, attempt: Attempt, idle: list[str]) -> str:
+        """Choose one of the `idle` machines, and take it off the list if this fills it."""
+        unfit = {other.machine for other in attempt.assignment.attempts}
+        if opinions := self._board.opinions.get(attempt.assignment.task):
+            unfit.update(opinions.machines)
+        trouble = self._board.troubles.get(attempt.assignment.task)
+        failed_at = trouble.machines if trouble else {}
+        tried_at = attempt.assignment.moved_from | failed_at
+        if trouble and self._board.seconds_running(attempt) > THIRD_ATTEMPT_SECONDS:
+            # An idle machine can never clear its name, and a doubtful racer is better than none.
+            lately = self._loop.now() - THIRD_ATTEMPT_SECONDS
+            unfit.update(name for name, when in failed_at.items() if when > lately)
+            unfit.update(trouble.errors if trouble.is_last_try else ())
+        elif trouble and (trouble.errors or attempt.has_started):
+            unfit.update(trouble.machines, self._health.strikes)
+        candidates = itertools.islice(
+            (name for name in idle if name not in unfit), _CANDIDATES + len(tried_at)
+        )
+        machine = self._machines.next_in_turn(candidates, tried_at)
+        if machine and self._machines.load[machine] + 1 >= self._machines.fit[machine].slots:
+            idle.remove(machine)
+        return machine
+
+
+def _quantile(ordered: list[float], share: float) -> float:
+    return ordered[int(share * len(ordered))] if ordered else 0
