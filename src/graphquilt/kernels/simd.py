@@ -169,6 +169,13 @@ def largest(builder, value):
 
 
 @_operation(types.int64)
+def reaching(builder, values, bars):
+    """A word whose bit i says whether values[i] >= bars[i]."""
+    bits = builder.bitcast(builder.fcmp_ordered(">=", values, bars), ir.IntType(WIDTH))
+    return builder.zext(bits, ir.IntType(64))
+
+
+@_operation(types.int64)
 def count_ones(builder, word):
     """How many bits are set in a 64-bit word."""
     return builder.ctpop(word)
