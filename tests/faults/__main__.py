@@ -44,6 +44,9 @@ def record(
     nightly: Annotated[
         bool, typer.Option("--nightly", help="Instead, chains of exported nights, with a frame in pieces.")
     ] = False,
+    zones: Annotated[
+        int, typer.Option(help="Give the cluster zones, and fail one as every other fault.")
+    ] = 0,
     with_nemesis: Annotated[bool, typer.Option("--nemesis/--no-nemesis")] = True,
     home: Annotated[Path | None, typer.Option(help="With --no-nemesis: a cluster that is running.")] = None,
 ) -> None:
@@ -51,7 +54,7 @@ def record(
     if with_nemesis == (home is not None):
         raise typer.BadParameter("--home and --no-nemesis go together")
     episodes = clients.EPISODES + (operators.EPISODES if with_mishaps else ())
-    load = recorder.Load(seed, edges, partitions, episodes)
+    load = recorder.Load(seed, edges, partitions, episodes, zones=zones)
     if nightly:
         load = replace(load, episodes=deliveries.EPISODES, settings="" if home else recorder.IN_PIECES)
     if mode != "cluster":
@@ -62,6 +65,8 @@ def record(
     deadline = time.time() + minutes * 60
     crashes = nemesis.draw_nightly(seed) if nightly else nemesis.draw(seed)
     decks = [nemesis.draw_mishaps(seed), crashes] if with_mishaps else [crashes]
+    if zones:
+        decks.insert(0, nemesis.draw_zones(seed))
     when_idle = [nemesis.Fault("store", kind) for kind in ("corrupt", "empty")]
     if mode != "cluster":
         decks = [driver_nemesis.draw(seed, mode, nemesis.NIGHTLY_STAGES if nightly else nemesis.STAGES)]

@@ -17,10 +17,12 @@ class Bug:
     when_idle: tuple[Fault, ...] = ()
     settings: str = ""
     mode: Mode = "cluster"
+    zones: int = 0
 
 
 BUGS = {
     "one-copy": Bug("two_copies", when_idle=(Fault("store", "empty"),)),
+    "no-zones": Bug("zones_share_no_blob", when_idle=(Fault("zone", "kill"),), zones=3),
     "no-fencing": Bug("outcomes_are_final", under_load=(Fault("leader", "outsleep", "frame", 15),)),
     "two-steps": Bug("atomic_publication", "two_nights"),
     "unseeded": Bug("same_bits"),
@@ -57,7 +59,9 @@ def trial(folder: Path, names: Sequence[str], seed: int, *, planted: bool = True
     environment = mishaps.environment(folder) | {"PLANTED_BUGS": " ".join(names) if planted else ""}
     episodes = tuple(sorted({bug.episode for bug in bugs}))
     settings = max(bug.settings for bug in bugs)
-    load = recorder.Load(seed, 5e5, partitions=8, episodes=episodes, repair_seconds=15, settings=settings)
+    load = recorder.Load(
+        seed, 5e5, partitions=8, episodes=episodes, repair_seconds=15, settings=settings, zones=bugs[0].zones
+    )
     havoc = recorder.Havoc(
         [fault for bug in bugs for fault in bug.under_load],
         [fault for bug in bugs for fault in bug.when_idle],

@@ -13,6 +13,7 @@ from tests.faults.knowledge import Findings, History
 TAKEOVER_SECONDS = 30
 READS = ("open", "lookup", "status", "export")
 OUTCOMES = ("published", "held", "refused", "failed")
+WITH_A_STORE = ("store", "zone", "leader's zone")
 COMPLETE = ("published", "held")
 
 
@@ -106,13 +107,20 @@ def saved_partitions_stay_saved(history: History) -> Findings:
 def two_copies(history: History) -> Findings:
     """Copies may be short only between a storage node's fault and the repair, which needs nobody."""
     faults = [fault for fault in history.all("fault") if "clock" not in fault.sent.get("kind", "")]
-    excuses = [fault for fault in faults if fault.sent["role"] == "store"] + history.all("outage")
+    excuses = [fault for fault in faults if fault.sent["role"] in WITH_A_STORE] + history.all("outage")
     for event in history.all("verify"):
         if not event.got.get("sound") and not any(event.overlaps(excuse) for excuse in excuses):
             yield event, f"with every storage node well, verify failed: {event.got}"
     for event in history.all("repair"):
         if not event.got.get("sound"):
             yield event, f"copies were not repaired in {event.end - event.start:.0f} s: {event.got}"
+
+
+def zones_share_no_blob(history: History) -> Findings:
+    """Just before a zone fails, the other zones' disks have every blob of the current run."""
+    for event in history.all("fault"):
+        if blobs := event.got.get("only_there"):
+            yield event, f"{len(blobs)} published blob(s) were only on {event.sent['nodes']}"
 
 
 def same_bits(history: History) -> Findings:
@@ -200,7 +208,7 @@ def takeover(history: History) -> Findings:
 
 def leaderless_spells(history: History) -> Iterator[tuple[float, Event]]:
     """How long each lasted at least, leaving out outages, and the last look that found no leader."""
-    blows = [fault.start for fault in history.all("fault") if fault.sent["role"] == "leader"]
+    blows = [fault.start for fault in history.all("fault") if fault.sent["role"].startswith("leader")]
     led_until = 0.0
     looks = history.answers("leaders")
     for leaderless, group in groupby(looks, lambda look: not (look.got["names"] or history.in_outage(look))):
@@ -243,6 +251,7 @@ PROMISES: tuple[Callable[[History], Findings], ...] = (
     one_vector_a_node,
     saved_partitions_stay_saved,
     two_copies,
+    zones_share_no_blob,
     same_bits,
     the_gate,
     runs_finish_unaided,

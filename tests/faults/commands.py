@@ -24,6 +24,7 @@ class Commands:
     environment: Mapping[str, str] = field(default_factory=dict)
     url: str = ""
     """If the home is in a bucket. The folder then has only the nodes' disks and logs."""
+    zones: int = field(default=0, kw_only=True)
 
     finishes_runs_alone: ClassVar[bool] = True
     """Whether a run goes on when its client dies."""
@@ -65,7 +66,8 @@ class Commands:
 
     def up(self) -> None:
         """Start every machine that is down."""
-        self.do("cluster", "up", "--workers", 4, "--stores", 3)
+        zones = ["--zones", self.zones] if self.zones else []
+        self.do("cluster", "up", "--workers", 4, "--stores", 2 * self.zones or 3, *zones)
 
     def down(self) -> None:
         self.do("cluster", "down")

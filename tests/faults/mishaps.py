@@ -74,7 +74,7 @@ class Mishaps:
         try:
             for link in links:
                 (folder / link).touch()
-            return {"outlasted": self._await_a_whole_run(), "links": links}
+            return {"outlasted": self.await_a_whole_run(), "links": links}
         finally:
             shutil.rmtree(folder)
 
@@ -112,13 +112,13 @@ class Mishaps:
             starve()
             return self._is(worker["name"], "failing")
 
-        outlasted = self._await_a_whole_run(meanwhile=starve)
+        outlasted = self.await_a_whole_run(meanwhile=starve)
         named = signals.wait(is_named, NAMING_SECONDS, pause=0.3)
         signals.kill([worker])
         return {"outlasted": outlasted, "named": named}
 
     def _hang(self, workers: list[Json]) -> Json:
-        outlasted = self._await_a_whole_run(meanwhile=_spreading(workers, psutil.Process.suspend))
+        outlasted = self.await_a_whole_run(meanwhile=_spreading(workers, psutil.Process.suspend))
         signals.kill(workers)
         return {"outlasted": outlasted}
 
@@ -136,7 +136,7 @@ class Mishaps:
                 signals.kill([victim])
                 signals.wait(lambda: self._is(upgraded["name"], "leader"), 15, pause=0.2)
                 self._commands.do("cluster", "up")
-            return {"outlasted": self._await_a_whole_run()}
+            return {"outlasted": self.await_a_whole_run()}
 
     def _step_clock(self, victims: list[Json], seconds: int) -> Json:
         clocks = Path(self._commands.environment["STEPPED_CLOCKS"])
@@ -144,7 +144,7 @@ class Mishaps:
         link = clocks / (victims[0]["name"] if victims else "client")
         link.symlink_to(str(seconds))
         try:
-            return {"outlasted": self._await_a_whole_run()}
+            return {"outlasted": self.await_a_whole_run()}
         finally:
             link.unlink()
 
@@ -182,7 +182,7 @@ class Mishaps:
         code, output, errors = self._commands.attempt("verify", "--run", run)
         return None if code == 0 else (output + errors)[-300:]
 
-    def _await_a_whole_run(self, meanwhile: Callable[[], None] = lambda: None) -> bool:
+    def await_a_whole_run(self, meanwhile: Callable[[], None] = lambda: None) -> bool:
         meanwhile()
         earlier = self._runs().keys()
 

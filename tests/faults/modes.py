@@ -219,11 +219,11 @@ _Elsewhere.register("proxy", _RemoteProxy)
 
 @contextmanager
 def installed(
-    mode: Mode, home: Path, environment: Mapping[str, str], seed: int, settings: str
+    mode: Mode, home: Path, environment: Mapping[str, str], seed: int, settings: str, zones: int = 0
 ) -> Iterator[Commands]:
     """A bucket is always in bad weather."""
     if mode == "cluster":
-        yield Commands(home, environment)
+        yield Commands(home, environment, zones=zones)
         return
     local = home / "nodes" / "local"
     local.mkdir(parents=True)

@@ -5,10 +5,13 @@ import re
 import shutil
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
-from dataclasses import dataclass
+from contextlib import closing, suppress
+from dataclasses import dataclass, replace
 from pathlib import Path
 
+import graphquilt
+from graphquilt.home import Home
+from graphquilt.runs.ledger import Ledger
 from tests.faults import mishaps, readers
 from tests.faults.commands import Commands
 from tests.faults.deliveries import PLACE
@@ -25,6 +28,8 @@ KINDS = {
     "leader": PROCESS_FAULTS,
     "everything": ("kill",),
 }
+ZONES = ("zone", "leader's zone")
+"""To `lose` one is to empty its disks, and to keep it away until a whole run has got through."""
 STAGES = (None, None, "index", "frame", "train", "train", "stitch", "stitch", "publish")
 NIGHTLY_KINDS = {
     "worker": ("kill", "pause", "empty", "old", "corrupt", "wipe", "rot"),
@@ -71,6 +76,15 @@ def draw_nightly(seed: int) -> Iterator[Fault]:
             yield Fault(role, kind, chance.choice(NIGHTLY_STAGES), chance.choice([0.2, 1, 3, 8]))
 
 
+def draw_zones(seed: int) -> Iterator[Fault]:
+    """Faults of every machine in one zone."""
+    chance = random.Random(f"zones {seed}")
+    deck = [(role, kind) for role in ZONES for kind in ("kill", "pause", "empty", "lose")]
+    while True:
+        for role, kind in chance.sample(deck, len(deck)):
+            yield Fault(role, kind, chance.choice(STAGES), chance.choice([0.2, 1, 3, 8, 15]))
+
+
 def draw_mishaps(seed: int) -> Iterator[Fault]:
     """A deck of its own, so that a seed still gives the crashes that it always gave."""
     chance = random.Random(f"mishaps {seed}")
@@ -96,11 +110,16 @@ class Nemesis:
             victims = self._choose(fault.role)
             if fault.kind == "old":
                 self._back_up(victims[0])
+            names = [node["name"] for node in victims]
+            seen = {"only_there": self._published_only_on(names)} if fault.role in ZONES else {}
             self._await_stage(fault.stage)
             op = "outage" if fault.role == "everything" else "fault"
-            names = [node["name"] for node in victims]
             with self._recording.call(op, role=fault.role, kind=fault.kind, nodes=names) as got:
-                if fault.kind in mishaps.KINDS.get(fault.role, ()):
+                got.update(seen)
+                if fault.kind == "lose":
+                    self._strike(replace(fault, kind="empty", seconds=0), victims)
+                    got["outlasted"] = self._mishaps.await_a_whole_run()
+                elif fault.kind in mishaps.KINDS.get(fault.role, ()):
                     got.update(self._mishaps.strike(fault.kind, victims))
                 elif fault.kind == "dead-links":
                     got.update(self._mishaps.cut_links(victims, self._chance))
@@ -108,12 +127,24 @@ class Nemesis:
                     self._strike(fault, victims)
                 self._commands.do("cluster", "up")
                 # Two copies outlast one loss, so the next waits for the repair.
-                harmed = fault.role == "store" and fault.kind in DISK_FAULTS
+                harmed = fault.role in ("store", *ZONES) and fault.kind in (*DISK_FAULTS, "lose")
                 repaired = not harmed or await_repair(self._commands, self._recording, self._repair_seconds)
             if "error" in got or not repaired:
                 return
 
+    def _published_only_on(self, names: list[str]) -> list[str]:
+        """The blobs of the current run of which no other node has a file."""
+        home = Home(self._commands.home)
+        with closing(home.catalog()) as catalog, graphquilt.open(home.path) as run:
+            ledger = Ledger(catalog)
+            files = [f"store/{ref.space}/{ref.digest}" for ref in ledger.kept(ledger.run(run.id))]
+            disks = [home.data_dir(node.name) for node in home.cluster.nodes if node.name not in names]
+            return [file for file in files if not any((disk / file).exists() for disk in disks)]
+
     def _choose(self, role: str) -> list[Json]:
+        if role in ZONES:
+            [one] = self._choose("store" if role == "zone" else "leader")
+            return [node for node in self._commands.nodes() if node["zone"] == one["zone"]]
         if role == "leader":
             wait(self._commands.leaders, LEADER_ABSENCE)
         nodes = self._commands.nodes()
@@ -175,7 +206,8 @@ class Nemesis:
         else:
             kill(victims)
             if fault.kind in DISK_FAULTS:
-                self._spoil(victims[0], fault.kind)
+                for victim in victims:
+                    self._spoil(victim, fault.kind)
             elif fault.kind == "power-cut":
                 _tear_scratch(victims, self._chance)
             self._stay_away(fault, victims)

@@ -33,6 +33,8 @@ class Load:
     repair_seconds: float = 180
     settings: str = ""
     """The `graphquilt.toml` of a local cluster, and of its calm runs."""
+    zones: int = 0
+    """Those of a local cluster. Each has two stores."""
 
 
 @dataclass(frozen=True)
@@ -48,7 +50,7 @@ def record_local(
     """Only the cluster and its clients get `environment`. The calm runs that they must match do not."""
     with (
         _session(folder) as (recording, scratch),
-        installed(mode, folder / "home", environment, load.seed, load.settings) as commands,
+        installed(mode, folder / "home", environment, load.seed, load.settings, load.zones) as commands,
         ThreadPoolExecutor(1) as pool,
     ):
         try:

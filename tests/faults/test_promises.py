@@ -28,6 +28,11 @@ NIGHTLY = (
     Fault("worker", "corrupt", "export", seconds=1),
     Fault("all workers", "dead-links"),
 )
+OF_ZONES = (
+    Fault("leader's zone", "lose", "stitch"),
+    Fault("zone", "pause", "train", seconds=8),
+    Fault("zone", "empty", "publish", seconds=1),
+)
 ON_A_STOCK_ENGINE = (
     Fault("worker", "replace", "index", seconds=1),
     Fault("leader", "doze", "frame", seconds=1),
@@ -52,6 +57,14 @@ def test_every_promise_is_kept_while_machines_fail_under_multiplexers(tmp_path: 
 
     assert checker.check(events) == []
     assert sum(event.op in ("fault", "outage") for event in events) == len(FAULTS)
+
+
+def test_every_promise_is_kept_while_whole_zones_fail(tmp_path: Path) -> None:
+    load = recorder.Load(seed=0, edges=4e5, partitions=8, episodes=("two_nights",), zones=3)
+    events = history.load(recorder.record_local(tmp_path, load, recorder.Havoc(OF_ZONES), {}))
+
+    assert checker.check(events) == []
+    assert sum(event.op == "fault" for event in events) == len(OF_ZONES)
 
 
 def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path) -> None:

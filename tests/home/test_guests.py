@@ -41,6 +41,7 @@ class Fleet:
         self.folder = folder
         self.invitation = invite(home)
         self.stores = {}
+        self.zones = {}
         self._clients = ExitStack()
         self.driver = self._blobs(None)
 
@@ -73,7 +74,7 @@ class Fleet:
         self.stores.clear()
 
     def _tell_driver(self):
-        self.driver.note_stores({store.name: store.url for store in self.stores.values()})
+        self.driver.note_stores({store.name: store.url for store in self.stores.values()}, self.zones)
 
     def _blobs(self, here):
         disk = Disk(*here) if here else None
@@ -110,6 +111,22 @@ def test_scratch_has_two_copies_of_which_one_is_on_its_tasks_worker(fleet):
         assert len(disks) == 2
         assert any(disk.endswith(homes[ref.affinity % 3]) for disk in disks)
     assert fleet.home.precious_blobs().spaces().isdisjoint({STEP, SCRATCH})
+
+
+def test_scratch_and_cached_copies_on_someone_elses_workers_outlast_a_zone(fleet):
+    fleet.zones = {name: name[0] for name in ("a1", "a2", "b1", "b2", "c1")}
+    fleet.join(*fleet.zones)
+    fleet.driver.roster_of(SCRATCH)
+    refs = put_some(fleet.task_on("c1"), SCRATCH)
+
+    def zones_of(ref):
+        return sorted(path.parent.parent.name[-2] for path in fleet.files(ref))
+
+    assert all(len(set(zones_of(ref))) == 2 for ref in put_some(fleet.task_on("c1"), STEP) + refs)
+    fleet.driver.sweep(STEP)
+    fleet.leave("a1", "a2")
+    assert fleet.driver.repair(refs, deep=False) == []
+    assert all(zones_of(ref) == ["b", "c"] for ref in refs)
 
 
 def test_repairs_carry_scratch_to_later_workers_until_none_of_its_roster_is_left(fleet):

@@ -1,6 +1,7 @@
 """`graphquilt cluster ...` and `graphquilt node`."""
 
 from collections import defaultdict
+from collections.abc import Collection
 from contextlib import closing
 from itertools import groupby
 from pathlib import Path
@@ -36,6 +37,10 @@ def init(
     coordinators: Annotated[str | None, Option(help="By default, the catalog's hosts.")] = None,
     slots: Annotated[int | None, Option(help="Tasks at once on a worker; by default one a core.")] = None,
     port: Annotated[int, Option(help="The first of the seven ports of each machine.")] = DEFAULT_PORT,
+    zone: Annotated[
+        list[str] | None, Option(help="A zone and its hosts, such as 'a=m[0-19]'. Repeat it for each zone.")
+    ] = None,
+    copies: Annotated[int | None, Option(help="How many a published run has; 2 by default.")] = None,
 ) -> None:
     """Write the description and credentials of a cluster of real machines. A host may have several roles."""
     from graphquilt.home.setup import create_cluster
@@ -52,16 +57,40 @@ def init(
             roles[host].append(role)
     as_typed = {",".join(expand(pattern)): pattern for pattern in patterns.values()}
     entries: list[dict[str, object]] = []
-    for own, hosts in groupby(roles, key=roles.get):
+    zones = _zones_of_hosts(zone or [], roles.keys())
+    for (own, its_zone), hosts in groupby(roles, key=lambda host: (roles[host], zones.get(host))):
         names = ",".join(hosts)
-        entries.append({"name": as_typed.get(names, names), "roles": own, "port": port, "slots": slots})
+        name = as_typed.get(names, names)
+        entries.append({"name": name, "roles": own, "port": port, "slots": slots, "zone": its_zone})
     if etcd:
-        create_cluster(home, entries, etcd={"endpoints": expand(etcd), "prefix": etcd_prefix})
+        create_cluster(home, entries, {"endpoints": expand(etcd), "prefix": etcd_prefix}, copies=copies)
         echo(f"Put etcd's ca.pem, and a client's cert.pem and key.pem, in {home.credentials.etcd.folder}.")
     else:
-        create_cluster(home, entries)
+        create_cluster(home, entries, copies=copies)
     echo(f"Described {len(roles)} machines. Copy {home.location} to each, and there run:")
     echo(f"  graphquilt node --home {home.location} --name HOST")
+    warn_of_weak_zones(home)
+
+
+def _zones_of_hosts(options: list[str], hosts: Collection[str]) -> dict[str, str]:
+    zones: dict[str, str] = {}
+    for option in options:
+        zone, _, pattern = option.partition("=")
+        if not pattern:
+            raise UsageError(f"expected --zone NAME=HOSTS, such as 'a=m[0-19]', found {option!r}")
+        for host in expand(pattern):
+            if host not in hosts:
+                raise UsageError(f"the zone {zone} names {host}, which has no role")
+            if zones.setdefault(host, zone) != zone:
+                raise UsageError(f"{host} is in two zones, {zones[host]} and {zone}")
+    return zones
+
+
+def warn_of_weak_zones(home: Home) -> None:
+    from graphquilt.cluster.zones import weaknesses
+
+    for weakness in weaknesses(home.cluster) if home.cluster else ():
+        echo(f"warning: {weakness}", err=True)
 
 
 @app.command()
@@ -145,11 +174,13 @@ def up(
     home: FolderOption,
     workers: Annotated[int | None, Option(min=1, help="In a new cluster, 4 by default.")] = None,
     stores: Annotated[int | None, Option(min=2, help="In a new cluster, 3 by default.")] = None,
+    zones: Annotated[int | None, Option(min=1, help="Spread a new cluster over this many zones.")] = None,
 ) -> None:
     """Start a cluster on this machine, or restart those of its nodes that are down."""
     from graphquilt.cluster import local
 
-    local.create(home, workers, stores)
+    local.create(home, workers, stores, zones)
+    warn_of_weak_zones(home)
     paused = local.up(home)
     total = len(home.require_cluster().nodes)
     echo(f"{total} nodes are up." + (f" Paused, and left so: {', '.join(paused)}." if paused else ""))
@@ -173,7 +204,11 @@ def status(home: FolderOption, as_json: JsonOption = False) -> None:
     if as_json:
         echo(cluster.model_dump_json(indent=2))
         return
-    print_table([{"node": n.name, "roles": ",".join(n.roles), "state": n.summary()} for n in cluster.nodes])
+    rows = []
+    for each in cluster.nodes:
+        zone = {"zone": each.zone or ""} if home.require_cluster().zones else {}
+        rows.append({"node": each.name, **zone, "roles": ",".join(each.roles), "state": each.summary()})
+    print_table(rows)
     for warning in cluster.warnings:
         echo(f"warning: {warning}")
 

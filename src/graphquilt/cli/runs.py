@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 from typer import Argument, Exit, Option, echo
 
 from graphquilt.cli import options
+from graphquilt.cli.cluster import warn_of_weak_zones
 from graphquilt.cli.options import (
     HomeOption,
     JsonOption,
@@ -260,6 +261,7 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
     from graphquilt.storage.catalog.commit_log import NotWrittenError
 
     home = Home(home.location, is_reader=True)
+    warn_of_weak_zones(home)
     verdicts: dict[str, copies.Verdict] = {}
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
         has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()

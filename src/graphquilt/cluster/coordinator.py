@@ -339,9 +339,10 @@ class Leader:
     def _note_store_starts(self) -> None:
         self._uses_former_stores = bool(self._home.stores_taken_out(self._fleet.blobs))
         stores = self._home.stores_used_by(self._fleet.blobs)
-        starts = reports.store_starts(reports.ask(self._home, stores), stores)
+        starts = reports.store_starts(reports.ask(self._home, stores), stores, self._fleet.blobs.copies)
         if starts.items() - self._repairer.store_starts.items():
             self._fleet.blobs.reconnect()  # The copies must be counted on the machine that has just answered.
+            self._fleet.note_stores()
         self._repairer.store_starts = self._repairer.store_starts | starts
 
     def _replace_stores_taken_out(self) -> None:

@@ -8,8 +8,9 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import Final
 
-from graphquilt.cluster import processes, reports
+from graphquilt.cluster import processes, reports, zones
 from graphquilt.cluster.local import LOOPBACK
+from graphquilt.cluster.membership.panel import Panel
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
 from graphquilt.errors import UnavailableError
@@ -30,6 +31,7 @@ _NAMES_LISTED: Final = 5
 class NodeStatus(NodeReport):
     roles: tuple[Role, ...]
     host: str
+    zone: str | None
     leader: bool
     """Whether it is the elected coordinator."""
     up: bool
@@ -130,6 +132,7 @@ def cluster_status(home: Home) -> ClusterStatus:
         return NodeStatus(
             roles=node.roles,
             host=node.host,
+            zone=node.zone,
             leader=is_up and node.name == known.leader,
             up=is_up,
             paused=node.name in paused,
@@ -184,10 +187,11 @@ def _doubts_of_copies(home: Home, answers: Mapping[str, NodeReport], known: _Cat
             "copies may still be lacking, since the leader counts those on a store that cluster.toml "
             "does not name: restart the coordinators before any store"
         )
-    starts = reports.store_starts(answers, stores)
+    shared = ", or share a zone" if cluster.zones else ""
+    starts = reports.store_starts(answers, stores, cluster.copies)
     if uncounted := [name for name, start in starts.items() if start not in known.counted]:
         yield (
-            f"copies may still be lacking on {_some(uncounted)}, until the leader has counted and "
+            f"copies may still be lacking on {_some(uncounted)}{shared}, until the leader has counted and "
             "repaired them: replace no other store meanwhile"
         )
 
@@ -213,6 +217,7 @@ def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -
             "bring that catalog back, or start over with `graphquilt adopt`"
         )
 
+    yield from zones.weaknesses(home.require_cluster())
     yield from _broken_links(answers)
     yield from _catalog_concerns(home, answers)
 
@@ -231,11 +236,15 @@ def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -
 
 
 def _catalog_concerns(home: Home, answers: Mapping[str, NodeReport]) -> Iterator[str]:
-    members = [node.name for node in home.require_cluster().having("catalog")]
+    cluster = home.require_cluster()
+    members = [node.name for node in cluster.having("catalog")]
     voters = {name for report in answers.values() for name in report.catalog_voters}
     if voters and (missing := [name for name in members if name not in voters]):
         yield f"the catalog has no vote from {_some(missing)}: check that it is up, and its firewall"
     for name, report in answers.items():
+        panel = Panel.of(cluster, cluster.node(name)) if report.catalog_witnesses else None
+        if panel and panel.is_narrow and panel.names != set(report.catalog_witnesses):
+            yield f"{name} still has the witnesses of an earlier cluster.toml: restart it"
         if report.catalog_set_aside:
             folders = _some(report.catalog_set_aside)
             yield f"the catalog went on without {name}'s disk: check `graphquilt runs`, then delete {folders}"

@@ -32,12 +32,14 @@ _PATIENCE_SECONDS = 180
 _PATIENCE_WITH_PAUSED_SECONDS = 20
 
 
-def create(home: Home, workers: int | None = None, stores: int | None = None) -> None:
+def create(
+    home: Home, workers: int | None = None, stores: int | None = None, zones: int | None = None
+) -> None:
     """Write the cluster's description. If there already is one, any counts that are given must match it."""
     find_etcd()
     with _locked(home.path / "locks" / ".create"):
         if not home.description_file.exists():
-            create_cluster(home, _describe(workers or DEFAULT_WORKERS, stores or DEFAULT_STORES))
+            create_cluster(home, _describe(workers, stores, zones or 0))
     cluster = home.require_cluster()
     if any(node.listen != LOOPBACK for node in cluster.nodes):
         raise UsageError(f"{home.path} describes real machines: run `graphquilt node` on each of them")
@@ -45,6 +47,8 @@ def create(home: Home, workers: int | None = None, stores: int | None = None) ->
     has_stores = len(cluster.having("store"))
     if (workers and workers != has_workers) or (stores and stores != has_stores):
         raise UsageError(f"{home.path} already has {has_workers} workers and {has_stores} stores")
+    if zones and zones != (has_zones := len(set(cluster.zones.values()))):
+        raise UsageError(f"{home.path} already has {has_zones} zones: set each node's `zone` in cluster.toml")
 
 
 def up(home: Home) -> list[str]:
@@ -136,12 +140,28 @@ def _is_alive_in(pid: int, groups: set[int]) -> bool:
     return False
 
 
-def _describe(workers: int, stores: int) -> list[dict[str, object]]:
-    counts = {"catalog": 4, "coordinator": 2, "store": stores, "worker": workers}
-    nodes = [(f"{role}-{number}", role) for role, count in counts.items() for number in range(count)]
+def _describe(workers: int | None, stores: int | None, zones: int = 0) -> list[dict[str, object]]:
+    """Each role is dealt out over the zones. Of four members in three zones, two would be lost together."""
+    counts = {
+        "catalog": 6 if zones == 3 else 4,
+        "coordinator": 2,
+        "store": stores or max(DEFAULT_STORES, zones),
+        "worker": workers or DEFAULT_WORKERS,
+    }
+    if zones > max(counts.values()):
+        raise UsageError(f"{zones} zones need at least {zones} stores or workers")
+    nodes = [(role, number) for role, count in counts.items() for number in range(count)]
     return [
-        {"name": name, "roles": [role], "host": LOOPBACK, "listen": LOOPBACK, "port": port, "slots": 1}
-        for (name, role), port in zip(nodes, take_base_ports(len(nodes)), strict=True)
+        {
+            "name": f"{role}-{number}",
+            "roles": [role],
+            "host": LOOPBACK,
+            "listen": LOOPBACK,
+            "port": port,
+            "slots": 1,
+            "zone": f"zone-{number % zones}" if zones else None,
+        }
+        for (role, number), port in zip(nodes, take_base_ports(len(nodes)), strict=True)
     ]
 
 

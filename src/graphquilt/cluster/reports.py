@@ -75,6 +75,7 @@ class NodeReport(Frozen):
     """Where its own cluster.toml now has each member."""
     catalog_voters: list[str] = Field(default_factory=list)
     """The members that vote, if its own has a quorum."""
+    catalog_witnesses: list[str] = Field(default_factory=list)
     catalog_set_aside: list[str] = Field(default_factory=list)
     """The folders that may hold what the catalog has lost."""
     marks: list[Mark] = Field(default_factory=list)
@@ -116,10 +117,15 @@ def ask_addresses(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}
 
 
-def store_starts(answers: Mapping[str, NodeReport], stores: Iterable[Node]) -> dict[str, str]:
-    """The latest start of each of these stores that is ready."""
-    ready = [each for store in stores if (each := answers.get(store.name)) and "store" not in each.waiting]
-    return {each.name: each.store_start for each in ready if each.store_start}
+def store_starts(
+    answers: Mapping[str, NodeReport], stores: Iterable[Node], copies: int = 2
+) -> dict[str, str]:
+    """The latest start of each of these stores that is ready. It changes with its zone and `copies` too."""
+    return {
+        store.name: f"{report.store_start}.{store.zone or ''}.{copies}"
+        for store in stores
+        if (report := answers.get(store.name)) and report.store_start and "store" not in report.waiting
+    }
 
 
 def client(home: Home, timeout: float) -> httpx.Client:

@@ -144,6 +144,7 @@ class Supervisor:
             catalog_epoch=epoch,
             catalog_addresses=self._home.latest_cluster().member_addresses if member else {},
             catalog_voters=member.voters if member else [],
+            catalog_witnesses=sorted(member.panel.names) if member else [],
             catalog_set_aside=member.disk.folders_set_aside() if member else [],
             marks=marks,
             loss=self.loss.share,

@@ -24,6 +24,7 @@ from graphquilt.driver.requests import (
     read_step_index,
 )
 from graphquilt.errors import BrokenPromiseError, UnavailableError
+from graphquilt.runs.copies import short_of_copies
 from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import Stopwatch
 from graphquilt.storage.blobs import Blobs, is_scratch
@@ -89,8 +90,8 @@ class Executor:
         self._blobs.follow(request.directions)
         self._blobs.avoid(request.avoid)
         if isinstance(request, RepairRequest) and request.only_count:
-            counts = enumerate(self._blobs.audit(request.repair, deep=False, quick=True))
-            return Result(facts={"whole": [at for at, count in counts if count >= self._blobs.copies]})
+            short = set(short_of_copies(self._blobs, list(request.repair), quick=True))
+            return Result(facts={"whole": [at for at, ref in enumerate(request.repair) if ref not in short]})
         if isinstance(request, RepairRequest):
             self._blobs.repair(request.repair, deep=False)
             return Result()

@@ -51,7 +51,8 @@ class Fleet:
         with self._lock:
             machines = self.engine.machines().items()
             self.blobs.note_stores(
-                {name: machine.store_url for name, machine in machines if machine.store_url}
+                {name: machine.store_url for name, machine in machines if machine.store_url},
+                {name: machine.zone for name, machine in machines if machine.zone},
             )
             self.directions = self.blobs.directions()
 

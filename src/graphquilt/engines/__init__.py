@@ -29,6 +29,8 @@ class Machine(NamedTuple):
     problem: str = ""
     """Why it can take no calls."""
     address: str = ""
+    zone: str = ""
+    """What it shares its fate with, if it has said. Two copies of its scratch go to different zones."""
 
     @property
     def is_starting(self) -> bool:

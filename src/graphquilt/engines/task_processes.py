@@ -27,6 +27,7 @@ from graphquilt.settings import Frozen
 
 WORKPLACE_VARIABLE: Final = "GRAPHQUILT_WORKPLACE"
 """How a fork server learns its `Workplace`. That may hold keys, which anyone could read on a command line."""
+ZONE_VARIABLE: Final = "GRAPHQUILT_ZONE"
 HOME_VARIABLE: Final = "GRAPHQUILT_HOME"
 _POLL_SECONDS: Final = 0.2
 _CLOSE_SECONDS: Final = 10.0
@@ -112,7 +113,8 @@ class TaskProcesses:
             try:
                 self._idle.append(self._fork(self._closed))
                 store_url = self._store.url if self._store else ""
-                self.machine = Machine(code_version=self._code_version, store_url=store_url)
+                zone = os.environ.get(ZONE_VARIABLE, "").strip()
+                self.machine = Machine(code_version=self._code_version, store_url=store_url, zone=zone)
             except (TaskProcessError, OSError) as error:
                 self.machine = Machine(problem=describe(error))
             tell(self.machine)

@@ -44,6 +44,7 @@ if TYPE_CHECKING:
     from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
     from graphquilt.storage.catalog.commit_log import Files
     from graphquilt.storage.catalog.etcd import EtcdCatalog
+    from graphquilt.storage.transport.replicated import Topology
 
 __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
 
@@ -53,11 +54,14 @@ SETTINGS_FILE: Final = "graphquilt.toml"
 _BUCKET_KEEP_HOURS: Final = 24
 
 
-def _store_urls(cluster: ClusterDescription) -> tuple[dict[str, str], dict[str, str]]:
-    """Those of the stores, and those of the workers."""
-    return (
-        {node.name: node.url(Port.STORE) for node in cluster.having("store")},
-        {node.name: node.url(Port.STORE) for node in cluster.having("worker")},
+def _topology(cluster: ClusterDescription) -> "Topology":
+    from graphquilt.storage.transport.replicated import Topology
+
+    return Topology(
+        stores={node.name: node.url(Port.STORE) for node in cluster.having("store")},
+        workers={node.name: node.url(Port.STORE) for node in cluster.having("worker")},
+        zones=cluster.zones,
+        copies=cluster.copies,
     )
 
 
@@ -300,14 +304,16 @@ class Home:
         from graphquilt.storage.transport.connections import Timing
         from graphquilt.storage.transport.replicated import ReplicatedBlobs
 
-        stores, workers = _store_urls(self.cluster)
+        stores, workers, zones, copies = _topology(self.cluster)
         return ReplicatedBlobs(
             stores,
             self.credentials.keys(),
             catalog_identity,
             Timing(late) if late else None,
             workers=workers,
-            latest=lambda: _store_urls(self.latest_cluster()),
+            zones=zones,
+            copies=copies,
+            latest=lambda: _topology(self.latest_cluster()),
             here=Disk(self.data_dir(here) / "store", here, volume=self.volume(here)) if here else None,
             listed_disks=self._listed_disks,
             multiplexer=multiplexer,
@@ -323,7 +329,7 @@ class Home:
         from graphquilt.storage.transport.replicated import ReplicatedBlobs
 
         if isinstance(blobs, ReplicatedBlobs):
-            blobs.include(*_store_urls(self.latest_cluster()))
+            blobs.include(*_topology(self.latest_cluster()))
 
     def stores_used_by(self, blobs: "Blobs") -> list[Node]:
         """Without those that have moved since this client learnt of them, whose old machines it asks."""
@@ -332,7 +338,11 @@ class Home:
         stores = self.latest_cluster().having("store")
         if not isinstance(blobs, ReplicatedBlobs):
             return list(stores)
-        return [node for node in stores if blobs.url_of(node.name) == node.url(Port.STORE)]
+        return [
+            node
+            for node in stores
+            if (blobs.url_of(node.name), blobs.zone_of(node.name)) == (node.url(Port.STORE), node.zone)
+        ]
 
     def stores_taken_out(self, blobs: "Blobs") -> set[str]:
         """Those that this client still uses, and that the file no longer names."""

@@ -5,8 +5,9 @@ name = "m[0-2]"
 roles = ["catalog", "coordinator", "store"]
 
 [[nodes]]
-name = "m[3-599]"
+name = "m[3-42]"
 roles = ["store", "worker"]
+zone = "rack-1"
 """
 
 import re
@@ -22,6 +23,7 @@ from graphquilt.settings import Frozen
 Role = Literal["catalog", "coordinator", "store", "worker"]
 DEFAULT_PORT: Final = 7400
 
+_NAME: Final = r"^[A-Za-z0-9][A-Za-z0-9._-]*$"
 _RANGE = re.compile(r"\[(\d+)-(\d+)\]")
 
 
@@ -40,12 +42,13 @@ class Port(IntEnum):
 class Node(Frozen):
     """One machine."""
 
-    name: str = Field(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*$")
+    name: str = Field(pattern=_NAME)
     roles: tuple[Role, ...] = Field(min_length=1)
     host: str = Field(pattern=r"^[A-Za-z0-9._-]+$", description="How the others reach it; by default `name`.")
     listen: str = Field(default="0.0.0.0", description="The IPv4 address that it binds.")
     port: int = Field(default=DEFAULT_PORT, ge=1, le=65_536 - len(Port), description="Its base port.")
     slots: int | None = Field(default=None, ge=1, description="Tasks at once; by default one a core.")
+    zone: str | None = Field(default=None, pattern=_NAME, description="What may fail with it: its rack, say.")
 
     @property
     def services(self) -> tuple[Role, ...]:
@@ -108,6 +111,7 @@ def quorum_of(members: int) -> int:
 class ClusterDescription(Frozen):
     nodes: Annotated[tuple[Node, ...], BeforeValidator(_expand_entries)]
     etcd: ExternalEtcd | None = None
+    copies: int = Field(default=2, ge=2, description="Of published runs, saved partitions and uploads.")
 
     @model_validator(mode="after")
     def _can_keep_the_promises(self) -> Self:
@@ -119,8 +123,8 @@ class ClusterDescription(Frozen):
             raise ValueError("expected either catalog nodes or an etcd of your own, found both")
         if not self.etcd and not 3 <= members <= 6:
             raise ValueError(f"expected 3 to 6 catalog nodes, found {members}")
-        if (stores := len(self.having("store"))) < 2:
-            raise ValueError(f"two copies need at least 2 store nodes, found {stores}")
+        if (stores := len(self.having("store"))) < self.copies:
+            raise ValueError(f"{self.copies} copies need at least {self.copies} store nodes, found {stores}")
         if not (self.having("coordinator") and self.having("worker")):
             raise ValueError("expected at least one coordinator and one worker")
         return self
@@ -147,6 +151,11 @@ class ClusterDescription(Frozen):
     @property
     def key_prefix(self) -> str:
         return self.etcd.prefix if self.etcd else ""
+
+    @property
+    def zones(self) -> dict[str, str]:
+        """The zone of each node that has one."""
+        return {node.name: node.zone for node in self.nodes if node.zone}
 
     def having(self, role: Role) -> list[Node]:
         return [node for node in self.nodes if role in node.roles]

@@ -11,12 +11,20 @@ from graphquilt.settings import validated
 from graphquilt.storage.durable import replace_file
 
 
-def create_cluster(home: Home, nodes: list[dict[str, object]], etcd: dict[str, object] | None = None) -> None:
-    """Write a new cluster's credentials and description. `nodes` and `etcd` are as in cluster.toml."""
-    description = validated(ClusterDescription, {"nodes": nodes, "etcd": etcd})
+def create_cluster(
+    home: Home,
+    nodes: list[dict[str, object]],
+    etcd: dict[str, object] | None = None,
+    *,
+    copies: int | None = None,
+) -> None:
+    """Write a new cluster's credentials and description. The arguments are as in cluster.toml."""
+    settings = {} if copies is None else {"copies": copies}
+    description = validated(ClusterDescription, {"nodes": nodes, "etcd": etcd, **settings})
     _require_unused(home)
     create_credentials(home.credentials)
-    tables = [_as_toml("[[nodes]]", node) for node in nodes]
+    tables = [f"{key} = {value}\n" for key, value in settings.items()]
+    tables += [_as_toml("[[nodes]]", node) for node in nodes]
     if etcd:
         tables.append(_as_toml("[etcd]", etcd))
     else:

@@ -92,11 +92,16 @@ def verify_the_rest(
 
 
 def _problems(blobs: Blobs, refs: list[BlobRef], absent: Collection[str]) -> list[tuple[BlobRef, str]]:
+    examined = dict(zip(refs, blobs.examine(refs, without=absent), strict=True))
+    short = [ref for ref in examined if examined[ref].sound < copies_wanted(ref.space, blobs.copies)]
+    crowded = blobs.crowded_zones(short, absent)
     problems = []
-    for ref, (sound, corrupt) in zip(refs, blobs.examine(refs, without=absent), strict=True):
+    for ref, (sound, corrupt) in examined.items():
         name = f"{ref.space}/{ref.digest}"
-        if sound < blobs.copies:
-            problems.append((ref, f"{name} has {sound} sound copies, and should have {blobs.copies}"))
+        if ref in crowded:
+            problems.append((ref, f"{name} has several copies in the zone {crowded[ref]}"))
+        elif sound < (wanted := copies_wanted(ref.space, blobs.copies)):
+            problems.append((ref, f"{name} has {sound} sound copies, and should have {wanted}"))
         if corrupt:
             problems.append((ref, f"{name} has a corrupt copy"))
     return problems

@@ -37,7 +37,10 @@ def is_scratch(space: str) -> bool:
 
 
 def copies_wanted(space: str, usual: int) -> int:
-    return 1 if space.endswith(ONE_COPY) else usual
+    """What can be made again never has more than two."""
+    if space.endswith(ONE_COPY):
+        return 1
+    return min(usual, 2) if space.endswith((SCRATCH, FOR_NEXT_RUN)) else usual
 
 
 def step_space(space: str) -> str:

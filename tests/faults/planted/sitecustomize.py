@@ -12,7 +12,11 @@ import stepped_clock
 
 
 def one_copy(replicated):
-    replicated.ReplicatedBlobs.copies = 1
+    replicated.Ring.copies = property(lambda _: 1, lambda *_: None)
+
+
+def ignores_zones(placement):
+    placement.Ring.zone_of = lambda _, node: node
 
 
 def never_steps_down(election):
@@ -227,6 +231,7 @@ DEPOSED_AND_UNAWARE = {
 }
 BUGS = {
     "one-copy": {"storage.transport.replicated": one_copy},
+    "no-zones": {"storage.transport.placement": ignores_zones},
     "no-fencing": DEPOSED_AND_UNAWARE | {"storage.catalog.etcd": commits_unfenced},
     "no-bucket-fencing": DEPOSED_AND_UNAWARE | {"storage.catalog.bucket_catalog": commits_unfenced},
     "no-permits": {"driver.permits": permits_anything},

@@ -44,6 +44,7 @@ class Member:
     def __init__(self, home: Home, node: Node, folder: Path) -> None:
         find_etcd()
         self.disk = MemberDisk(folder, node.address)
+        self.panel = Panel.of(home.require_cluster(), node)
         self._home = home
         self._node = node
         self._others = [member for member in home.require_cluster().having("catalog") if member != node]
@@ -173,8 +174,7 @@ class Member:
             self._watch(etcd)
 
     def _seal(self, slot: str, mark: Mark) -> None:
-        panel = Panel.of(self._home.require_cluster(), self._node)
-        self.disk.seal(slot, OwnMark(mark, panel.members if panel.is_narrow else frozenset()))
+        self.disk.seal(slot, OwnMark(mark, self.panel.members if self.panel.is_narrow else frozenset()))
 
     def _watch(self, etcd: Process) -> None:
         with suppress(OSError):  # In a read-only home the token stays, but the witnesses stop its use.

@@ -4,15 +4,17 @@ The two sets always share a witness, so a disk that lacks a head which its membe
 """
 
 from collections.abc import Set
+from itertools import zip_longest
 from typing import Final, NamedTuple, Self
 
 from graphquilt.home import ClusterDescription, Node
+from graphquilt.storage.grouping import grouped
 
 _STORE_WITNESSES: Final = 3
 
 
 class Panel(NamedTuple):
-    """The witnesses of one member, by name: the other members, and the first few stores."""
+    """The witnesses of one member, by name: the other members, and the first store of each of three zones."""
 
     members: frozenset[str]
     stores: frozenset[str]
@@ -21,7 +23,9 @@ class Panel(NamedTuple):
     @classmethod
     def of(cls, cluster: ClusterDescription, member: Node) -> Self:
         others = [node.name for node in cluster.having("catalog") if node.name != member.name]
-        stores = [node.name for node in cluster.having("store") if "catalog" not in node.roles]
+        apart = [node for node in cluster.having("store") if "catalog" not in node.roles]
+        by_zone = grouped((node.zone, node.name) for node in apart)
+        stores = [name for turn in zip_longest(*by_zone.values()) for name in turn if name]
         return cls(frozenset(others), frozenset(stores[:_STORE_WITNESSES]), cluster.quorum)
 
     @property

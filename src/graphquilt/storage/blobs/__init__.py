@@ -108,8 +108,12 @@ class Blobs(Protocol):
         """Count each blob's copies, on all nodes except those in `without`.
 
         Only a `deep` examination reads the bytes. A `quick` one asks only the few nodes that are likely to
-        hold a blob, so it may count too few.
+        hold a blob, so it may count too few. Copies that needlessly share a zone count as one.
         """
+
+    def crowded_zones(self, refs: Sequence[BlobRef], without: Collection[str] = ()) -> dict[BlobRef, str]:
+        """The blobs whose copies needlessly share a zone, each with that zone."""
+        return {}
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         """Bring each blob back to `copies` sound copies if it can, and return those that showed none."""
@@ -143,7 +147,7 @@ class Blobs(Protocol):
         others = [ref for ref in refs if ref not in lost]
         for ref, sound in zip(others, self.audit(others, deep=False), strict=True):
             try:
-                if sound < self.copies:
+                if sound < formats.copies_wanted(ref.space, self.copies):
                     self.put(self.read_whole(ref))
             except BlobLostError:
                 lost.add(ref)
@@ -160,7 +164,7 @@ class Blobs(Protocol):
         """
         return
 
-    def note_stores(self, urls: Mapping[str, str]) -> None:
+    def note_stores(self, urls: Mapping[str, str], zones: Mapping[str, str] | None = None) -> None:
         """On the driver: these are now the workers' stores, by name. A fixed cluster already knows."""
         return
 

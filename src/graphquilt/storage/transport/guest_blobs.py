@@ -34,20 +34,28 @@ class _Rosters(Frozen):
     latest: Roster = ()
     earlier: tuple[tuple[Roster, frozenset[str]], ...] = ()
     """Each earlier roster, with its spaces. Every other space has the latest."""
+    zones: Mapping[str, str] = {}
+    """Those of the rosters' workers. They decide where blobs lie, also once a worker has left."""
 
     def of(self, space: str) -> Roster:
         return next((roster for roster, spaces in self.earlier if space in spaces), self.latest)
 
-    def followed_by(self, roster: Roster, *, in_use: Iterable[str]) -> "_Rosters":
+    def followed_by(self, roster: Roster, zones: Mapping[str, str], *, in_use: Iterable[str]) -> "_Rosters":
         """The spaces that are in use keep the rosters that they have. The others are forgotten."""
         kept = defaultdict(set)
         for space in in_use:
             kept[self.of(space)].add(space)
-        return _Rosters(latest=roster, earlier=tuple((old, frozenset(kept[old])) for old in kept if old))
+        named = set(roster).union(*kept)
+        return _Rosters(
+            latest=roster,
+            earlier=tuple((old, frozenset(kept[old])) for old in kept if old),
+            zones={name: zone for name, zone in {**self.zones, **zones}.items() if name in named},
+        )
 
 
 class _Directory(Frozen):
     urls: Mapping[str, str] = {}
+    zones: Mapping[str, str] = {}
     rosters: _Rosters = _Rosters()
 
 
@@ -81,9 +89,9 @@ class GuestBlobs(SplitBlobs):
                 home=home, scratch=FolderBlobs(here.root), fill=fill_from(home, here)
             )
 
-    def note_stores(self, urls: Mapping[str, str]) -> None:
+    def note_stores(self, urls: Mapping[str, str], zones: Mapping[str, str] | None = None) -> None:
         with self._lock:
-            self._use(_Directory(urls=dict(urls), rosters=self._directory.rosters))
+            self._use(_Directory(urls=dict(urls), zones=dict(zones or {}), rosters=self._directory.rosters))
 
     def roster_of(self, space: str) -> Sequence[str]:
         space = step_space(space)
@@ -134,17 +142,18 @@ class GuestBlobs(SplitBlobs):
             rosters = self._directory.rosters
             if not self._opened and (entry := catalog.get(_ROSTERS_KEY)):
                 rosters = _Rosters.model_validate_json(zlib.decompress(entry.value))
-            rosters = rosters.followed_by(roster, in_use=in_use)
+            rosters = rosters.followed_by(roster, self._directory.zones, in_use=in_use)
             if catalog.commit(expect=self._fence, put={_ROSTERS_KEY: _compressed(rosters)}) is None:
                 raise UnavailableError("waiting for a turn: another driver has taken over")
         with self._lock:
-            self._use(_Directory(urls=self._directory.urls, rosters=rosters))
+            self._use(self._directory.model_copy(update={"rosters": rosters}))
 
     def _use(self, directory: _Directory) -> None:
         if directory != self._directory:
             self._directory = directory
             self._directions = ""
-            self._stores.use(directory.urls, ChangingRing(directory.urls, directory.rosters.of))
+            zones = {**directory.rosters.zones, **directory.zones}
+            self._stores.use(directory.urls, ChangingRing(directory.urls, directory.rosters.of, zones))
 
 
 def _compressed(document: Frozen) -> bytes:

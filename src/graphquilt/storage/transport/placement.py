@@ -3,10 +3,12 @@
 import functools
 import itertools
 import zlib
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from graphquilt.storage.formats import BlobRef, is_scratch, step_space
@@ -15,10 +17,8 @@ Roster: TypeAlias = tuple[str, ...]
 """The names of the workers that were there when a space was begun."""
 
 COPIES = 2
-LIKELY_HOLDERS = 4
-"""Both copies are among this many of a blob's preferred nodes, unless three of those were down at once."""
+_LIKELY_SPARES = 2
 _REMEMBERED = 100_000
-_ROSTERS_REMEMBERED = 16
 
 
 class Ring:
@@ -30,43 +30,106 @@ class Ring:
     The first of those two is the worker that the task with this number is sent to, so that it writes one
     copy, and reads its own inputs, without the network. A worker that is no storage node keeps only scratch.
     Every other copy is on a storage node.
+
+    The nodes that a blob prefers most are in different zones. A node with no zone is a zone of its own.
     """
 
-    def __init__(self, stores: Iterable[str], workers: Iterable[str] = ()) -> None:
+    def __init__(
+        self,
+        stores: Iterable[str],
+        workers: Iterable[str] = (),
+        zones: Mapping[str, str] | None = None,
+        copies: int = COPIES,
+    ) -> None:
         self.names = sorted(stores)
         self.workers = sorted(workers)
         self.everyone = sorted({*self.names, *self.workers})
+        self.zones = dict(zones or {})
+        self.copies = 1 if len(self.names) == 1 else copies
+        self.reach = copies + _LIKELY_SPARES
+        """All copies are among this many of a blob's preferred nodes, unless three of those were down."""
         self._numbers = {name: number for number, name in enumerate(self.names)}
         self._hashes = np.array([xxh3_64_intdigest(name.encode()) for name in self.names], np.uint64)
+        sizes = Counter(map(self.zone_of, self.names))
+        self._store_zones = set(sizes)
+        self._largest_zone = max(sizes.values(), default=0)
+        circle = sorted(self.names, key=lambda name: (-sizes[self.zone_of(name)], self.zone_of(name)))
+        self._places = {name: place for place, name in enumerate(circle)}
+        self._circle = np.array([self._numbers[name] for name in circle * 2])
+        """The stores' numbers, zone by zone from the largest, twice round."""
         # A shuffle's tasks read the same blobs.
         self.likely_holders = functools.lru_cache(_REMEMBERED)(self._likely_holders)
 
+    def zone_of(self, node: str) -> str:
+        return self.zones.get(node) or f"node {node}"
+
+    def zones_of(self, nodes: Iterable[str]) -> set[str]:
+        return set(map(self.zone_of, nodes))
+
+    def fewest_zones(self, ref: BlobRef) -> int:
+        """In how many zones a blob must be, however many are down. The loss of one never stops a write."""
+        return 2 if len(self._store_zones) > 2 and not is_scratch(ref.space) else 1
+
     def order(self, ref: BlobRef) -> Iterator[str]:
         """Yield every node that may hold the blob once, starting with the one that it prefers most."""
-        assigned = self._round_robin(ref)
-        yield from assigned
-        for number in (self._hashes * (int(ref.digest[:16], 16) | 1)).argsort().data:
-            if self.names[number] not in assigned:
-                yield self.names[number]
+        chosen = self._first_two(ref)
+        yield from chosen
+        ranked = self._scores(ref).argsort().data
+
+        def others() -> Iterator[str]:
+            return (self.names[number] for number in ranked if self.names[number] not in chosen)
+
+        unused = self._store_zones - self.zones_of(chosen) if self.zones else set()
+        while self.zones and len(chosen) < self.reach and (best := next(others(), None)):
+            unused = unused or set(self._store_zones)
+            chosen.append(next((name for name in others() if self.zone_of(name) in unused), best))
+            unused.discard(self.zone_of(chosen[-1]))
+            yield chosen[-1]
+        yield from others()
 
     def _likely_holders(self, ref: BlobRef) -> tuple[str, ...]:
-        return tuple(itertools.islice(self.order(ref), LIKELY_HOLDERS))
+        return tuple(itertools.islice(self.order(ref), self.reach))
 
-    def _round_robin(self, ref: BlobRef) -> tuple[str, ...]:
+    def _scores(self, ref: BlobRef) -> NDArray[np.uint64]:
+        return self._hashes * np.uint64(int(ref.digest[:16], 16) | 1)
+
+    def _first_two(self, ref: BlobRef) -> list[str]:
         count = len(self.names)
-        if ref.affinity is None or count < COPIES:
-            return ()
-        lap, first = divmod(ref.affinity, count)
+        if count < COPIES:
+            return []
+        if ref.affinity is None:
+            scores = self._scores(ref)
+            best = self.names[scores.argmin()]
+            partners = self._partners(best)
+            return [best, self.names[partners[scores[partners].argmin()]]]
+        lap, number = divmod(ref.affinity, count)
+        first = store = self.names[number]
         if self.workers:
             worker_lap, turn = divmod(ref.affinity, len(self.workers))
             if (worker := self.workers[turn]) in self._numbers:
                 lap = worker_lap
-                first = self._numbers[worker]
+                first = store = worker
             elif is_scratch(ref.space):
-                return worker, self.names[first]
+                first = worker
+        if self.zone_of(first) != self.zone_of(store):
+            return [first, store]
         # Each lap pairs the nodes differently, so that a lost node's load falls on many others.
-        second = (first + 1 + zlib.crc32(f"{ref.space}/{lap}".encode()) % (count - 1)) % count
-        return self.names[first], self.names[second]
+        partners = self._partners(store)
+        return [first, self.names[partners[zlib.crc32(f"{ref.space}/{lap}".encode()) % len(partners)]]]
+
+    def _partners(self, store: str) -> NDArray[np.int64]:
+        """The numbers of the stores that may have the second copy, if this one has the first.
+
+        A step round the circle that is as long as the largest zone, either way, ends in another zone. If all
+        stores take the same step, each is reached once, so zones of any sizes are loaded alike. Only a zone
+        with half the stores or more cannot be: the others then take one copy of everything.
+        """
+        count = len(self.names)
+        place = self._places[store]
+        largest = self._largest_zone if len(self._store_zones) > 1 else 1
+        if 2 * largest < count:
+            return self._circle[place + largest : place + count - largest + 1]
+        return np.roll(self._circle[largest:count] if place < largest else self._circle[:largest], place)
 
 
 class ChangingRing(Ring):
@@ -74,20 +137,19 @@ class ChangingRing(Ring):
 
     A blob prefers the workers of its space's *roster*, which never changes, as if they were the whole
     cluster. Those that have left are skipped, and those that joined later come last, for repairs to use.
+    `zones` has those of the workers that have left, too.
     """
 
-    def __init__(self, present: Collection[str], roster_of: Callable[[str], Roster]) -> None:
-        super().__init__(present)
+    def __init__(
+        self, present: Collection[str], roster_of: Callable[[str], Roster], zones: Mapping[str, str]
+    ) -> None:
+        super().__init__(present, zones=zones)
         self._roster_of = roster_of
+        self._ring_of = functools.cache(lambda roster: Ring(roster, roster, zones))
 
     def order(self, ref: BlobRef) -> Iterator[str]:
         roster = self._roster_of(step_space(ref.space))
-        yield from (name for name in _ring_of(roster).order(ref) if name in self._numbers)
+        yield from (name for name in self._ring_of(roster).order(ref) if name in self._numbers)
         # Hashing alone keeps these in the same order, whoever else comes or goes.
         members = set(roster)
         yield from (name for name in super().order(ref._replace(affinity=None)) if name not in members)
-
-
-@functools.lru_cache(_ROSTERS_REMEMBERED)
-def _ring_of(roster: Roster) -> Ring:
-    return Ring(roster, roster)

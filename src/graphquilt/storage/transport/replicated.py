@@ -1,13 +1,16 @@
-"""The cluster's blob store: the client writes each blob to two nodes, and reads from either."""
+"""The cluster's blob store: the client writes each blob to two nodes or more, and reads from any."""
 
 import functools
-import itertools
 import logging
 import socket
+import statistics
 import time
+import zlib
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from typing import NamedTuple
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
@@ -41,10 +44,21 @@ _FEW_BLOBS = 4
 _LARGE_BYTES = 4 << 20
 _FIRST_COPY_GRACE = 5
 """A put waits this many times longer for its first copy. If both nodes are slow, a third would be too."""
+_FAILURE_WEIGHT = 0.6
+"""A put turns to the zone with the fewest copies. Two failures there weigh more than a copy elsewhere."""
+
+
+class Topology(NamedTuple):
+    """`stores` and `workers` map names to URLs. The names and their `zones` decide where blobs go."""
+
+    stores: Mapping[str, str]
+    workers: Mapping[str, str]
+    zones: Mapping[str, str]
+    copies: int
 
 
 class ReplicatedBlobs(Blobs):
-    """`stores` and `workers` map names to URLs, and the names decide where blobs go."""
+    """It begins with the fields of a `Topology`."""
 
     def __init__(
         self,
@@ -54,17 +68,19 @@ class ReplicatedBlobs(Blobs):
         timing: Timing | None = None,
         *,
         workers: Mapping[str, str] | None = None,
+        zones: Mapping[str, str] | None = None,
+        copies: int = COPIES,
         here: Disk | None = None,
         uses_relays: bool = False,
-        latest: Callable[[], tuple[Mapping[str, str], Mapping[str, str]]] | None = None,
+        latest: Callable[[], Topology] | None = None,
         listed_disks: Callable[[], set[ListedDisk]] = set,
         is_reader: bool = False,
         multiplexer: socket.socket | None = None,
     ) -> None:
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker.
 
-        A worker always uses relays where its own link to a store is dead. `latest` gives the stores and the
-        workers as they are now, if they can change. `listed_disks` reads the catalog's list of disks.
+        A worker always uses relays where its own link to a store is dead. `latest` gives the topology
+        as it is now, if it can change. `listed_disks` reads the catalog's list of disks.
         A task's process is given the way to its machine's `multiplexer`.
         """
         workers = workers or {}
@@ -78,7 +94,7 @@ class ReplicatedBlobs(Blobs):
         self._uses_relays = uses_relays or here is not None
         self._former_rings: list[Ring] = []
         """Workers write by these until they are restarted."""
-        self.use({**workers, **stores}, Ring(stores, workers))
+        self.use({**workers, **stores}, Ring(stores, workers, zones, copies))
 
     def use(self, urls: Mapping[str, str], ring: Ring) -> None:
         """From now on, these are the stores."""
@@ -86,14 +102,31 @@ class ReplicatedBlobs(Blobs):
         self._stores.use(urls, relays=others if self._uses_relays else ())
         self._ring = ring
         self._urls = dict(urls)
+        self._directions = f"{zlib.crc32(repr((sorted(ring.zones.items()), ring.copies)).encode()):x}"
 
-    def include(self, stores: Mapping[str, str], workers: Mapping[str, str]) -> None:
-        """Use these nodes too. Those that we know keep their roles and addresses."""
+    def include(
+        self,
+        stores: Mapping[str, str],
+        workers: Mapping[str, str],
+        zones: Mapping[str, str] | None = None,
+        copies: int = COPIES,
+    ) -> None:
+        """Use these nodes too. Those that we know keep their roles and addresses, but not their zones."""
         ring = self._ring
-        if stores.keys() - ring.names or workers.keys() - ring.workers:
-            wider = Ring({*ring.names, *stores}, {*ring.workers, *workers})
+        urls = {**workers, **stores}
+        zones = {**{name: zone for name, zone in ring.zones.items() if name not in urls}, **(zones or {})}
+        is_wider = stores.keys() - ring.names or workers.keys() - ring.workers
+        if is_wider or (zones, copies) != (ring.zones, ring.copies):
             self._former_rings.append(ring)
-            self.use({**workers, **stores, **self._urls}, wider)
+            wider = Ring({*ring.names, *stores}, {*ring.workers, *workers}, zones, copies)
+            self.use(urls | self._urls, wider)
+
+    def directions(self) -> str:
+        return self._directions
+
+    def follow(self, directions: str) -> None:
+        if directions not in ("", self._directions):
+            self._include_latest()
 
     def _include_latest(self) -> None:
         if self._latest:
@@ -102,22 +135,25 @@ class ReplicatedBlobs(Blobs):
     def url_of(self, node: str) -> str | None:
         return self._urls.get(node)
 
+    def zone_of(self, node: str) -> str | None:
+        return self._ring.zones.get(node)
+
     @property
     def nodes(self) -> Sequence[str]:
         return self._ring.names
 
     @property
     def copies(self) -> int:
-        return 1 if len(self.nodes) == 1 else COPIES
+        return self._ring.copies
 
     def put(self, blob: Sealed) -> BlobRef:
         check_space(blob.ref.space)
         # With no third machine to turn to, scratch does not wait for the second, since it can be made again.
         copies = copies_wanted(blob.ref.space, self.copies)
         least = 1 if is_scratch(blob.ref.space) and len(self._ring.everyone) <= COPIES else copies
-        nodes = self._writable(blob.ref)
+        nodes = list(self._ring.order(blob.ref))
         if least < copies and len(silent := self._stores.silent() & set(self._ring.everyone)) == 1:
-            nodes = (node for node in nodes if node not in silent)
+            nodes = [node for node in nodes if node not in silent]
         self._store(blob, nodes, copies, least=least)
         crash_point("put-before-return")
         return blob.ref
@@ -237,8 +273,17 @@ class ReplicatedBlobs(Blobs):
         quick: bool = False,
         without: Collection[str] = (),
     ) -> list[Copies]:
-        surveyed = survey(self._stores, self._ring, refs, deep=deep, quick=quick, without=without)
-        return [Copies(sound=len(findings.sound), corrupt=len(findings.corrupt)) for findings in surveyed]
+        ring = self._ring
+        surveyed = survey(self._stores, ring, refs, deep=deep, quick=quick, without=without)
+        return [findings.copies(ring) for findings in surveyed]
+
+    def crowded_zones(self, refs: Sequence[BlobRef], without: Collection[str] = ()) -> dict[BlobRef, str]:
+        ring = self._ring
+        return {
+            blob.ref: statistics.mode(map(ring.zone_of, blob.sound))
+            for blob in survey(self._stores, ring, refs, deep=False, patient=False, without=without)
+            if blob.copies(ring).sound < len(blob.sound)
+        }
 
     def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
         refs = list(dict.fromkeys(refs))
@@ -248,10 +293,10 @@ class ReplicatedBlobs(Blobs):
 
     def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
         """A store that has moved or been taken out may still answer, but nobody else will look there."""
-        self._stores.await_dns((self._latest()[0] if self._latest else self._stores.urls).values())
+        self._stores.await_dns((self._latest().stores if self._latest else self._stores.urls).values())
         if self._latest:
-            stores, workers = self._latest()
-            self.use({**workers, **stores}, Ring(stores, workers))
+            latest = self._latest()
+            self.use({**latest.workers, **latest.stores}, Ring(*latest))
         self.reconnect()
         return super().secure(refs, deep=deep)
 
@@ -317,21 +362,39 @@ class ReplicatedBlobs(Blobs):
         path = f"/blobs/{blob.ref.space}/{blob.ref.digest}"
         return HttpRequest("PUT", path, blob.data, catalog=self._catalog_identity())
 
-    def _writable(self, ref: BlobRef) -> Iterator[str]:
-        suspects = self._stores.suspects()
-        return iter(sorted(self._ring.order(ref), key=suspects.__contains__))
-
-    def _store(self, blob: Sealed, nodes: Iterator[str], copies: int, *, least: int = 0) -> set[str]:
-        """Write to the first `copies` nodes, and to one more for each node that fails or is late.
+    def _store(
+        self, blob: Sealed, nodes: list[str], copies: int, *, least: int = 0, besides: Collection[str] = ()
+    ) -> set[str]:
+        """Write to `copies` of the nodes, and to one more for each that fails or is late.
 
         It is an error if there are fewer in the end. With `least`, so many will do once the rest are late.
-        Returns the nodes that have confirmed it.
+        The nodes `besides` have a copy already. Returns the others that have confirmed it.
         """
+        ring = self._ring
         request = self._put_request(blob)
         late = self._stores.timing.late
         began = time.monotonic()
-        chosen = list(itertools.islice(nodes, copies))
+        suspects = self._stores.suspects()
+        fewest_zones = min(ring.fewest_zones(blob.ref), copies + len(besides))
+        load = defaultdict[str, float](float, Counter(map(ring.zone_of, besides)))
+        hoped_for = set(besides)
         holders: set[str] = set()
+
+        def choose(count: int) -> Iterator[str]:
+            for _ in range(count):
+                taken = ring.zones_of(hoped_for)
+                shut = taken if len(taken) < fewest_zones else ()
+                allowed = (node for node in nodes if ring.zone_of(node) not in shut)
+                if node := min(allowed, key=lambda n: (n in suspects, load[ring.zone_of(n)]), default=None):
+                    nodes.remove(node)
+                    hoped_for.add(node)
+                    load[ring.zone_of(node)] += 1
+                    yield node
+
+        def is_spread() -> bool:
+            return len(ring.zones_of(holders.union(besides))) >= fewest_zones
+
+        chosen = list(choose(copies))
         with RequestGroup(self._stores, self._stores.timing.disk_patience) as group:
             group.late_after = late * _FIRST_COPY_GRACE
             if self._here and self._here.name in chosen and _put_directly(self._here, blob, request.catalog):
@@ -339,24 +402,27 @@ class ReplicatedBlobs(Blobs):
                 holders.add(self._here.name)
                 group.late_after = late + 2 * (time.monotonic() - began)
             calls = [group.start(node, request) for node in chosen]
-            replaced = set()
             for call in group:
                 if call.succeeded:
                     holders.add(call.node)
-                    if len(holders) == copies:
+                    hoped_for.add(call.node)
+                    if len(holders) >= copies and is_spread():
                         break
                     crash_point("put-after-first-copy")
                     group.late_after = late + 2 * (time.monotonic() - began)
-                elif call not in replaced and (spare := next(nodes, None)):
-                    replaced.add(call)
-                    calls.append(group.start(spare, request))
-                if 0 < least <= len(holders) and all(c.succeeded or c.error or c.late for c in calls):
+                elif call.node in hoped_for:
+                    hoped_for.remove(call.node)
+                    load[ring.zone_of(call.node)] -= 1 - _FAILURE_WEIGHT
+                    calls += [group.start(spare, request) for spare in choose(1)]
+                is_settled = all(each.succeeded or each.error or each.late for each in calls)
+                if is_settled and 0 < least <= len(holders) and is_spread():
                     break
-        if len(holders) < (least or copies):
+        if len(holders) < (least or copies) or not is_spread():
             self._catalog_identity.cache_clear()  # The stores may have been given to a new catalog.
             reasons = "".join(f"; {call.node}: {call.error}" for call in calls[:5] if call.error)
+            where = ", in two zones," if ring.zones and fewest_zones > 1 else ""
             raise UnavailableError(
-                f"waiting for {copies} storage nodes that can take a copy, "
+                f"waiting for {copies} storage nodes{where} that can take a copy, "
                 f"and {len(holders)} of {len(self.nodes)} can{reasons}"
             )
         return holders
@@ -369,7 +435,7 @@ class ReplicatedBlobs(Blobs):
         self._stores.broadcast((node, request) for node, request in requests if node not in silent)
 
     def _repair(self, surveyed: Sequence[Findings]) -> list[BlobRef]:
-        damaged = [findings for findings in surveyed if findings.lacking(self.copies) > 0 or findings.corrupt]
+        damaged = [findings for findings in surveyed if findings.lacking(self._ring) > 0 or findings.corrupt]
         with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
             alive = list(pool.map(self._repair_one, damaged))
         return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
@@ -384,16 +450,20 @@ class ReplicatedBlobs(Blobs):
             return False
         failing = {node for node, found in others.items() if found is not Condition.MISSING}
         unfit = self._stores.silent() | sound | failing
-        spares = [node for node in self._writable(ref) if node not in unfit]
-        is_short = findings.lacking(self.copies) > 0
+        ring = self._ring
+        spares = [node for node in ring.order(ref) if node not in unfit]
+        if len(sound) >= copies_wanted(ref.space, ring.copies):
+            spares = [node for node in spares if ring.zone_of(node) not in ring.zones_of(sound)]
+        is_short = findings.lacking(ring) > 0
         # A store that has just refused to replace a copy is left alone for a while, unless it is needed.
         corrupt = findings.corrupt - (set() if is_short and not spares else self._stores.suspects())
         if sound and not corrupt and not (is_short and spares):
             return True
         try:
             blob = self.read_whole(ref)
-            if (lacking := findings.lacking(self.copies) - self._overwrite(blob, corrupt)) > 0:
-                added = self._store(blob, iter(spares), lacking)
+            mended = findings._replace(sound=sound | self._overwrite(blob, corrupt))
+            if (lacking := mended.lacking(ring)) > 0:
+                added = self._store(blob, spares, lacking, besides=mended.sound)
                 if not is_scratch(ref.space):
                     notes = ((node, ref, other) for node in sound | findings.corrupt for other in added)
                     tell_of_holders(self._stores, notes, self._catalog_identity())
@@ -404,11 +474,11 @@ class ReplicatedBlobs(Blobs):
             return bool(sound)
         return True
 
-    def _overwrite(self, blob: Sealed, nodes: Collection[str]) -> int:
-        """Replace these nodes' copies, and return how many are then sound. A dying disk may take writes."""
+    def _overwrite(self, blob: Sealed, nodes: Collection[str]) -> set[str]:
+        """Replace these nodes' copies, and return those that are then sound. A dying disk may take writes."""
         request = self._put_request(blob)
         failed = self._stores.broadcast(((node, request) for node in nodes), deep=True)
-        return len(read_back(self._stores, blob.ref, [node for node in nodes if node not in failed]))
+        return read_back(self._stores, blob.ref, [node for node in nodes if node not in failed])
 
 
 def _unanswered(requests: Iterable[tuple[str, HttpRequest]], group: Calls) -> set[str]:

@@ -1,4 +1,4 @@
-"""Removes the third copies that a late put, or a store's short absence, leaves behind.
+"""Removes the further copies that a late put, a store's absence or a move to another zone leaves behind.
 
 A request to delete may arrive long after it was decided, when that copy has become one of the last. So the
 store gives a *warrant* first, and deletes only within `WARRANT_SECONDS` of that, by its own clock. With the
@@ -8,16 +8,18 @@ whenever a copy goes, two others were there moments before, and nobody else was 
 
 import secrets
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Final
 
 from graphquilt.errors import UnavailableError
+from graphquilt.storage.blobs.disk import Condition
 from graphquilt.storage.formats import BlobRef, is_scratch
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
-from graphquilt.storage.transport.placement import COPIES, Ring
-from graphquilt.storage.transport.survey import survey, tell_of_holders
+from graphquilt.storage.transport.placement import Ring
+from graphquilt.storage.transport.survey import Findings, find_strays, survey, tell_of_holders
 
 WARRANT_SECONDS: Final = 10.0
 _BLOBS_PER_WARRANT: Final = 500
@@ -42,28 +44,40 @@ class Warrants:
 def trim(
     stores: StoreConnections, ring: Ring, refs: Sequence[BlobRef], catalog: str, may_trim: Callable[[], bool]
 ) -> None:
-    """Remove the least preferred copy of each precious blob that has too many."""
+    """Remove one copy of each precious blob that has too many."""
     refs = [ref for ref in dict.fromkeys(refs) if not is_scratch(ref.space)]
     listed = survey(stores, ring, refs, deep=False, quick=True)
-    plentiful = [blob.ref for blob in listed if len(blob.sound) > COPIES]
+    find_strays(stores, ring, listed, deep=False, skipping=stores.silent())
+    plentiful = [blob.ref for blob in listed if blob.lacking(ring) < 0]
     surplus = [
-        ([node for node in ring.likely_holders(blob.ref) if node in blob.sound][-1], blob.ref)
-        for blob in survey(stores, ring, plentiful, deep=True, quick=True)
-        if len(blob.sound) > COPIES
+        (_least_needed(ring, blob), blob.ref)
+        for blob in survey(stores, ring, plentiful, deep=True, patient=False)
+        if blob.lacking(ring) < 0
     ]
     for node, share in wire.shares(surplus, _BLOBS_PER_WARRANT):
         if not (warrant := _take_warrant(stores, node, catalog)):
             continue
         if not may_trim():
             return
-        elsewhere = survey(stores, ring, share, deep=False, quick=True, without=[node])
-        spare = [blob for blob in elsewhere if len(blob.sound) >= COPIES]
+        elsewhere = survey(stores, ring, share, deep=False, patient=False, without=[node])
+        spare = [
+            blob
+            for blob in elsewhere
+            if blob._replace(others=blob.others | {node: Condition.MISSING}).lacking(ring) <= 0
+        ]
         if tell_of_holders(
             stores, ((node, ref, other) for ref, sound, _ in spare for other in sound), catalog
         ):
             continue
         items = [(blob.ref.space, blob.ref.digest, warrant) for blob in spare]
         stores.broadcast([(node, HttpRequest("POST", "/trim", wire.request_body(items), catalog=catalog))])
+
+
+def _least_needed(ring: Ring, blob: Findings) -> str:
+    """The least preferred holder in the zone that has most copies."""
+    holders = [node for node in ring.order(blob.ref) if node in blob.sound]
+    crowding = Counter(map(ring.zone_of, holders))
+    return max(reversed(holders), key=lambda node: crowding[ring.zone_of(node)])
 
 
 def _take_warrant(stores: StoreConnections, node: str, catalog: str) -> str:

@@ -8,14 +8,14 @@ from typing import NamedTuple
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs import BlobRef, is_scratch
-from graphquilt.storage.blobs.disk import Condition
+from graphquilt.storage.blobs.disk import Condition, Copies
 from graphquilt.storage.blobs.holders import are_all_accounted_for
 from graphquilt.storage.catalog.disk_list import ListedDisk
 from graphquilt.storage.formats import copies_wanted
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
-from graphquilt.storage.transport.placement import COPIES, LIKELY_HOLDERS, Ring
+from graphquilt.storage.transport.placement import COPIES, Ring
 
 _CONDITIONS = {condition.value: condition for condition in Condition}
 _BLOBS_ASKED_OF_ALL = 5_000
@@ -33,8 +33,20 @@ class Findings(NamedTuple):
     def corrupt(self) -> set[str]:
         return {node for node, found in self.others.items() if found.copies.corrupt}
 
-    def lacking(self, usual_copies: int) -> int:
-        return copies_wanted(self.ref.space, usual_copies) - len(self.sound)
+    def lacking(self, ring: Ring) -> int:
+        """How many copies must be added, so that it has enough, in as many zones as could take one."""
+        wanted = copies_wanted(self.ref.space, ring.copies)
+        lacking = wanted - len(self.sound)
+        if not ring.zones:
+            return lacking
+        fit = (node for node, found in self.others.items() if found is not Condition.UNKNOWN)
+        held = ring.zones_of(self.sound)
+        zones_wanted = min(wanted, max(len(held | ring.zones_of(fit)), ring.fewest_zones(self.ref)))
+        return max(lacking, zones_wanted - len(held)) if len(held) < zones_wanted else lacking
+
+    def copies(self, ring: Ring) -> Copies:
+        """A copy that should be in another zone does not count."""
+        return Copies(copies_wanted(self.ref.space, ring.copies) - self.lacking(ring), len(self.corrupt))
 
 
 def survey(
@@ -56,19 +68,19 @@ def survey(
     blobs = [Findings(ref, sound=set(), others={}) for ref in refs]
     silent = set(without) if deep else stores.silent().union(without)
 
-    reaches = [0, LIKELY_HOLDERS] if deep else [0, COPIES, LIKELY_HOLDERS]
+    reaches = [0, ring.reach] if deep else [0, COPIES, ring.reach]
     if not quick:
         reaches.append(len(ring.everyone))
     for asked, reach in pairwise(reaches):
         # A precious blob may have a third copy, to be mended if it is corrupt, and otherwise removed.
-        seeks_spares = asked < LIKELY_HOLDERS
-        short = (b for b in blobs if b.lacking(COPIES) > 0 or (seeks_spares and not is_scratch(b.ref.space)))
+        seeks_spares = asked < ring.reach
+        short = (b for b in blobs if b.lacking(ring) > 0 or (seeks_spares and not is_scratch(b.ref.space)))
         pairs = ((node, blob) for blob in short for node in islice(ring.order(blob.ref), asked, reach))
         requests = _requests(pairs, skipping=silent, deep=deep)
         silent |= stores.broadcast(requests, deep=deep, least_progress=0 if deep else _TRICKLE_BYTES)
 
     if deep and not quick:
-        _read_strays(stores, ring, blobs, skipping=silent | stores.silent())
+        find_strays(stores, ring, blobs, deep=True, skipping=silent | stores.silent())
 
     unheard = silent.difference(without)
     unfound = [blob for blob in blobs if not blob.sound]
@@ -82,16 +94,16 @@ def survey(
     return blobs
 
 
-def _read_strays(
-    stores: StoreConnections, ring: Ring, blobs: Sequence[Findings], *, skipping: set[str]
+def find_strays(
+    stores: StoreConnections, ring: Ring, blobs: Sequence[Findings], *, deep: bool, skipping: set[str]
 ) -> None:
-    """Once stores have been added, a precious blob may have a further copy on any of the old ones.
+    """Once stores or zones have been added, a precious blob may have a further copy on any of the old ones.
 
     Nearly every answer is a miss, so all the stores get the same request, and no miss is remembered.
     """
-    if len(ring.names) <= LIKELY_HOLDERS:
+    if len(ring.names) <= ring.reach:
         return
-    whole = [blob for blob in blobs if len(blob.sound) >= COPIES and not is_scratch(blob.ref.space)]
+    whole = [blob for blob in blobs if blob.lacking(ring) <= 0 and not is_scratch(blob.ref.space)]
     strays: list[tuple[str, Findings]] = []
 
     def note(node: str, blob: Findings, part: memoryview) -> None:
@@ -107,7 +119,7 @@ def _read_strays(
             for node in nodes
         ]
         nodes -= stores.broadcast(requests, least_progress=_TRICKLE_BYTES)
-    stores.broadcast(_requests(strays, deep=True), deep=True)
+    stores.broadcast(_requests(strays, deep=deep), deep=deep)
 
 
 def lost_on_all(
@@ -137,11 +149,12 @@ def lost_on_all(
             if (found := _CONDITIONS[bytes(condition)]).is_hopeless(overdue=overdue):
                 hopeless[ref][ListedDisk(node, disk)] = [*names, node] if found.copies.corrupt else names
 
-    def is_lost(records: dict[ListedDisk, list[str]]) -> bool:
+    def is_lost(ref: BlobRef) -> bool:
+        records = hopeless[ref]
         by_store = {disk.store: names for disk, names in records.items()}
-        return records.keys() >= disks and are_all_accounted_for(by_store, copies)
+        return records.keys() >= disks and are_all_accounted_for(by_store, copies_wanted(ref.space, copies))
 
-    return [ref for ref in refs if is_lost(hopeless[ref])]
+    return list(filter(is_lost, refs))
 
 
 def tell_of_holders(
