@@ -2,8 +2,9 @@
 
     python -m benchmarks catalog --stores 3 24
 
-It starts a local cluster, and calls its catalog from one thread. Then it shows how much of a core each kind
-of process uses: while nothing happens, and while threads poll for the leader as a fleet's workers do.
+It starts a local cluster, and calls its catalog from one thread, and then from many uploads at once. Last it
+shows how much of a core each kind of process uses: while nothing happens, and while threads poll for the
+leader as a fleet's workers do.
 """
 
 import statistics
@@ -13,14 +14,22 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable
-from contextlib import closing
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import closing, suppress
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 
 import psutil
 
 from benchmarks.common import GRAPHQUILT, make_parser, print_table
 from graphquilt.cluster import processes, worker
+from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
+from graphquilt.inputs.stored import Part, StoredGraphs
+from graphquilt.storage.transport.wire import allow_many_sockets
+
+UPLOADING_PROCESSES = 8
 
 
 def milliseconds(call: Callable[[], object], repeats: int) -> float:
@@ -44,6 +53,34 @@ def measure(home: Path, repeats: int) -> dict[str, object]:
             "renewal": lambda: catalog.renew(lease),
         }
         return {name: milliseconds(call, repeats) for name, call in calls.items()}
+
+
+def upload_parts(home: Path, numbers: range, parts: int, begin_at: float) -> list[float | None]:
+    """The seconds after which each part was stored, or None if it failed. Each has connections of its own."""
+
+    def upload(number: int) -> float | None:
+        own = Home(home)
+        time.sleep(max(0, begin_at - time.time()))
+        with closing(own.catalog()) as catalog, closing(own.blobs()) as blobs, suppress(UnavailableError):
+            StoredGraphs(catalog, blobs).add_part("store://crowd", Part(index=number, of=parts), lambda _: [])
+            return time.time() - begin_at
+        return None
+
+    allow_many_sockets()
+    with ThreadPoolExecutor(len(numbers)) as pool:
+        return list(pool.map(upload, numbers))
+
+
+def upload_at_once(home: Path, parts: int) -> dict[str, object]:
+    """The parts are empty, so that only the catalog is loaded."""
+    shares = [range(first, parts, UPLOADING_PROCESSES) for first in range(min(parts, UPLOADING_PROCESSES))]
+    with ProcessPoolExecutor(len(shares), get_context("spawn")) as pool:
+        job = partial(upload_parts, home, parts=parts, begin_at=time.time() + 10)
+        ends = [end for some in pool.map(job, shares) for end in some]
+    return {
+        "failed uploads": ends.count(None),
+        "last upload, s": round(max(filter(None, ends), default=0), 1),
+    }
 
 
 def seconds_by_kind(home: Home) -> Counter[str]:
@@ -88,6 +125,7 @@ def main() -> None:
     parser.add_argument("--stores", type=int, nargs="+", default=[3], help="a cluster for each number")
     parser.add_argument("--repeats", type=int, default=200, help="the median of so many, in milliseconds")
     parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--uploads", type=int, default=240, help="parts of a graph that are stored at once")
     options = parser.parse_args()
     rows, used = [], []
     for stores in options.stores:
@@ -96,6 +134,7 @@ def main() -> None:
             try:
                 subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
                 rows.append({"stores": stores, **measure(Path(home), options.repeats)})
+                rows[-1] |= upload_at_once(Path(home), options.uploads)
                 used += loads(Home(home), options.seconds)
             finally:
                 subprocess.run([*GRAPHQUILT, "cluster", "down", "--home", home], check=True)

@@ -25,11 +25,25 @@ spec:
                 matchLabels:
                   dask.org/cluster-name: graphquilt
                   dask.org/component: worker
+      # They go to different zones, so no zone should have most of the workers.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels:
+              dask.org/cluster-name: graphquilt
+              dask.org/component: worker
       containers:
         - name: worker
           image: graphquilt:latest
           # The operator sets DASK_WORKER_NAME and DASK_SCHEDULER_ADDRESS. Keep the threads equal to the CPUs.
           args: [dask, worker, --name, $(DASK_WORKER_NAME), --nthreads, "8", --local-directory, /scratch]
+          env:
+            - name: GRAPHQUILT_ZONE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['topology.kubernetes.io/zone']
           envFrom:
             - secretRef: {name: graphquilt-bucket}
           resources:

@@ -21,7 +21,7 @@ from graphquilt.storage.transport import connections, links
 from graphquilt.storage.transport.connections import RequestGroup, StoreCall, StoreConnections, Timing
 from graphquilt.storage.transport.links import Address, HttpRequest, Links, Transfer
 from graphquilt.storage.transport.placement import Ring
-from graphquilt.storage.transport.replicated import ReplicatedBlobs
+from graphquilt.storage.transport.replicated import ReplicatedBlobs, Topology
 from graphquilt.storage.transport.wire import READER, WRITER, request_body
 from support.services import Authority, Stores, eventually
 from tests.storage.test_replicated_faults import FOREVER, put_some, read_back
@@ -318,7 +318,7 @@ def test_copies_are_counted_on_the_stores_that_are_listed_after_the_wait_for_dns
         listed.pop(second, None)
         return {"127.0.0.1"}
 
-    blobs._latest = lambda: (dict(listed), {})
+    blobs._latest = lambda: Topology(dict(listed), {}, {}, 2)
     ref = seal_sections("run", [b"any"]).ref
     monkeypatch.setattr(connections, "_look_up", look_up)
     monkeypatch.setattr(Blobs, "secure", lambda *_, **__: set(blobs._ring.order(ref)))
