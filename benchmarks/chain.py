@@ -93,7 +93,8 @@ def finish(run: Run) -> dict[str, float]:
 
 def free_scratch(run: Run) -> None:
     named = [(step, result.blobs) for step in run.steps.values() for result in run.results[step.name]]
-    run.blobs.sweep(run.space, keep=[blobs[name] for step, blobs in named for name in step.keeps])
+    kept = [ref for step, blobs in named for name, ref in blobs.items() if name in step.keeps]
+    run.blobs.sweep(run.space, keep=kept)
 
 
 def main() -> None:

@@ -1,7 +1,8 @@
-"""Samples where one Linux machine's CPU time goes, for `trace`. It needs only the standard library."""
+"""Samples where a Linux machine's CPU time goes, and how full it is. It needs only the standard library."""
 
 import json
 import os
+import shutil
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -36,7 +37,7 @@ def sample_forever(path: Path) -> None:
             line = {"time": round(then, 3), "seconds": round(now - then, 3), "cores": cores}
             spent = {"states": _seconds(new_states - states), "processes": _seconds(+used)}
             new_sent = _bytes_sent()
-            print(json.dumps(line | spent | {"sent": new_sent - sent}), file=file)
+            print(json.dumps(line | spent | {"sent": new_sent - sent} | _megabytes(path)), file=file)
             then, states, processes, sent = now, new_states, new_processes, new_sent
 
 
@@ -47,6 +48,15 @@ def _seconds(ticks: Counter[str]) -> dict[str, float]:
 def _states() -> Counter[str]:
     counts = Path("/proc/stat").read_text().partition("\n")[0].split()[1:]
     return Counter(dict(zip(_STATES, map(int, counts), strict=False)))
+
+
+def _megabytes(path: Path) -> dict[str, int]:
+    """What is used of the memory, without the page cache, and of the file's disk."""
+    lines = Path("/proc/meminfo").read_text().splitlines()
+    kibibytes = {name: int(count) for name, count, *_ in map(str.split, lines)}
+    _, used, free = shutil.disk_usage(path)
+    memory = 1024 * (kibibytes["MemTotal:"] - kibibytes["MemAvailable:"])
+    return {"memory": memory // 10**6, "disk": used // 10**6, "free disk": free // 10**6}
 
 
 def _bytes_sent() -> Counter[str]:

@@ -14,8 +14,10 @@ times the wall time. The machines' clocks must agree to about a tenth of a secon
 
 import gzip
 import json
+import lzma
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
 
@@ -161,16 +163,20 @@ def perfetto_events(machines: list[Machine], timeline: Timeline) -> Iterator[Lin
                 yield {"ph": "C", "pid": pid, "name": "cores", "ts": since * 1e6, "args": cores}
 
 
-def read_machines(folder: Path, run: str) -> list[Machine]:
-    def lines(machine: Path, name: str) -> Iterator[Line]:
-        for path in machine.glob(f"{name}.jsonl*"):
-            with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as file:
-                yield from (json.loads(line) for line in file if line.endswith("}\n"))
+def read_lines(machine: Path, name: str) -> Iterator[Line]:
+    """A power cut may have torn a line."""
+    for path in machine.glob(f"{name}.jsonl*"):
+        with {".gz": gzip.open, ".xz": lzma.open}.get(path.suffix, open)(path, "rt") as file:
+            for line in file:
+                with suppress(ValueError):
+                    yield json.loads(line)
 
+
+def read_machines(folder: Path, run: str) -> list[Machine]:
     return [
-        Machine(path.name, [line for line in lines(path, "task-costs") if line["run"] == run], samples)
+        Machine(path.name, [line for line in read_lines(path, "task-costs") if line["run"] == run], samples)
         for path in sorted(folder.iterdir())
-        if (samples := list(lines(path, "samples")))
+        if (samples := list(read_lines(path, "samples")))
     ]
 
 

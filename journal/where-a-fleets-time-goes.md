@@ -39,3 +39,9 @@ once the rest were spread over a minute. This is open. The gateway should put wa
 Eight steps kept one copy of their scratch, from fb496a90 until 2c44a6da, and so did the nights above. Records of faults then showed two stalls. Readers waited 15 s for a worker that had fallen silent.
 And a worker that could call out but not be called was never rested, so the lost scratch was made again on that very machine: a night of 20 s took 89.
 All scratch has two copies again. That takes a continued night of `benchmarks chain --edges 10e6` from 170 bytes a row to 207, and a fresh one from 288 to 304.
+
+## The second question
+
+In that trace, a step's last tasks are of two kinds. On a few slow machines the store takes the whole core, and every reader waits for it. And a machine's third task is moved too late.
+Only machines of unequal speed, with a store on each, have these tails. What is gained by reading from the quicker copy, by giving the last lap to the quickest machines, and by more slots than cores?
+120 machines with 256 partitions have the same 2.13 tasks each, so the designs are compared there. Only the last figure needs 240.

@@ -55,9 +55,18 @@ def write_truth(out: str | os.PathLike[str], recipe: Recipe, threads: int | None
 
 
 def store_part(
-    graphs: StoredGraphs, url: str, recipe: Recipe, index: int = 0, of: int = 1, threads: int | None = None
+    graphs: StoredGraphs,
+    url: str,
+    recipe: Recipe,
+    index: int = 0,
+    of: int = 1,
+    threads: int | None = None,
+    new_share: float = 1,
 ) -> Written:
-    """Put one part of the graph into storage. All the parts hold the very files that `write_graph` makes."""
+    """Put one part of the graph into storage. All the parts hold the very files that `write_graph` makes.
+
+    Only the first `new_share` of the files are of the recipe's night. The others are still night 0's.
+    """
     own = chunks(_market(recipe))[index::of]
     workers = worker_count(len(own), threads)
     counts: list[Written] = []
@@ -66,7 +75,9 @@ def store_part(
         files: list[StoredFile] = []
 
         def store(chunk: Chunk) -> Written:
-            written, encoded = pool.submit(_encode_chunk, recipe, chunk).result()
+            night = recipe.night if chunk.number < new_share * chunk.of else 0
+            of_chunk = recipe.model_copy(update={"night": night})
+            written, encoded = pool.submit(_encode_chunk, of_chunk, chunk).result()
             for holds, data in encoded.items():
                 file = SourceFile.of_bytes(f"{holds}/{_file_name(chunk)}", holds, memoryview(data))
                 files.extend(copy([file]))
