@@ -35,11 +35,13 @@ _sent = multiprocessing.get_context("fork").Value("d")
 
 class CountedBlobs(FolderBlobs):
     reader = 0
-    copies_sent = 1
 
     def put(self, blob: Sealed) -> BlobRef:
-        count(blob.ref.size * self.copies_sent)
+        count(blob.ref.size)
         return super().put(blob)
+
+    def stash(self, blob: Sealed) -> None:
+        super().put(blob)
 
     def read(self, reading: Reading) -> None:
         super().read(reading)
@@ -50,7 +52,6 @@ class CountedBlobs(FolderBlobs):
 class CountedRun(Run):
     def perform(self, step, index, work=None):
         CountedBlobs.reader = index
-        CountedBlobs.copies_sent = 0 if self.steps[step].one_copy else 1
         return super().perform(step, index, work)
 
 

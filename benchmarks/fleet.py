@@ -9,8 +9,9 @@ Make a home with `graphquilt cluster init`, and copy it to every machine. Then:
     python -m benchmarks fleet report LOGS
 
 The report accounts for every second of every worker's slots and cores, step by step, as `trace` does.
-Production's size is 250 workers with `synth --edges-each 160e6 --hub-share 0.00075 --new-share 0.03`. If disk
-is short, make and run `--only fresh`, remove store://fresh, and go on with `--only next`.
+Production's size is 250 workers with `synth --edges-each 160e6 --hub-share 0.00075 --new-share 0.03`.
+The cache serves only a graph of the same name. So make and run `--only fresh --graph G`, remove store://G,
+and go on with `--only next --graph G`.
 """
 
 import json
@@ -54,7 +55,13 @@ def node(home: Path, name: str, data: Path) -> None:
 
 
 def synth(
-    home: Path, number: int, edges_each: float, hub_share: float, new_share: float, only: list[str]
+    home: Path,
+    number: int,
+    edges_each: float,
+    hub_share: float,
+    new_share: float,
+    only: list[str],
+    graph: str,
 ) -> None:
     """Generate this worker's part of the nights' graphs into the cluster's storage."""
     workers = len(Home(home).require_cluster().having("worker"))
@@ -64,16 +71,18 @@ def synth(
                 edges=round(edges_each * workers), seed=SEED, hub_share=hub_share, night=NIGHTS.index(name)
             )
             graphs = StoredGraphs(catalog, blobs)
-            print(store_part(graphs, f"store://{name}", recipe, number, workers, new_share=new_share))
+            print(
+                store_part(graphs, f"store://{graph or name}", recipe, number, workers, new_share=new_share)
+            )
 
 
-def nights(home: Path, label: str, only: list[str], partitions: int | None) -> None:
+def nights(home: Path, label: str, only: list[str], graph: str, partitions: int | None) -> None:
     """Time the nights, and list their steps."""
     rows = []
     for name in only:
         began = time.monotonic()
         flags = ["--fresh"] * (name == "fresh") + [f"--partitions={partitions}"] * bool(partitions)
-        graphquilt("run", f"store://{name}", "--home", home, "--run-id", name + label, *flags)
+        graphquilt("run", f"store://{graph or name}", "--home", home, "--run-id", name + label, *flags)
         seconds = round(time.monotonic() - began, 1)
         status = json.loads(graphquilt("status", "--home", home, "--run", name + label, "--json"))
         with closing(Home(home).catalog()) as catalog:
@@ -161,6 +170,7 @@ def main() -> None:
         "--hub-share": {"type": float, "default": 0.03},
         "--new-share": {"type": float, "default": 1, "help": "of the next night's files"},
         "--only": {"nargs": 1, "choices": NIGHTS, "default": NIGHTS},
+        "--graph": {"default": "", "help": "the name under which it is stored; by default the night's"},
         "--partitions": {"type": int},
         "--label": {"default": "", "help": "added to the runs' IDs, so that they can be repeated"},
         "--slots": {"type": int, "help": "of each worker, if that is not its number of cores"},
@@ -169,8 +179,8 @@ def main() -> None:
     commands = parser.add_subparsers(required=True)
     for action, names in [
         (node, "home name data"),
-        (synth, "home number --edges-each --hub-share --new-share --only"),
-        (nights, "home --label --only --partitions"),
+        (synth, "home number --edges-each --hub-share --new-share --only --graph"),
+        (nights, "home --label --only --graph --partitions"),
         (pack, "data logs"),
         (report, "logs --label --slots --only"),
     ]:

@@ -90,7 +90,7 @@ class Run:
     def perform(self, step: str, index: int, work: Work | None = None) -> Result:
         """Run one task, without recording its result."""
         task, call = self.task(step, index), self.call(step)
-        return outputs.store(task, call.invoke(work or call.step.function, task))
+        return call.store(task, call.invoke(work or call.step.function, task))
 
     def output(self, step: str, index: int, name: str = "result") -> Any:
         """One output of one task. Of a shuffle, this is the part for the receiver with the same index."""

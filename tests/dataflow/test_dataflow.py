@@ -195,13 +195,21 @@ def test_mypy_rejects_a_mismatch(tmp_path):
     assert '"SplitEdges" has no attribute "sauces"' in said.stdout
 
 
-def test_one_copy_is_refused_for_what_is_kept_or_is_made_from_one_copy():
-    @step("index", per="shard", one_copy=True)
-    def cheap(task: Task, numbers: Numbers) -> Numbers:
-        return numbers
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_reader_makes_a_stashed_output_again_only_if_it_is_not_there(tmp_path, monkeypatch, is_lost):
+    calls = []
 
-    assert [each.one_copy for each in build(cheap(make().numbers), TASKS)] == [False, True]
-    with pytest.raises(PlanError, match="only one of them"):
-        cheap(cheap(make().numbers))
-    with pytest.raises(PlanError, match="keeps an output"):
-        step("index", per="shard", one_copy=True)(make.function)
+    @step("index", per="shard", stashed=True)
+    def doubled(task: Task, numbers: Numbers) -> Numbers:
+        calls.append(task.index)
+        return Numbers(2 * numbers.values)
+
+    if is_lost:
+        monkeypatch.setattr(FolderBlobs, "stash", lambda *_: None)
+    seen = received(tmp_path, Numbers, lambda made: doubled(made.numbers))
+    assert [each.values.tolist() for each in seen] == [[], [20], [40, 42]]
+    assert calls == [0, 1, 2] * (1 + is_lost)
+    with pytest.raises(PlanError, match="only its own part"):
+        doubled(joined(doubled(make().numbers)))
+    with pytest.raises(PlanError, match="not kept"):
+        step("index", per="shard", stashed=True)(make.function)

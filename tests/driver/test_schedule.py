@@ -6,12 +6,11 @@ import pytest
 
 from graphquilt.dataflow.tasks import Output
 from graphquilt.driver import chores, dispatcher, racing
-from graphquilt.driver.requests import TaskFailure, read_step_index
+from graphquilt.driver.requests import read_step_index
 from graphquilt.engines import Report
-from graphquilt.errors import BlobLostError
 from graphquilt.runs.patience import GIVE_UP_SECONDS
 from graphquilt.runs.records import TaskId
-from graphquilt.storage.formats import copies_wanted, is_scratch
+from graphquilt.storage.formats import STASHED, is_scratch, step_space
 from tests.driver.bench import PATIENCE, Bench, ref, step
 from tests.driver.fakes import COST
 
@@ -193,39 +192,13 @@ def test_lost_scratch_is_remade_back_through_freed_inputs():
     assert len(bench.receipts) == 2
 
 
-def test_scratch_with_one_copy_is_remade_in_one_step_and_its_input_is_freed_with_it():
-    single = dataclasses.replace(CHAIN[1], one_copy=True)
-    bench = Bench(CHAIN[0], single, step("z", 1, reads_own=(Output("y", "out"),), keeps=("out",)))
-    bench.finish(bench.latest("x"))
+def test_a_stashed_blob_is_freed_but_never_looked_for():
+    bench = Bench(*CHAIN)
+    stashed = ref("x")._replace(space=step_space(ref("x").space) + STASHED)
+    bench.finish(bench.latest("x"), blob=stashed)
+    assert bench.schedule.backlog.stored() == []
     bench.finish(bench.latest("y"))
-    assert copies_wanted(bench.latest("y").request.space, 2) == 1
-    assert not bench.schedule.unneeded
-    bench.lost = {ref("y")}
-    bench.fail(bench.latest("z"), "lost", ref("y"))
-    for name in "yz":
-        bench.wait(1)
-        bench.finish(bench.latest(name))
-    assert bench.started()[3:] == ["y/0", "z/0"]
-    assert bench.schedule.unneeded == [ref("y"), ref("x")]
-
-
-def test_all_the_single_copies_of_a_silent_store_are_remade_at_the_first_miss():
-    """A thorough search waits for that store several times over, and then for a second worker's word."""
-    bench = Bench(step("x", 3, one_copy=True), CHAIN[1], workers=[("a", 3), ("b", 3)], roster="abc")
-    blobs = [ref("x", number)._replace(space=bench.latest("x").request.space) for number in range(3)]
-    for number, blob in enumerate(blobs):
-        bench.finish(bench.latest("x", number), blob=blob)
-    lost = blobs[::2]
-    bench.lost = set(lost)
-    bench.blobs.unreachable = lambda seconds: ["c"]
-    failure = TaskFailure.of(BlobLostError([lost[0].digest], unreached=["c"]))
-    bench.engine.answer(bench.latest("y"), failure)
-    bench.wait(0.5)
-    assert [(str(s.request.task), s.request.avoid) for s in bench.running()] == [
-        ("x/0", ("c",)),
-        ("x/2", ("c",)),
-    ]
-    assert not bench.blobs.deep_repairs
+    assert stashed in bench.schedule.unneeded
 
 
 def test_queued_tasks_whose_input_is_lost_wait_until_it_is_remade():

@@ -10,11 +10,13 @@ import psutil
 import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
-from graphquilt.runs.copies import find_lost, in_need_of_repair
+from graphquilt.runs.copies import find_lost
 from graphquilt.storage.blobs import SCRATCH
 from graphquilt.storage.blobs.folder import FolderBlobs
+from graphquilt.storage.blobs.readings import Sections
 from graphquilt.storage.catalog.ownership import Stamp
-from graphquilt.storage.formats import ONE_COPY
+from graphquilt.storage.formats import STASHED, seal_sections
+from graphquilt.storage.transport import replicated
 from graphquilt.storage.transport.connections import Timing
 from support.services import Authority, Stores, eventually
 
@@ -48,13 +50,24 @@ def test_scratch_has_a_copy_at_home_wherever_its_task_ran_and_precious_blobs_sta
     assert blobs.spaces() == {"run"} and not (worker.folder / SPACE).exists()
 
 
-def test_scratch_with_one_copy_stays_at_home_and_no_repair_copies_it(fleet: Stores) -> None:
-    blobs = fleet.client()
-    ref = blobs.put_sections("run" + ONE_COPY, [b"cheap"], affinity=1)
-    assert blobs.repair([ref], deep=True) == in_need_of_repair(blobs, [ref]) == []
-    assert fleet.holders(ref) == [fleet.nodes[3]]
-    fleet.nodes[3].file(ref).unlink()
-    assert find_lost(blobs, [ref], list) == [ref]
+def test_a_blob_is_stashed_only_at_home_and_with_room_to_spare(
+    fleet: Stores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    blob = seal_sections("run" + STASHED, [b"cheap"], affinity=1)
+    home, stranger = fleet.client(here=fleet.nodes[3]), fleet.client()
+    stranger.stash(blob)
+    home.stash(of_another := seal_sections("run" + STASHED, [b"other"], affinity=0))
+    assert fleet.holders(blob.ref) == fleet.holders(of_another.ref) == []
+    home.stash(blob)
+    assert fleet.holders(blob.ref) == [fleet.nodes[3]]
+    stranger.unstash(reading := Sections([(blob.ref, 0)]))
+    assert reading.missing
+    home.unstash(reading)
+    assert reading.sections == [b"cheap"]
+    stranger.delete([blob.ref])
+    monkeypatch.setattr(replicated, "_ROOM_TO_STASH", 1e18)
+    home.stash(blob)
+    assert fleet.holders(blob.ref) == []
 
 
 def test_scratch_is_deleted_from_a_worker_that_has_not_heard_of_a_new_one(fleet: Stores) -> None:

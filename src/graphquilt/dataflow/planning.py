@@ -29,12 +29,13 @@ from typing import (
     get_type_hints,
 )
 
-from graphquilt.dataflow import outputs
+from graphquilt.dataflow import outputs, transport
 from graphquilt.dataflow.outputs import Field, Outputs, Refused, is_a
 from graphquilt.dataflow.tasks import PARTITION_STEP, Output, Replan, Result, Stage, Step, Task
 from graphquilt.dataflow.transport import Lookup, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
+from graphquilt.storage.formats import STASHED, step_space
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -63,6 +64,8 @@ class Placeholder:
         return Output(self.call.name, self.field.blob)
 
     def load(self, task: Task) -> Any:
+        if self.call.step.stashed:
+            return self.field.kind.deferred(partial(self._unstash, task))
         if self.reading == "own":
             return outputs.load(task, self.field, [task.own[self.call.name]])
         results = task.every[self.call.name]
@@ -74,6 +77,14 @@ class Placeholder:
         if self.reading == "every":
             return values
         return self.field.kind.model_validate(reduce(_add, (value.model_dump() for value in values)))
+
+    def _unstash(self, task: Task) -> object:
+        ref = task.own[self.call.name].blobs[self.field.name]
+        if (found := transport.unstash_columns(task.blobs, self.field.kind, ref)) is None:
+            found = cast(Columns, self.call.invoke(self.call.step.function, task))
+            if transport.stash_columns(task, found, ref.space) != ref:
+                raise ValueError(f"{self.call.name} gave another result when it was done again")
+        return found
 
 
 @dataclass(eq=False)
@@ -87,7 +98,10 @@ class StepCall:
     order: int = field(default_factory=itertools.count().__next__)
 
     def inputs(self) -> Iterator[Placeholder]:
-        return (value for value in self.arguments.values() if isinstance(value, Placeholder))
+        for value in self.arguments.values():
+            if isinstance(value, Placeholder):
+                yield value
+                yield from value.call.inputs() if value.call.step.stashed else ()
 
     def invoke(self, function: Callable[..., R], task: Task) -> R:
         """Call a function that has the step's parameters with this task's inputs."""
@@ -95,7 +109,13 @@ class StepCall:
         return function(task, *(each.load(task) if isinstance(each, Placeholder) else each for each in given))
 
     def __call__(self, task: Task) -> Result:
-        return outputs.store(task, self.invoke(self.step.function, task))
+        return self.store(task, self.invoke(self.step.function, task))
+
+    def store(self, task: Task, returned: Any) -> Result:
+        if not self.step.stashed:
+            return outputs.store(task, returned)
+        ref = transport.stash_columns(task, returned, step_space(task.space) + STASHED)
+        return Result(blobs={self.step.fields[0].name: ref})
 
 
 class StepFunction(Generic[P, R]):
@@ -109,14 +129,14 @@ class StepFunction(Generic[P, R]):
         *,
         threaded: bool,
         saved: bool,
-        one_copy: bool,
+        stashed: bool,
     ) -> None:
         self.function = function
         self.stage = stage
         self.per = per
         self.threaded = threaded
         self.saved = saved
-        self.one_copy = one_copy
+        self.stashed = stashed
         self.__doc__ = function.__doc__
         self._signature = inspect.signature(partial(function, None))  # The task is not the plan's to pass.
         hint = get_type_hints(function, include_extras=True)["return"]
@@ -126,8 +146,8 @@ class StepFunction(Generic[P, R]):
         if self.may_replan and per != "run":
             raise PlanError(f"{function.__name__} may return Replan, so it must run once, and not per {per}")
         self.fields = outputs.fields_of(self.result)
-        if one_copy and (saved or any(each.kept for each in self.fields)):
-            raise PlanError(f"{function.__name__} keeps an output, so one copy will not do")
+        if stashed and (saved or self.fields[0].kept or not is_a(self.result, Columns)):
+            raise PlanError(f"{function.__name__} is stashed, so it must return columns that are not kept")
 
     def for_each(self, per: Per) -> Self:
         """The same step, with a task for each of something else."""
@@ -144,8 +164,8 @@ class StepFunction(Generic[P, R]):
                     f"{call.name} runs once per {self.per}, and {given.call.name} does not, so no part of "
                     "that output is its own: pass every(...), joined(...) or total(...) of it"
                 )
-            if self.one_copy and given.call.step.one_copy and given.field.blob:
-                raise PlanError(f"{call.name} reads {given.call.name}, so only one of them may have one copy")
+            if given.call.step.stashed and given.reading != "own":
+                raise PlanError(f"{given.call.name} is stashed, so {call.name} can read only its own part")
         placeholders = []
         for each in self.fields:
             is_shared = self.per == "run" or is_a(each.kind, Shuffle, Lookup)
@@ -154,19 +174,17 @@ class StepFunction(Generic[P, R]):
 
 
 def step(
-    stage: Stage, *, per: Per, threaded: bool = False, saved: bool = False, one_copy: bool = False
+    stage: Stage, *, per: Per, threaded: bool = False, saved: bool = False, stashed: bool = False
 ) -> Callable[[Callable[Concatenate[Task, P], R | Refused | Replan]], StepFunction[P, R]]:
     """Declare a step, which is named after its function. `threaded` says that it can use several cores.
 
     `saved` marks the one step whose tasks, once they have a receipt, are never repeated.
-    With `one_copy` its scratch stays on one machine, and if that goes, its tasks there are done again.
-    That saves sending the second copy, but no step uses it: its readers wait for a silent worker, and a deaf
-    one stalls the run. Turn it on, for steps that are cheap for their bytes, once the driver does without
-    such a worker at once. See journal/where-a-fleets-time-goes.md.
+    The output of a `stashed` step stays on its own machine, and only if that has room. A reader that does not
+    find it there makes it again, so the step's inputs are kept for as long as it has readers.
     The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.
     """
     return lambda function: StepFunction(
-        function, stage, per, threaded=threaded, saved=saved, one_copy=one_copy
+        function, stage, per, threaded=threaded, saved=saved, stashed=stashed
     )
 
 
@@ -241,7 +259,6 @@ def _as_step(call: StepCall, tasks: int) -> Step:
         caches=tuple(output.name for output in call.step.fields if output.cached),
         threaded=call.step.threaded,
         saved=call.step.saved,
-        one_copy=call.step.one_copy,
     )
 
 

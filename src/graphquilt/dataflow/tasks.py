@@ -172,5 +172,3 @@ class Step:
     """Whether a task gains from more than one core."""
     saved: bool = False
     """Whether its tasks are the saved partitions, which keep all their blobs and are never repeated."""
-    one_copy: bool = False
-    """Whether its scratch has a single copy. Its inputs then stay for as long as that scratch does."""

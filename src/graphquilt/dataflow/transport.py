@@ -13,6 +13,8 @@ from graphquilt.kernels.columns import F32, I32, I64, U8, Column, Columns, schem
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of, scatter, spread
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs.readings import Sections
+from graphquilt.storage.formats import seal_sections
 
 T = TypeVar("T", bound=Columns)
 
@@ -104,9 +106,22 @@ class Lookup(Generic[T]):
 
 def write_columns(task: Task, rows: Columns) -> BlobRef:
     """As one section, for readers that want all of it. The columns may differ in length."""
+    return task.blobs.put_sections(task.space, _one_section(rows), task.index)
+
+
+def stash_columns(task: Task, rows: Columns, space: str) -> BlobRef:
+    task.blobs.stash(blob := seal_sections(space, _one_section(rows), task.index))
+    return blob.ref
+
+
+def unstash_columns(blobs: Blobs, kind: type[T], ref: BlobRef) -> T | None:
+    blobs.unstash(reading := Sections([(ref, 0)]))
+    return None if reading.missing else unpack_sections(kind, reading.sections).rows
+
+
+def _one_section(rows: Columns) -> list[I64]:
     integers = [_as_integers(column, array) for column, array in _checked(rows)]
-    sections = bitpack.pack([(values, np.array([0, len(values)])) for values in integers])
-    return task.blobs.put_sections(task.space, sections, task.index)
+    return bitpack.pack([(values, np.array([0, len(values)])) for values in integers])
 
 
 def read_columns(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef]) -> T:

@@ -15,7 +15,7 @@ from typing import Final
 from graphquilt.dataflow.tasks import Result, Step
 from graphquilt.driver.tally import Tally
 from graphquilt.runs.records import Receipt, RunRecord, TaskId
-from graphquilt.storage.formats import ONE_COPY, SCRATCH, BlobRef
+from graphquilt.storage.formats import SCRATCH, STASHED, BlobRef
 
 _BLOBS_PER_RESULT: Final = 100
 """Freeing looks at every stored blob. So it waits until there is a new result for each so many."""
@@ -28,7 +28,7 @@ class StepState:
         self.step = step
         self.position = position
         is_precious = step.keeps or step.saved
-        self.space = run.space_of(step.name) + ("" if is_precious else ONE_COPY if step.one_copy else SCRATCH)
+        self.space = run.space_of(step.name) + ("" if is_precious else SCRATCH)
         """A task writes all its outputs here, so they are all precious if one of them is."""
         self.results: dict[int, Result] = {}
         self.receipts: dict[int, Receipt] = {}
@@ -74,11 +74,6 @@ class StepState:
         """Whether this output is kept or saved. We never free it, and if it goes missing we wait for it."""
         return output in self.step.keeps or self.step.saved
 
-    def backs_up(self, output: str) -> bool:
-        """Whether scratch that has only one copy would be made again from this output."""
-        readers = (*self.all_readers.get(output, ()), *self.own_readers[output])
-        return any(reader.step.one_copy and any(reader.stored.values()) for reader in readers)
-
     def needed(self, output: str, numbers: Collection[int]) -> set[int]:
         """Those of the tasks whose output is still needed."""
         if self.is_protected(output) or any(reader.due for reader in self.all_readers.get(output, ())):
@@ -112,8 +107,10 @@ class Backlog:
         return not any(state.due for state in self.steps.values())
 
     def stored(self) -> list[BlobRef]:
-        """The blobs that the run has written and has not yet freed. This may be called from any thread."""
-        return [ref for refs in list(self._claims.values()) for ref in refs]
+        """The blobs that the run has not yet freed, and would miss. This may be called from any thread."""
+        return [
+            ref for refs in list(self._claims.values()) for ref in refs if not ref.space.endswith(STASHED)
+        ]
 
     def stored_with(self, digest: str) -> Sequence[BlobRef]:
         return self._claims.get(digest, ())
@@ -165,7 +162,7 @@ class Backlog:
             if state.due:  # One of its tasks may be writing the same bytes at this moment.
                 continue
             for output, stored in state.stored.items():
-                if stored and not state.backs_up(output) and output not in state.step.caches:
+                if stored and output not in state.step.caches:
                     unneeded += map(stored.pop, sorted(stored.keys() - state.needed(output, stored)))
         return [ref for ref in unneeded if self._drop_claim(ref)]
 

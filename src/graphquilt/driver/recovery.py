@@ -23,7 +23,6 @@ from graphquilt.runs.copies import (
     found_again,
     is_of_previous_run,
     is_snapshot_lost,
-    missing_singles,
     plan_without_lost_blobs,
 )
 from graphquilt.runs.records import RunRecord, TaskId
@@ -101,8 +100,6 @@ class Recovery:
 
         def audit() -> tuple[list[BlobRef], bool]:
             self._fleet.note_stores()
-            if singles := missing_singles(blobs, suspects, self._backlog.stored):
-                return singles, False
             lost = find_lost(blobs, sorted(suspects), self._backlog.stored)
             return lost, bool(lost and blobs.unreachable(SHORT_PING_SECONDS))
 

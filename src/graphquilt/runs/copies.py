@@ -15,7 +15,7 @@ from graphquilt.runs import sharing
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
-from graphquilt.storage.formats import ONE_COPY, copies_wanted
+from graphquilt.storage.formats import copies_wanted
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
@@ -136,20 +136,6 @@ def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[B
         others = [ref for ref in set(stored()).difference(suspects) if is_scratch(ref.space)]
         lost += [ref for ref, found in zip(others, blobs.audit(others, deep=deep), strict=True) if not found]
     return lost
-
-
-def missing_singles(
-    blobs: Blobs, suspects: set[BlobRef], stored: Callable[[], list[BlobRef]]
-) -> list[BlobRef]:
-    """All the scratch with one copy that no store promptly says it has, if a suspect is among that.
-
-    It is made again in one step, which is quicker than waiting for a silent store.
-    """
-    if not any(ref.space.endswith(ONE_COPY) for ref in suspects):
-        return []
-    singles = [ref for ref in stored() if ref.space.endswith(ONE_COPY)]
-    missing = short_of_copies(blobs, singles, quick=True)
-    return missing if suspects.intersection(missing) else []
 
 
 def found_again(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:

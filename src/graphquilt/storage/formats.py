@@ -26,8 +26,8 @@ SCRATCH = ".scratch"
 """The end of the name of every space that holds scratch."""
 CACHED = f"-cached{SCRATCH}"
 """Added to the name of a precious space, this names the scratch space that holds copies of its blobs."""
-ONE_COPY = f"-single{SCRATCH}"
-"""The end of the name of a space whose scratch is so cheap to make again that it has no second copy."""
+STASHED = f"-stashed{SCRATCH}"
+"""The end of the name of a space whose blobs nobody misses: see `Blobs.stash`."""
 FOR_NEXT_RUN = ".cache"
 """The end of the name of a precious space whose blobs only spare the next run some work."""
 
@@ -38,14 +38,12 @@ def is_scratch(space: str) -> bool:
 
 def copies_wanted(space: str, usual: int) -> int:
     """What can be made again never has more than two."""
-    if space.endswith(ONE_COPY):
-        return 1
     return min(usual, 2) if space.endswith((SCRATCH, FOR_NEXT_RUN)) else usual
 
 
 def step_space(space: str) -> str:
     """The name that a step's precious, cached and scratch spaces have in common."""
-    return space.removesuffix(CACHED).removesuffix(SCRATCH).removesuffix(FOR_NEXT_RUN)
+    return space.removesuffix(CACHED).removesuffix(STASHED).removesuffix(SCRATCH).removesuffix(FOR_NEXT_RUN)
 
 
 class BlobRef(NamedTuple):

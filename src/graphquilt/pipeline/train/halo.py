@@ -31,7 +31,7 @@ def hand_out(task: Task, vectors: Lookup[CoarseVectors], asked: Shuffle[Rows]) -
     return Shuffle(vectors.part(task.index).read().take(asked.rows.rows), asked.bounds)
 
 
-@step("stitch", per="partition")
+@step("stitch", per="partition", stashed=True)
 def gather_halo(
     task: Task, neighbours: Neighbours, vectors: Lookup[CoarseVectors], handed: Shuffle[CoarseVectors] | None
 ) -> CoarseVectors:

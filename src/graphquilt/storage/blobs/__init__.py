@@ -13,12 +13,13 @@ on a worker and is never synced to the disk. Every other blob is *precious*.
 """
 
 from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
 from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats
 from graphquilt.storage.blobs.disk import Copies
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows, Whole
@@ -69,6 +70,16 @@ class Blobs(Protocol):
 
     def read(self, reading: Reading) -> None:
         """Get the parts that the reading still lacks."""
+
+    def stash(self, blob: Sealed) -> None:
+        """Keep a copy on this machine alone, if it has room. It is deleted like any other blob."""
+        with suppress(UnavailableError):
+            self.put(blob)
+
+    def unstash(self, reading: Reading) -> None:
+        """Get those of the parts that this machine has."""
+        with suppress(BlobLostError, UnavailableError):
+            self.read(reading)
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
         """Delete the copies that can be reached. A later sweep takes the others."""

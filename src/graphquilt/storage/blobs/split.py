@@ -66,6 +66,12 @@ class SplitBlobs(Blobs):
             reading.refs = originals
         self._home.read(reading)
 
+    def stash(self, blob: Sealed) -> None:
+        self._scratch.stash(blob)
+
+    def unstash(self, reading: Reading) -> None:
+        self._scratch.unstash(reading)
+
     def delete(self, refs: Sequence[BlobRef]) -> None:
         self._home.delete([ref for ref in refs if not is_scratch(ref.space)])
         self._scratch.delete([_cached(ref) for ref in refs])

@@ -9,7 +9,7 @@ import numpy as np
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs.readings import Reading, TableRows
-from graphquilt.storage.formats import ONE_COPY, BlobRef
+from graphquilt.storage.formats import BlobRef
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import Calls, StoreCall, StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
@@ -52,7 +52,7 @@ def fetch(
         if tried >= len(likely):
             # Ask all the other nodes at once, since a miss costs almost nothing and a suspect may not answer.
             return [node for node in ring.order(ref) if node not in likely] if tried == len(likely) else ()
-        is_swapped = second_copy_first and tried < 2 <= len(likely) and not ref.space.endswith(ONE_COPY)
+        is_swapped = second_copy_first and tried < 2 <= len(likely)
         return (likely[tried ^ is_swapped],)
 
     def move_on(items: Iterable[int]) -> None:

@@ -2,6 +2,7 @@
 
 import functools
 import logging
+import shutil
 import socket
 import statistics
 import time
@@ -40,6 +41,8 @@ from graphquilt.storage.transport.survey import (
 log = logging.getLogger(__name__)
 
 _PARALLEL_REPAIRS = 4
+_ROOM_TO_STASH = 24
+"""A disk must keep room for so many more such blobs, since the others cannot be done without."""
 _FEW_BLOBS = 4
 _LARGE_BYTES = 4 << 20
 _FIRST_COPY_GRACE = 5
@@ -207,6 +210,17 @@ class ReplicatedBlobs(Blobs):
             ref for ref in failed if here.inspect(ref.space, ref.digest, deep=False) is Condition.SOUND
         )
         return {(here.name, ref) for ref in present}
+
+    def stash(self, blob: Sealed) -> None:
+        """Only a likely holder would be told to delete it."""
+        if self._here and self._here.name in self._ring.likely_holders(blob.ref):
+            with suppress(OSError):
+                if shutil.disk_usage(self._here.root).free > _ROOM_TO_STASH * blob.ref.size:
+                    _put_directly(self._here, blob, self._catalog_identity())
+
+    def unstash(self, reading: Reading) -> None:
+        if self._here:
+            self._read_here(self._here, reading)
 
     def fill(self, refs: Sequence[BlobRef], *, deep: bool) -> None:
         """Have the first store that will fetch each of these cached blobs from the home, unless it has it."""
