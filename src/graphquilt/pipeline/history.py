@@ -2,6 +2,7 @@
 
 Only steps that `train` waits for may read the previous run. If a part of it is lost the run starts again, and
 that must never cost a saved partition. So whatever the later steps need of it is handed on to them.
+A refresh does read the parts that it shares later, but can then still do without them.
 """
 
 from collections.abc import Sequence
@@ -14,6 +15,8 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures, tuning
+from graphquilt.method.bias import Ranking
+from graphquilt.method.recency import DAY
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
@@ -29,8 +32,11 @@ from graphquilt.published.format import (
     read_vector_tables,
 )
 from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef
 
 NEW = -1
+_HALF_LIVES_OF_A_BASE = 0.25
+"""In that time an edge would have lost 16% of its weight."""
 _MOST_CONTROLS = 256
 _FEWEST_CONTROLS = 96
 """For each partition. With fewer, too few of them could be held out."""
@@ -155,6 +161,32 @@ class Night(Facts):
             first_temperature=last.training_temperature,
             half_life_days=last.ranking.half_life_days,
         )
+
+
+class Base(Frozen):
+    """What a refresh keeps of the run whose parts it shares, so that an untouched node's bias stays."""
+
+    ranking: Ranking
+    popular_as_of: int | None
+    """Later edges all count as new."""
+    cell_list: BlobRef
+
+    @classmethod
+    def of(cls, task: Task, types: dict[str, bool], relations: Sequence[str], now: int) -> Self | None:
+        """It is None if the run must publish every node."""
+        spec = task.spec
+        if not spec.is_incremental or spec.lost:
+            return None
+        last = last_run(task)
+        then = last.popular_as_of
+        if not last.part_count or spec.snapshot.has_times != (then is not None):
+            return None
+        if [(kind.name, kind.textual) for kind in last.types] != [*types.items()]:
+            return None
+        longest = _HALF_LIVES_OF_A_BASE * last.ranking.half_life_days * DAY
+        if last.relations != tuple(relations) or (then is not None and abs(now - then) > longest):
+            return None
+        return cls(ranking=last.ranking, popular_as_of=then, cell_list=last.cell_lists[0])
 
 
 def compare_with_last_run(

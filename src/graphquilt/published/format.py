@@ -41,6 +41,8 @@ class Part(Frozen):
     """A table of 8-bit codes."""
     queries: BlobRef | None = None
     """A table like `vectors`, if the run's edges have times."""
+    superseded: BlobRef | None = None
+    """If a refresh shares the part, a table of the rows whose nodes have since changed, moved or gone."""
 
 
 class Shard(Frozen):
@@ -71,6 +73,8 @@ class Outline(Frozen):
     """Version 0.3 did not write this."""
     shard_count: int
     part_count: int = 0
+    cell_lists: tuple[BlobRef, ...] = ()
+    popular_as_of: int | None = None
     partition_count: int
     night: int
     row_sample: BlobRef | None = None
@@ -92,6 +96,9 @@ class Manifest(Frozen):
     ranking: Ranking
     shards: tuple[Shard, ...]
     parts: tuple[Part, ...] = ()
+    """One for each partition. If those are an earlier run's, each has a second, with what has changed."""
+    popular_as_of: int | None = None
+    """The time from which popularity reckons the ages of edges, if they have any."""
     cell_lists: tuple[BlobRef, ...] = ()
     """By which a search chooses the cells to read. A run of version 0.2 has none."""
     partition_count: int
@@ -128,7 +135,13 @@ class Manifest(Frozen):
     @property
     def digests(self) -> list[str]:
         """Of the blobs that a run's digest covers. What else a reader reads is made from these."""
-        return [blob.digest for part in self.parts for _, blob in part if isinstance(blob, BlobRef)]
+        return [
+            blob.digest
+            for part in self.parts
+            if part.vectors.count
+            for _, blob in part
+            if isinstance(blob, BlobRef)
+        ]
 
     @property
     def refs(self) -> list[BlobRef]:
@@ -195,6 +208,11 @@ def read_shards(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> list
         return [shards[number] for number in numbers]
     sections = blobs.read_sections([(manifest, 2 + number) for number in numbers])
     return [Shard.model_validate_json(bytes(section)) for section in sections]
+
+
+def read_first_part(blobs: Blobs, manifest: BlobRef, partition: int) -> Part:
+    section = 2 + read_outline(blobs, manifest).shard_count + partition
+    return Part.model_validate_json(bytes(blobs.read_sections([(manifest, section)])[0]))
 
 
 def _read_tables(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:

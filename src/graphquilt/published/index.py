@@ -142,14 +142,14 @@ class TypeIndex:
     def _read(self, cells: I64) -> tuple[Candidates, list[int]]:
         """Their nodes, and the bounds of each cell's."""
         parts = self._cells.parts[cells]
-        nodes, codes = read_cells(self.blobs, self._manifest, parts, self._cells.sections[cells])
+        nodes, codes, offered = read_cells(self.blobs, self._manifest, parts, self._cells.sections[cells])
         candidates = Candidates(
             ids=nodes.keys.ids(textual=self._kind.textual).to_numpy(zero_copy_only=False),
             codes=codes,
             biases=nodes.biases(self._formula),
             degrees=nodes.degrees.of(self._formula.relation),
         )
-        kept = np.flatnonzero(nodes.relation_counts)
+        kept = np.flatnonzero(offered)
         if len(kept) < len(codes):
             candidates = candidates.take(kept)
         return candidates, np.searchsorted(kept, bounds_of(self._cells.sizes[cells])).tolist()

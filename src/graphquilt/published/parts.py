@@ -12,7 +12,8 @@ from typing import Annotated, Final, NamedTuple, Self
 import numpy as np
 
 from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Ragged, RaggedBy, Width
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Ragged, RaggedBy, Width
+from graphquilt.kernels.grouping import paired
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.method import cells
@@ -119,6 +120,7 @@ def write_part(
     codes: U8,
     ranking: Ranking,
     relations: Sequence[str],
+    earlier_parts: int = 0,
 ) -> WrittenPart:
     """Divide a partition's nodes into cells, and write them in that order."""
     formulas = [BiasFormula(ranking, name=None, relation=None)]
@@ -140,7 +142,7 @@ def write_part(
         vectors=blobs.put_table(space, codes, partition),
         cells=CellList(
             types=nodes.types[firsts],
-            parts=np.full(len(firsts), partition, np.int32),
+            parts=np.full(len(firsts), earlier_parts + partition, np.int32),
             sections=np.arange(len(firsts), dtype=np.int32),
             sizes=np.diff(bounds),
             centres=cells.centres(codes, bounds),
@@ -152,16 +154,30 @@ def write_part(
 
 def read_part(blobs: Blobs, part: Part) -> PartNodes:
     sections = blobs.read_sections([(part.nodes, section) for section in range(part.nodes.count)])
-    return unpack_sections(PartNodes, sections).rows
+    nodes = unpack_sections(PartNodes, sections).rows
+    if not part.superseded:
+        return nodes
+    return nodes.where(~_are_superseded(blobs, [part], np.zeros_like(nodes.rows), nodes.rows))
 
 
-def read_cells(blobs: Blobs, manifest: Manifest, parts: I32, sections: I32) -> tuple[PartNodes, U8]:
-    """The nodes of these cells, and their codes."""
+def _are_superseded(blobs: Blobs, parts: Sequence[Part], numbers: I32, rows: I32) -> Mask:
+    tables = {number: ref for number in np.unique(numbers).tolist() if (ref := parts[number].superseded)}
+    if not tables:
+        return np.zeros(len(rows), np.bool_)
+    gone = blobs.gather_rows([(ref, np.arange(ref.count, dtype=np.uint32)) for ref in tables.values()])
+    their_parts = np.repeat(list(tables), [ref.count for ref in tables.values()])
+    return np.isin(paired(numbers.astype(np.int64), rows), paired(their_parts, gone.view(np.int32).ravel()))
+
+
+def read_cells(blobs: Blobs, manifest: Manifest, parts: I32, sections: I32) -> tuple[PartNodes, U8, Mask]:
+    """The nodes of these cells, their codes, and which of them a search may offer."""
     refs = [manifest.parts[part].nodes if manifest.parts else manifest.cells[part] for part in parts]
     found = blobs.read_sections(list(zip(refs, sections.tolist(), strict=True)))
     if not manifest.parts:
         old = unpack_sections(_OldCell, found).rows
-        return old, old.rows
+        return old, old.rows, old.relation_counts > 0
     read = unpack_sections(PartNodes, found)
     nodes = read.rows
-    return nodes, gather_codes(blobs, manifest.vector_tables, parts.repeat(np.diff(read.bounds)), nodes.rows)
+    parts = parts.repeat(np.diff(read.bounds))
+    codes = gather_codes(blobs, manifest.vector_tables, parts, nodes.rows)
+    return nodes, codes, ~_are_superseded(blobs, manifest.parts, parts, nodes.rows)

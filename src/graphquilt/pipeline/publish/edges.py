@@ -138,12 +138,15 @@ def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels
     if task.spec.snapshot.has_times:
         ages = recency.ages_of(raw.times, period.now)
         ages[period.believed(raw.times) == recency.UNDATED] = recency.NO_AGE
+    popular_ages = ages
+    if labels.base and labels.base.popular_as_of is not None:
+        popular_ages = np.where(ages < 0, ages, recency.ages_of(raw.times, labels.base.popular_as_of))
     return SetAside(
         tests=holder.tests(np.flatnonzero(is_sampled & is_forward), np.flatnonzero(is_hidden & is_asked)),
         known=holder.known(_have(heads, Mark.SAMPLED) & counts_from_head & ~is_sampled),
         known_before=holder.known(_have(heads, Mark.DRAWN) & ~is_hidden),
         ties=holder.ties(),
-        dated=holder.dated(ages, cutoff=0),
+        dated=holder.dated(popular_ages, cutoff=0),
         latest=holder.send(*holder.latest(is_forward & (ages >= 0), ages)),
         dated_before=holder.dated(ages, period.cutoff),
         latest_before=holder.latest(is_asked & (ages >= period.cutoff) & ~_have(heads, Mark.LOOSE), ages)[0],

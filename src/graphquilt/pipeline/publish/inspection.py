@@ -13,10 +13,11 @@ import numpy as np
 from graphquilt.dataflow import Lookup, Refused, Replan, Task, step
 from graphquilt.kernels.columns import I32, U8
 from graphquilt.method import gate
-from graphquilt.pipeline.common import Addresses, Rows, look_up
+from graphquilt.pipeline.common import Addresses, look_up
 from graphquilt.pipeline.cut.assignment import Probes
 from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.publish.sharing import BasePart, shared_parts
 from graphquilt.published.format import gather_codes
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
@@ -80,7 +81,8 @@ def inspect(
     task: Task,
     everyones: Sequence[Probes],
     addresses: Lookup[Addresses],
-    rows: Lookup[Rows],
+    places: Lookup[Addresses],
+    bases: Sequence[BasePart],
     vectors: Sequence[BlobRef],
 ) -> ProbeCounts:
     """Test the shard's probes on the published vectors. In a large graph, only the first shards have any."""
@@ -89,7 +91,7 @@ def inspect(
         return ProbeCounts()
     ends = np.concatenate([probes.tails, probes.heads])
     found = look_up(addresses, ends)
-    codes = gather_codes(
-        task.blobs, vectors, found.partitions, rows.gather(found.partitions, found.rows).rows
-    )
+    at = places.gather(found.partitions, found.rows)
+    tables = [*(part.vectors for part in shared_parts(task, bases)), *vectors]
+    codes = gather_codes(task.blobs, tables, at.partitions, at.rows)
     return ProbeCounts.of(task, probes, found.partitions, codes)

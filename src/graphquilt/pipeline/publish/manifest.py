@@ -12,6 +12,7 @@ from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import Likeness
 from graphquilt.pipeline.publish.inspection import ProbeCounts
+from graphquilt.pipeline.publish.sharing import BasePart, shared_parts
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.format import Manifest, NodeType, Part, Shard
 from graphquilt.published.parts import CellList
@@ -38,6 +39,8 @@ def write_manifest(
     signatures: Sequence[BlobRef],
     queries: Sequence[BlobRef | None],
     popularity: Sequence[BlobRef | None],
+    bases: Sequence[BasePart],
+    superseded: Sequence[BlobRef | None],
     ranking: Ranking,
     cells: CellList,
     likeness: Likeness,
@@ -53,12 +56,21 @@ def write_manifest(
 ) -> Concluded | Refused | Replan:
     """Write the one blob that names all the others. To publish the run is then to point at that blob."""
     total = sum(census.nodes.values())
-    counts = {"in partitions": trained.nodes, "published": sum(table.count for table in vectors)}
+    shared = shared_parts(task, bases)
+    parts = [part.model_copy(update={"superseded": superseded[part.partition]}) for part in shared]
+    cell_lists = [task.blobs.read_whole(labels.base.cell_list).ref] if shared and labels.base else []
+    for number in range(len(vectors)):
+        parts.append(
+            Part(partition=number, nodes=nodes[number], vectors=vectors[number], queries=queries[number])
+        )
+    rows = sum(part.vectors.count for part in parts) - sum(ref.count for ref in superseded if ref)
+    counts = {"in partitions": trained.nodes, "published": rows}
     if set(counts.values()) != {total}:
         raise BrokenPromiseError(f"the graph has {total} nodes, but the counts of vectors are {counts}")
     if objection := inspected.objection(task):
         return objection
     listed = cells.write(task.blobs, task.space, type_count=len(labels.types))
+    now = labels.period.now if task.spec.snapshot.has_times else None
     manifest = Manifest(
         types=tuple(
             NodeType(name=name, textual=textual, nodes=count)
@@ -78,11 +90,9 @@ def write_manifest(
         partition_count=layout(task.spec).partitions,
         night=night.number,
         row_sample=row_sample,
-        parts=tuple(
-            Part(partition=number, nodes=nodes[number], vectors=vectors[number], queries=queries[number])
-            for number in range(len(vectors))
-        ),
-        cell_lists=(listed,),
+        parts=tuple(parts),
+        popular_as_of=labels.base.popular_as_of if labels.base else now,
+        cell_lists=(*cell_lists, listed),
         training_temperature=agreed_temperature(night, proposals),
         unseen_below=labels.reserve.unseen,
         latest=labels.period.latest,

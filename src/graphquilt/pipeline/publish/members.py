@@ -12,9 +12,12 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Owners, Vectors
 from graphquilt.pipeline.history import History, last_codes
+from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import DriftSample
+from graphquilt.pipeline.publish.sharing import BasePart, Sharable
 from graphquilt.pipeline.returning import can_drift
+from graphquilt.published.format import read_first_part
 
 
 class Members(Degrees):
@@ -62,13 +65,20 @@ class LastNight(Outputs):
     start: Vectors
     """Where each member starts. One that has changed has zeros, so that it follows its new edges."""
     drift: DriftSample
+    base: BasePart
+    sharable: Sharable
 
 
 @step("pack", per="partition")
-def read_last_night(task: Task, members: Shuffle[Members], history: Shuffle[History]) -> LastNight:
+def read_last_night(
+    task: Task, members: Shuffle[Members], history: Shuffle[History], labels: Labels
+) -> LastNight:
     """Read the members' published vectors. Those that have not moved are in the partition's own part."""
     before = history.rows
     codes = last_codes(task, before.tables, before.rows)
     drift = DriftSample.of(task, codes, members.rows.types, members.rows.returning, before.settled)
     codes[before.changed] = 0
-    return LastNight(Vectors(codes), drift)
+    part = None
+    if labels.base and task.spec.previous:
+        part = read_first_part(task.blobs, task.spec.previous, task.index)
+    return LastNight(Vectors(codes), drift, BasePart(part=part), Sharable.of(task, part, before))

@@ -137,6 +137,9 @@ def score(
         newest = [ranking.following_time(labels.dated_relations, days) for days in HALF_LIVES]
         exams = exams.model_copy(update={"newest": newest})
         ranking = newest[answers.best_half_life(answers.are_new, night)]
+    if labels.base:
+        ranking = labels.base.ranking
+        exams = exams.model_copy(update={"newest": [ranking for _ in exams.newest]})
 
     bands = list(_DEGREE_BANDS)
     limits = list(_DEGREE_BANDS.values())[1:]
@@ -199,14 +202,15 @@ def score_newest(
     """Add the score of the newest edges to that of the random sample."""
     answers = _Answers(edges, traits, rivals, layout(task.spec).partitions)
     scored = answers.are_new
+    choosing = scored & (labels.base is None)
     # There are few of these edges, so all are scored: each third by the half-life that the others choose.
     folds = edges.tickets % _FOLDS
-    chosen = [answers.best_half_life(scored & (folds != fold), night) for fold in range(_FOLDS)]
+    chosen = [answers.best_half_life(choosing & (folds != fold), night) for fold in range(_FOLDS)]
     columns = np.array(chosen)[folds]
     newest = Forecast(
         **answers.recall(scored, columns).model_dump(),
         days=round(recency.SECONDS[labels.period.cutoff] / recency.DAY, 3) if scored.any() else None,
-        half_life_days=HALF_LIVES[answers.best_half_life(scored, night)],
+        half_life_days=HALF_LIVES[answers.best_half_life(choosing, night)],
         by_relation=answers.recall_by(scored, columns, labels.relations_with_edges, edges.relations),
     )
     return holdout.model_copy(update={"newest": newest})

@@ -13,7 +13,16 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE
-from graphquilt.pipeline.common import Addresses, CoarseVectors, Embedding, Owners, Rows, Signed, locate
+from graphquilt.pipeline.common import (
+    Addresses,
+    CoarseVectors,
+    Embedding,
+    Owners,
+    Rows,
+    Signed,
+    Vectors,
+    locate,
+)
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.imprints import Sample
 from graphquilt.pipeline.index.labels import Labels, with_relation
@@ -23,6 +32,7 @@ from graphquilt.pipeline.publish.edges import DatedEdges
 from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
+from graphquilt.pipeline.publish.sharing import BasePart, Sharable, shared_parts
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.parts import CellList, PartNodes, write_part
@@ -41,10 +51,11 @@ class Published(Outputs):
     nodes: Kept[BlobRef]
     vectors: Kept[BlobRef]
     queries: Kept[BlobRef | None]
+    superseded: Kept[BlobRef | None]
     cells: CellList
     listings: Shuffle[Listings]
-    rows: Lookup[Rows]
-    """Each member's row in `vectors`."""
+    places: Lookup[Addresses]
+    """Each member's part, and its row there."""
     likeness: Likeness
 
 
@@ -61,6 +72,9 @@ def publish(
     targets: Lookup[CoarseVectors],
     addresses: Lookup[Addresses],
     drift: DriftSample | None,
+    sharable: Sharable | None,
+    last_night: Vectors | None,
+    base: BasePart | None,
     ranking: Ranking,
     labels: Labels,
 ) -> Published:
@@ -76,29 +90,51 @@ def publish(
         turn.apply(codes, has_edges=own.relation_counts > 0)
     popularity = _popularity(own, dated, ranking)
     nodes = PartNodes.of(keys.rows, embedding.base_bias, own.degrees, popularity)
-    part = write_part(task.blobs, task.space, task.index, nodes, codes, ranking, labels.relations_with_edges)
+    likeness = drift.compare(codes, labels.types) if drift else Likeness()
+
+    shared = shared_parts(task, [base])
+    earlier_parts = layout(task.spec).partitions if shared else 0
+    tables = np.full(len(codes), earlier_parts + task.index, np.int32)
+    rows = np.empty_like(tables)
+    superseded = None
+    if shared and sharable and last_night:
+        [old] = shared
+        for ref in filter(None, (old.nodes, old.vectors, old.queries)):
+            task.blobs.read_whole(ref)  # Nothing is shared unless it is sound.
+        kept = sharable.unchanged(last_night.codes, codes, embedding.base_bias, own.degrees, popularity)
+        tables[kept.members] = task.index
+        rows[kept.members] = kept.rows
+        nodes = nodes.where(tables != task.index)
+        codes = codes[nodes.rows]
+        if len(gone := np.delete(np.arange(old.vectors.count, dtype=np.int32), kept.rows)):
+            [superseded] = Lookup.write(task, Rows(gone)).parts
+    relations = labels.relations_with_edges
+    part = write_part(task.blobs, task.space, task.index, nodes, codes, ranking, relations, earlier_parts)
+    rows[nodes.rows] = inverse(part.order)
 
     def fetch(numbers: I64) -> U8:
         at = addresses.gather(*locate(numbers, len(addresses.parts)))
         return targets.gather(at.partitions, at.rows).codes
 
     queries = None
-    rows = inverse(part.order)
     if latest:
-        sources = rows[own.rows_of(latest.rows.sources)]
-        turned = make_queries(codes[part.order], sources, latest.rows, fetch, turn.rotation if turn else None)
+        edges = latest.rows
+        sources = own.rows_of(edges.sources)
+        if shared:
+            is_written = tables[sources] != task.index
+            edges, sources = edges.where(is_written), sources[is_written]
+        turned = make_queries(codes[part.order], rows[sources], edges, fetch, turn.rotation if turn else None)
         queries = task.blobs.put_table(task.space, turned, task.index)
-    listings = Listings(
-        **vars(popularity), tables=np.full_like(rows, task.index), rows=rows, base_bias=embedding.base_bias
-    )
+    listings = Listings(**vars(popularity), tables=tables, rows=rows, base_bias=embedding.base_bias)
     return Published(
         nodes=part.nodes,
         vectors=part.vectors,
         queries=queries,
+        superseded=superseded,
         cells=part.cells,
         listings=Shuffle(listings, members.bounds),
-        rows=Lookup.write(task, Rows(rows)),
-        likeness=drift.compare(codes, labels.types) if drift else Likeness(),
+        places=Lookup.write(task, Addresses(tables, rows)),
+        likeness=likeness,
     )
 
 

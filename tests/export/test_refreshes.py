@@ -1,0 +1,99 @@
+"""A refresh publishes only what has changed, and every way of reading it gives the same whole run."""
+
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import graphquilt
+from graphquilt.published.scan import vectors_of
+from tests.export.test_changed_since import check_changes
+from tests.pipeline.test_holdout import table
+from tests.pipeline.test_time import SHOPPERS, log
+
+HOUR = 3600
+NIGHT = log(days=30, size=20_000) * np.array([[1], [1], [24 * HOUR]])
+ERASED = 5
+UNTOUCHED = [1, 2, 3]
+DATE_OF_NIGHT = datetime.fromtimestamp(NIGHT[2].max(), UTC)
+
+
+def embed(home, run_id, events, **options):
+    edges = table(events[:2]).append_column("time", [events[2].astype("datetime64[s]")])
+    return graphquilt.embed(edges, home, run_id=run_id, partitions=4, workers=2, progress=False, **options)
+
+
+def until(*hours):
+    """Each of these hours brings thirty orders and a new shopper. One shopper has been erased."""
+    events = [NIGHT[:, NIGHT[0] != ERASED]]
+    for hour in hours:
+        orders = log(days=1, size=30, seed=hour)
+        orders[0, 0] = SHOPPERS + hour
+        orders[2] = NIGHT[2].max() + hour * HOUR
+        events.append(orders[:, orders[0] != ERASED])
+    return np.hstack(events)
+
+
+@pytest.fixture(scope="module")
+def home(tmp_path_factory):
+    home = tmp_path_factory.mktemp("home")
+    embed(home, "night", NIGHT).close()
+    embed(home, "one", until(1), incremental=True).close()
+    embed(home, "two", until(1, 2), incremental=True).close()
+    return home
+
+
+def test_each_refresh_changes_few_rows(home, tmp_path):
+    changed, removed = check_changes(home, tmp_path / "first", "night", "one")
+    assert ("shopper", SHOPPERS + 1) in changed
+    assert removed == {("shopper", ERASED)}
+    again, removed = check_changes(home, tmp_path / "second", "one", "two")
+    assert len(changed) < 100 > len(again)
+    assert not removed
+    with graphquilt.open(home, "night") as night, graphquilt.open(home) as two:
+        assert two.manifest.vector_tables[:4] == night.manifest.vector_tables
+        assert sum(ref.count for ref in two.manifest.vector_tables[4:]) == len(changed | again)
+
+
+@pytest.mark.parametrize(("kind", "end"), [("shopper", 0), ("product", 1)])
+def test_scans_lookups_and_searches_give_each_node_once_and_alike(home, kind, end):
+    with graphquilt.open(home, "two") as run:
+        [scanned] = pa.Table.from_batches(run.scan(kind)).sort_by("id").combine_chunks().to_batches()
+        found = run.find(kind, scanned["id"])
+        assert np.array_equal(run.queries(kind, scanned["id"]), vectors_of(scanned, "query"))
+        [ranked] = run.nearest(found.vectors[0], kind, k=10_000)
+    ids, degrees = np.unique(until(1, 2)[end], return_counts=True)
+    ranked.sort(key=lambda each: each.id)
+    assert scanned["id"].to_pylist() == [each.id for each in ranked] == ids.tolist()
+    assert scanned["degree"].to_pylist() == found.degrees.tolist() == degrees.tolist()
+    assert scanned["bias"].to_pylist() == found.biases.tolist() == [each.bias for each in ranked]
+    assert np.array_equal(found.vectors, vectors_of(scanned))
+    assert [each.cosine for each in ranked] == pytest.approx(found.vectors @ found.vectors[0], abs=1e-5)
+
+
+def test_a_refresh_long_after_its_night_shares_nothing_so_that_popularity_fades(tmp_path):
+    with embed(tmp_path, "night", NIGHT) as night:
+        night_bias, night_vectors = night.biases("product", [0]), night.vectors("shopper", UNTOUCHED)
+        hours = int(night.manifest.ranking.half_life_days * 7)
+    with embed(
+        tmp_path,
+        "later",
+        until(1),
+        incremental=True,
+        promote=False,
+        as_of=DATE_OF_NIGHT + timedelta(hours=hours),
+    ) as run:
+        assert len(run.manifest.parts) == 4
+        assert run.biases("product", [0]) < night_bias
+        assert np.array_equal(run.vectors("shopper", UNTOUCHED), night_vectors)
+
+
+@pytest.mark.parametrize("lost", ["nodes", "vectors", "queries", "cell list"])
+def test_a_refresh_shares_nothing_with_a_night_that_has_lost_a_blob(tmp_path, lost):
+    with embed(tmp_path, "night", NIGHT) as night:
+        ref = getattr(night.manifest.parts[1], lost, night.manifest.cell_lists[0])
+    [file] = tmp_path.rglob(f"{ref.space}/{ref.digest}")
+    file.unlink()
+    with embed(tmp_path, "one", until(1), incremental=True) as run:
+        assert not {*run.manifest.refs} & {*night.manifest.refs}
