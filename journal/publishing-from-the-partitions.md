@@ -43,3 +43,14 @@ The half-life is chosen by likelihood, which needs no ranks. So the second exam 
 
 `--changed-since` compares rows, so it needs no log of changes and works between any two runs. Changed rows are found by partition, since a moved node's row differs anyway.
 Removed nodes are found by shard. Looking keys up in the other run would make every task read most of its directory.
+
+## Refreshes that share parts
+
+An hour of `synth --lake` with 12 M rows wrote 5 MB of parts where its night wrote 187, and its export of changes had 14,220 of 629,909 rows.
+The directory, of 50 MB, is still written whole, and the stage took 6.5 CPU seconds against the night's 8.1, since the exams still pass over every node.
+
+- Each partition has one overlay, with all that has changed since the base. One for each refresh would write less, but would make the manifest 24 times as large by evening.
+- The ranking and the clock of popularity stay the base's. Otherwise most biases change every hour, and an export of changes has most rows.
+- The first version only marked an erased node as superseded, which left its id and vector in the current run's blobs. Now such a refresh shares nothing.
+  So does every refresh under a window that slides by the hour, if some node always leaves it.
+- A shared blob is read before it is named. If it is lost after training, the steps after the saved partitions are repeated without sharing.

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 import graphquilt
+from graphquilt.published.format import published_vectors
 from graphquilt.published.scan import vectors_of
 from tests.export.test_changed_since import check_changes
 from tests.pipeline.test_holdout import table
@@ -25,13 +26,13 @@ def embed(home, run_id, events, **options):
 
 
 def until(*hours):
-    """Each of these hours brings thirty orders and a new shopper. One shopper has been erased."""
-    events = [NIGHT[:, NIGHT[0] != ERASED]]
+    """Each of these hours brings thirty orders and a new shopper."""
+    events = [NIGHT]
     for hour in hours:
         orders = log(days=1, size=30, seed=hour)
         orders[0, 0] = SHOPPERS + hour
         orders[2] = NIGHT[2].max() + hour * HOUR
-        events.append(orders[:, orders[0] != ERASED])
+        events.append(orders)
     return np.hstack(events)
 
 
@@ -47,7 +48,7 @@ def home(tmp_path_factory):
 def test_each_refresh_changes_few_rows(home, tmp_path):
     changed, removed = check_changes(home, tmp_path / "first", "night", "one")
     assert ("shopper", SHOPPERS + 1) in changed
-    assert removed == {("shopper", ERASED)}
+    assert not removed
     again, removed = check_changes(home, tmp_path / "second", "one", "two")
     assert len(changed) < 100 > len(again)
     assert not removed
@@ -97,3 +98,18 @@ def test_a_refresh_shares_nothing_with_a_night_that_has_lost_a_blob(tmp_path, lo
     file.unlink()
     with embed(tmp_path, "one", until(1), incremental=True) as run:
         assert not {*run.manifest.refs} & {*night.manifest.refs}
+
+
+def test_a_refresh_names_no_blob_with_the_vector_of_an_erased_node(tmp_path):
+    def has_it(run):
+        tables = (
+            run.blobs.gather_rows([(ref, np.arange(ref.count, dtype="u4"))])
+            for ref in run.manifest.vector_tables
+        )
+        return any((published_vectors(codes) == vector).all(axis=1).any() for codes in tables)
+
+    with embed(tmp_path, "night", NIGHT) as night:
+        vector = night.vectors("shopper", [ERASED])
+        assert has_it(night)
+    with embed(tmp_path, "one", NIGHT[:, NIGHT[0] != ERASED], incremental=True) as run:
+        assert not has_it(run)

@@ -89,8 +89,10 @@ class Changes(Frozen):
     """The nodes that have edges tonight, or had some last night. The others say nothing of the graph."""
     had_edges: int
     """Those of them that had some last night."""
+    lost_all_edges: int
+    """Those of these that have none tonight."""
     agreeing_lanes: int
-    """In the signatures of those."""
+    """In the signatures of those that had edges."""
     without_checksums: int
     """The nodes that last night had, if it was made by a version up to 0.3."""
 
@@ -222,6 +224,7 @@ def compare_with_last_run(
         new=new.sum(),
         with_edges=with_edges.sum(),
         had_edges=(before.degrees > 0).sum(),
+        lost_all_edges=(with_edges & (degrees == 0)).sum(),
         agreeing_lanes=agreeing[with_edges].sum(),
         without_checksums=before.lacks_checksum.sum(),
     )

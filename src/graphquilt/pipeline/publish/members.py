@@ -15,7 +15,7 @@ from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import DriftSample
-from graphquilt.pipeline.publish.sharing import BasePart, Sharable
+from graphquilt.pipeline.publish.sharing import BasePart, Erased, Sharable
 from graphquilt.pipeline.returning import can_drift
 from graphquilt.published.format import read_first_part
 
@@ -71,7 +71,7 @@ class LastNight(Outputs):
 
 @step("pack", per="partition")
 def read_last_night(
-    task: Task, members: Shuffle[Members], history: Shuffle[History], labels: Labels
+    task: Task, members: Shuffle[Members], history: Shuffle[History], labels: Labels, erased: Erased | None
 ) -> LastNight:
     """Read the members' published vectors. Those that have not moved are in the partition's own part."""
     before = history.rows
@@ -79,6 +79,6 @@ def read_last_night(
     drift = DriftSample.of(task, codes, members.rows.types, members.rows.returning, before.settled)
     codes[before.changed] = 0
     part = None
-    if labels.base and task.spec.previous:
+    if labels.base and task.spec.previous and erased and not erased.nodes:
         part = read_first_part(task.blobs, task.spec.previous, task.index)
     return LastNight(Vectors(codes), drift, BasePart(part=part), Sharable.of(task, part, before))

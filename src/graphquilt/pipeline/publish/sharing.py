@@ -9,15 +9,31 @@ from typing import Self
 
 import numpy as np
 
-from graphquilt.dataflow import Task
+from graphquilt.dataflow import Facts, Task, step
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns
 from graphquilt.kernels.grouping import paired
 from graphquilt.kernels.randomness import hashes
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.history import History
+from graphquilt.pipeline.history import History, last_run
+from graphquilt.pipeline.index.numbering import NodeCounts
 from graphquilt.published.format import Part
 from graphquilt.published.parts import read_part
 from graphquilt.settings import Frozen
+
+
+class Erased(Facts):
+    nodes: int
+
+
+@step("index", per="run")
+def count_erased(task: Task, counts: NodeCounts) -> Erased:
+    """Count the nodes that have gone, or have lost all their edges.
+
+    If there is one, nothing is shared, or its id and its vector would outlast the runs that had it.
+    """
+    changes = counts.changes
+    gone = sum(kind.nodes for kind in last_run(task).types) - (changes.nodes - changes.new)
+    return Erased(nodes=gone + changes.lost_all_edges)
 
 
 class BasePart(Frozen):
