@@ -22,6 +22,7 @@ The later ones were taken while both exams were still ranked in one step: see be
 | Last night's vectors | .04 | .05 | 7.0 | 0.8 | Read where they lie |
 | All, with turning and inspection | 1.74 | .95 | 87.9 | 41.7 | |
 
+With a step for each exam, the total was .89 µs and 43.8 bytes, in a run whose other steps were also about a sixth quicker.
 Six barriers follow the stitch. The aim of 10 bytes is missed: the second copies of the vectors and the queries alone are 14. The coarse copy of the
 vectors is 3.7, gathering the latest targets from it a few more, and the directory 4.6.
 
