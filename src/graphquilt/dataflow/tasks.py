@@ -55,8 +55,6 @@ class RunSpec(Frozen):
     """Whether that is why only its "space" is taken over."""
     lost: tuple[str, ...] = ()
     """The digests of the previous run's blobs that are lost, and that this run does without."""
-    may_share: bool = True
-    """Whether a refresh may publish the previous run's parts again. It may not once one of them is lost."""
     nodes: int | None = None
     """How many nodes the graph has, if a step has counted them and found that they change the layout."""
     planned_rows: int | None = None

@@ -2,7 +2,6 @@
 
 Only steps that `train` waits for may read the previous run. If a part of it is lost the run starts again, and
 that must never cost a saved partition. So whatever the later steps need of it is handed on to them.
-A refresh does read the parts that it shares later, but can then still do without them.
 """
 
 from collections.abc import Sequence

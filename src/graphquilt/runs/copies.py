@@ -174,9 +174,6 @@ def plan_without_lost_blobs(
     suspects = [ref for ref in kept if ref.digest in missed]
     if not suspects or not blobs.surely_lost(suspects, overdue=overdue):
         return None
-    if run.spec.is_incremental and run.spec.may_share and ledger.keeps_its_version(run):
-        alone = run.spec.model_copy(update={"may_share": False})
-        return Replan(alone, "a blob that it would share with the previous run is lost", keeps_saved=True)
     # One audit of the whole run saves a restart for each further blob that a task would find lost.
     lost = [ref for ref, copies in zip(kept, blobs.audit(kept, deep=True), strict=True) if not copies]
     if not lost or len(blobs.surely_lost(lost, overdue=overdue)) < len(lost):

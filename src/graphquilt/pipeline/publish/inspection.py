@@ -92,6 +92,6 @@ def inspect(
     ends = np.concatenate([probes.tails, probes.heads])
     found = look_up(addresses, ends)
     at = places.gather(found.partitions, found.rows)
-    tables = [*(part.vectors for part in shared_parts(task, bases)), *vectors]
+    tables = [*(part.vectors for part in shared_parts(bases)), *vectors]
     codes = gather_codes(task.blobs, tables, at.partitions, at.rows)
     return ProbeCounts.of(task, probes, found.partitions, codes)

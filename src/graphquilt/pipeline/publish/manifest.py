@@ -40,7 +40,7 @@ def write_manifest(
     queries: Sequence[BlobRef | None],
     popularity: Sequence[BlobRef | None],
     bases: Sequence[BasePart],
-    superseded: Sequence[BlobRef | None],
+    shared_cells: BlobRef | None,
     ranking: Ranking,
     cells: CellList,
     likeness: Likeness,
@@ -56,14 +56,12 @@ def write_manifest(
 ) -> Concluded | Refused | Replan:
     """Write the one blob that names all the others. To publish the run is then to point at that blob."""
     total = sum(census.nodes.values())
-    shared = shared_parts(task, bases)
-    parts = [part.model_copy(update={"superseded": superseded[part.partition]}) for part in shared]
-    cell_lists = [task.blobs.read_whole(labels.base.cell_list).ref] if shared and labels.base else []
+    parts = shared_parts(bases)
     for number in range(len(vectors)):
         parts.append(
             Part(partition=number, nodes=nodes[number], vectors=vectors[number], queries=queries[number])
         )
-    rows = sum(part.vectors.count for part in parts) - sum(ref.count for ref in superseded if ref)
+    rows = sum(part.vectors.count - (part.superseded.count if part.superseded else 0) for part in parts)
     counts = {"in partitions": trained.nodes, "published": rows}
     if set(counts.values()) != {total}:
         raise BrokenPromiseError(f"the graph has {total} nodes, but the counts of vectors are {counts}")
@@ -92,7 +90,7 @@ def write_manifest(
         row_sample=row_sample,
         parts=tuple(parts),
         popular_as_of=labels.base.popular_as_of if labels.base else now,
-        cell_lists=(*cell_lists, listed),
+        cell_lists=(shared_cells, listed) if shared_cells else (listed,),
         training_temperature=agreed_temperature(night, proposals),
         unseen_below=labels.reserve.unseen,
         latest=labels.period.latest,

@@ -18,6 +18,7 @@ from graphquilt.pipeline.publish.drift import DriftSample
 from graphquilt.pipeline.publish.sharing import BasePart, Erased, Sharable
 from graphquilt.pipeline.returning import can_drift
 from graphquilt.published.format import read_first_part
+from graphquilt.storage.blobs import BlobRef
 
 
 class Members(Degrees):
@@ -66,6 +67,7 @@ class LastNight(Outputs):
     """Where each member starts. One that has changed has zeros, so that it follows its new edges."""
     drift: DriftSample
     base: BasePart
+    spare: BlobRef | None
     sharable: Sharable
 
 
@@ -81,4 +83,5 @@ def read_last_night(
     part = None
     if labels.base and task.spec.previous and erased and not erased.nodes:
         part = read_first_part(task.blobs, task.spec.previous, task.index)
-    return LastNight(Vectors(codes), drift, BasePart(part=part), Sharable.of(task, part, before))
+    base = BasePart(part=part)
+    return LastNight(Vectors(codes), drift, base, base.set_spare(task), Sharable.of(task, part, before))

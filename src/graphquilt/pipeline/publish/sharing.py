@@ -9,39 +9,74 @@ from typing import Self
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Task, step
+from graphquilt.dataflow import Facts, Kept, Outputs, Task, step
+from graphquilt.errors import BlobLostError
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns
 from graphquilt.kernels.grouping import paired
 from graphquilt.kernels.randomness import hashes
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.history import History, last_run
+from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.numbering import NodeCounts
 from graphquilt.published.format import Part
 from graphquilt.published.parts import read_part
 from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef, Sealed
 
 
 class Erased(Facts):
     nodes: int
 
 
+class Counted(Outputs):
+    erased: Erased
+    cell_list: Kept[BlobRef | None]
+    """A copy of that of the shared parts."""
+
+
 @step("index", per="run")
-def count_erased(task: Task, counts: NodeCounts) -> Erased:
+def count_erased(task: Task, counts: NodeCounts, labels: Labels) -> Counted:
     """Count the nodes that have gone, or have lost all their edges.
 
     If there is one, nothing is shared, or its id and its vector would outlast the runs that had it.
     """
     changes = counts.changes
     gone = sum(kind.nodes for kind in last_run(task).types) - (changes.nodes - changes.new)
-    return Erased(nodes=gone + changes.lost_all_edges)
+    erased = Erased(nodes=gone + changes.lost_all_edges)
+    if erased.nodes or not labels.base:
+        return Counted(erased, None)
+    ref, data = task.blobs.read_whole(labels.base.cell_list)
+    return Counted(erased, task.blobs.put(Sealed(ref._replace(space=task.space), data)))
 
 
 class BasePart(Frozen):
     part: Part | None = None
 
+    @property
+    def _blobs(self) -> dict[str, BlobRef]:
+        return {
+            name: ref for name, ref in self.part or () if isinstance(ref, BlobRef) and name != "superseded"
+        }
 
-def shared_parts(task: Task, bases: Sequence[BasePart | None]) -> list[Part]:
-    return [base.part for base in bases if base and base.part and task.spec.may_share]
+    def set_spare(self, task: Task) -> BlobRef | None:
+        """Copy the part into scratch, so that its loss after training costs neither a partition nor a bit."""
+        whole = [task.blobs.read_whole(ref).data for ref in self._blobs.values()]
+        return task.blobs.put_sections(task.space, whole, task.index) if whole else None
+
+    def restored(self, task: Task, spare: BlobRef) -> dict[str, BlobRef]:
+        """This run's own copies of those of the part's blobs that can no longer be read."""
+        restored = {}
+        for section, (name, ref) in enumerate(self._blobs.items()):
+            try:
+                task.blobs.read_whole(ref)
+            except BlobLostError:
+                [data] = task.blobs.read_sections([(spare, section)])
+                restored[name] = task.blobs.put(Sealed(ref._replace(space=task.space), data))
+        return restored
+
+
+def shared_parts(bases: Sequence[BasePart]) -> list[Part]:
+    return [base.part for base in bases if base.part]
 
 
 class Sharable(Columns):

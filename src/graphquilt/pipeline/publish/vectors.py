@@ -32,7 +32,7 @@ from graphquilt.pipeline.publish.edges import DatedEdges
 from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
-from graphquilt.pipeline.publish.sharing import BasePart, Sharable, shared_parts
+from graphquilt.pipeline.publish.sharing import BasePart, Sharable
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.parts import CellList, PartNodes, write_part
@@ -52,6 +52,11 @@ class Published(Outputs):
     vectors: Kept[BlobRef]
     queries: Kept[BlobRef | None]
     superseded: Kept[BlobRef | None]
+    restored_nodes: Kept[BlobRef | None]
+    restored_vectors: Kept[BlobRef | None]
+    restored_queries: Kept[BlobRef | None]
+    base: BasePart
+    """The shared part, with any of the last four blobs."""
     cells: CellList
     listings: Shuffle[Listings]
     places: Lookup[Addresses]
@@ -75,6 +80,7 @@ def publish(
     sharable: Sharable | None,
     last_night: Vectors | None,
     base: BasePart | None,
+    spare: BlobRef | None,
     ranking: Ranking,
     labels: Labels,
 ) -> Published:
@@ -92,22 +98,21 @@ def publish(
     nodes = PartNodes.of(keys.rows, embedding.base_bias, own.degrees, popularity)
     likeness = drift.compare(codes, labels.types) if drift else Likeness()
 
-    shared = shared_parts(task, [base])
+    shared = base.part if base else None
+    restored = base.restored(task, spare) if base and spare else {}
     earlier_parts = layout(task.spec).partitions if shared else 0
     tables = np.full(len(codes), earlier_parts + task.index, np.int32)
     rows = np.empty_like(tables)
     superseded = None
     if shared and sharable and last_night:
-        [old] = shared
-        for ref in filter(None, (old.nodes, old.vectors, old.queries)):
-            task.blobs.read_whole(ref)  # Nothing is shared unless it is sound.
         kept = sharable.unchanged(last_night.codes, codes, embedding.base_bias, own.degrees, popularity)
         tables[kept.members] = task.index
         rows[kept.members] = kept.rows
         nodes = nodes.where(tables != task.index)
         codes = codes[nodes.rows]
-        if len(gone := np.delete(np.arange(old.vectors.count, dtype=np.int32), kept.rows)):
+        if len(gone := np.delete(np.arange(shared.vectors.count, dtype=np.int32), kept.rows)):
             [superseded] = Lookup.write(task, Rows(gone)).parts
+        shared = shared.model_copy(update={**restored, "superseded": superseded})
     relations = labels.relations_with_edges
     part = write_part(task.blobs, task.space, task.index, nodes, codes, ranking, relations, earlier_parts)
     rows[nodes.rows] = inverse(part.order)
@@ -131,6 +136,10 @@ def publish(
         vectors=part.vectors,
         queries=queries,
         superseded=superseded,
+        restored_nodes=restored.get("nodes"),
+        restored_vectors=restored.get("vectors"),
+        restored_queries=restored.get("queries"),
+        base=BasePart(part=shared),
         cells=part.cells,
         listings=Shuffle(listings, members.bounds),
         places=Lookup.write(task, Addresses(tables, rows)),
