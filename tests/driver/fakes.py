@@ -58,7 +58,7 @@ class MemoryBlobs(Blobs):
     def examine(self, refs, *, deep=True, quick=False, without=()):
         return [Copies(sound, corrupt=0) for sound in self.audit(refs, deep=deep, quick=quick)]
 
-    def repair(self, refs, *, deep):
+    def repair(self, refs, *, deep, without=()):
         if deep:
             self.deep_repairs.append(refs)
         return self.lost(refs)

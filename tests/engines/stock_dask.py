@@ -27,10 +27,14 @@ class StockDask:
     def start_scheduler(self) -> None:
         self._start("scheduler", "scheduler", "--port", self._port, "--dashboard-address", "127.0.0.1:0")
 
-    def start_worker(self, name: str, threads: int = 1, port: int = 0, **environment: str) -> None:
+    def start_worker(
+        self, name: str, threads: int = 1, port: int = 0, nanny: bool = False, **environment: str
+    ) -> None:
         options = ["--name", name, "--nthreads", threads, "--local-directory", self.folder / "disks"]
         options += ["--worker-port", port]
-        self._start(name, "worker", self.address, "--no-nanny", *options, **environment)
+        self._start(
+            name, "worker", self.address, "--nanny" if nanny else "--no-nanny", *options, **environment
+        )
 
     def client(self) -> distributed.Client:
         return distributed.Client(self.address, set_as_default=False, timeout=120)

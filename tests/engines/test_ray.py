@@ -21,7 +21,7 @@ from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.home import DATA_DIR_VARIABLE, Home
 from graphquilt.home.guest import invite
 from tests.local_cluster import eventually
-from tests.runs.calm_run import DIGEST, PARTITIONS, train_starts
+from tests.runs.calm_run import DIGEST, PARTITIONS, starts_before_the_stitch, train_starts
 from tests.runs.commands import Commands, toy_environment
 
 pytestmark = pytest.mark.integration
@@ -213,3 +213,20 @@ def test_a_node_whose_actor_could_not_start_is_named_and_tried_again(cli, ray, t
         eventually(lambda: any("stale file handle" in each.problem for each in engine.machines().values()))
         (shadow / "graphquilt.py").unlink()
         eventually(lambda: sum(bool(each.code_version) for each in engine.machines().values()) == 4)
+
+
+def test_nodes_that_ray_drains_hand_over_their_scratch_and_leave(cli, ray, tmp_path):
+    for node in ray.nodes[1:]:
+        ray.signal(node, signal.SIGKILL)
+    for _ in range(3):
+        ray.start(f"--address={ray.head}", RAY_GRACEFUL_SHUTDOWN_DRAIN_TIMEOUT_S="600")
+    driver = cli.start_run("a", "--scheduler", f"ray://{ray.client}")
+    eventually(lambda: len(cli.receipted("a", "train")) == PARTITIONS)
+    starts = starts_before_the_stitch(cli)
+    for node in ray.nodes[3:]:
+        node.terminate()
+    eventually(lambda: all(node.poll() is not None for node in ray.nodes[3:]))
+    (tmp_path / "go").touch()
+    cli.finish(driver)
+    assert cli.status()["digest"] == DIGEST
+    assert starts_before_the_stitch(cli) == starts

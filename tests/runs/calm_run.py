@@ -17,3 +17,7 @@ def run_until_saved(cli: Commands):
 
 def train_starts(cli: Commands):
     return {task: count for task, count in cli.starts("a").items() if task.step == "train"}
+
+
+def starts_before_the_stitch(cli: Commands):
+    return {task: count for task, count in cli.starts("a").items() if task.step not in ("stitch", "manifest")}

@@ -65,7 +65,8 @@ def _mix(task: Task, label: str, inputs: Iterable[BlobRef]) -> BlobRef:
     digest = hashlib.sha256(f"{label} {task.index} {task.spec.settings.seed}".encode())
     for section in task.blobs.read_sections([(ref, 0) for ref in inputs]):
         digest.update(section)
-    return task.blobs.put_sections(task.space, [digest.digest()])
+    affinity = [task.index] if "TOY_AFFINITY" in os.environ else []
+    return task.blobs.put_sections(task.space, [digest.digest()], *affinity)
 
 
 def _wait_for_file(variable: str) -> None:

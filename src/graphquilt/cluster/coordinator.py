@@ -26,6 +26,7 @@ from graphquilt.cluster.reports import RoleState
 from graphquilt.cluster.scheduler import Scheduler
 from graphquilt.driver import chores, election
 from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
+from graphquilt.driver.drains import Drains
 from graphquilt.driver.driver import Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
@@ -277,6 +278,7 @@ class Leader:
         REGISTRY.register(run_metrics)
         with closing(self._jobs) as jobs, ExitStack() as stack:
             stack.callback(REGISTRY.unregister, run_metrics)
+            Drains(self._fleet, self._stored).start(jobs)
             jobs.repeat(self._export, 2 * POLL_SECONDS)
             jobs.repeat(self._repairer.repair, REPAIR_SECONDS, share=0.5)
             jobs.repeat(self._note_store_starts, REPAIR_SECONDS, share=0.1)

@@ -51,6 +51,7 @@ class _UnwantedImports:
 def main() -> None:
     """Serve the process whose socket is our standard input, and kill our children when it closes."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Our parent decides what Ctrl-C means.
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
     workplace = Workplace.model_validate_json(os.environ.pop(WORKPLACE_VARIABLE))
     invitation = workplace.invitation
     home = invitation.open_home() if invitation else Home(workplace.home, generation=workplace.generation)

@@ -6,6 +6,7 @@ The process keeps sending its state and its metrics through a pipe, so the super
 import itertools
 import logging
 import os
+import signal
 import sys
 import threading
 import time
@@ -57,6 +58,7 @@ class RoleProcess:
 
 def main() -> None:
     """Each process imports only its own role's code."""
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # The supervisor ends us, once the node has drained.
     _, role, location, name = sys.argv
     home = Home(location)
     node = home.require_cluster().node(name)

@@ -1,11 +1,12 @@
 """`graphquilt node`: runs one machine's roles, restarts them, and reports on them.
 
-There is no orderly shutdown. Every role must survive a power cut anyway, so it is simply killed.
+On SIGTERM a worker first hands over its scratch. Then every role is simply killed, as by a power cut.
 """
 
 import errno
 import logging
 import os
+import signal
 import socket
 import ssl
 import threading
@@ -16,7 +17,7 @@ from http.server import BaseHTTPRequestHandler
 from importlib.metadata import version
 from pathlib import Path
 from socketserver import ThreadingTCPServer
-from typing import Any, Final
+from typing import Any, Final, NoReturn
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, PROCESS_COLLECTOR, Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
@@ -32,6 +33,7 @@ from graphquilt.cluster.role_process import RoleProcess
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.paths import close_to_others
+from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.catalog.etcd_members import ALIKE_HEADER, MEMBERS_HEADER
 from graphquilt.storage.catalog.ownership import Stamp
 from graphquilt.storage.transport import handshakes, wire
@@ -72,6 +74,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
         threading.Thread(target=supervisor.keep_running, args=[role], name=role, daemon=True).start()
     threading.Thread(target=processes.reap_orphans, name="reaper", daemon=True).start()
     supervisor.loss.start()
+    signal.signal(signal.SIGTERM, lambda *_: threading.Thread(target=supervisor.leave).start())
     endpoint.serve_forever(poll_interval=3600)
 
 
@@ -82,6 +85,8 @@ class Supervisor:
         self._node = node
         self._data_dir = data_dir
         self._stamp = Stamp(data_dir / "store", node.name)
+        self._notice = Notice(data_dir / "store")
+        self._is_leaving = False
         self._volume = home.volume(node.name, data_dir)
         self._witness = Witness(data_dir, home.require_cluster().member_addresses, self._own_epochs)
         self._credentials_expire = home.credentials.expiry()  # The roles are about to load these credentials.
@@ -110,11 +115,21 @@ class Supervisor:
                 obstacle = self._obstacles[role] = self._find_obstacle(role)
                 if obstacle:
                     log.warning("waiting for %s", obstacle, extra={"role": role})
-                else:
-                    self._roles[role].run()
+                    continue
+                if not self._is_leaving:  # The disk may have been mounted only now.
+                    self._notice.withdraw()
+                self._roles[role].run()
             except Exception:
                 # The disk may be full or missing. If we keep trying, nobody has to restart us afterwards.
                 log.exception("could not run a role", extra={"role": role})
+
+    def leave(self) -> NoReturn:
+        """A worker that has no leader has nobody to hand its scratch to."""
+        self._is_leaving = True
+        if "worker" in self._roles and not self._roles["worker"].state.waiting_for:
+            log.info("handing over the scratch")
+            self._notice.give_and_wait()
+        os._exit(0)
 
     def report(self) -> NodeReport:
         states = {role: runner.state for role, runner in self._roles.items()}

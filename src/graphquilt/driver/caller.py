@@ -12,6 +12,7 @@ from graphquilt.cores import usable_cores
 from graphquilt.driver import chores, election
 from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
 from graphquilt.driver.dead_link import WithoutDeadLink
+from graphquilt.driver.drains import Drains
 from graphquilt.driver.driver import WATCH_SECONDS, Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
@@ -20,7 +21,7 @@ from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.recorder import deadline_reason
 from graphquilt.driver.turns import Turns, pid_namespace, start_of
-from graphquilt.engines import Engine, Machine
+from graphquilt.engines import LEAVING, Engine, Machine
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import UnavailableError, UsageError
@@ -83,6 +84,7 @@ class Caller:
         self._turn = ExitStack()
         """Undoes all that belongs to this process's term."""
         self._fleet: Fleet | None = None
+        self._driver: Driver | None = None
         self._has_led = False
         self._rested: set[str] = set()
         self._clock = (0, 0.0)
@@ -283,7 +285,8 @@ class Caller:
         if self._scheduler:
             jobs = self._turn.enter_context(closing(Jobs()))
             jobs.repeat(lambda: self._name_unfit_workers(fleet), PING_SECONDS / 5)
-            jobs.repeat(fleet.note_stores, PING_SECONDS / 2)
+            jobs.repeat(fleet.note_stores, POLL_SECONDS)
+            Drains(fleet, self._scratch).start(jobs)
             _wait_for_workers(fleet)
         stored = patiently(partial(ledger.find, run.id))
         if stored.record.state == "running":
@@ -322,10 +325,7 @@ class Caller:
             self._say(f"the next run will finish the cleaning up: {error}")
 
     def _drive(self, run: RunRecord, fleet: Fleet) -> None:
-        driver = Driver(run, fleet)
-
-        def scratch() -> list[BlobRef]:
-            return [ref for ref in driver.stored() if is_scratch(ref.space)]
+        self._driver = Driver(run, fleet)
 
         def stop_if_ours_has_ended() -> None:
             if not self._is_running():
@@ -335,9 +335,16 @@ class Caller:
             if run.id != self._run_id:  # Ours may be cancelled meanwhile, or pass its deadline.
                 jobs.repeat(stop_if_ours_has_ended, WATCH_SECONDS)
             if self._scheduler:
-                repairer = Repairer(fleet, lasting=lambda: [], passing=scratch)
+                repairer = Repairer(fleet, lasting=lambda: [], passing=self._scratch)
                 jobs.repeat(repairer.repair, REPAIR_SECONDS, share=0.5)
-            driver.drive(as_stand_in=run.id != self._run_id)
+            try:
+                self._driver.drive(as_stand_in=run.id != self._run_id)
+            finally:
+                self._driver = None
+
+    def _scratch(self) -> list[BlobRef]:
+        driver = self._driver
+        return [ref for ref in driver.stored() if is_scratch(ref.space)] if driver else []
 
     def _name_unfit_workers(self, fleet: Fleet) -> None:
         """On someone else's cluster, the user has no `cluster status` to ask."""
@@ -346,7 +353,7 @@ class Caller:
             problem = machine.problem
             if not problem and machine.code_version != fleet.code_version:
                 problem = f"its code version is {machine.code_version}, and ours is {fleet.code_version}"
-            if problem and not machine.is_starting:
+            if problem not in ("", LEAVING) and not machine.is_starting:
                 self._say_once(f"warning: {name} cannot take part: {problem}")
         for name in fleet.blobs.unreachable(PING_SECONDS):
             there = fleet.engine.machines().get(name)

@@ -62,19 +62,19 @@ def export(
     return [Written.model_validate(result.facts) for result in results]
 
 
-def repair(fleet: Fleet, refs: list[BlobRef]) -> list[BlobRef]:
+def repair(fleet: Fleet, refs: list[BlobRef], *, without: tuple[str, ...] = ()) -> list[BlobRef]:
     """Bring the blobs back to all their copies if possible, and return those that have none.
 
     A lost machine may have held 20 GB. If all of it went through the driver, that would take minutes, in
     which a second loss might take the last copies. So the workers help, and we check their work.
     """
     count = min(len(refs), MOST_REPAIRS, math.ceil(sum(ref.size for ref in refs) / BYTES_PER_REPAIR))
-    if count > 1 and fleet.engine.machines():
+    if count > 1 and any(machine.code_version for machine in fleet.engine.machines().values()):
         by_size = sorted(refs, key=lambda ref: ref.size)
-        shares = [RepairRequest(repair=by_size[number::count]) for number in range(count)]
+        shares = [RepairRequest(repair=by_size[number::count], without=without) for number in range(count)]
         with suppress(GraphquiltError):
             _perform(fleet, "repair", shares, seconds=SHARED_REPAIR_SECONDS)
-    return fleet.blobs.repair(refs, deep=False)
+    return fleet.blobs.repair(refs, deep=False, without=without)
 
 
 def short_to_the_workers(fleet: Fleet, refs: list[BlobRef]) -> list[BlobRef]:

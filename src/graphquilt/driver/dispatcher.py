@@ -177,7 +177,7 @@ class Dispatcher:
         interrupted = []
         for attempt in [attempt for attempt in self._board.attempts.values() if attempt.machine == machine]:
             self._give_up(attempt)
-            if attempt.has_started and not attempt.is_loser:
+            if attempt.has_started and not (attempt.is_loser or self.machines.is_leaving(machine)):
                 interrupted.append(attempt.assignment.task)
         if interrupted:
             self.machines.strike(machine, None, f"it went down during task {interrupted[0]}", now)

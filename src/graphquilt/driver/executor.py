@@ -93,7 +93,8 @@ class Executor:
             short = set(short_of_copies(self._blobs, list(request.repair), quick=True))
             return Result(facts={"whole": [at for at, ref in enumerate(request.repair) if ref not in short]})
         if isinstance(request, RepairRequest):
-            self._blobs.repair(request.repair, deep=False)
+            self._blobs.avoid({*request.avoid, *request.without})
+            self._blobs.repair(request.repair, deep=False, without=request.without)
             return Result()
         if isinstance(request, ExportRequest):
             from graphquilt.published.export import tasks  # Most processes never need it.

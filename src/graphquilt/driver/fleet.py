@@ -9,7 +9,7 @@ from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.health import Health
 from graphquilt.driver.heartbeat import Heartbeat
 from graphquilt.driver.permits import Permits
-from graphquilt.engines import Engine
+from graphquilt.engines import Engine, Machine
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.storage.blobs import Blobs
@@ -27,6 +27,8 @@ class Fleet:
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
     directions: str = ""
     """What a task needs in order to find the workers' stores, as of the last `note_stores`."""
+    stores: dict[str, Machine] = field(default_factory=dict)
+    """The workers whose stores are used even if the engine has dropped them, since they may be draining."""
     running_chores: set[object] = field(default_factory=set)
     """A token for each export or repair that has a task running. These go before a run's tasks."""
     is_leaving: bool = False
@@ -49,7 +51,8 @@ class Fleet:
     def note_stores(self) -> None:
         """Tell the blobs which workers serve scratch now. This may wait for the home."""
         with self._lock:
-            machines = self.engine.machines().items()
+            serving = {name: each for name, each in self.engine.machines().items() if each.store_url}
+            machines = (self.stores | serving).items()
             self.blobs.note_stores(
                 {name: machine.store_url for name, machine in machines if machine.store_url},
                 {name: machine.zone for name, machine in machines if machine.zone},

@@ -10,7 +10,7 @@ from typing import Final
 from graphquilt.driver import blame
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.health import Health
-from graphquilt.engines import Machine, has_reached_any
+from graphquilt.engines import LEAVING, Machine, has_reached_any
 
 CALLS_PER_SLOT: Final = 2
 """With so many, a machine has the next call at hand when one ends."""
@@ -91,6 +91,9 @@ class Machines:
     @property
     def has_reached_any(self) -> bool:
         return has_reached_any(self._listed)
+
+    def is_leaving(self, machine: str) -> bool:
+        return self._listed.get(machine, Machine()).problem == LEAVING
 
     def why_none_is_fit(self) -> str:
         reason = "waiting for a worker"

@@ -86,6 +86,8 @@ class ExportRequest(Request):
 
 class RepairRequest(Request):
     repair: list[BlobRef]
+    without: tuple[str, ...] = ()
+    """The workers that are leaving, whose copies do not count."""
     only_count: bool = False
     """If so, the result's facts list as "whole" the positions of the blobs that have all their copies."""
 

@@ -1,6 +1,7 @@
 """What the driver needs of an engine: someone else's program that queues calls and runs them on machines.
 
 local, dask, ray   the three adapters
+dask_exits         what holds a Dask worker back until it has handed over its scratch
 ray_process        what lets a driver outlast Ray's head
 call_queue         what each of them puts on a machine: its share of the calls
 task_processes     the processes in which those run
@@ -15,6 +16,7 @@ from typing import Final, Literal, NamedTuple, Protocol
 from graphquilt.storage.grouping import grouped
 
 STARTING: Final = "it is still loading graphquilt"
+LEAVING: Final = "it is handing over its scratch, and will then leave"
 UNREACHED: Final = "graphquilt has not yet been sent to it"
 
 

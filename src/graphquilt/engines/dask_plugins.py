@@ -20,8 +20,9 @@ import distributed
 from distributed.threadpoolexecutor import ThreadPoolExecutor
 from pydantic_core import from_json, to_json
 
-from graphquilt.engines import Call, Machine, Report
+from graphquilt.engines import LEAVING, Call, Machine, Report
 from graphquilt.engines.call_queue import CallQueue
+from graphquilt.engines.dask_exits import HeldExits
 from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
 
 DEMAND: Final = "graphquilt.core_wanted"
@@ -52,6 +53,7 @@ class Plugin(distributed.WorkerPlugin):
         """This is set once the worker can take calls."""
         self.removes_scratch = False
         self._is_torn_down = False
+        self._exits: HeldExits | None = None
         self._queue: CallQueue | None = None
         self._calls: dict[object, list[int]] = {}
         """Those of each order that is being carried out, by the key of its task."""
@@ -64,7 +66,9 @@ class Plugin(distributed.WorkerPlugin):
         self._send(worker, starting=True)  # An earlier worker may have greeted from this address.
         threading.Thread(target=self._start, args=[worker], daemon=True).start()
 
-    def teardown(self, worker: distributed.Worker) -> None:
+    async def teardown(self, worker: distributed.Worker) -> None:
+        if self._exits:
+            await self._exits.close()
         worker.handlers.pop(_sweep_request(self.token), None)
         if executor := worker.executors.pop(self.name, None):
             executor.shutdown(wait=False)
@@ -132,9 +136,16 @@ class Plugin(distributed.WorkerPlugin):
             self._stop()
         self.processes.warm(partial(self._greet, worker, self.processes.name))
 
+    async def _hold_exits(self, worker: distributed.Worker) -> None:
+        if self.processes and self.processes.notice and not (self._exits or self._is_torn_down):
+            self._exits = HeldExits(worker, self.processes.notice, f"{self.name}-{self.token}")
+            await self._exits.start()
+
     def _greet(self, worker: distributed.Worker, name: str, machine: Machine) -> None:
         if not self._is_torn_down:
-            self.machine = None if machine.problem else machine
+            self.machine = machine if machine.problem in ("", LEAVING) else None
+            if machine.store_url:  # A node of our own is held by its supervisor.
+                worker.loop.add_callback(self._hold_exits, worker)
             self._send(worker, name=name, machine=machine._asdict())
 
     def _send(self, worker: distributed.Worker, **message: object) -> None:

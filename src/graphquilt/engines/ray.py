@@ -21,13 +21,14 @@ from typing import Any, Final, NamedTuple
 
 import grpc
 import ray
-from ray.exceptions import ActorDiedError
+from ray.exceptions import ActorDiedError, TaskUnschedulableError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from graphquilt.engines import STARTING, Call, Machine, Report, Term, shares
 from graphquilt.engines.call_queue import CallQueue
 from graphquilt.engines.task_processes import Setup, TaskProcesses, keep_trying
 from graphquilt.errors import brief, describe
+from graphquilt.storage.blobs.notice import Notice
 
 CONNECT_SECONDS: Final = 30
 LOOK_SECONDS: Final = 0.5
@@ -36,6 +37,7 @@ SILENT_SECONDS: Final = 4.0
 CLOSE_SECONDS: Final = 15
 START_AGAIN_SECONDS: Final = 20.0
 """The least time between two actors on a node. Each try starts a process there."""
+_DRAINED: Final = Machine(problem="it has handed over its scratch")
 
 
 class _Host:
@@ -55,6 +57,8 @@ class _Host:
         threading.Thread(target=self._start, args=[here], daemon=True).start()
 
     def describe(self) -> Machine:
+        if self._machine is _DRAINED:
+            return _DRAINED
         return self._processes.machine._replace(address=self._start_id) if self._processes else self._machine
 
     def enqueue(self, calls: Sequence[Call]) -> None:
@@ -104,7 +108,24 @@ class _Host:
         self._processes = keep_trying(setup, note, lambda: self._is_closed)
         if self._processes:
             self._queue = CallQueue(self._processes)
+            threading.Thread(target=self._drain, args=[self._processes.notice], daemon=True).start()
             self._processes.warm()
+
+    def _drain(self, notice: Notice) -> None:
+        """Ray refuses tasks for a node that it is draining, and keeps that node until its actors end."""
+        here = NodeAffinitySchedulingStrategy(ray.get_runtime_context().get_node_id(), soft=False)
+        probe = ray.remote(num_cpus=0, max_retries=0, scheduling_strategy=here)(_is_node_draining)
+        while not self._is_closed:
+            reference = probe.remote()
+            if isinstance(reference.future().exception(), TaskUnschedulableError):
+                notice.give_and_wait()
+                self._machine = _DRAINED
+                return
+            time.sleep(LOOK_SECONDS)
+
+
+def _is_node_draining() -> None:
+    """If this runs, it is not."""
 
 
 def _perform(host: Any) -> None:
@@ -227,9 +248,9 @@ class RayEngine:
                     submitted.listener(report)
             self._listen(name)
 
-        if name in self._heard:
+        if name in self._heard or not (host := self._hosts.get(name)):
             return
-        reference = self._hosts[name].reports.remote()
+        reference = host.reports.remote()
         self._heard.add(name)
         self._on_answer(reference, on_reports)
 
@@ -274,7 +295,9 @@ class RayEngine:
         machines = {}
         for name, answer in asked.items():
             slots = int(nodes[name]["Resources"]["CPU"])
-            if answer.done() and not answer.exception():
+            if answer.done() and not answer.exception() and answer.result() == _DRAINED:
+                ray.kill(self._hosts.pop(name))
+            elif answer.done() and not answer.exception():
                 machines[name] = answer.result()._replace(slots=slots)
                 self._callbacks.submit(self._listen, name)
             elif answer.done() and isinstance(error := answer.exception(), ActorDiedError):

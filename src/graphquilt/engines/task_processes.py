@@ -17,13 +17,15 @@ from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 from typing import Final, Literal, NamedTuple, TypeAlias
 
-from graphquilt.engines import STARTING, Machine, Report
+from graphquilt.engines import LEAVING, STARTING, Machine, Report
 from graphquilt.engines.hangs import HangDetector, HungError
 from graphquilt.errors import GraphquiltError, describe
+from graphquilt.home import Home
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import Invitation, WorkerStore
 from graphquilt.paths import PYTHON
 from graphquilt.settings import Frozen
+from graphquilt.storage.blobs.notice import Notice
 
 WORKPLACE_VARIABLE: Final = "GRAPHQUILT_WORKPLACE"
 """How a fork server learns its `Workplace`. That may hold keys, which anyone could read on a command line."""
@@ -80,6 +82,7 @@ class TaskProcesses:
         """How things stand here. The engine adds the slots and the address."""
         self.running: dict[int, threading.Event] = {}
         """The calls under way, each with the event that cancels it."""
+        self.notice = Notice(workplace.store_folder) if workplace.store_folder else None
         self._workplace = workplace
         self._store = store
         self._code_version = ""
@@ -105,10 +108,11 @@ class TaskProcesses:
     @classmethod
     def on_node(cls, *, name: str, host: str, folder: Path) -> "TaskProcesses":
         """On a node of our own cluster, which has its store already, and a copy of the home."""
-        return cls(Workplace(name=name, home=os.environ[HOME_VARIABLE]))
+        home = Home(os.environ[HOME_VARIABLE])
+        return cls(Workplace(name=name, home=home.location, store_folder=home.data_dir(name) / "store"))
 
     def warm(self, tell: Callable[[Machine], object] = lambda _: None) -> None:
-        """Return once the pipeline has loaded, or we close. `tell` hears how each try went."""
+        """Load the pipeline, and then watch for a notice, if we can get one. `tell` hears of each change."""
         while self.machine.problem and not self._closed.is_set():
             try:
                 self._idle.append(self._fork(self._closed))
@@ -119,6 +123,10 @@ class TaskProcesses:
                 self.machine = Machine(problem=describe(error))
             tell(self.machine)
             self._closed.wait(WARM_AGAIN_SECONDS if self.machine.problem else 0)
+        while self.notice and self.machine.code_version and not self._closed.wait(_POLL_SECONDS):
+            if self.notice.is_given():
+                self.machine = self.machine._replace(code_version="", problem=LEAVING)
+                tell(self.machine)
 
     def perform(self, call: int, request: str) -> Report:
         """Have an idle process answer the request. It is killed if it hangs or the call is cancelled."""

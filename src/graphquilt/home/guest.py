@@ -33,6 +33,7 @@ from graphquilt.paths import PYTHON, private_folder
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.blobs.disk import Disk
+from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.split import fill_from
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.guest_blobs import GuestBlobs
@@ -111,6 +112,7 @@ class WorkerStore:
                 f"worker {name} cannot keep scratch in {root}: {error.strerror}. "
                 "Give it a disk, and name that as `folder` under [scratch] in graphquilt.toml"
             ) from error
+        Notice(self.folder).withdraw()
         self._listener = _listen(name, host, invitation.scratch.port_range)
         address = f"[{host}]" if ":" in host else host
         self.url = f"https://{address}:{self._listener.getsockname()[1]}"
@@ -222,6 +224,7 @@ def _listen(name: str, host: str, ports: range) -> socket.socket:
 
 
 def _serve() -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # Slurm and systemd send it to all, and a drain needs us.
     _, name, folder, listener = sys.argv
 
     def end_with_parent() -> None:

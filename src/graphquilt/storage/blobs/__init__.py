@@ -104,6 +104,14 @@ class Blobs(Protocol):
         """Until the next call, read from and write to these nodes only when no others will do."""
         return
 
+    def leaving(self, workers: Collection[str]) -> set[str]:
+        """Those of the workers that are waiting to leave. They wait for as long as they are asked."""
+        return set()
+
+    def release(self, workers: Collection[str]) -> None:
+        """Let these workers leave."""
+        return
+
     def audit(self, refs: Sequence[BlobRef], *, deep: bool, quick: bool = False) -> list[int]:
         """How many sound copies each blob has."""
         return [copies.sound for copies in self.examine(refs, deep=deep, quick=quick)]
@@ -126,8 +134,11 @@ class Blobs(Protocol):
         """The blobs whose copies needlessly share a zone, each with that zone."""
         return {}
 
-    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
-        """Bring each blob back to `copies` sound copies if it can, and return those that showed none."""
+    def repair(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[BlobRef]:
+        """Bring each blob back to `copies` sound copies if it can, and return those that showed none.
+
+        The copies on the nodes in `without` may be read, but do not count.
+        """
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
 
     def surely_lost(

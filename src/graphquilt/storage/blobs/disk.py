@@ -23,6 +23,7 @@ from graphquilt.errors import UsageError
 from graphquilt.storage.blobs import removal
 from graphquilt.storage.blobs.failed_copies import FailedCopies
 from graphquilt.storage.blobs.holders import Holders
+from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.parts import PartReader
 from graphquilt.storage.catalog.ownership import OF_A_HOME, Stamp
 from graphquilt.storage.durable import make_folder, sync_folder
@@ -104,6 +105,7 @@ class Disk:
         self.name = name
         self.stamp = Stamp(self.root, name, is_private=name != OF_A_HOME)
         self.holders = Holders(self.root, name)
+        self.notice = Notice(self.root)
         self._volume = volume
         self._incoming = self.root / ".incoming"
         self._failed = FailedCopies()
@@ -120,6 +122,8 @@ class Disk:
         power cut has torn fails its checksums, as a corrupt one does.
         """
         durable = not is_scratch(space)
+        if not durable and self.notice.is_given():
+            raise OSError(errno.ESHUTDOWN, "this worker is leaving")
         target = Path(self._path(space, digest))
         make_folder(self._incoming)
         draft = self._incoming / uuid.uuid4().hex

@@ -95,6 +95,12 @@ class SplitBlobs(Blobs):
     def avoid(self, nodes: Collection[str]) -> None:
         self._scratch.avoid(nodes)
 
+    def leaving(self, workers: Collection[str]) -> set[str]:
+        return self._scratch.leaving(workers)
+
+    def release(self, workers: Collection[str]) -> None:
+        self._scratch.release(workers)
+
     def examine(
         self,
         refs: Sequence[BlobRef],
@@ -111,8 +117,9 @@ class SplitBlobs(Blobs):
                 found[ref] = copies._replace(sound=copies.sound * worth)
         return [found[ref] for ref in refs]
 
-    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
-        return [ref for store, share in self._shares(refs).items() for ref in store.repair(share, deep=deep)]
+    def repair(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[BlobRef]:
+        shares = self._shares(refs).items()
+        return [ref for store, share in shares for ref in store.repair(share, deep=deep, without=without)]
 
     def surely_lost(
         self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True

@@ -276,6 +276,16 @@ class ReplicatedBlobs(Blobs):
     def avoid(self, nodes: Collection[str]) -> None:
         self._stores.avoided = nodes
 
+    def leaving(self, workers: Collection[str]) -> set[str]:
+        answers: dict[str, list[memoryview]] = {node: [] for node in workers if node in self._stores.urls}
+        if answers:
+            request = self._change("/leaving", [])
+            self._stores.broadcast((node, request._replace(on_part=answers[node].append)) for node in answers)
+        return {node for node, parts in answers.items() if any(parts)}
+
+    def release(self, workers: Collection[str]) -> None:
+        self._stores.broadcast((node, self._change("/release", [])) for node in workers)
+
     def roster_of(self, space: str) -> Sequence[str]:
         return self._ring.workers
 
@@ -299,11 +309,14 @@ class ReplicatedBlobs(Blobs):
             if blob.copies(ring).sound < len(blob.sound)
         }
 
-    def repair(self, refs: Sequence[BlobRef], *, deep: bool) -> list[BlobRef]:
+    def repair(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[BlobRef]:
         refs = list(dict.fromkeys(refs))
+        search = functools.partial(
+            survey, self._stores, self._ring, deep=deep, quick=bool(without), without=without
+        )
         if not deep:  # What can be copied at once must not wait for the search on a slow or silent node.
-            refs = self._repair(survey(self._stores, self._ring, refs, deep=False, patient=False))
-        return self._repair(survey(self._stores, self._ring, refs, deep=deep))
+            refs = self._repair(search(refs, patient=False), without)
+        return self._repair(search(refs), without)
 
     def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
         """A store that has moved or been taken out may still answer, but nobody else will look there."""
@@ -448,22 +461,22 @@ class ReplicatedBlobs(Blobs):
             silent.clear()
         self._stores.broadcast((node, request) for node, request in requests if node not in silent)
 
-    def _repair(self, surveyed: Sequence[Findings]) -> list[BlobRef]:
+    def _repair(self, surveyed: Sequence[Findings], leaving: Collection[str]) -> list[BlobRef]:
         damaged = [findings for findings in surveyed if findings.lacking(self._ring) > 0 or findings.corrupt]
         with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
-            alive = list(pool.map(self._repair_one, damaged))
+            alive = list(pool.map(functools.partial(self._repair_one, leaving=leaving), damaged))
         return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
 
-    def _repair_one(self, findings: Findings) -> bool:
+    def _repair_one(self, findings: Findings, leaving: Collection[str]) -> bool:
         """Replace a blob's missing and corrupt copies. Returns False if no sound one can be read.
 
         A copy that has failed once may be readable again, so one is tried even if there is no other.
         """
         ref, sound, others = findings
-        if not (sound or findings.corrupt):
+        if not (sound or findings.corrupt or leaving):
             return False
         failing = {node for node, found in others.items() if found is not Condition.MISSING}
-        unfit = self._stores.silent() | sound | failing
+        unfit = self._stores.silent() | sound | failing | set(leaving)
         ring = self._ring
         spares = [node for node in ring.order(ref) if node not in unfit]
         if len(sound) >= copies_wanted(ref.space, ring.copies):
@@ -471,7 +484,7 @@ class ReplicatedBlobs(Blobs):
         is_short = findings.lacking(ring) > 0
         # A store that has just refused to replace a copy is left alone for a while, unless it is needed.
         corrupt = findings.corrupt - (set() if is_short and not spares else self._stores.suspects())
-        if sound and not corrupt and not (is_short and spares):
+        if (sound or leaving) and not corrupt and not (is_short and spares):
             return True
         try:
             blob = self.read_whole(ref)

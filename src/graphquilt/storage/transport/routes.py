@@ -242,6 +242,10 @@ class _Answer:
                 self._disk.sweep(space, set(keep), self._check_deletion)
             case "/holders":
                 self._disk.holders.note(_TRIPLES.validate_json(listing))
+            case "/leaving":
+                yield b"leaving" if self._disk.notice.renew() else NOTHING
+            case "/release":
+                self._disk.notice.release()
             case "/adopt":
                 pass  # `_admit` has already recorded the new owner.
             case "/fill" | "/refill" if self._store.fill:

@@ -3,7 +3,7 @@
 import json
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import islice, pairwise
+from itertools import filterfalse, islice, pairwise
 from typing import NamedTuple
 
 from graphquilt.errors import UnavailableError
@@ -66,7 +66,11 @@ def survey(
     each blob's likely holders.
     """
     blobs = [Findings(ref, sound=set(), others={}) for ref in refs]
+    left_out = set(without)
     silent = set(without) if deep else stores.silent().union(without)
+
+    def order(ref: BlobRef) -> Iterator[str]:
+        return filterfalse(left_out.__contains__, ring.order(ref))
 
     reaches = [0, ring.reach] if deep else [0, COPIES, ring.reach]
     if not quick:
@@ -75,7 +79,7 @@ def survey(
         # A precious blob may have a third copy, to be mended if it is corrupt, and otherwise removed.
         seeks_spares = asked < ring.reach
         short = (b for b in blobs if b.lacking(ring) > 0 or (seeks_spares and not is_scratch(b.ref.space)))
-        pairs = ((node, blob) for blob in short for node in islice(ring.order(blob.ref), asked, reach))
+        pairs = ((node, blob) for blob in short for node in islice(order(blob.ref), asked, reach))
         requests = _requests(pairs, skipping=silent, deep=deep)
         silent |= stores.broadcast(requests, deep=deep, least_progress=0 if deep else _TRICKLE_BYTES)
 

@@ -1,0 +1,89 @@
+"""Moves the scratch off the workers that have been given notice, and then lets them go.
+
+An engine may drop a worker the moment that it is retired. So the driver asks the store of each worker that
+has stopped working whether it is leaving, and keeps using that store until the worker is released.
+"""
+
+import logging
+import time
+from collections.abc import Callable
+from typing import Final, NamedTuple
+
+from graphquilt.driver import chores
+from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.loop import Jobs
+from graphquilt.engines import LEAVING, Machine
+from graphquilt.storage.blobs import BlobRef, is_scratch
+from graphquilt.storage.blobs.notice import UNHEARD_SECONDS
+from graphquilt.storage.formats import copies_wanted
+
+log = logging.getLogger(__name__)
+
+LOOK_SECONDS: Final = 0.25
+REPORT_SECONDS: Final = 1.0
+"""A task that wrote to a worker just before its notice has told us of that blob after this long."""
+NO_ROOM_SECONDS: Final = 20.0
+"""For how long a worker is kept for new ones to come, if no other can take the last copies that it has."""
+BLOBS_AT_ONCE: Final = 2000
+"""After so many, workers that were given notice meanwhile get their turn."""
+
+
+class _Departure(NamedTuple):
+    machine: Machine
+    heard_at: float
+    """When it was last listed, or said that it is leaving."""
+
+
+class Drains:
+    def __init__(self, fleet: Fleet, stored: Callable[[], list[BlobRef]]) -> None:
+        """`stored` lists the blobs of the run under way."""
+        self._fleet = fleet
+        self._stored = stored
+        self._known: dict[str, _Departure] = {}
+        self._leaving: dict[str, float] = {}
+        """When each worker that is waiting to leave first said so."""
+
+    def start(self, jobs: Jobs) -> None:
+        jobs.repeat(self.look, LOOK_SECONDS)
+        jobs.repeat(self.hand_over, LOOK_SECONDS)
+
+    def look(self) -> None:
+        """Find out who is leaving. The question also renews their notices, without which they would go."""
+        now = time.monotonic()
+        listed = self._fleet.engine.machines()
+        known = {name: each for name, each in self._known.items() if now < each.heard_at + UNHEARD_SECONDS}
+        for name, machine in listed.items():
+            if machine.code_version or machine.problem == LEAVING:
+                known[name] = _Departure(machine, now)
+        working = {name for name, machine in listed.items() if machine.code_version}
+        leaving = self._fleet.blobs.leaving(known.keys() - working)
+        self._known = known | {name: known[name]._replace(heard_at=now) for name in leaving}
+        self._fleet.stores = {name: known[name].machine for name in working | leaving}
+        self._leaving = {name: self._leaving.get(name, now) for name in leaving}
+
+    def hand_over(self) -> None:
+        """The blobs that have no other copy go first, since the notice may be too short for the rest."""
+        if not (leaving := self._leaving):
+            return
+        self._fleet.note_stores()
+        names = tuple(leaving)
+        waited = time.monotonic() - max(leaving.values())
+        last_copies, others = self._short_without(names)
+        for refs in (last_copies, others):
+            for start in range(0, len(refs), BLOBS_AT_ONCE):
+                chores.repair(self._fleet, refs[start : start + BLOBS_AT_ONCE], without=names)
+                if self._leaving.keys() - leaving.keys():
+                    return
+        if waited < REPORT_SECONDS or (last_copies and waited < NO_ROOM_SECONDS):
+            return
+        log.info("workers have handed over their scratch", extra={"machines": names})
+        self._fleet.blobs.release(names)
+
+    def _short_without(self, leaving: tuple[str, ...]) -> tuple[list[BlobRef], list[BlobRef]]:
+        """The scratch that would have no copy without these workers, and that which would have too few."""
+        blobs = self._fleet.blobs
+        refs = [ref for ref in set(self._stored()) if is_scratch(ref.space)]
+        found = dict(zip(refs, blobs.examine(refs, deep=False, quick=True, without=leaving), strict=True))
+        needed = sorted(found.keys() & set(self._stored()))  # Many are freed while we look.
+        short = [ref for ref in needed if found[ref].sound < copies_wanted(ref.space, blobs.copies)]
+        return [ref for ref in short if not found[ref].sound], [ref for ref in short if found[ref].sound]
