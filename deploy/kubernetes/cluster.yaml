@@ -16,8 +16,16 @@ spec:
         runAsNonRoot: true
         fsGroup: 10001
         seccompProfile: {type: RuntimeDefault}
-      # Scratch has two copies, which should not be on one machine.
+      # On SIGTERM a worker hands its scratch to the others, and then leaves.
+      terminationGracePeriodSeconds: 120
       affinity:
+        nodeAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              preference:
+                matchExpressions:
+                  - {key: karpenter.sh/capacity-type, operator: In, values: [spot]}
+        # Scratch has two copies, which should not be on one machine.
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
@@ -63,6 +71,12 @@ spec:
     spec:
       automountServiceAccountToken: false
       securityContext: *pod-security
+      affinity:
+        nodeAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            nodeSelectorTerms:
+              - matchExpressions:
+                  - {key: karpenter.sh/capacity-type, operator: NotIn, values: [spot]}
       containers:
         - name: scheduler
           image: graphquilt:latest

@@ -30,6 +30,12 @@ spec:
           securityContext:
             runAsNonRoot: true
             seccompProfile: {type: RuntimeDefault}
+          affinity:
+            nodeAffinity:
+              requiredDuringSchedulingIgnoredDuringExecution:
+                nodeSelectorTerms:
+                  - matchExpressions:
+                      - {key: karpenter.sh/capacity-type, operator: NotIn, values: [spot]}
           containers:
             - name: driver
               image: graphquilt:latest

@@ -43,7 +43,7 @@ class Workers:
 
 
 def repaired_by_leader(workers, refs):
-    blobs = Mock(repair=lambda refs, deep: refs)
+    blobs = Mock(repair=lambda refs, deep, without: refs)
     return chores.repair(
         Mock(engine=workers, blobs=blobs, code_version="toy", catalog="", directions=""), refs
     )

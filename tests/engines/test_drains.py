@@ -1,6 +1,7 @@
 """Dask workers that are given notice while the toy pipeline's stitch still needs `pack`'s scratch."""
 
 import signal
+import time
 from contextlib import closing
 
 import pytest
@@ -60,6 +61,18 @@ def test_workers_that_are_given_notice_hand_over_their_scratch_and_leave(cli, da
     (tmp_path / "go").touch()
     cli.finish(driver)
     assert cli.status()["digest"] == DIGEST
+    assert starts_before_the_stitch(cli) == starts
+
+
+def test_a_nanny_lets_its_worker_drain_for_longer_than_dask_would(cli, dask, tmp_path):
+    driver, starts = run_until_saved(cli, dask, nanny=True), starts_before_the_stitch(cli)
+    for name in SPOT:
+        dask.processes[name].terminate()
+    time.sleep(9)  # Dask kills it after eight seconds.
+    dask.start_worker("heir")
+    eventually(lambda: have_left(dask))
+    (tmp_path / "go").touch()
+    cli.finish(driver)
     assert starts_before_the_stitch(cli) == starts
 
 

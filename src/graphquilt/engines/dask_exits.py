@@ -6,13 +6,13 @@ ends without closing. A nanny that closes kills its worker in seconds, but first
 
 import asyncio
 import os
-import pickle
 import signal
 import threading
 from contextlib import suppress
 from typing import Any, Final
 
 import distributed
+from distributed.protocol.serialize import to_serialize
 
 from graphquilt.storage.blobs.notice import Notice
 
@@ -41,7 +41,7 @@ class HeldExits:
         # A worker in another thread is a part of someone's program, whose signals are not ours.
         if threading.current_thread() is threading.main_thread():
             self._usual_handler = signal.signal(signal.SIGTERM, self._on_sigterm)
-        await self._ask_nanny("plugin_add", plugin=pickle.dumps(_NannyPlugin(self._notice)))
+        await self._ask_nanny("plugin_add", plugin=to_serialize(_NannyPlugin(self._notice)))
 
     async def close(self) -> None:
         if self._worker.status == distributed.Status.closing:
