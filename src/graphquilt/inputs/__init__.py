@@ -24,5 +24,6 @@ Then each task reads its split:
 parquet, text  decode the two formats
 pages          starts in the middle of a large row group
 values         turns a column into ids, labels, weights or times, with `times` and `casts`
+attributes     turns a column that describes nodes into edges
 rows           keeps the good rows, and counts the bad ones
 """

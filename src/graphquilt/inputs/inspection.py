@@ -23,7 +23,7 @@ from graphquilt.inputs.splits import (
     Declared,
 )
 from graphquilt.inputs.table_formats import memory_file
-from graphquilt.inputs.tables import Graph, canonical, location, tables_of
+from graphquilt.inputs.tables import AttributeTable, Graph, canonical, location, tables_of
 from graphquilt.settings import InputColumn, InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
@@ -110,7 +110,11 @@ def inspect(
             name = where
         else:
             raise UsageError(f"{where} can be read only by itself, and with the home that stores it")
-        declared = Declared(name=table.name or "", is_state=table.kind == "state")
+        declared = Declared(
+            name=table.name or "",
+            is_state=table.kind == "state",
+            is_attribute=isinstance(table, AttributeTable),
+        )
         tables.append(FoundTable(name, where, own_settings, files, table.version, declared))
     known = KnownFiles()
     if blobs and known_files:
@@ -150,7 +154,9 @@ def _bind(tables: Sequence[FoundTable]) -> list[BoundFile]:
         for file, metadata in zip(table.files, all_metadata, strict=True):
             if metadata.rows:
                 fields = schema.fields_of(file, metadata)
-                shape = schema.Shape(file.name, file.holds, fields, table.settings)
+                shape = schema.Shape(
+                    file.name, file.holds, fields, table.settings, table.declared.is_attribute
+                )
                 likeness = (table, file.holds, tuple(fields.items()))
                 shapes.setdefault(likeness, shape)
                 filled.append((table, file, metadata, likeness))

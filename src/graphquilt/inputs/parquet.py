@@ -224,8 +224,9 @@ def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.Chunk
 
     def read_column(column: str) -> pa.ChunkedArray:
         first, *others = excerpt.blocks
-        if not excerpt.skip:
-            return pa.chunked_array(_first_rows(file, [first, *others], column, excerpt.rows))
+        if not excerpt.skip or pa.types.is_nested(file.schema_arrow.field(column).type):
+            some = _first_rows(file, [first, *others], column, excerpt.skip + excerpt.rows)
+            return pa.chunked_array(some)[excerpt.skip :]
         chunk = footer.row_group(first).column([leaf.path for leaf in footer.schema].index(column))
         shortened = without_first_rows(read, chunk, most=excerpt.skip, near=excerpt.pages.get(column))
         skip = excerpt.skip - shortened.rows

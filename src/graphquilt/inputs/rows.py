@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import parquet, text, values
+from graphquilt.inputs import attributes, parquet, text, values
 from graphquilt.inputs.files import ReadRange
 from graphquilt.inputs.schema import ENDS, as_bad_input, how_to_name
 from graphquilt.inputs.spans import Span
@@ -80,10 +80,17 @@ def checked_rows(read: ReadRange, excerpt: Excerpt) -> CheckedRows:
                 given[column] = pa.chunked_array([constants])
             else:
                 given[column] = read_column(field.stored_as)
-            usable[column] = values.usable(
-                column, given[column], integer_ids=field.kind == "integer", settings=excerpt.settings
-            )
+            if not (column == "dst" and excerpt.declared.is_attribute):
+                usable[column] = values.usable(
+                    column, given[column], integer_ids=field.kind == "integer", settings=excerpt.settings
+                )
     kept, tally = _choose_rows(excerpt, given, usable, malformed)
+    if excerpt.declared.is_attribute:
+        with as_bad_input(name, excerpt.binding["dst"].name):
+            rows, texts = attributes.values_of(given["dst"], excerpt.settings)
+        usable = {column: each.take(rows) for column, each in usable.items()} | {"dst": texts}
+        kept = kept[rows.to_numpy()]
+        tally = tally.model_copy(update={"edges": int(kept.sum()), "had_edges": False})
     times = Span.of(usable["time"]) if "time" in usable else None
     if "time" in usable:
         usable["time"] = pc.floor(usable["time"])
@@ -108,7 +115,7 @@ def _choose_rows(
     kept = wanted.copy()
     example = f"{excerpt.file.name}: {malformed[0]}" if malformed else None
     for column, field in excerpt.binding.items():
-        if not usable[column].null_count:
+        if column not in usable or not usable[column].null_count:
             continue
         bad_rows = np.flatnonzero(usable[column].is_null().to_numpy() & wanted)
         if len(bad_rows) and not example:

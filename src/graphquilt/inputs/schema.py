@@ -90,6 +90,7 @@ class Shape(NamedTuple):
     holds: FileKind
     fields: Mapping[str, Field]
     settings: InputSettings
+    is_attribute: bool = False
 
 
 def bind(shapes: Sequence[Shape]) -> list[Binding]:
@@ -118,8 +119,11 @@ def _implied_labels(shapes: Sequence[Shape]) -> dict[Label, str]:
 
 
 def _bind(shape: Shape, implied: dict[Label, str]) -> Binding:
-    binding = {}
+    binding: Binding = {}
     for ids in ENDS[shape.holds]:
+        if ids == "dst" and shape.is_attribute:
+            binding[ids] = _attribute(shape)
+            continue
         field = _find(shape, ids, kinds=("integer", "string", "decimal"))
         binding[ids] = field._replace(kind="integer") if field.kind == "decimal" else field
     defaults = implied | shape.settings.defaults
@@ -134,6 +138,15 @@ def _bind(shape: Shape, implied: dict[Label, str]) -> Binding:
         numbers = ("integer", "float", "decimal") if shape.settings.time_unit else ()
         binding["time"] = _find(shape, "time", kinds=("timestamp", "string", *numbers))
     return binding
+
+
+def _attribute(shape: Shape) -> Field:
+    name = shape.settings.columns["dst"]
+    if name not in shape.fields:
+        raise BadInputError(
+            f"{shape.file}: the attribute '{name}' is no column; it has {shown(shape.fields)}"
+        )
+    return shape.fields[name]._replace(kind="string", is_text=False)
 
 
 def _find(shape: Shape, column: InputColumn, kinds: Sequence[str]) -> Field:

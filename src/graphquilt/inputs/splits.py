@@ -60,10 +60,11 @@ class Snapshot(Frozen):
 
 
 class Declared(Frozen):
-    """What a table's description tells the checks."""
+    """What a table's description tells the checks, and the tasks that read it."""
 
     name: str = ""
     is_state: bool = False
+    is_attribute: bool = False
 
 
 class Excerpt(Frozen):

@@ -69,6 +69,8 @@ class Table:
         dst_type: The targets' type, in either of those forms.
         id: The column of ids, in a table of nodes.
         type: The type of those nodes, in either of those forms.
+        attributes: Columns that describe those nodes, such as a brand or a list of categories. Each value is
+            a node too, whose type is the column's name. By them, a product is placed before it has sold.
         since: Edges before this time are left out.
         until: Edges at this time or later are left out.
         time_unit: What the times count since 1970, if they are numbers.
@@ -92,6 +94,7 @@ class Table:
     dst_type: LabelSource | None = None
     id: str | None = None
     type: LabelSource | None = None
+    attributes: Sequence[str] = ()
     since: Bound = None
     until: Bound = None
     time_unit: TimeUnit | None = None
@@ -116,6 +119,18 @@ class Table:
             raise UsageError(
                 "a table lists either nodes (id, type) or edges (src, dst and the rest), not both"
             )
+        if isinstance(self.attributes, str) or not all(
+            isinstance(each, str) and each for each in self.attributes
+        ):
+            raise UsageError(f"expected attributes to be a list of columns, found {self.attributes!r}")
+        if len(set(self.attributes)) < len(self.attributes):
+            raise UsageError(f"a column is repeated in the attributes {', '.join(self.attributes)}")
+        if len(self.attributes) and self.type is None:
+            raise UsageError('only a table of nodes has attributes, and it must give their type="NAME"')
+
+
+class AttributeTable(Table):
+    """The edges from a table's nodes to the values of one of its attributes: see `inputs.attributes`."""
 
 
 Source: TypeAlias = str | os.PathLike[str] | InMemory | Table
@@ -160,6 +175,7 @@ def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputS
         return [(Table(graph), settings)]
     if not tables:
         raise UsageError("expected at least one table, found an empty list")
+    tables += [_attribute(table, column, settings) for table in tables for column in table.attributes]
     for name, count in Counter(table.name for table in tables).items():
         if name and count > 1:
             raise UsageError(f"{count} tables have the name {name!r}")
@@ -171,6 +187,26 @@ def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputS
         if count > 1:
             raise UsageError(f"{where} is listed twice in the same way, and its rows would be read twice")
     return described
+
+
+def _attribute(nodes: Table, column: str, settings: InputSettings) -> AttributeTable:
+    return AttributeTable(
+        nodes.source,
+        name=nodes.name and f"{column} of {nodes.name}"[:_LONGEST_NAME],
+        kind="state",
+        src=nodes.id or settings.columns.get("id", "id"),
+        src_type=nodes.type,
+        relation=f"has_{column}",
+        dst=column,
+        dst_type=column,
+        weight=IGNORED,
+        time=IGNORED,
+        max_bad_rows=nodes.max_bad_rows,
+        version=nodes.version,
+        csv_ids=nodes.csv_ids,
+        csv_header=nodes.csv_header,
+        csv_delimiter=nodes.csv_delimiter,
+    )
 
 
 def _read_tables(path: Path) -> list[Table]:
@@ -186,7 +222,7 @@ def _read_tables(path: Path) -> list[Table]:
 def _amended(settings: InputSettings, table: Table) -> InputSettings:
     chosen = settings.model_dump()
     for key, value in vars(table).items():
-        if value is None or key in ("source", "name", "kind", "version"):
+        if value is None or key in ("source", "name", "kind", "version", "attributes"):
             continue
         if key not in get_args(InputColumn):
             chosen[key] = value
