@@ -27,6 +27,8 @@ THIRD_ATTEMPT_SECONDS: Final = 60.0
 """How long a second attempt must run before it is raced too. There is never a fourth attempt."""
 MOVE_SECONDS: Final = 0.5
 """A call that is still queued when another machine has been idle for this long is moved there."""
+BUSYNESS_TO_MOVE: Final = 1.5
+"""Below this, one of a machine's slots will soon be free, so a queued call is better off at home."""
 FIRST_STUCK_SECONDS: Final = 2.0
 """A call that has been queued for this long behind someone else's work is moved too."""
 LONG_TASK_MINUTES: Final = 60
@@ -81,7 +83,7 @@ class Racer:
             )
 
     def use_idle_machines(self, now: float) -> None:
-        """Move queued calls to the machines that are idle, newest first. Then race the oldest stragglers."""
+        """Move queued calls from the busiest machines to idle ones. Then race the oldest stragglers."""
         queued = [a for a in reversed(self._board.attempts.values()) if not (a.has_started or a.is_loser)]
         # A machine is not idle while its own calls are on their way. So an engine that lags gets no moves.
         unheard = {attempt.machine for attempt in queued}
@@ -95,7 +97,7 @@ class Racer:
         if not idle:
             return
         has_surplus = False
-        for attempt in queued:
+        for attempt in sorted(queued, key=lambda each: -self._machines.busyness(each.machine)):
             assignment = attempt.assignment
             move_at = max(attempt.since, self._idle_since)
             busyness = self._machines.busyness(attempt.machine)
@@ -103,8 +105,11 @@ class Racer:
                 move_at += FIRST_STUCK_SECONDS * 2**assignment.moves
             else:
                 has_surplus |= assignment.task not in self._board.troubles
-                if busyness <= CALLS_PER_SLOT:  # It is next in line, and is better off at home.
-                    move_at += max(MOVE_SECONDS, _quantile(self._seconds[assignment.task.step], 0.5) / 2)
+                half = _quantile(self._seconds[assignment.task.step], 0.5) / 2
+                if busyness < BUSYNESS_TO_MOVE:
+                    move_at += max(MOVE_SECONDS, half)
+                elif busyness <= CALLS_PER_SLOT and half < MOVE_SECONDS:
+                    move_at += MOVE_SECONDS
             if now > move_at and (machine := self._place_duplicate(attempt, idle)):
                 assignment.moves += 1
                 assignment.moved_from[attempt.machine] = now
