@@ -26,7 +26,8 @@ SHARDS = 4096
 
 
 @pytest.mark.parametrize(
-    ("edges", "shards", "partitions"), [(300e6, 256, 512), (4e9, 1024, 1024), (40e9, SHARDS, 8192)]
+    ("edges", "shards", "partitions"),
+    [(20e6, 32, 32), (300e6, 128, 128), (1e9, 256, 512), (4e9, 1024, 1024), (40e9, SHARDS, 8192)],
 )
 def test_shards_are_as_few_as_memory_allows_once_a_large_fleet_has_work(edges, shards, partitions):
     nodes = int(edges) // 19

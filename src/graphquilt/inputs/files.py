@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias
 
+import numpy as np
 import xxhash
 from obstore import exceptions
 from pydantic import ConfigDict, Field
@@ -222,16 +223,17 @@ def open_local(path: Path, name: str, holds: FileKind) -> SourceFile:
     listed = path.stat()
 
     def read(start: int, stop: int) -> memoryview:
+        data = np.empty(stop - start, np.uint8).data  # It comes in huge pages, as `bytes` do not.
         try:
             with path.open("rb") as file:
                 file.seek(start)
-                data = file.read(stop - start)
+                size = file.readinto(data)
                 now = os.fstat(file.fileno())
         except OSError as error:
             raise failure_to_read(f"{name}: {error.strerror}", error) from error
         if _version_of(now) != _version_of(listed):
             raise BadInputError(f"{name}: it changed while the snapshot was being taken")
-        return memoryview(data)
+        return data[:size]
 
     stamp = f"{path.absolute()} {_version_of(listed)}" if _shows_changes(listed) else ""
     return SourceFile(name, holds, listed.st_size, read, written=listed.st_mtime, stamp=stamp)

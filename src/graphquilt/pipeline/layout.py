@@ -23,7 +23,10 @@ class _Memory(NamedTuple):
 _OF_A_PARTITION = _Memory(per_row=400, per_node=4000)
 _OF_A_SHARD = _Memory(per_row=200, per_node=2000)
 _QUICK_ROWS = 680_000
-"""A task with this many input rows takes a few seconds."""
+"""A task with this many input rows takes under a second."""
+_QUICK_TASKS = 128
+_USUAL_ROWS = 2_700_000
+"""Beyond so many tasks, they first grow to this size: see journal/larger-tasks.md."""
 _ENOUGH_PARTITIONS = 512
 _ENOUGH_SHARDS = 256
 """There are fewer shards than partitions, because a shard's tasks compute little and mostly move data."""
@@ -67,10 +70,10 @@ def layout_for(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings
     """
     rows = edge_rows + node_rows
 
-    def tasks(memory: _Memory, enough: int, quick_rows: int = _QUICK_ROWS) -> int:
+    def tasks(memory: _Memory, enough: int, usual_rows: int = _USUAL_ROWS) -> int:
         needed = max(rows * memory.per_row, max(node_rows, nodes) * memory.per_node)
         for_memory = needed / (settings.task_memory_gib * 2**30)
-        for_speed = min(rows / quick_rows, enough)
+        for_speed = max(min(rows / _QUICK_ROWS, _QUICK_TASKS), min(rows / usual_rows, enough))
         count = 1
         while count < max(for_memory, for_speed):
             count *= 2

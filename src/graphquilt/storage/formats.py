@@ -79,7 +79,8 @@ def seal_sections(space: str, sections: Sequence[Bytes], affinity: int | None = 
     pieces: list[bytes | memoryview] = [HEADER.pack(MAGIC, 0, len(views), salt), offsets.tobytes()]
     for index, view in enumerate(views):
         pieces += view, SECTION_CHECKSUM.pack(_bind(hashes[index], salt, index))
-    return _name(space, memoryview(b"".join(pieces)), affinity)
+    # Unlike `bytes.join`, NumPy lets other threads run meanwhile, and asks for huge pages.
+    return _name(space, np.concatenate([np.frombuffer(piece, np.uint8) for piece in pieces]).data, affinity)
 
 
 def seal_table(space: str, rows: NDArray[np.uint8], affinity: int | None = None) -> Sealed:

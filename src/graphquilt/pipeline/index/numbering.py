@@ -9,14 +9,12 @@ from dataclasses import replace
 import numpy as np
 
 from graphquilt.dataflow import Cached, Outputs, Replan, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Mask
-from graphquilt.kernels.grouping import bounds_of, inverse, take
+from graphquilt.kernels.columns import I32, Mask
+from graphquilt.kernels.grouping import inverse, take
 from graphquilt.kernels.keys import Keys
-from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED, ages_of
-from graphquilt.pipeline import imprints
 from graphquilt.pipeline.common import Nodes, Rows, ShardSize, Signed
 from graphquilt.pipeline.facts import SAME_END, Census, Survivors
 from graphquilt.pipeline.held import Mark, Marked, are_giants
@@ -146,39 +144,6 @@ def number(
         announced=announce(task, marked),
         counts=_count(keys.types, by_relation, labels, changes, survey, is_new=history.partitions < 0),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
-    )
-
-
-def _in_any_split(flags: Mask, ranks: I32, nodes: int) -> Mask:
-    found = np.zeros(nodes, np.bool_)
-    found[ranks[flags]] = True
-    return found
-
-
-def _rank_hashes(keys: Keys) -> I64:
-    """Nodes are ranked by a hash, so any run of ranks is a fair sample, whatever the order of the input."""
-    return hashes(derive("rank"), keys.words + keys.types)
-
-
-def _recode(positions: I32, bounds: I64, codes: I32, code_counts: I64) -> I32:
-    """Turn positions in each split's own list of types or relations into the codes of the whole graph."""
-    starts = bounds_of(code_counts)[:-1].astype(np.int32)
-    return take(codes, starts.repeat(np.diff(bounds)) + positions)
-
-
-def _add_up(
-    task: Task, sent: Shuffle[SplitKeys], labels: Labels, codes: LabelCodes, keys: Keys, node_of_key: I32
-) -> tuple[Degrees, Sample]:
-    """Each node's degrees in the whole graph, and a sample of the imprints, from those of the splits."""
-    counts = sent.rows.relation_counts
-    entry_bounds = bounds_of(counts)[sent.bounds]
-    relations = _recode(sent.rows.relations, entry_bounds, codes.relations, codes.relation_counts)
-    nodes = node_of_key.repeat(counts)
-    degrees = Degrees.count(nodes[None], relations, sent.rows.edge_counts, len(keys))
-    sums = imprints.merge(degrees, sent.rows.lowest, nodes, relations, sent.rows.edge_counts)
-    surveyed = np.array([labels.relations_with_edges.index(name) for name in _surveyed(labels)], np.int64)
-    return degrees, Sample.of_shard(
-        sums, degrees, keys, list(labels.types), surveyed, layout(task.spec).shards
     )
 
 
