@@ -1,0 +1,18 @@
+# Larger tasks for a graph of middling size
+
+**Problem.** At 300 M rows the faster trainer hardly showed in the stitch. That graph had 512 partitions of 31,000 nodes, so a round made 262,000 gathers of a few
+hundred rows each. `gather_halo`, which does nothing else, took 81 CPU seconds, or 0.3 ms for each pair of partitions. Every partition also pays for its anchors,
+its sample of 32,768 nodes and the exams' questions, however small it is. The size had been chosen when such a task took a few seconds, and it now takes 0.3.
+
+We timed fresh nights of `synth --lake --edges 100e6` on an idle Zen 3 with 32 threads. Each cell has two runs, the second with six-bit negatives. The very first
+run also met cold memory.
+
+| Shards and partitions | CPU seconds | Wall seconds | Stitch, CPU s | Publishing, CPU s |
+|---|---|---|---|---|
+| 256 | 1,260, 1,167 | 57, 52 | 328, 301 | 138, 138 |
+| 128 | 1,031, 1,015 | 47, 45 | 270, 240 | 91, 90 |
+| 64 | 1,038, 1,001 | 47, 45 | 270, 257 | 87, 81 |
+
+**Choice.** Once there are 128 tasks, they grow to 2.7 M rows before there are more. Graphs under 87 M rows or over 690 M keep their layout.
+
+**The price** is that a fleet of over 128 cores cannot spread such a graph's index over all of them, and that a task needs more memory, within the same limit.
