@@ -20,6 +20,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The contrastive trainer](the-contrastive-trainer.md) | Today's loss, negatives, stitch and weights |
 | [A cheaper trainer](a-cheaper-trainer.md) | Its 8-bit state, its schedules, and two bits in the early stitches |
 | [Resampled negatives](resampled-negatives.md) | Why only some negatives push, why a cold run keeps more, and the pull in bytes |
+| [Larger tasks](larger-tasks.md) | Why a graph of 300 M rows has 128 partitions, and not 512 |
 | [A run finds its temperature](a-run-finds-its-temperature.md) | Quality in a large catalogue, and what each tuned constant does |
 | [Hubs first](hubs-first.md) | Batches of like degree, a room that grows with the temperature, and what lost |
 | [A smaller trainer](a-smaller-trainer.md) | Why the halo, checkpoints and the random start went, and the blend stayed |
