@@ -8,7 +8,7 @@ from functools import partial
 from typing import Final, NamedTuple, TypeVar
 
 from graphquilt import logs
-from graphquilt.driver.caller import Caller, Scheduler
+from graphquilt.driver.caller import Caller, Scheduler, check_scheduler
 from graphquilt.errors import (
     BadInputError,
     GraphquiltError,
@@ -63,10 +63,7 @@ def carried_out(
 
     Retention spares the run inside the block.
     """
-    if scheduler == "":  # An unset shell variable must not bring a fleet's work onto this machine.
-        raise UsageError("the scheduler's address is empty")
-    if scheduler and home.cluster:
-        raise UsageError(f"{home.location} is a cluster with a scheduler of its own, so it takes no other")
+    check_scheduler(home, scheduler)
     with ExitStack() as stack:
         once_reached(lambda: home.config, request.deadline)
         ledger = Ledger(stack.enter_context(closing(once_reached(home.catalog, request.deadline))))

@@ -8,7 +8,7 @@ import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import compress
-from typing import Any, NamedTuple, Self, overload
+from typing import TYPE_CHECKING, Any, NamedTuple, Self, Unpack, overload
 
 import numpy as np
 import pyarrow as pa
@@ -18,18 +18,22 @@ from graphquilt.errors import (
     UnknownNodeError,
     UsageError,
 )
+from graphquilt.inputs.tables import Graph, Source
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pin import Pin
 from graphquilt.published import index, lookup
-from graphquilt.published.export.options import Baseline, ExportOptions, Format, Precision, place_named
+from graphquilt.published.export.options import Baseline, ExportOptions, Format, Precision, TableReport, place_named
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
 from graphquilt.published.ids import Id, Ids, id_array, listed, lists_for, plain_ids, unknown
 from graphquilt.published.scan import batches
 from graphquilt.published.search import Candidates, Neighbour, Rankings, Search
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
+
+if TYPE_CHECKING:
+    from graphquilt.tabulating import How
 
 log = logging.getLogger(__name__)
 
@@ -229,6 +233,63 @@ class Run:
             excluded = [some | {source} for some, source in zip(excluded, sources, strict=True)]
         search = Search(type=among, k=k, with_bias=True, relation=relation, exact=exact)
         return Rankings(sources, self._search(search, queries, excluded, only))
+
+    def recommend_all(
+        self,
+        type: str,
+        among: str,
+        out: str | os.PathLike[str],
+        k: int = 10,
+        *,
+        exclude_edges: Graph | None = None,
+        only: Source | Ids | None = None,
+        relation: str | None = None,
+        **how: Unpack["How"],
+    ) -> TableReport:
+        """Write every source's k best targets as Parquet, with the columns source, rank, id and score.
+
+        The fleet does the work, and `out` is treated as by `export`. The scores are those of `recommend`.
+        A few of the best targets may be missed, and the report says what share of them a sample lacks.
+
+        >>> run.recommend_all("shopper", "product", "top/{run}", k=50, exclude_edges="graph").overlap
+
+        Args:
+            type: The type of the sources.
+            among: The type of the targets.
+            out: A folder or a URL that is new or empty. `{run}` stands for the run's ID.
+            k: How many targets to give for each source, if there are so many.
+            exclude_edges: Edges from sources to targets that they must not get, in any form that `embed` takes.
+            only: The targets that are allowed: a list of ids, a file with one on each line, or a table of
+                nodes in any form that `embed` takes.
+            relation: The kind of edge to predict. By default, any.
+            how: `scheduler`, `workers` and `progress`, as `embed` takes them.
+        """
+        from graphquilt.tabulating import Wanted, tabulate
+
+        self._formula(relation)
+        wanted = Wanted(self.kind(type), self.kind(among), k, True, relation, exclude_edges, only)
+        return tabulate(self._open_pin(), self.manifest, wanted, out, **how)
+
+    def similar_all(
+        self,
+        type: str,
+        out: str | os.PathLike[str],
+        k: int = 10,
+        *,
+        among: str | None = None,
+        only: Source | Ids | None = None,
+        **how: Unpack["How"],
+    ) -> TableReport:
+        """Write the k nodes that are most like each node of a type. See `recommend_all` for the arguments.
+
+        The score is the cosine. A node without edges gets the most popular nodes, each with a score of 0.
+
+        >>> run.similar_all("product", "alike/{run}", k=20, only="stock.txt")
+        """
+        from graphquilt.tabulating import Wanted, tabulate
+
+        wanted = Wanted(self.kind(type), self.kind(among or type), k, with_bias=False, only=only)
+        return tabulate(self._open_pin(), self.manifest, wanted, out, **how)
 
     def queries(self, type: str, ids: Ids, relation: str | None = None) -> F32:
         """What `recommend` multiplies the targets' vectors by, for each of these sources.

@@ -68,10 +68,8 @@ def run(
     ] = None,
     precision: PrecisionOption = "float32",
     relation: RelationOption = None,
-    scheduler: Annotated[
-        str | None, Option(help="Do the work on this Dask scheduler, or on ray://ADDRESS.")
-    ] = None,
-    workers: Annotated[int | None, Option(min=1, help="Embedded only; by default one a core.")] = None,
+    scheduler: options.SchedulerOption = None,
+    workers: options.WorkersOption = None,
     column: options.Columns = None,
     default: options.Defaults = None,
     since: options.Since = None,

@@ -61,7 +61,7 @@ def _print_recall(score: Recall | None, *, edges: str, rival: str) -> None:
 
 
 def _describe_export(export: ExportStatus) -> str:
-    reason = f" ({export.reason})" if export.reason else ""
+    reason = f" ({news})" if (news := export.reason or export.progress) else ""
     line = f"export to {export.options.place}: {export.state}{reason}"
     if export.state != "complete":
         return line

@@ -29,6 +29,7 @@ from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
 from graphquilt.driver.drains import Drains
 from graphquilt.driver.driver import Driver
 from graphquilt.driver.election import DeposedError, Term
+from graphquilt.driver.exports import export_while_due
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
@@ -332,7 +333,7 @@ class Leader:
         def perform_all(tasks: "Sequence[ExportTask]") -> "list[Written]":
             self._is_exporting = True
             try:
-                return chores.export_while_due(self._fleet, tasks)
+                return export_while_due(self._fleet, tasks)
             finally:
                 self._is_exporting = False
 

@@ -42,6 +42,8 @@ class RunSpec(Frozen):
 
     snapshot: Snapshot
     settings: RunSettings
+    table: str = Field(default="", exclude_if=lambda job: not job)
+    """A `TableJob` as JSON, if the plan is that of a table of everyone's best targets, and trains nothing."""
     previous: BlobRef | None = None
     """The manifest of the published run that this one continues."""
     continuation: Annotated[Continuation, BeforeValidator(_as_named_today)] = "full"

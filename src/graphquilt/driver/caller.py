@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing, suppress
 from functools import cache, partial
-from typing import TYPE_CHECKING, Final, TypeAlias
+from typing import TYPE_CHECKING, Final, TypeAlias, TypeVar
 
 from graphquilt.cores import usable_cores
 from graphquilt.driver import chores, election
@@ -15,6 +15,7 @@ from graphquilt.driver.dead_link import WithoutDeadLink
 from graphquilt.driver.drains import Drains
 from graphquilt.driver.driver import WATCH_SECONDS, Driver
 from graphquilt.driver.election import DeposedError, Term
+from graphquilt.driver.exports import export_while_due
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
@@ -38,6 +39,7 @@ from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 if TYPE_CHECKING:
     from distributed import Client
 
+T = TypeVar("T")
 Scheduler: TypeAlias = "str | Client"
 
 LEASE_SECONDS: Final = 15
@@ -118,6 +120,19 @@ class Caller:
         if not self._is_overdue:
             with suppress(UnavailableError, DeposedError):  # Otherwise the next run does it.
                 self._clear_up_after_a_killed_driver(run.id)
+
+    def with_fleet(self, job: Callable[[Fleet], T]) -> T:
+        """Do a job that is no run, in a turn of its own. If that is lost, the job starts again."""
+        while True:
+            if not (term := patiently(self._campaign, GIVE_UP_SECONDS)):
+                self._say_once("waiting for another command on this home")
+                time.sleep(POLL_SECONDS)
+                continue
+            with suppress(DeposedError), self._turn:
+                fleet = self._begin_turn(term)
+                self._gather(fleet)
+                return job(fleet)
+            self._say("this process was paused or cut off, and lost its turn; it will wait for another")
 
     def _take_turns(self, run: RunRecord) -> None:
         patiently(self.turns.announce, GIVE_UP_SECONDS)
@@ -278,16 +293,19 @@ class Caller:
         self._turn.callback(engine.close)
         return Fleet(engine, self._ledger, blobs, Permits(self._home), term, Health())
 
-    def _lead(self, run: RunRecord, fleet: Fleet) -> None:
-        ledger = self._ledger
-        fence = fleet.term.fence
-        self._has_led = True
+    def _gather(self, fleet: Fleet) -> None:
         if self._scheduler:
             jobs = self._turn.enter_context(closing(Jobs()))
             jobs.repeat(lambda: self._name_unfit_workers(fleet), PING_SECONDS / 5)
             jobs.repeat(fleet.note_stores, POLL_SECONDS)
             Drains(fleet, self._scratch).start(jobs)
             _wait_for_workers(fleet)
+
+    def _lead(self, run: RunRecord, fleet: Fleet) -> None:
+        ledger = self._ledger
+        fence = fleet.term.fence
+        self._has_led = True
+        self._gather(fleet)
         stored = patiently(partial(ledger.find, run.id))
         if stored.record.state == "running":
             if run.id == self._run_id:
@@ -306,7 +324,7 @@ class Caller:
         patiently(partial(Exports(ledger).give_way, own_run_id=self._run_id, fence=fence))
         if patiently(Exports(ledger).due):
             perform_all = (
-                partial(chores.export_while_due, fleet) if self._scheduler else in_this_process(fleet.blobs)
+                partial(export_while_due, fleet) if self._scheduler else in_this_process(fleet.blobs)
             )
             patiently(partial(end_due, ledger, fleet.blobs, perform_all, fence))
         self._clean_up(fleet)
@@ -366,6 +384,13 @@ class Caller:
             if name not in self._rested:
                 self._rested.add(name)
                 self._say(f"warning: {name} keeps failing, and is rested: {reason}")
+
+
+def check_scheduler(home: Home, scheduler: "Scheduler | None") -> None:
+    if scheduler == "":  # An unset shell variable must not bring a fleet's work onto this machine.
+        raise UsageError("the scheduler's address is empty")
+    if scheduler and home.cluster:
+        raise UsageError(f"{home.location} is a cluster with a scheduler of its own, so it takes no other")
 
 
 def _wait_for_workers(fleet: Fleet) -> None:

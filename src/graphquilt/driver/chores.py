@@ -16,7 +16,6 @@ from graphquilt.driver.loop import Loop
 from graphquilt.driver.requests import ExportRequest, Outcome, RepairRequest, Request, TaskSuccess
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.runs.copies import in_need_of_repair, short_of_copies
-from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.patience import PATIENCE_SECONDS
 from graphquilt.runs.records import TaskId
 from graphquilt.storage.blobs import BlobRef, is_scratch
@@ -37,19 +36,6 @@ REPAIR_SECONDS: Final = 3.0
 SPOT_CHECK_BLOBS: Final = 100
 FULL_CHECK_SHARE: Final = 0.01
 """The share of a core to spend on checking every blob, when the samples have shown nothing wrong."""
-
-
-def export_while_due(fleet: Fleet, tasks: "Sequence[ExportTask]") -> "list[Written]":
-    """Tasks are tried again for minutes while a place is down, and a rollback must end that."""
-    exports = Exports(fleet.ledger)
-
-    def watch() -> None:
-        for task in tasks[:1]:
-            exports.require_due_at(task.place, task.claim.run_id)
-            if task.action == "claim":
-                exports.require_unclaimed_at(task.place, task.claim.run_id)
-
-    return export(fleet, tasks, watch)
 
 
 def export(
@@ -124,10 +110,7 @@ def _perform(
                 )
             dispatcher.submit()
             loop.turn()
-            if dispatcher.is_working:
-                fleet.running_chores.add(dispatcher)
-            else:
-                fleet.running_chores.discard(dispatcher)
+            fleet.note_chore(dispatcher, is_running=dispatcher.is_working)
             if dispatcher.machines.fit and not dispatcher.is_troubled:
                 last_well = loop.now()
             if loop.now() > min(began + seconds, last_well + PATIENCE_SECONDS):

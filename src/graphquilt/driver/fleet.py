@@ -48,6 +48,12 @@ class Fleet:
         if self.is_leaving or not self.term.alive:
             raise DeposedError
 
+    def note_chore(self, token: object, *, is_running: bool) -> None:
+        if is_running:
+            self.running_chores.add(token)
+        else:
+            self.running_chores.discard(token)
+
     def note_stores(self) -> None:
         """Tell the blobs which workers serve scratch now. This may wait for the home."""
         with self._lock:

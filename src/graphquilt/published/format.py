@@ -224,6 +224,10 @@ def _read_tables(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:
 read_vector_tables: Callable[..., list[BlobRef]] = lru_cache(1)(_read_tables)
 
 
+def read_query_tables(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:
+    return _whole_manifest(blobs, manifest).query_tables
+
+
 class _Vectors(Columns):
     codes: Codes8
 

@@ -90,7 +90,8 @@ def clean_up(
                 _give_up_room(ledger, sweep, record, own)
         elif not record.is_resumable:
             _drop_scratch(ledger, blobs, sweep, stored, own, fence={LEADER: fence})
-    _sweep_orphans(ledger, blobs, sweep, spaces - needed, shared)
+    orphans = {space for space in spaces if not any(_is_within(space, held) for held in needed)}
+    _sweep_orphans(ledger, blobs, sweep, orphans, shared)
 
 
 def _sparing(shared: Mapping[str, Sequence[BlobRef]], sweep: Sweep) -> Sweep:

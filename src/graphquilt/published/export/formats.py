@@ -112,8 +112,7 @@ def _parquet_files(
     contents: Manifest, whole: File, claim: Claim, baseline: Manifest | None
 ) -> Iterator[File]:
     """A column has one data type, so integer ids and string ids go to separate files."""
-    # If someone empties a place and uses it again, this keeps a late file of the old export from passing.
-    tag = hashlib.sha256(claim.model_dump_json().encode()).hexdigest()[:12]
+    tag = claim.tag
     pieces = {}
     for number, sources in enumerate(scan.sources_of(contents)):
         earlier = Earlier.of(number, contents, baseline, claim.relation) if baseline else None

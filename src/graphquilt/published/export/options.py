@@ -1,11 +1,13 @@
 """What a user asks of an export."""
 
 import os
-from typing import Annotated, Literal, TypeAlias
+from typing import Annotated, Literal, TypeAlias, TypeVar
 
 from pydantic import Field
 
+from graphquilt.dataflow.tasks import Facts
 from graphquilt.errors import UsageError
+from graphquilt.inputs.splits import Snapshot
 from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.settings import Frozen
 from graphquilt.storage.formats import BlobRef
@@ -27,6 +29,58 @@ ChangedSince: TypeAlias = Annotated[Baseline | None, Field(exclude_if=lambda bas
 """It is left out of a whole export's JSON, from whose hash the names of its files are made."""
 
 
+class TableOptions(Frozen):
+    """Asks for the k best targets of every node of a type, in place of the vectors."""
+
+    type: str
+    among: str
+    k: int
+    with_bias: bool
+    """Whether these are recommendations. Otherwise they are the most similar nodes."""
+    excluded_edges: str = ""
+    only: str = ""
+    """These two are the `Snapshot.content` of what was given."""
+    code_version: str
+
+
+class TableInputs(Frozen):
+    """What a table is made from: a run, and its exclusions and its stock list, pinned as one snapshot."""
+
+    space: str
+    """It has the snapshot, and its name begins those of the table's other spaces."""
+    manifest: BlobRef
+    snapshot: Snapshot
+    edge_splits: int
+    """So many splits have the exclusions, and the rest have the stock list."""
+
+
+class TableReport(Facts):
+    """What a table of everyone's best targets holds, as its file `_REPORT` says too.
+
+    Attributes:
+        sources: How many nodes have a list.
+        rows: How many rows those lists have.
+        targets: How many nodes could be offered.
+        excluded: How many pairs of a source and a target were left out.
+        skipped: How many rows of the exclusions and the stock list could not be read.
+        overlap: The share of their exact best targets that some random sources' lists have.
+        sample: How many sources that was measured on.
+    """
+
+    sources: int
+    rows: int
+    targets: int
+    excluded: int
+    skipped: int
+    overlap: float
+    sample: int
+
+
+T = TypeVar("T")
+OfATable: TypeAlias = Annotated[T | None, Field(exclude_if=lambda value: value is None)]
+"""A field that the JSON of an export of vectors does not have."""
+
+
 class ExportOptions(Frozen):
     place: str
     """An absolute path or a URL, as `place_named` returns it."""
@@ -37,6 +91,7 @@ class ExportOptions(Frozen):
     relation: str | None = None
     """The relation that biases and degrees are for. By default they are for all relations together."""
     changed_since: ChangedSince = None
+    table: OfATable[TableOptions] = None
 
 
 def place_named(given: str | os.PathLike[str], run_id: str) -> str:

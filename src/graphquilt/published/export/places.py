@@ -9,6 +9,7 @@ file with a name of its own, in one step that fails if the draft is gone. A roll
 """
 
 import errno
+import hashlib
 import math
 import os
 import re
@@ -25,7 +26,7 @@ from obstore import exceptions, open_writer
 from pydantic import ValidationError
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.published.export.options import ChangedSince, ExportOptions, Format, Precision
+from graphquilt.published.export.options import ChangedSince, ExportOptions, Format, OfATable, Precision, TableOptions
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.object_stores import (
@@ -80,10 +81,16 @@ class Claim(Frozen):
     types: tuple[str, ...]
     relation: str | None
     changed_since: ChangedSince = None
+    table: OfATable[TableOptions] = None
 
     @classmethod
     def of(cls, options: ExportOptions, *, run_id: str, digest: str) -> Self:
         return cls(run_id=run_id, digest=digest, **options.model_dump(exclude={"place"}))
+
+    @property
+    def tag(self) -> str:
+        """Part of each file's name. If a place is emptied and used again, no late file of ours will pass."""
+        return hashlib.sha256(self.model_dump_json().encode()).hexdigest()[:12]
 
 
 class Folder:

@@ -18,13 +18,16 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import formats, places
 from graphquilt.published.export.formats import File
-from graphquilt.published.export.options import ExportOptions
+from graphquilt.published.export.options import ExportOptions, TableInputs, TableReport
 from graphquilt.published.export.places import CLAIM, SUCCESS, Claim, OutOfReachError, Place
+from graphquilt.published.export.table import TableJob
 from graphquilt.published.format import Manifest
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import Blobs
 
 _DRAFTS: Final = 3
+
+Chunks: TypeAlias = Callable[[], Iterator[bytes]]
 
 
 class Mark(Frozen):
@@ -37,7 +40,7 @@ class Mark(Frozen):
 class ExportTask(Frozen):
     place: str
     claim: Claim
-    action: Literal["claim", "draft"] | File | Mark
+    action: Literal["claim", "draft"] | File | TableJob | Mark
 
     @property
     def marks(self) -> bool:
@@ -51,6 +54,7 @@ class Written(Frozen):
     """The vectors in a file of an export of changes."""
     draft: str = ""
     is_marked: bool = False
+    report: TableReport | None = None
 
 
 PerformAll: TypeAlias = Callable[[Sequence[ExportTask]], list[Written]]
@@ -60,6 +64,7 @@ PerformAll: TypeAlias = Callable[[Sequence[ExportTask]], list[Written]]
 class Exported(NamedTuple):
     vectors: int
     bytes: int
+    report: TableReport | None
 
 
 def write_export(
@@ -71,27 +76,29 @@ def write_export(
     digest: str,
     may_claim: bool = True,
     baseline: Manifest | None = None,
+    inputs: TableInputs | None = None,
 ) -> Exported:
     """See an export through. This touches the place only by its tasks.
 
     `perform_all` asks whether the export is still due. A rollback that it does not see deletes the draft.
     """
     claim = Claim.of(options, run_id=run_id, digest=digest)
-    files = formats.list_files(contents, claim, baseline)
+    table = TableJob.of(contents, options.place, claim, inputs) if inputs else None
+    files = [] if table else formats.list_files(contents, claim, baseline)
     task = partial(ExportTask, place=options.place, claim=claim)
     if may_claim:
         perform_all([task(action="claim")])
-    written = perform_all([task(action=file) for file in files])
+    written = perform_all([task(action=table)] if table else [task(action=file) for file in files])
     crash_point("before-marking-export")
-    names = tuple(file.name for file in files)
+    names = table.names if table else tuple(file.name for file in files)
     vectors = sum(kind.nodes for kind in formats.chosen_types(contents, claim).values())
-    if baseline:
+    if baseline or table:
         vectors = sum(each.changed for each in written)
     for _ in range(_DRAFTS):
         [drafted] = perform_all([task(action="draft")])
         [marked] = perform_all([task(action=Mark(names=names, draft=drafted.draft))])
         if marked.is_marked:
-            return Exported(vectors=vectors, bytes=marked.bytes)
+            return Exported(vectors=vectors, bytes=marked.bytes, report=written[0].report)
     raise GraphquiltError(f"something keeps deleting the draft of {SUCCESS} in {options.place}")
 
 
@@ -116,12 +123,7 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
         case "claim":
             places.take(place, task.claim)
         case File() as file:
-            places.require_claim(place, task.claim)
-            crash_point("before-writing-export")
-            if place.has(file.name):
-                _require_sound(blobs, place, file)
-            else:
-                place.write(file.name, _Chunks(blobs, place, task.claim, file), file.most_bytes)
+            write_file(place, task.claim, file.name, partial(file.chunks, blobs), file.most_bytes)
             return Written(changed=file.count_changed(blobs))
         case "draft":
             return _draft(place, task.claim)
@@ -130,15 +132,25 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
     return Written()
 
 
-def _require_sound(blobs: Blobs, place: Place, file: File) -> None:
+def write_file(place: Place, claim: Claim, name: str, chunks: Chunks, most_bytes: int = 0) -> None:
+    """Write one of the claim's files, or check it if it is there."""
+    places.require_claim(place, claim)
+    crash_point("before-writing-export")
+    if place.has(name):
+        _require_sound(place, name, chunks)
+    else:
+        place.write(name, _WhileClaimed(place, claim, chunks), most_bytes)
+
+
+def _require_sound(place: Place, name: str, chunks: Chunks) -> None:
     """Our writers leave only whole files, but a copy that was broken off may not have."""
-    if _checksum(place.stream(file.name)) == _checksum(file.chunks(blobs)):
+    if _checksum(place.stream(name)) == _checksum(chunks()):
         return
     # Another version of PyArrow writes the same table with other bytes.
-    if file.content == "table" and formats.same_table(place.stream(file.name), file.chunks(blobs)):
+    if name.endswith(".parquet") and formats.same_table(place.stream(name), chunks()):
         return
     raise UsageError(
-        f"{place.name} holds a damaged {file.name}. An export replaces nothing: "
+        f"{place.name} holds a damaged {name}. An export replaces nothing: "
         f"delete that file and any {SUCCESS}, and then repeat the command"
     )
 
@@ -151,17 +163,16 @@ def _checksum(chunks: Iterator[bytes]) -> int:
 
 
 @dataclass(frozen=True)
-class _Chunks:
+class _WhileClaimed:
     """A file's bytes, as often as they are asked for."""
 
-    blobs: Blobs
     place: Place
     claim: Claim
-    file: File
+    chunks: Chunks
 
     def __iter__(self) -> Iterator[bytes]:
         """A writer may be paused for days, and someone may meanwhile empty the place and use it again."""
-        yield from self.file.chunks(self.blobs)
+        yield from self.chunks()
         places.require_claim(self.place, self.claim)
 
 

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Final, get_args
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import places
-from graphquilt.published.export.options import ExportOptions
+from graphquilt.published.export.options import ExportOptions, TableInputs, TableReport
 from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.records import (
     OPEN,
@@ -53,6 +53,19 @@ class ExportClient:
         require_complete(export, f"run {run.id} was not exported")
         return export.vectors
 
+    def tabulate(self, run: RunRecord, options: ExportOptions, inputs: TableInputs) -> TableReport:
+        """If the same table is under way, it goes on from its own copy of the inputs."""
+        export = self._request(run, options, with_run=False, inputs=inputs)
+        lease = patiently(partial(self._ledger.holds.take, (export.inputs or inputs).space, {}))
+        assert lease, "nothing was expected"
+        try:
+            ended = self.wait(export)
+        finally:
+            lease.release()
+        require_complete(ended, f"the table of run {run.id} was not written")
+        assert ended.report
+        return ended.report
+
     def request_with(self, run: RunRecord, options: ExportOptions | None) -> ExportRecord | None:
         """See that the run's own export is asked for. Without `options`, it is the one asked for earlier."""
         if options:
@@ -64,9 +77,9 @@ class ExportClient:
             return earlier
         return self._request(run, earlier.options, with_run=True)
 
-    def _request(self, run: RunRecord, options: ExportOptions, *, with_run: bool) -> ExportRecord:
+    def _request(self, run: RunRecord, options: ExportOptions, *, with_run: bool, inputs: TableInputs | None = None) -> ExportRecord:
         """Record an export, or join the same one if it is open."""
-        export = ExportRecord.of(run, options, with_run=with_run)
+        export = ExportRecord.of(run, options, with_run=with_run).model_copy(update={"inputs": inputs})
         earlier = patiently(lambda: self._exports.latest(export))
         # A run that may not be exported any more must not lose the record that it once was.
         if earlier and (earlier.state in OPEN or (earlier.state == "complete" and not export.is_due(run))):
@@ -97,6 +110,7 @@ class ExportClient:
         """Wait while a leader is responsible for the export. Helping it is safe, since writes repeat."""
         attended = time.monotonic()
         helped = attended
+        progress = None
         while True:
             latest = patiently(lambda: self._exports.latest(export))
             if latest is None:
@@ -105,6 +119,8 @@ class ExportClient:
                 return latest
             if not export.is_due(patiently(lambda: self._ledger.run(run.id))):
                 return latest
+            if latest.progress and latest.progress != progress:
+                self._say(progress := latest.progress)
             now = time.monotonic()
             if latest.state == "writing" and patiently(lambda: self._ledger.catalog.get(LEADER)):
                 attended = now

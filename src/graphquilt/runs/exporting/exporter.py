@@ -56,10 +56,15 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
 
 def in_this_process(blobs: Blobs) -> "PerformAll":
     """As on a fleet, a task that crashes ends its own export, and keeps no other from being written."""
-    from graphquilt.published.export.tasks import in_threads  # It loads the compiler, which is slow.
+    from graphquilt.published.export.table import TableJob  # These load the compiler, which is slow.
+    from graphquilt.published.export.tasks import Written, in_threads
 
     def perform_all(tasks: "Sequence[ExportTask]") -> "list[Written]":
         try:
+            if isinstance(job := tasks[0].action, TableJob):
+                from graphquilt.pipeline.table.plan import tabulate_here
+
+                return [Written(report=tabulate_here(blobs, job))]
             return in_threads(blobs)(tasks)
         except GraphquiltError:
             raise
@@ -100,9 +105,10 @@ def write(
         digest=run.facts.digest,
         may_claim=may_claim,
         baseline=baseline,
+        inputs=export.inputs,
     )
     seconds = round(time.monotonic() - began, 2)
-    return {"state": "complete", "reason": None, "seconds": seconds, **exported._asdict()}
+    return {"state": "complete", "reason": None, "progress": None, "seconds": seconds, **exported._asdict()}
 
 
 def failure(error: GraphquiltError) -> dict[str, Any]:

@@ -13,7 +13,7 @@ from typing import Any, Final, Literal, NamedTuple, Self, TypeAlias
 
 from graphquilt.errors import RefusedError, UnreadableRecordError, UsageError
 from graphquilt.pipeline.facts import short_name
-from graphquilt.published.export.options import ExportOptions
+from graphquilt.published.export.options import ExportOptions, OfATable, TableInputs, TableReport
 from graphquilt.runs.ledger import LEADER, Ledger, run_key
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen
@@ -46,6 +46,8 @@ class ExportStatus(Frozen):
     vectors: int = 0
     bytes: int = 0
     seconds: float = 0
+    progress: OfATable[str] = None
+    report: OfATable[TableReport] = None
 
 
 class ExportRecord(ExportStatus):
@@ -54,6 +56,7 @@ class ExportRecord(ExportStatus):
     requested: float
     client_has_claimed: bool = False
     """Whether a client has claimed the place by itself. The state "writing" says that of a leader."""
+    inputs: OfATable[TableInputs] = None
 
     @classmethod
     def of(cls, run: RunRecord, options: ExportOptions, *, with_run: bool) -> Self:
@@ -174,10 +177,14 @@ class Exports:
         return found
 
     def spaces_in_use(self) -> set[str]:
-        """The runs that retention must spare, even if the clients that asked for their exports have gone."""
-        return {
-            each.space for export, _ in self.due() for each in (export, export.options.changed_since) if each
-        }
+        """What retention must spare, even if the clients that asked for the exports have gone."""
+        used = ((export, export.options.changed_since, export.inputs) for export, _ in self.due())
+        return {each.space for some in used for each in some if each}
+
+    def note_progress(self, inputs: TableInputs, progress: str, fence: int) -> None:
+        for export in self.all():
+            if export.inputs == inputs and export.progress != progress:
+                self.change(export, {"progress": progress}, states=OPEN, fence={LEADER: fence})
 
     def latest(self, export: ExportRecord) -> ExportRecord | None:
         """The record as it is now, or None if a request with other options has replaced it."""

@@ -1,0 +1,239 @@
+"""The commands `recommend` and `similar`, which print a few nodes' lists or write everyone's."""
+
+import json
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+from typer import Argument, Option, echo
+
+import graphquilt
+from graphquilt.cli.options import (
+    Columns,
+    CsvDelimiter,
+    CsvHeader,
+    Defaults,
+    HomeOption,
+    JsonOption,
+    RunOption,
+    SchedulerOption,
+    WorkersOption,
+    input_settings,
+)
+from graphquilt.errors import UsageError
+from graphquilt.home import Home
+from graphquilt.published.export.options import TableReport, place_named
+from graphquilt.settings import InputSettings
+
+if TYPE_CHECKING:
+    from graphquilt.published.filters import Given
+    from graphquilt.published.format import NodeType
+    from graphquilt.published.ids import Id
+    from graphquilt.published.search import Rankings
+    from graphquilt.reader import Run
+
+TypeArgument = Annotated[str, Argument(help="The type of the nodes that are asked about.")]
+IdsArgument = Annotated[
+    list[str] | None, Argument(metavar="ID...", help="Their ids. If one is negative, put -- before the type.")
+]
+IdsOption = Annotated[
+    str | None, Option("--ids", metavar="FILE", help="More ids: one on a line, or a table with the column id.")
+]
+AllOption = Annotated[bool, Option("--all", help="Write a list for every node of the type to --out.")]
+OutOption = Annotated[
+    str | None, Option(metavar="PLACE", help="A folder or an s3:// URL that is new or empty. {run} is the run's ID.")
+]
+OnlyOption = Annotated[
+    str | None, Option(metavar="FILE", help="The allowed ids: one on a line, or a table with the column id.")
+]
+CountOption = Annotated[int, Option("-k", min=1, help="How many nodes to list for each.")]
+# `Search` says what this gains, why it is off and when to turn it on.
+ExactOption = Annotated[bool, Option("--exact", help="Scan a large type instead of using the index.")]
+
+
+def recommend(
+    type: TypeArgument,
+    among: Annotated[str, Option(help="The type to recommend.")],
+    home: HomeOption,
+    ids: IdsArgument = None,
+    ids_file: IdsOption = None,
+    everyone: AllOption = False,
+    out: OutOption = None,
+    k: CountOption = 10,
+    relation: Annotated[str | None, Option(help="The kind of edge to predict. By default, any.")] = None,
+    exclude: Annotated[
+        list[str] | None, Option(metavar="ID", help="Never recommend this. It may be repeated.")
+    ] = None,
+    exclude_edges: Annotated[
+        str | None, Option(metavar="GRAPH", help="Edges, such as orders, not to recommend again.")
+    ] = None,
+    only: OnlyOption = None,
+    column: Columns = None,
+    default: Defaults = None,
+    csv_header: CsvHeader = None,
+    csv_delimiter: CsvDelimiter = None,
+    exact: ExactOption = False,
+    scheduler: SchedulerOption = None,
+    workers: WorkersOption = None,
+    run_id: RunOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List what each node is most likely to have an edge to next."""
+    _check_mode(
+        everyone=everyone,
+        for_some={"an id": ids, "--ids": ids_file, "--exact": exact, "--exclude": exclude},
+        for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
+    )
+    reading = input_settings(home.config.input, column, default, csv_header=csv_header, csv_delimiter=csv_delimiter)
+    with graphquilt.open(home.location, run_id) as run:
+        if out is not None:
+            report = run.recommend_all(
+                type,
+                among,
+                out,
+                k,
+                exclude_edges=exclude_edges,
+                only=only,
+                relation=relation,
+                scheduler=scheduler,
+                workers=workers,
+                reading=reading,
+            )
+            return _print_report(report, place_named(out, run.id), as_json=as_json)
+        targets = run.kind(among)
+        sources = _sources(run, type, ids, ids_file, reading)
+        excluded = {source: _parsed(targets, exclude or []) for source in sources}
+        if exclude_edges is not None:
+            from graphquilt.published.filters import given_edges
+
+            edges = list(_edges_from(given_edges(exclude_edges, reading, run.kind(type), targets), sources, home))
+            if not edges:
+                echo(f"warning: no row of {exclude_edges} leads from one of these ids to a {among}", err=True)
+            for source, target in edges:
+                excluded[source].append(target)
+        for name in exclude or []:
+            if Path(name).is_file() and not run.find(among, _parsed(targets, [name])).known.any():
+                raise UsageError(f"--exclude takes an id; for a file, say --exclude-edges {name}")
+        rankings = run.recommend(
+            type,
+            sources,
+            among=among,
+            k=k,
+            exclude=[excluded[source] for source in sources],
+            only=None if only is None else _known_ids(run, among, only, reading)[0],
+            relation=relation,
+            exact=exact,
+        )
+    return _print(rankings, as_json=as_json)
+
+
+def similar(
+    type: TypeArgument,
+    home: HomeOption,
+    ids: IdsArgument = None,
+    ids_file: IdsOption = None,
+    everyone: AllOption = False,
+    out: OutOption = None,
+    among: Annotated[str | None, Option(help="The type to search. By default, their own.")] = None,
+    k: CountOption = 10,
+    only: OnlyOption = None,
+    column: Columns = None,
+    exact: ExactOption = False,
+    scheduler: SchedulerOption = None,
+    workers: WorkersOption = None,
+    run_id: RunOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List the nodes that are most like each node, however popular they are."""
+    _check_mode(
+        everyone=everyone,
+        for_some={"an id": ids, "--ids": ids_file, "--exact": exact},
+        for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
+    )
+    reading = input_settings(home.config.input, column, None)
+    with graphquilt.open(home.location, run_id) as run:
+        if out is not None:
+            report = run.similar_all(
+                type, out, k, among=among, only=only, scheduler=scheduler, workers=workers, reading=reading
+            )
+            return _print_report(report, place_named(out, run.id), as_json=as_json)
+        sources = _sources(run, type, ids, ids_file, reading)
+        allowed = None if only is None else _known_ids(run, among or type, only, reading)[0]
+        rankings = run.similar(type, sources, among=among, k=k, only=allowed, exact=exact)
+        for source, degree in zip(sources, run.degrees(type, sources), strict=True):
+            if not degree:
+                echo(f"warning: {type} {source} has no edges, so no node is like it", err=True)
+    return _print(rankings, as_json=as_json)
+
+
+def _check_mode(*, everyone: bool, for_some: dict[str, object], for_all: dict[str, object]) -> None:
+    """Each dict has the values of the options that suit only one way of asking."""
+    for name, value in (for_some if everyone else for_all).items():
+        if value not in (None, False):
+            raise UsageError(f"{name} cannot be given with --all" if everyone else f"{name} needs --all")
+    if everyone and for_all["--out"] is None:
+        raise UsageError("--all writes files, so it needs --out PLACE")
+    if not (everyone or for_some["an id"] or for_some["--ids"]):
+        raise UsageError("say which nodes are meant: give their ids, or --ids FILE, or --all --out PLACE")
+
+
+def _sources(run: "Run", type: str, ids: list[str] | None, file: str | None, reading: InputSettings) -> "list[Id]":
+    """One stranger in a file must not cost all the others their lists."""
+    known, unknown = _known_ids(run, type, file, reading) if file else ([], [])
+    if unknown:
+        echo(f"warning: run {run.id} lacks {len(unknown):,} of the ids in {file}, such as {unknown[0]!r}", err=True)
+    return _parsed(run.kind(type), ids or []) + known
+
+
+def _known_ids(run: "Run", type: str, file: str, reading: InputSettings) -> "tuple[list[Id], list[Id]]":
+    """The file's ids that the run has, and the others."""
+    from graphquilt.published.filters import no_id_of, read_ids
+
+    ids = read_ids(file, run.kind(type), reading)
+    known = run.find(type, ids).known
+    if len(ids) and not known.any():
+        raise no_id_of(run.kind(type), file)
+    return ids.filter(known).to_pylist(), ids.filter(~known).to_pylist()
+
+
+def _edges_from(edges: "Given", sources: "Sequence[Id]", home: Home) -> "Iterator[tuple[Id, Id]]":
+    import pyarrow.compute as pc
+
+    from graphquilt.pin import connected
+    from graphquilt.published.filters import ids_in
+    from graphquilt.published.ids import id_array
+
+    wanted = id_array(edges.kinds[0], list(sources))
+    with connected(Home(home.location, is_reader=True)) as (ledger, blobs):
+        for rows in edges.rows(blobs, ledger.catalog):
+            if rows.tally.skipped:
+                echo(f"warning: skipped {rows.tally.describe()}", err=True)
+            starts, ends = ids_in(rows, edges.kinds)
+            is_wanted = pc.is_in(starts, wanted)
+            yield from zip(starts.filter(is_wanted).to_pylist(), ends.filter(is_wanted).to_pylist(), strict=True)
+
+
+def _parsed(kind: "NodeType", texts: Sequence[str]) -> "list[Id]":
+    if kind.textual:
+        return list(texts)
+    return [int(text) if re.fullmatch(r"-?[0-9]{1,19}", text) else text for text in texts if text]
+
+
+def _print(rankings: "Rankings", *, as_json: bool) -> None:
+    rows = rankings.to_arrow().to_pylist()
+    if as_json:
+        echo(json.dumps(rows))
+        return
+    for row in rows:
+        echo(f"{row['source']}\t{row['score']:.4f}\t{row['type']}\t{row['id']}")
+
+
+def _print_report(report: TableReport, place: str, *, as_json: bool) -> None:
+    if report.skipped:
+        echo(f"warning: skipped {report.skipped:,} row(s) that lack an id or are malformed", err=True)
+    if as_json:
+        echo(report.model_dump_json())
+        return
+    echo(f"wrote {report.sources:,} lists to {place}: {report.rows:,} rows, from {report.targets:,} targets")
+    echo(f"a sample of {report.sample:,} of them has {report.overlap:.1%} of what an exact search finds")

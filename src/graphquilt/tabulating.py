@@ -1,0 +1,204 @@
+"""Making a table of everyone's best targets, for `--all` and for `Run.recommend_all` and `Run.similar_all`.
+
+A table is an export whose files take a plan to compute. This process pins and checks what the user gave.
+On a cluster of our own it then leaves the table to the leader, and otherwise it leads by itself.
+"""
+
+import json
+import os
+import secrets
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import lru_cache, partial
+from typing import Final, NamedTuple, TypedDict
+
+import numpy as np
+
+from graphquilt import logs
+from graphquilt.cores import usable_cores
+from graphquilt.driver import exports
+from graphquilt.driver.caller import Caller, Scheduler, check_scheduler
+from graphquilt.driver.fleet import Fleet
+from graphquilt.errors import BadInputError, UnavailableError, UsageError
+from graphquilt.home import Home
+from graphquilt.inputs.rows import read_split
+from graphquilt.inputs.snapshot import snapshot_blobs, take_snapshot
+from graphquilt.inputs.splits import Snapshot
+from graphquilt.inputs.table_formats import rereadable
+from graphquilt.inputs.tables import Graph, Source
+from graphquilt.kernels.keys import Keys
+from graphquilt.pin import Pin, connected
+from graphquilt.progress import say as say_aloud
+from graphquilt.published import lookup
+from graphquilt.published.export import places
+from graphquilt.published.export.options import (
+    ExportOptions,
+    TableInputs,
+    TableOptions,
+    TableReport,
+    place_named,
+)
+from graphquilt.published.export.tasks import write_export
+from graphquilt.published.filters import Given, given_edges, given_ids, ids_in, no_id_of
+from graphquilt.published.format import Manifest, NodeType
+from graphquilt.published.ids import Ids
+from graphquilt.runs.exporting.client import ExportClient
+from graphquilt.runs.exporting.records import Exports
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.patience import patiently
+from graphquilt.runs.pipeline_loader import load_pipeline
+from graphquilt.runs.records import SPACE_PREFIX
+from graphquilt.settings import InputSettings
+from graphquilt.storage.blobs import Blobs
+
+SOURCES_PER_WORKER: Final = 5_000
+"""With fewer than this for each, starting another task process costs more time than it saves."""
+_SPLITS_TRIED: Final = 256
+_ROWS_TRIED: Final = (64, 1 << 30)
+"""Sound input shows itself in a few rows of a split, so all of them are looked up only if those fail."""
+
+
+class Wanted(NamedTuple):
+    source: NodeType
+    target: NodeType
+    k: int
+    with_bias: bool
+    relation: str | None = None
+    exclude_edges: Graph | None = None
+    only: Source | Ids | None = None
+
+
+class How(TypedDict, total=False):
+    """The keywords of `tabulate`."""
+
+    scheduler: "Scheduler | None"
+    workers: int | None
+    progress: bool
+    reading: InputSettings | None
+    """How to read the files that are given. By default, as the home's `[input]` says."""
+
+
+def tabulate(
+    pin: Pin,
+    contents: Manifest,
+    wanted: Wanted,
+    out: str | os.PathLike[str],
+    *,
+    scheduler: "Scheduler | None" = None,
+    workers: int | None = None,
+    progress: bool = True,
+    reading: InputSettings | None = None,
+) -> TableReport:
+    home = Home(pin.home.location)
+    run = pin.record
+    assert run.manifest and run.facts, "a published run has both"
+    for name, count in ("k", wanted.k), ("workers", workers):
+        if count is not None and count < 1:
+            raise UsageError(f"{name} must be at least 1, found {count}")
+    if home.cluster and not home.credentials.is_node:
+        raise UsageError("a table is computed by the fleet, to which a reader's credentials cannot give work")
+    check_scheduler(home, scheduler)
+    place = place_named(out, run.id)
+    say: Callable[[str], None] = lru_cache(1)(say_aloud) if progress else lambda _: None
+    reading = reading or home.config.input
+    edges = only = None
+    if wanted.exclude_edges is not None:
+        edges = given_edges(rereadable(wanted.exclude_edges), reading, wanted.source, wanted.target)
+    if wanted.only is not None:
+        only = given_ids(wanted.only, reading, wanted.target)
+
+    with ExitStack() as stack:
+        ledger, blobs = stack.enter_context(connected(home))
+        if home.log_file:
+            stack.enter_context(logs.diverted_to(home.log_file))
+        caller = None
+        if not home.cluster:  # This comes first, so that the task processes load while the input is pinned.
+            workers = workers or min(usable_cores(), max(2, wanted.source.nodes // SOURCES_PER_WORKER))
+            caller = Caller(home, ledger, blobs, say, run_id=run.id, scheduler=scheduler, workers=workers)
+            stack.callback(caller.close)
+        space = stack.enter_context(_new_space(ledger, blobs))
+        of_edges, of_stock = (given and _pin(given, contents, ledger, blobs, space) for given in (edges, only))
+        inputs = TableInputs(
+            space=space,
+            manifest=run.manifest,
+            snapshot=patiently(partial(_joined, [each for each in (of_edges, of_stock) if each], blobs, space)),
+            edge_splits=of_edges.splits if of_edges else 0,
+        )
+        table = TableOptions(
+            type=wanted.source.name,
+            among=wanted.target.name,
+            k=wanted.k,
+            with_bias=wanted.with_bias,
+            excluded_edges=of_edges.content if of_edges else "",
+            only=of_stock.content if of_stock else "",
+            code_version=str(load_pipeline().CODE_VERSION),
+        )
+        options = ExportOptions(place=place, relation=wanted.relation, table=table)
+        places.prepare(options, run.id)
+        if caller is None:
+            return ExportClient(ledger, blobs, say, has_fleet=True).tabulate(run, options, inputs)
+        write = partial(write_export, contents, options, run_id=run.id, digest=run.facts.digest, inputs=inputs)
+
+        def lead(fleet: Fleet) -> TableReport:
+            report = write(partial(exports.perform_all, fleet, lambda _, news: say(news))).report
+            assert report
+            return report
+
+        return caller.with_fleet(lead)
+
+
+@contextmanager
+def _new_space(ledger: Ledger, blobs: Blobs) -> Iterator[str]:
+    """If this process dies, retention empties the space once no open export names it."""
+    space = SPACE_PREFIX + secrets.token_hex(8)
+    lease = patiently(partial(ledger.holds.take, space, {}))
+    assert lease, "nothing was expected"
+    try:
+        patiently(partial(ledger.holds.note_freed, [space]))
+        yield space
+    finally:
+        lease.release()
+        with suppress(UnavailableError):
+            if space not in ledger.holds.spaces() | Exports(ledger).spaces_in_use():
+                for each in blobs.spaces():
+                    if each.startswith(space):
+                        blobs.sweep(each)
+
+
+def _pin(given: Given, contents: Manifest, ledger: Ledger, blobs: Blobs, space: str) -> Snapshot:
+    """Input that names none of the run's nodes is a mistake. It is refused before the place is claimed."""
+    snapshot = patiently(partial(take_snapshot, given.graph, blobs, space, given.settings, ledger.catalog))
+
+    def has_known_row(split: int, count: int) -> bool:
+        for rows in read_split(blobs, snapshot, split):
+            are_known = []
+            for kind, ids in zip(given.kinds, ids_in(rows, given.kinds), strict=True):
+                keys = Keys.of(np.full(len(ids[:count]), contents.types.index(kind), np.int32), ids[:count])
+                are_known.append(lookup.find(blobs, contents, keys).rows >= 0)
+            if np.all(are_known, axis=0).any():
+                return True
+        return False
+
+    splits = np.random.default_rng(0).permutation(snapshot.splits)[:_SPLITS_TRIED].tolist()
+    if any(patiently(partial(has_known_row, split, count)) for count in _ROWS_TRIED for split in splits):
+        return snapshot
+    if len(given.kinds) == 1:
+        raise no_id_of(given.kinds[0], "the list of allowed targets")
+    raise BadInputError(
+        f"no row of {snapshot.source} leads from a {given.kinds[0].name} to a {given.kinds[1].name} that the run "
+        "has. To say which column is which, use --column src=NAME --column dst=NAME, or in Python a Table"
+    )
+
+
+def _joined(snapshots: list[Snapshot], blobs: Blobs, space: str) -> Snapshot:
+    """One snapshot with the splits of all these, in order."""
+    splits = blobs.read_sections([(each.listing, at) for each in snapshots for at in range(each.splits)])
+    copies = [ref for each in snapshots for ref in snapshot_blobs(blobs, each)]
+    return Snapshot(
+        source=", ".join(each.source for each in snapshots),
+        fingerprint="",
+        edge_rows=sum(each.edge_rows for each in snapshots),
+        node_rows=sum(each.node_rows for each in snapshots),
+        splits=len(splits),
+        listing=blobs.put_sections(space, [*splits, json.dumps(copies).encode()]),
+    )
