@@ -24,7 +24,14 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pin import Pin
 from graphquilt.published import index, lookup
-from graphquilt.published.export.options import Baseline, ExportOptions, Format, Precision, TableReport, place_named
+from graphquilt.published.export.options import (
+    Baseline,
+    ExportOptions,
+    Format,
+    Precision,
+    TableReport,
+    place_named,
+)
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
 from graphquilt.published.ids import Id, Ids, id_array, listed, lists_for, plain_ids, unknown
 from graphquilt.published.scan import batches
@@ -258,7 +265,7 @@ class Run:
             among: The type of the targets.
             out: A folder or a URL that is new or empty. `{run}` stands for the run's ID.
             k: How many targets to give for each source, if there are so many.
-            exclude_edges: Edges from sources to targets that they must not get, in any form that `embed` takes.
+            exclude_edges: Edges from sources to the targets that they must not get, as `embed` takes them.
             only: The targets that are allowed: a list of ids, a file with one on each line, or a table of
                 nodes in any form that `embed` takes.
             relation: The kind of edge to predict. By default, any.

@@ -8,7 +8,7 @@ import json
 import os
 import secrets
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import lru_cache, partial
 from typing import Final, NamedTuple, TypedDict
 
@@ -117,11 +117,15 @@ def tabulate(
             caller = Caller(home, ledger, blobs, say, run_id=run.id, scheduler=scheduler, workers=workers)
             stack.callback(caller.close)
         space = stack.enter_context(_new_space(ledger, blobs))
-        of_edges, of_stock = (given and _pin(given, contents, ledger, blobs, space) for given in (edges, only))
+        of_edges, of_stock = (
+            given and _pin(given, contents, ledger, blobs, space) for given in (edges, only)
+        )
         inputs = TableInputs(
             space=space,
             manifest=run.manifest,
-            snapshot=patiently(partial(_joined, [each for each in (of_edges, of_stock) if each], blobs, space)),
+            snapshot=patiently(
+                partial(_joined, [each for each in (of_edges, of_stock) if each], blobs, space)
+            ),
             edge_splits=of_edges.splits if of_edges else 0,
         )
         table = TableOptions(
@@ -137,7 +141,9 @@ def tabulate(
         places.prepare(options, run.id)
         if caller is None:
             return ExportClient(ledger, blobs, say, has_fleet=True).tabulate(run, options, inputs)
-        write = partial(write_export, contents, options, run_id=run.id, digest=run.facts.digest, inputs=inputs)
+        write = partial(
+            write_export, contents, options, run_id=run.id, digest=run.facts.digest, inputs=inputs
+        )
 
         def lead(fleet: Fleet) -> TableReport:
             report = write(partial(exports.perform_all, fleet, lambda _, news: say(news))).report
@@ -185,8 +191,8 @@ def _pin(given: Given, contents: Manifest, ledger: Ledger, blobs: Blobs, space: 
     if len(given.kinds) == 1:
         raise no_id_of(given.kinds[0], "the list of allowed targets")
     raise BadInputError(
-        f"no row of {snapshot.source} leads from a {given.kinds[0].name} to a {given.kinds[1].name} that the run "
-        "has. To say which column is which, use --column src=NAME --column dst=NAME, or in Python a Table"
+        f"no row of {snapshot.source} leads from a {given.kinds[0].name} to a {given.kinds[1].name} "
+        "of the run. To name its columns, say --column src=NAME --column dst=NAME, or in Python a Table"
     )
 
 

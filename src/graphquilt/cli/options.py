@@ -25,7 +25,9 @@ JsonOption = Annotated[bool, Option("--json", help="Print JSON.")]
 PrecisionOption = Annotated[Precision, Option(help="Of the exported vectors.")]
 RunOption = Annotated[str | None, Option("--run", "--run-id", help="By default, the current run.")]
 RelationOption = Annotated[str | None, Option(help="Export biases and degrees for this relation only.")]
-SchedulerOption = Annotated[str | None, Option(help="Do the work on this Dask scheduler, or on ray://ADDRESS.")]
+SchedulerOption = Annotated[
+    str | None, Option(help="Do the work on this Dask scheduler, or on ray://ADDRESS.")
+]
 WorkersOption = Annotated[int | None, Option(min=1, help="Embedded only; by default one a core.")]
 
 

@@ -38,11 +38,13 @@ IdsArgument = Annotated[
     list[str] | None, Argument(metavar="ID...", help="Their ids. If one is negative, put -- before the type.")
 ]
 IdsOption = Annotated[
-    str | None, Option("--ids", metavar="FILE", help="More ids: one on a line, or a table with the column id.")
+    str | None,
+    Option("--ids", metavar="FILE", help="More ids: one on a line, or a table with the column id."),
 ]
 AllOption = Annotated[bool, Option("--all", help="Write a list for every node of the type to --out.")]
 OutOption = Annotated[
-    str | None, Option(metavar="PLACE", help="A folder or an s3:// URL that is new or empty. {run} is the run's ID.")
+    str | None,
+    Option(metavar="PLACE", help="A folder or an s3:// URL that is new or empty. {run} is the run's ID."),
 ]
 OnlyOption = Annotated[
     str | None, Option(metavar="FILE", help="The allowed ids: one on a line, or a table with the column id.")
@@ -85,7 +87,9 @@ def recommend(
         for_some={"an id": ids, "--ids": ids_file, "--exact": exact, "--exclude": exclude},
         for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
     )
-    reading = input_settings(home.config.input, column, default, csv_header=csv_header, csv_delimiter=csv_delimiter)
+    reading = input_settings(
+        home.config.input, column, default, csv_header=csv_header, csv_delimiter=csv_delimiter
+    )
     with graphquilt.open(home.location, run_id) as run:
         if out is not None:
             report = run.recommend_all(
@@ -107,7 +111,9 @@ def recommend(
         if exclude_edges is not None:
             from graphquilt.published.filters import given_edges
 
-            edges = list(_edges_from(given_edges(exclude_edges, reading, run.kind(type), targets), sources, home))
+            edges = list(
+                _edges_from(given_edges(exclude_edges, reading, run.kind(type), targets), sources, home)
+            )
             if not edges:
                 echo(f"warning: no row of {exclude_edges} leads from one of these ids to a {among}", err=True)
             for source, target in edges:
@@ -149,7 +155,7 @@ def similar(
     _check_mode(
         everyone=everyone,
         for_some={"an id": ids, "--ids": ids_file, "--exact": exact},
-        for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
+        for_all={"--only": only, "--out": out, "--scheduler": scheduler, "--workers": workers},
     )
     reading = input_settings(home.config.input, column, None)
     with graphquilt.open(home.location, run_id) as run:
@@ -159,8 +165,7 @@ def similar(
             )
             return _print_report(report, place_named(out, run.id), as_json=as_json)
         sources = _sources(run, type, ids, ids_file, reading)
-        allowed = None if only is None else _known_ids(run, among or type, only, reading)[0]
-        rankings = run.similar(type, sources, among=among, k=k, only=allowed, exact=exact)
+        rankings = run.similar(type, sources, among=among, k=k, exact=exact)
         for source, degree in zip(sources, run.degrees(type, sources), strict=True):
             if not degree:
                 echo(f"warning: {type} {source} has no edges, so no node is like it", err=True)
@@ -178,11 +183,16 @@ def _check_mode(*, everyone: bool, for_some: dict[str, object], for_all: dict[st
         raise UsageError("say which nodes are meant: give their ids, or --ids FILE, or --all --out PLACE")
 
 
-def _sources(run: "Run", type: str, ids: list[str] | None, file: str | None, reading: InputSettings) -> "list[Id]":
+def _sources(
+    run: "Run", type: str, ids: list[str] | None, file: str | None, reading: InputSettings
+) -> "list[Id]":
     """One stranger in a file must not cost all the others their lists."""
     known, unknown = _known_ids(run, type, file, reading) if file else ([], [])
     if unknown:
-        echo(f"warning: run {run.id} lacks {len(unknown):,} of the ids in {file}, such as {unknown[0]!r}", err=True)
+        echo(
+            f"warning: run {run.id} lacks {len(unknown):,} of the ids in {file}, such as {unknown[0]!r}",
+            err=True,
+        )
     return _parsed(run.kind(type), ids or []) + known
 
 
@@ -211,7 +221,9 @@ def _edges_from(edges: "Given", sources: "Sequence[Id]", home: Home) -> "Iterato
                 echo(f"warning: skipped {rows.tally.describe()}", err=True)
             starts, ends = ids_in(rows, edges.kinds)
             is_wanted = pc.is_in(starts, wanted)
-            yield from zip(starts.filter(is_wanted).to_pylist(), ends.filter(is_wanted).to_pylist(), strict=True)
+            yield from zip(
+                starts.filter(is_wanted).to_pylist(), ends.filter(is_wanted).to_pylist(), strict=True
+            )
 
 
 def _parsed(kind: "NodeType", texts: Sequence[str]) -> "list[Id]":

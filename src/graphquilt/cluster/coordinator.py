@@ -24,7 +24,7 @@ from graphquilt.cluster.handicaps import (
 )
 from graphquilt.cluster.reports import RoleState
 from graphquilt.cluster.scheduler import Scheduler
-from graphquilt.driver import chores, election
+from graphquilt.driver import election
 from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
 from graphquilt.driver.drains import Drains
 from graphquilt.driver.driver import Driver

@@ -9,7 +9,7 @@ from functools import cache, partial
 from typing import TYPE_CHECKING, Final, TypeAlias, TypeVar
 
 from graphquilt.cores import usable_cores
-from graphquilt.driver import chores, election
+from graphquilt.driver import election
 from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
 from graphquilt.driver.dead_link import WithoutDeadLink
 from graphquilt.driver.drains import Drains

@@ -75,7 +75,9 @@ def _tabulate(fleet: Fleet, job: "TableJob", show: Callable[[str], None]) -> Tab
         snapshot_cost=Stopwatch().cost(),
     )
     if work.code_version != fleet.code_version:
-        raise GraphquiltError(f"it needs code version {work.code_version}, not the leader's {fleet.code_version}")
+        raise GraphquiltError(
+            f"it needs code version {work.code_version}, not the leader's {fleet.code_version}"
+        )
     # A run may be under way too. A machine that cannot see the table's place is not too sick for that.
     apart = replace(fleet, health=Health(fleet.health.machines), heartbeat=Heartbeat())
     loop = Loop()

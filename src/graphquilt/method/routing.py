@@ -50,7 +50,7 @@ def nearest_cells(vectors: F32, centres: Targets, own: I64, biases: F32 | None =
 
     cells, fits = search(np.arange(len(vectors)), centres.take(own))
     worst = np.argsort(fits, kind="stable")
-    worst = worst[vectors.any(axis=1)[worst]]
+    worst = worst[np.asarray(vectors.any(axis=1))[worst]]
     worst = worst[: math.ceil(len(vectors) * CENTRES_PER_QUERY / len(centres.names))]
     others, other_fits = search(worst, centres)
     moves = other_fits > fits[worst] + _LOYALTY

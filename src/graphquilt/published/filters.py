@@ -55,7 +55,9 @@ def given_edges(graph: Graph, settings: InputSettings, source: NodeType, target:
             for table, _ in tables_of(graph, settings)
             if not table.lists_nodes
         ]
-    tables = [each for each in (graph if isinstance(graph, list | tuple) else [graph]) if isinstance(each, Table)]
+    tables = [
+        each for each in (graph if isinstance(graph, list | tuple) else [graph]) if isinstance(each, Table)
+    ]
     unread = ["relation", "weight"] + ["time"] * (not any(each.since or each.until for each in tables))
     columns = settings.columns | dict.fromkeys(unread, IGNORED)
     defaults = {"src_type": source.name, "relation": "any", "dst_type": target.name} | settings.defaults
@@ -79,7 +81,7 @@ def given_ids(ids: Any, settings: InputSettings, kind: NodeType) -> Given:
 
 def read_ids(ids: Any, kind: NodeType, settings: InputSettings | None = None) -> pa.Array:
     """All that `given_ids` takes, in this process. An id that no node of the type could have is dropped."""
-    given = given_ids(ids, settings or InputSettings(), kind)
+    given = given_ids(ids, settings or InputSettings.model_construct(), kind)
     assert isinstance(given.graph, Table)
     if isinstance(given.graph.source, pa.Table) and not given.graph.source.num_rows:
         return id_array(kind, [])

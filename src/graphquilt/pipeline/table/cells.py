@@ -1,7 +1,7 @@
 """Making the cells of a table, and dealing the sources out to its files in the order of those cells.
 
-The cells are made as those of the run's index are, but of the allowed targets alone, and for the relation that
-is asked for. A target that the cut has misplaced is like none of the centres of its partition, and no query
+The cells are made as those of the run's index are, but of the allowed targets alone, and for the relation
+in question. A target that the cut has misplaced is like none of the centres of its partition, and no query
 would find it there. So each moves to its nearest cell, wherever that is, and so does each source.
 """
 
@@ -95,7 +95,9 @@ class Found(Outputs):
 
 
 @step("index", per="partition")
-def find_cells(task: Task, job: TableJob, drafts: Drafts, sources: Shuffle[Nodes], targets: Shuffle[Nodes]) -> Found:
+def find_cells(
+    task: Task, job: TableJob, drafts: Drafts, sources: Shuffle[Nodes], targets: Shuffle[Nodes]
+) -> Found:
     own = drafts.of_partition(task.index)
     codes, biases = targets.rows.codes(task, job), targets.rows.biases
     cells = routing.nearest_cells(decode(codes), drafts.targets, own, biases)
@@ -119,13 +121,17 @@ class Cells(Drafts):
     @property
     def targets(self) -> Targets:
         """An empty cell is offered to nobody."""
-        return Targets(self.centres, np.where(self.sizes, self.biases, np.float32(np.nan)), np.arange(len(self.sizes)))
+        return Targets(
+            self.centres, np.where(self.sizes, self.biases, np.float32(np.nan)), np.arange(len(self.sizes))
+        )
 
     def read(self, blobs: Blobs, contents: Sequence[BlobRef], cells: I64) -> Targets:
         """The targets of these cells, one cell after another."""
         partitions = self.partitions[cells]
         sections = cells - np.searchsorted(self.partitions, partitions)
-        return read_offers(blobs, [(contents[p], s) for p, s in zip(partitions.tolist(), sections.tolist(), strict=True)])
+        return read_offers(
+            blobs, [(contents[p], s) for p, s in zip(partitions.tolist(), sections.tolist(), strict=True)]
+        )
 
 
 def read_offers(blobs: Blobs, sections: Sequence[tuple[BlobRef, int]]) -> Targets:
@@ -139,7 +145,9 @@ class Filled(Outputs):
 
 
 @step("index", per="partition")
-def fill_cells(task: Task, job: TableJob, drafts: Drafts, members: Shuffle[Members], visits: Shuffle[Visits]) -> Filled:
+def fill_cells(
+    task: Task, job: TableJob, drafts: Drafts, members: Shuffle[Members], visits: Shuffle[Visits]
+) -> Filled:
     own = drafts.of_partition(task.index)
     order, bounds = group((members.rows.cells - own[0]).astype(np.int32), len(own))
     offers = Offers.concatenated([members.rows]).take(order)
@@ -148,7 +156,9 @@ def fill_cells(task: Task, job: TableJob, drafts: Drafts, members: Shuffle[Membe
         sizes=np.diff(bounds),
         sources=np.bincount(visits.rows.cells - own[0], visits.rows.sources, len(own)).astype(np.int64),
     )
-    return Filled(task.blobs.put_sections(task.space, pack_sections(Shuffle(offers, bounds)), task.index), cells)
+    return Filled(
+        task.blobs.put_sections(task.space, pack_sections(Shuffle(offers, bounds)), task.index), cells
+    )
 
 
 class Askers(Sources):
@@ -170,15 +180,19 @@ class Dealt(Outputs):
 
 
 @step("index", per="partition")
-def deal_sources(task: Task, job: TableJob, cells: Cells, sources: Sources, excluded: Shuffle[Exclusions]) -> Dealt:
-    """All sources stand in a line, cell after cell, which is cut into equal files. So a crowded cell is split."""
+def deal_sources(
+    task: Task, job: TableJob, cells: Cells, sources: Sources, excluded: Shuffle[Exclusions]
+) -> Dealt:
+    """All sources stand in a line, cell after cell. That is cut into equal files, even within a cell."""
     places = bounds_of(cells.sources)[sources.cells] + hashes(0, sources.names) % cells.sources[sources.cells]
     files = (places * job.files // max(cells.sources.sum(), 1)).astype(np.int32)
     pairs = excluded.rows
     if job.source == job.target:
         pairs = Exclusions.concatenated([pairs, Exclusions(sources.names, sources.names)])
     lengths, names = _by_source(sources.names, pairs)
-    is_sampled = (hashes(1, sources.names) % job.source.nodes < SAMPLE) & (lengths <= _MOST_SAMPLED_EXCLUSIONS)
+    is_sampled = (hashes(1, sources.names) % job.source.nodes < SAMPLE) & (
+        lengths <= _MOST_SAMPLED_EXCLUSIONS
+    )
     askers = Askers(**vars(sources), files=files, is_sampled=is_sampled, lengths=lengths, excluded=names)
     order, bounds = group(files, job.files)
     return Dealt(Shuffle(askers.take(order), bounds), askers.where(is_sampled))

@@ -3,8 +3,8 @@
 The sources of a file are alike, and so want the same few cells. Its task fetches each of those once.
 """
 
-from collections.abc import Sequence
 import math
+from collections.abc import Sequence
 from functools import partial
 from itertools import pairwise
 from typing import Final, NamedTuple
@@ -53,7 +53,9 @@ def search_exactly(task: Task, job: TableJob, sample: Askers, contents: BlobRef)
     lists.scan(read_offers(task.blobs, [(contents, section) for section in range(contents.count)]))
     names, scores = lists.ranked()
     rows, _ = filled = np.nonzero(names != NOBODY)
-    return Shuffle.by(Scored(sample.names[rows], names[filled], scores[filled]), sample.files[rows], job.files)
+    return Shuffle.by(
+        Scored(sample.names[rows], names[filled], scores[filled]), sample.files[rows], job.files
+    )
 
 
 class _Index(NamedTuple):
@@ -139,12 +141,16 @@ def write_lists(
 
 
 def _overlaps(sample: Askers, queries: F32, scores: F32, head: Targets, exact: Scored) -> list[float]:
-    """The share of its exact list that each has, if that is not empty. One that ties with its last will do."""
+    """The share of its exact list that each has, if that is not empty. A tie with its last will do."""
     lists = _new_lists(sample, queries, scores.shape[1])
     lists.offer(renumber(sample.names, exact.sources)[1], exact.targets, exact.scores)
     lists.scan(head)
     best = (row[np.isfinite(row)] for row in lists.ranked()[1])
-    return [np.count_nonzero(ours >= row[-1]) / len(row) for ours, row in zip(scores, best, strict=True) if len(row)]
+    return [
+        np.count_nonzero(ours >= row[-1]) / len(row)
+        for ours, row in zip(scores, best, strict=True)
+        if len(row)
+    ]
 
 
 @step("publish", per="run")

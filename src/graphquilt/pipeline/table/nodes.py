@@ -71,7 +71,9 @@ def read_filters(task: Task, job: TableJob) -> Filters:
                 for ids in columns
             ]
         )
-        distinct, bounds, positions = keys.distinct_by(keys.hash_ranges(job.type_names, job.shards), job.shards)
+        distinct, bounds, positions = keys.distinct_by(
+            keys.hash_ranges(job.type_names, job.shards), job.shards
+        )
         return Shuffle(distinct.without_hashes(), bounds), positions
 
     ends, positions = by_shard(job.source, job.target) if has_edges else by_shard()
@@ -195,7 +197,9 @@ class Exclusions(Columns):
 
 
 @step("index", per="split")
-def name_exclusions(task: Task, job: TableJob, pairs: Pairs, answers: Shuffle[Answers]) -> Shuffle[Exclusions]:
+def name_exclusions(
+    task: Task, job: TableJob, pairs: Pairs, answers: Shuffle[Answers]
+) -> Shuffle[Exclusions]:
     """Send each excluded edge to its source's partition."""
     named = Exclusions(answers.rows.names[pairs.sources], answers.rows.names[pairs.targets])
     counts = (named.sources >= 0) & (named.targets >= 0)

@@ -41,7 +41,15 @@ def plan_table(spec: RunSpec) -> list[Step]:
         text=nodes.text,
     )
     report = report_table(job, total(given.counts), total(nodes.counts), total(written))
-    return build(report, {"split": max(spec.snapshot.splits, 1), "shard": job.shards, "partition": job.partitions, "piece": job.files})
+    return build(
+        report,
+        {
+            "split": max(spec.snapshot.splits, 1),
+            "shard": job.shards,
+            "partition": job.partitions,
+            "piece": job.files,
+        },
+    )
 
 
 def tabulate_here(blobs: Blobs, job: TableJob) -> TableReport:

@@ -26,7 +26,14 @@ from obstore import exceptions, open_writer
 from pydantic import ValidationError
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.published.export.options import ChangedSince, ExportOptions, Format, OfATable, Precision, TableOptions
+from graphquilt.published.export.options import (
+    ChangedSince,
+    ExportOptions,
+    Format,
+    OfATable,
+    Precision,
+    TableOptions,
+)
 from graphquilt.settings import Frozen
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.object_stores import (

@@ -52,7 +52,11 @@ class TableJob(Frozen):
 
     @property
     def spec(self) -> RunSpec:
-        return RunSpec(snapshot=self.inputs.snapshot, settings=RunSettings(), table=self.model_dump_json())
+        return RunSpec(
+            snapshot=self.inputs.snapshot,
+            settings=RunSettings.model_construct(),
+            table=self.model_dump_json(),
+        )
 
     @property
     def type_names(self) -> list[str]:

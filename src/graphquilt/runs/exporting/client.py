@@ -77,7 +77,9 @@ class ExportClient:
             return earlier
         return self._request(run, earlier.options, with_run=True)
 
-    def _request(self, run: RunRecord, options: ExportOptions, *, with_run: bool, inputs: TableInputs | None = None) -> ExportRecord:
+    def _request(
+        self, run: RunRecord, options: ExportOptions, *, with_run: bool, inputs: TableInputs | None = None
+    ) -> ExportRecord:
         """Record an export, or join the same one if it is open."""
         export = ExportRecord.of(run, options, with_run=with_run).model_copy(update={"inputs": inputs})
         earlier = patiently(lambda: self._exports.latest(export))

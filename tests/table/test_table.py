@@ -1,0 +1,237 @@
+"""`recommend --all` and `similar --all` on one machine, against an exact search."""
+
+import json
+import tarfile
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow.parquet as pq
+import pytest
+from typer.testing import CliRunner
+
+import graphquilt
+from graphquilt import BadInputError, Table, UsageError
+from graphquilt.cli import app
+from graphquilt.home import Home
+from graphquilt.storage.object_stores import locate
+from tests.export.looking import contents, exported_run
+from tests.table.market import PRODUCTS, SHOPPERS, check, orders_of, publish_market
+
+QUIETLY = {"workers": 2, "progress": False}
+
+
+@pytest.fixture(scope="module")
+def home(tmp_path_factory):
+    publish_market(home := tmp_path_factory.mktemp("home"))
+    return home
+
+
+@pytest.fixture(scope="module")
+def run(home):
+    with graphquilt.open(home) as run:
+        yield run
+
+
+@pytest.fixture(scope="module")
+def orders(run):
+    return orders_of(run)
+
+
+def command(home, *words):
+    return CliRunner().invoke(app, [*map(str, words), f"--home={home}"], catch_exceptions=False)
+
+
+def test_every_shopper_gets_nearly_the_exact_list_and_the_report_says_how_nearly(run, home, orders, tmp_path):
+    strangers = pd.DataFrame({"src": ["nobody", SHOPPERS[1], None], "dst": [1, 10**9, 2]})
+    edges = pd.concat([orders, orders, strangers])
+    report = run.recommend_all("shopper", "product", tmp_path / "{run}", 50, exclude_edges=edges, **QUIETLY)
+
+    overlaps = check(run, place := tmp_path / run.id, "shopper", "product", 50, excluded=orders)
+    assert overlaps.mean() > 0.95
+    assert report.overlap == pytest.approx(overlaps.mean(), abs=0.005)
+    assert 900 < report.sample < 1100
+    assert (report.sources, report.rows) == (len(SHOPPERS), 50 * len(SHOPPERS))
+    assert (report.excluded, report.skipped) == (len(orders), 1)
+    assert report.targets == np.count_nonzero(run.degrees("product", PRODUCTS)) < len(PRODUCTS)
+    assert json.loads((place / "_REPORT").read_text()) == report.model_dump()
+    assert exported_run(place) == run.id
+    without_edges = run.degrees("shopper", overlaps.index) == 0
+    assert without_edges.any() and (overlaps[without_edges] == 1).all()
+    with closing(Home(home).blobs()) as blobs:
+        assert all(space.startswith("run-night-1") for space in blobs.spaces())
+
+    bought = orders.groupby("src")["dst"].agg(list).to_dict()
+    asked = run.recommend("shopper", SHOPPERS[:50], "product", 50, exclude=bought, exact=True).to_pandas()
+    both = pq.read_table(place).to_pandas().merge(asked, on=["source", "id"])
+    np.testing.assert_allclose(both["score_x"], both["score_y"], atol=1e-6)
+
+
+def test_a_relation_and_a_stock_list_change_the_ranking(run, tmp_path):
+    stock = PRODUCTS[::2]
+    run.recommend_all("shopper", "product", tmp_path, 20, only=stock, relation="bought", **QUIETLY)
+    assert check(run, tmp_path, "shopper", "product", 20, only=stock, relation="bought").mean() > 0.98
+
+
+def test_a_list_is_short_only_when_no_allowed_target_is_left(run, tmp_path):
+    """These buyers have the head and all the cells near them, and the first has everything."""
+    left = {SHOPPERS[1]: 0, SHOPPERS[2]: 7, SHOPPERS[3]: 30, SHOPPERS[4]: 15_000}
+    ranked = run.recommend("shopper", list(left), "product", len(PRODUCTS), exact=True)
+    pairs = [
+        (who, one.id) for who, all in zip(left, ranked, strict=True) for one in all[: len(all) - left[who]]
+    ]
+    edges = pd.DataFrame(pairs, columns=["src", "dst"])
+    report = run.recommend_all(
+        "shopper", "product", tmp_path, 20, exclude_edges=pl.from_pandas(edges), **QUIETLY
+    )
+    assert (check(run, tmp_path, "shopper", "product", 20, excluded=edges)[list(left)[1:]] == 1).all()
+    assert report.sources == len(SHOPPERS) - 1
+
+
+@pytest.mark.parametrize("k", [3, 10**9])
+def test_a_tiny_stock_list_is_searched_exactly(run, orders, tmp_path, k):
+    stock = [*orders["dst"][:8], 10**12]
+    report = run.recommend_all("shopper", "product", tmp_path, k, exclude_edges=orders, only=stock, **QUIETLY)
+    assert (check(run, tmp_path, "shopper", "product", k, excluded=orders, only=stock) == 1).all()
+    assert report.overlap == 1
+
+
+@pytest.mark.parametrize("among", ["shopper", "product"])
+def test_similar_nodes_are_ranked_by_the_cosine_alone(run, home, tmp_path, among):
+    printed = command(
+        home, "similar", "shopper", "--all", f"--among={among}", f"--out={tmp_path}", "-k40"
+    ).stdout
+    assert "wrote 2,000 lists" in printed
+    assert check(run, tmp_path, "shopper", among, 40, with_bias=False).mean() > 0.98
+    lonely = SHOPPERS[np.argmin(run.degrees("shopper", SHOPPERS))]
+    offered = pq.read_table(tmp_path, filters=[("source", "=", lonely)])
+    [popular] = run.recommend("shopper", [lonely], among, 40, exact=True)
+    assert list(run.biases(among, offered["id"])) == [one.bias for one in popular]
+    assert set(offered["score"].to_pylist()) == {0}
+
+
+def test_filters_give_the_same_lists_from_any_input_with_or_without_all(run, home, orders, tmp_path, s3_url):
+    stock = pd.DataFrame({"id": PRODUCTS[::7], "count": 1})
+    store, key = locate(s3_url)
+    store.put(f"{key}/stock.txt", "\r\n".join(map(str, stock["id"])).encode("utf-8-sig"))
+    store.put(f"{key}/stock/part-0.parquet", stock.to_parquet())
+    typed = orders.assign(src_type="shopper", relation="bought", dst_type="product")
+    others = typed.assign(dst=typed["dst"] + 1, dst_type="seller")
+    for day, edges in enumerate([typed[:777], typed[777:], others], 1):
+        store.put(f"{key}/lake/edges/date=2026-01-0{day}/part.parquet", edges.to_parquet())
+    store.put(f"{key}/lake/nodes/part.parquet", stock.assign(type="product").to_parquet())
+    orders.rename(columns={"src": "who", "dst": "sku"}).to_csv(tmp_path / "orders.csv.gz", quoting=2)
+    stock.rename(columns={"id": "sku"}).to_csv(tmp_path / "stock.csv", sep=";")
+    (tmp_path / "some.txt").write_text("\n".join([*SHOPPERS[1:30], "a stranger"]))
+    ways = [
+        [f"--exclude-edges={s3_url}/lake", f"--only={s3_url}/stock.txt"],
+        [f"--exclude-edges={s3_url}/lake/edges", f"--only={s3_url}/stock"],
+        [f"--exclude-edges={tmp_path}/orders.csv.gz", f"--only={tmp_path}/stock.csv"],
+    ]
+    ways[-1] += ["--column=src=who", "--column=dst=sku", "--column=id=sku"]
+    for number, flags in enumerate(ways):
+        words = ["recommend", "shopper", "--among=product", "--json", *flags]
+        report = json.loads(command(home, *words, "--all", f"--out={tmp_path}/{number}").stdout)
+        place = tmp_path / str(number)
+        assert (check(run, place, "shopper", "product", 10, excluded=orders, only=stock["id"]) == 1).all()
+        assert report["excluded"] == orders["dst"].isin(stock["id"]).sum()
+
+        plain = command(home, *words, f"--ids={tmp_path}/some.txt")
+        assert "lacks 1 of the ids" in plain.stderr
+        rows = pq.read_table(place, filters=[("source", "in", SHOPPERS[1:30])]).to_pylist()
+        assert _triples(json.loads(plain.stdout)) == _triples(rows)
+
+
+def _triples(rows):
+    return {(row["source"], row["rank"], round(row["score"], 3)) for row in rows}
+
+
+def test_a_place_takes_one_table_for_good(run, orders, tmp_path):
+    def write(k=5, edges=orders, workers=2):
+        return run.recommend_all("shopper", "product", tmp_path, k, exclude_edges=edges, workers=workers)
+
+    report = write()
+    whole = contents(tmp_path)
+    for other in lambda: write(k=6), lambda: write(edges=orders[1:]), lambda: run.export(tmp_path):
+        with pytest.raises(UsageError, match="replaces nothing"):
+            other()
+    first, second, *_ = sorted(tmp_path.glob("*.parquet"))
+    first.unlink()
+    (tmp_path / "_SUCCESS").unlink()
+    assert write(workers=1) == report
+    assert contents(tmp_path) == whole
+
+    second.write_bytes(whole[second.name][:-100])
+    with pytest.raises(UsageError, match=f"holds a damaged {second.name}"):
+        write()
+
+
+@pytest.mark.parametrize(
+    ("filters", "message"),
+    [
+        (
+            {"exclude_edges": pd.DataFrame({"src": [1], "dst": [SHOPPERS[1]]})},
+            "leads from a shopper to a product",
+        ),
+        ({"exclude_edges": pd.DataFrame({"who": ["a"], "dst": [1]})}, "column 'src' is missing"),
+        ({"exclude_edges": "no-such-orders.csv"}, "no such file"),
+        ({"only": "no-such-stock.txt"}, "no such file"),
+        ({"only": [10**12]}, "no line is the id of a product"),
+        ({"only": Table(pd.DataFrame({"sku": [1]}), id="code")}, "column 'code' is missing"),
+        ({"only": []}, "no rows"),
+    ],
+)
+def test_bad_input_is_refused_and_leaves_the_place_free(run, tmp_path, filters, message):
+    with pytest.raises(BadInputError, match=message):
+        run.recommend_all("shopper", "product", tmp_path, **filters, **QUIETLY)
+    assert not contents(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("words", "message"),
+    [
+        (["--all"], "needs --out"),
+        (["a", "--out=x"], "--out needs --all"),
+        (["a", "--all", "--out=x"], "an id cannot be given with --all"),
+        (["--all", "--out=x", "--exact"], "--exact cannot"),
+        ([], "say which nodes are meant"),
+    ],
+)
+def test_options_that_do_not_go_together_are_refused(home, words, message):
+    for name in "recommend", "similar":
+        with pytest.raises(UsageError, match=message):
+            command(home, name, "shopper", "--among=product", *words)
+
+
+def test_a_night_with_times_and_its_refresh_each_get_their_own_lists(tmp_path):
+    for night in 0, 1:
+        graph = tmp_path / f"graph-{night}"
+        CliRunner().invoke(app, ["synth", str(graph), "--edges=60000", "--times", f"--night={night}"])
+        with graphquilt.embed(
+            graph, tmp_path / "home", partitions=4, incremental=night > 0, **QUIETLY
+        ) as run:
+            assert run.manifest.has_queries
+            edges = pq.read_table(graph / "edges").to_pandas()
+            since = edges["time"].median().floor("s")
+            edges = edges[(edges["src_type"] == "shopper") & (edges["dst_type"] == "product")]
+            recent = Table(graph, since=since.to_pydatetime())
+            place = tmp_path / run.id
+            run.recommend_all("shopper", "product", place, exclude_edges=recent, relation="bought", **QUIETLY)
+            excluded = edges[edges["time"] >= since]
+            assert (
+                check(run, place, "shopper", "product", 10, relation="bought", excluded=excluded) == 1
+            ).all()
+
+
+@pytest.mark.parametrize(
+    ("fixture", "folder"), [("home-0.2", "."), ("catalogs-0.3", "folder"), ("homes-0.4", "folder")]
+)
+def test_the_runs_of_earlier_versions_get_tables_too(tmp_path, fixture, folder):
+    with tarfile.open(Path(__file__).parents[1] / f"fixtures/{fixture}.tar.xz") as archive:
+        archive.extractall(tmp_path / "old", filter="data")
+    with graphquilt.open(tmp_path / "old" / folder) as run:
+        type, *_, among = [*run.types] * 2
+        run.recommend_all(type, among, tmp_path / "out", 3, **QUIETLY)
+        assert (check(run, tmp_path / "out", type, among, 3) == 1).all()
