@@ -14,6 +14,7 @@ from obstore.store import S3Store
 import graphquilt
 from graphquilt.cli.runs import rollback
 from graphquilt.driver import chores
+from graphquilt.driver.exports import export_while_due
 from graphquilt.errors import GraphquiltError, RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.published.export import places, tasks
@@ -606,7 +607,7 @@ def test_the_fleet_stops_trying_to_mark_an_export_once_its_run_is_rolled_back(fl
     monkeypatch.setattr(chores, "PATIENCE_SECONDS", 30)
     engine = Workers(tmp_path, "a")
     workers = Mock(engine=engine, ledger=fleet.ledger, code_version="toy", catalog="", directions="")
-    end_due(fleet.ledger, fleet.blobs, partial(chores.export_while_due, workers), fleet.elect())
+    end_due(fleet.ledger, fleet.blobs, partial(export_while_due, workers), fleet.elect())
     assert fleet.exports.latest(export).state == "waiting"
 
 
@@ -635,7 +636,7 @@ def test_a_leader_that_waits_for_a_worker_drops_its_claim_once_the_client_has_wr
     def with_no_worker(waiting):
         ExportClient(fleet.ledger, fleet.blobs, print, has_fleet=False).wait(export)
         with pytest.raises(NotDueError) as dropped:
-            chores.export_while_due(workers, waiting)
+            export_while_due(workers, waiting)
         raise dropped.value
 
     export = fleet.request("mon", tmp_path / "place")
