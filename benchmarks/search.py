@@ -1,65 +1,198 @@
-"""How much of the exact top 20 does a search find on the current run of a home, and how fast?
+"""How fast is a single search on the current run of a home, and how much of the exact top 50 does it find?
 
-    python -m benchmarks search --home DIR [--relation NAME]
+    python -m benchmarks search GRAPH --home DIR [--source shopper] [--among product] [--faiss]
 
-For each pair of types it asks a new reader for recommendations, and for similar nodes. It fails if any recall
-is under 0.95.
+GRAPH is what the run was made from. It gives the targets that each source has already, which are excluded,
+and its truth/heldout.parquet, if there is one, gives Recall@20 as a share of an exact search's.
+Each row has a new reader, which asks every query once with what it has cached so far ("cold"), then once
+more ("warm"), and then all in one call. Times include looking the source up, except for `nearest` and FAISS.
+It fails if any overlap is under 0.95. `--faiss` needs the package faiss-cpu.
 """
 
-import statistics
+import subprocess
 import sys
 import time
-from itertools import chain, islice, product
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.dataset as ds
 
 import graphquilt
 from benchmarks.common import make_parser, print_table
+from graphquilt.published.scan import vectors_of
+from graphquilt.reader import Run
 
-K = 20
+K, RECALL_K = 50, 20
 FLOOR = 0.95
+STOCKS = (0.8, 0.25, 0.1, 0.001)
+
+
+def ids_with_edges(run: Run, kind: str) -> pa.Array:
+    return pa.concat_arrays([batch["id"].filter(pc.greater(batch["degree"], 0)) for batch in run.scan(kind)])
+
+
+def drawn(ids: pa.Array, count: int) -> pa.Array:
+    return ids.sort().take(np.random.default_rng(count).permutation(len(ids))[:count])
+
+
+def edges_between(path: Path, source: str, among: str) -> ds.Dataset:
+    return ds.dataset(path).filter((pc.field("src_type") == source) & (pc.field("dst_type") == among))
+
+
+def targets_of(edges: ds.Dataset, sources: list) -> list[set]:
+    found = {source: set() for source in sources}
+    for row in edges.to_table(["src", "dst"], filter=pc.field("src").isin(sources)).to_pylist():
+        found[row["src"]].add(row["dst"])
+    return list(found.values())
+
+
+def milliseconds(ask: Callable[[slice], object], count: int) -> np.ndarray:
+    clock = [time.perf_counter()]
+    for row in range(count):
+        ask(slice(row, row + 1))
+        clock.append(time.perf_counter())
+    return 1000 * np.diff(clock)
+
+
+def spread(times: np.ndarray) -> str:
+    return f"{np.median(times):.2f} / {np.quantile(times, 0.99):.1f}"
+
+
+def overlap(scores: Sequence[Sequence[float]], exact: Sequence[list]) -> float:
+    """A node that ties with the exact search's last one is as good an answer."""
+    pairs = zip(scores, exact, strict=True)
+    return np.mean(
+        [sum(score >= best[-1].score - 1e-5 for score in found) / len(best) for found, best in pairs]
+    )
+
+
+def recall(rankings: Sequence[list], later: Sequence[set]) -> float:
+    pairs = zip(rankings, later, strict=True)
+    return np.mean([len({one.id for one in found[:RECALL_K]} & some) / len(some) for found, some in pairs])
 
 
 def measure(
-    home: str, method: str, type: str, among: str, count: int, **options: object
-) -> dict[str, object]:
+    home: str, name: str, ask: Callable[..., list], count: int, later: list[set] | None = None
+) -> dict:
+    """`ask` takes a reader, a slice of the queries, and options."""
     with graphquilt.open(home) as run:
-        # A scan is in the order of a hash, so its first rows are a fair sample.
-        ids = list(islice(chain.from_iterable(batch["id"].to_pylist() for batch in run.scan(type)), count))
-        exact = getattr(run, method)(type, ids, among=among, k=K, exact=True, **options)
-    seconds, recalls = [], []
-    started = time.perf_counter()
-    with graphquilt.open(home) as run:
-        for id, best in zip(ids, exact, strict=True):
-            [found] = getattr(run, method)(type, [id], among=among, k=K, **options)
-            seconds.append(time.perf_counter() - started)
-            # A node that ties with the exact search's last one is as good an answer.
-            recalls.append(sum(one.score >= best[-1].score - 1e-6 for one in found) / len(best))
-            started = time.perf_counter()
+        cold = milliseconds(lambda some: ask(run, some), count)
+        warm = milliseconds(lambda some: ask(run, some), count)
+        started = time.perf_counter()
+        found = ask(run, slice(None))
+        together = 1000 * (time.perf_counter() - started) / count
+        exact = ask(run, slice(None), exact=True)
     return {
-        "method": method,
-        "source": type,
-        "among": among,
-        "recall": round(statistics.mean(recalls), 4),
-        "first s": round(seconds[0], 2),
-        "median ms": round(1000 * statistics.median(seconds[1:]), 1),
-        "p95 ms": round(1000 * statistics.quantiles(seconds[1:], n=20)[-1], 1),
+        "search": name,
+        "overlap": round(overlap([[one.score for one in some] for some in found], exact), 4),
+        "recall share": round(recall(found, later) / recall(exact, later), 3) if later else "",
+        "first ms": round(cold[0]),
+        "next 20": f"{np.median(cold[1:21]):.1f}",
+        "cold p50 / p99": spread(cold[1:]),
+        "warm p50 / p99": spread(warm),
+        "in a batch": f"{together:.2f}",
     }
+
+
+def with_faiss(run: Run, among: str, relation: str | None, queries: np.ndarray) -> list[dict]:
+    """An inverted file of floats in memory, with the bias as a further coordinate, at several depths."""
+    import faiss
+
+    faiss.omp_set_num_threads(1)
+    points = np.vstack(
+        [np.c_[vectors_of(batch), batch["bias"].to_numpy()] for batch in run.scan(among, relation)]
+    )
+    points = points[np.concatenate([batch["degree"].to_numpy() > 0 for batch in run.scan(among)])]
+    started = time.perf_counter()
+    index = faiss.index_factory(points.shape[1], f"IVF{len(points) // 256},Flat", faiss.METRIC_INNER_PRODUCT)
+    index.train(points[::6])
+    index.add(points)
+    built = time.perf_counter() - started
+    exact = run.nearest(queries, among, K, with_bias=True, relation=relation, exact=True)
+    asked = np.c_[queries, np.ones(len(queries), np.float32)]
+    rows = []
+    for index.nprobe in (16, 64, 256):
+        times = milliseconds(lambda some: index.search(asked[some], K), len(asked))
+        found = round(overlap(index.search(asked, K)[0], exact), 4)
+        rows.append(
+            {
+                "FAISS cells": index.nprobe,
+                "overlap": found,
+                "p50 / p99": spread(times),
+                "build s": round(built),
+            }
+        )
+    return rows
 
 
 def main() -> None:
     parser = make_parser(__doc__)
+    parser.add_argument("graph", type=Path)
     parser.add_argument("--home", required=True)
-    parser.add_argument("--queries", type=int, default=300)
+    parser.add_argument("--source", default="shopper")
+    parser.add_argument("--among", default="product")
     parser.add_argument("--relation")
-    parser.add_argument("--types", nargs="+", help="By default, all of them.")
+    parser.add_argument("--queries", type=int, default=1000)
+    parser.add_argument(
+        "--stocks", type=float, nargs="*", default=STOCKS, help="The shares that are in stock."
+    )
+    parser.add_argument("--faiss", action="store_true")
     options = parser.parse_args()
+    home, source, among, relation = options.home, options.source, options.among, options.relation
 
-    with graphquilt.open(options.home) as run:
-        types = options.types or list(run.types)
-    rows = []
-    for type, among in product(types, repeat=2):
-        rows.append(measure(options.home, "similar", type, among, options.queries))
-        rows.append(
-            measure(options.home, "recommend", type, among, options.queries, relation=options.relation)
+    run = graphquilt.open(home)
+    targets, askers, later = ids_with_edges(run, among), ids_with_edges(run, source), None
+    if has_truth := (options.graph / "truth/heldout.parquet").exists():
+        held_out = edges_between(options.graph / "truth/heldout.parquet", source, among)
+        askers = askers.filter(pc.is_in(askers, held_out.to_table(["src"])["src"].cast(askers.type)))
+    sources = drawn(askers, options.queries).to_pylist()
+    others = drawn(targets, options.queries).to_pylist()
+    seen = targets_of(edges_between(options.graph / "edges", source, among), sources)
+    if has_truth:
+        later = targets_of(held_out, sources)
+    queries = run.queries(source, sources)
+
+    def recommend(only: object = None) -> Callable[..., list]:
+        return lambda run, some, **how: run.recommend(
+            source, sources[some], among, K, exclude=seen[some], only=only, relation=relation, **how
         )
+
+    def nearest(run: Run, some: slice, **how: bool) -> list:
+        return run.nearest(queries[some], among, K, with_bias=True, relation=relation, **how)
+
+    rows = [
+        measure(home, "recommend", recommend(), len(sources), later),
+        measure(home, "nearest", nearest, len(sources)),
+        measure(
+            home,
+            "similar",
+            lambda run, some, **how: run.similar(among, others[some], k=K, **how),
+            len(others),
+        ),
+    ]
+    for share in options.stocks:
+        stock = run.stock(among, drawn(targets, max(int(share * len(targets)), K)))
+        rows.append(measure(home, f"{share:.1%} in stock", recommend(stock), len(sources)))
+    print(f"{len(targets):,} {among}; times are in milliseconds")
     print_table(rows)
-    sys.exit(any(row["recall"] < FLOOR for row in rows))
+    if options.faiss:
+        print_table(with_faiss(run, among, relation, queries))
+
+    command = [
+        sys.executable,
+        "-m",
+        "graphquilt",
+        "recommend",
+        f"--among={among}",
+        f"--home={home}",
+        "--",
+        source,
+    ]
+    times = milliseconds(
+        lambda some: subprocess.run([*command, str(*sources[some])], check=True, capture_output=True), 3
+    )
+    print(f"The command takes {np.median(times) / 1000:.2f} s.")
+    sys.exit(any(row["overlap"] < FLOOR for row in rows))

@@ -19,7 +19,7 @@ from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.format import Manifest, NodeType, Part, Shard
-from graphquilt.published.parts import CellList, PartNodes, write_part
+from graphquilt.published.parts import PartNodes, write_part
 from graphquilt.runs.ledger import Ledger, Stored
 from graphquilt.runs.records import Cost, RunRecord
 from graphquilt.settings import DIMENSION, RunSettings
@@ -65,7 +65,7 @@ def _degrees(places) -> Degrees:
 
 
 def _parts(blobs, space, keys, vectors, type_count):
-    """The parts, their cell list, and each node's row in its part."""
+    """The parts, and each node's row in its part."""
     places = np.arange(len(keys))
     degrees = _degrees(places)
     popularity = Degrees(degrees.relation_counts, degrees.relations, POPULARITY_SCALE * degrees.edge_counts)
@@ -73,15 +73,14 @@ def _parts(blobs, space, keys, vectors, type_count):
     normalise(codes)
     nodes = PartNodes.of(keys, base_bias_of(places), degrees, popularity)
     ranking = Ranking(temperature=TEMPERATURE)
-    parts, cells, rows = [], [], np.empty(len(keys), np.int32)
+    parts, rows = [], np.empty(len(keys), np.int32)
     for at in range(4):
         part = write_part(
-            blobs, space, at, nodes.take(places[at::4]), codes[at::4].copy(), ranking, RELATIONS
+            blobs, space, at, nodes.take(places[at::4]), codes[at::4].copy(), ranking, RELATIONS, type_count
         )
-        parts.append(Part(partition=at, nodes=part.nodes, vectors=part.vectors))
-        cells.append(part.cells)
+        parts.append(Part(partition=at, nodes=part.nodes, cell_lists=type_count, vectors=part.vectors))
         rows[at::4] = np.argsort(part.order)
-    return parts, CellList.concatenated(cells).write(blobs, space, type_count), rows
+    return parts, rows
 
 
 def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> RunRecord:
@@ -95,7 +94,7 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
         parts.append(Keys.of(np.full(len(ids), number, np.int32), array))
     keys, vectors = Keys.joined(parts), np.concatenate([vectors for _, vectors in nodes.values()])
     with closing(Home(home).blobs()) as blobs, closing(Home(home).catalog()) as catalog:
-        parts, cell_list, part_rows = _parts(blobs, space, keys, vectors, len(types))
+        parts, part_rows = _parts(blobs, space, keys, vectors, len(types))
         written, places = [], keys.hash_ranges(names, shards)
         for shard in range(shards):
             rows = np.flatnonzero(places == shard).astype(np.int32)
@@ -114,7 +113,6 @@ def publish(home: Path, nodes: Nodes, run_id="night-1", shards=5, **fields) -> R
             partition_count=4,
             night=0,
             parts=parts,
-            cell_lists=[cell_list],
             latest=0,
         )
         snapshot = Snapshot(

@@ -35,7 +35,8 @@ from graphquilt.published.export.options import (
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
 from graphquilt.published.ids import Id, Ids, id_array, listed, lists_for, plain_ids, unknown
 from graphquilt.published.scan import batches
-from graphquilt.published.search import Candidates, Neighbour, Rankings, Search
+from graphquilt.published.search import Neighbour, Rankings, Search
+from graphquilt.published.stock import Stock
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import Blobs
 
@@ -72,7 +73,8 @@ class Run:
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
-        self._indexes: dict[tuple[NodeType, str | None], index.TypeIndex] = {}
+        self._indexes: dict[tuple[str, str | None], index.TypeIndex] = {}
+        self._cell_cache = index.cache_for(self.manifest)
 
     def vectors(self, type: str, ids: Ids) -> F32:
         """The nodes' unit vectors, of shape (len(ids), 128). An unknown id raises `UnknownNodeError`.
@@ -205,7 +207,7 @@ class Run:
         k: int = 10,
         *,
         exclude: Iterable[Ids] | Mapping[Any, Ids] | None = None,
-        only: Ids | None = None,
+        only: Ids | Stock | None = None,
         relation: str | None = None,
         # `Search` says what this gains, here and in `similar`, why it is off and when to turn it on.
         exact: bool = False,
@@ -227,6 +229,7 @@ class Run:
                 sources to lists, or what pandas gives for `orders.groupby("shopper")["product"].agg(list)`.
                 A Series goes by its index, and is refused if it could as well go by position.
             only: The targets that are allowed, such as those in stock. Unknown ones are ignored.
+                A list is looked up on every call, so prepare a long one with `stock`.
             relation: The kind of edge to predict, such as "bought". By default, any.
             exact: Compare with every target. Otherwise a type of over 250,000 nodes is searched through the
                 run's index, which may miss a few of the best.
@@ -311,27 +314,49 @@ class Run:
 
     @overload
     def similar(
-        self, type: str, ids: Id, among: str | None = None, k: int = 10, *, exact: bool = False
+        self,
+        type: str,
+        ids: Id,
+        among: str | None = None,
+        k: int = 10,
+        *,
+        only: Ids | Stock | None = None,
+        exact: bool = False,
     ) -> list[Neighbour]: ...
 
     @overload
     def similar(
-        self, type: str, ids: Ids, among: str | None = None, k: int = 10, *, exact: bool = False
+        self,
+        type: str,
+        ids: Ids,
+        among: str | None = None,
+        k: int = 10,
+        *,
+        only: Ids | Stock | None = None,
+        exact: bool = False,
     ) -> Rankings: ...
 
     def similar(
-        self, type: str, ids: Id | Ids, among: str | None = None, k: int = 10, *, exact: bool = False
+        self,
+        type: str,
+        ids: Id | Ids,
+        among: str | None = None,
+        k: int = 10,
+        *,
+        only: Ids | Stock | None = None,
+        exact: bool = False,
     ) -> list[Neighbour] | Rankings:
         """The k other nodes that have the highest cosine with a node, by default among its own type.
 
         One id gives one list, and a list of ids gives a list for each. Popularity plays no part.
         A node without edges is like no other, so it is in no list, and its own is empty.
+        `only` and `exact` are as for `recommend`.
 
         >>> run.similar("product", 17, among="term")
         >>> run.similar("product", [17, 42]).to_pandas()
         """
         if isinstance(ids, str) or not isinstance(ids, Iterable):
-            return self.similar(type, [ids], among, k, exact=exact)[0]
+            return self.similar(type, [ids], among, k, only=only, exact=exact)[0]
         ids = listed(ids)
         located = self._locate_all(type, ids, self._formula(None))
         vectors = located.where(located.has_edges).vectors(self._lookup_blobs, self.manifest.vector_tables)
@@ -339,7 +364,7 @@ class Run:
         search = Search(type=among or type, k=k, exact=exact)
         asked = compress(sources, located.has_edges)
         excluded = [{source} if search.type == type else set() for source in asked]
-        found = iter(self._search(search, vectors, excluded))
+        found = iter(self._search(search, vectors, excluded, only))
         return Rankings(sources, (next(found) if has_edges else [] for has_edges in located.has_edges))
 
     def nearest(
@@ -353,12 +378,13 @@ class Run:
         # `Search`.
         with_bias: bool = False,
         relation: str | None = None,
+        only: Ids | Stock | None = None,
         exact: bool = False,
     ) -> Rankings:
         """For each of any vectors, the k nodes of the type `among` that have the highest cosine, best first.
 
         `with_bias` ranks as `recommend` does, by the cosine plus each node's bias. So does a `relation`.
-        Nodes without edges are left out.
+        Nodes without edges are left out. `only` and `exact` are as for `recommend`.
         """
         given = np.array(vectors, np.float64, order="C", ndmin=2)
         if given.shape[1:] != (DIMENSION,) or not np.isfinite(given).all():
@@ -366,61 +392,54 @@ class Run:
         queries = _near_one(given).astype(np.float32)
         with_bias = with_bias or relation is not None
         search = Search(type=among, k=k, with_bias=with_bias, relation=relation, exact=exact)
-        return Rankings(range(len(queries)), self._search(search, unit(queries), [set()] * len(queries)))
+        return Rankings(
+            range(len(queries)), self._search(search, unit(queries), [set()] * len(queries), only)
+        )
 
-    def preload(self, among: str, relation: str | None = None) -> None:
-        """Read all of a type's search index now, at 150 bytes of memory a node.
+    def stock(self, type: str, ids: Ids) -> Stock:
+        """Prepare a list of allowed targets, to pass as `only` to many searches of this run or a later one.
+
+        The first search with it in each run finds its nodes. Later ones are as fast as those without a list.
+
+        >>> in_stock = run.stock("product", inventory["sku"])
+        >>> run.recommend("shopper", [1], among="product", only=in_stock)
+        """
+        return Stock(self.kind(type), ids)
+
+    def preload(self, among: str, relation: str | None = None, *, only: Stock | None = None) -> None:
+        """Read all of a type's search index now, and keep it, at 165 bytes of memory a node.
 
         Otherwise each search fetches the parts that it needs, which is slow from a bucket. Pass the relation
-        that the searches will name.
+        and the stock that the searches will name.
         """
-        if self.manifest.cell_lists:
-            self._index(self.kind(among), relation).preload()
+        self._index(among, relation).preload(self._allowed(among, only))
 
     def _search(
-        self, search: Search, queries: F32, excluded: Sequence[set[Id]], only: Ids | None = None
+        self, search: Search, queries: F32, excluded: Sequence[set[Id]], only: Ids | Stock | None
     ) -> list[list[Neighbour]]:
         if search.k < 1:
             raise UsageError(f"k must be at least 1, found {search.k}")
-        kind = self.kind(search.type)
-        formula = self._formula(search.relation)
-        if only is not None:
-            return search.best(queries, excluded, [self._candidates(kind, only, formula)])
-        if not self.manifest.cell_lists:
-            every_id = (batch["id"] for batch in self.scan(kind.name))
-            return search.best(queries, excluded, (self._candidates(kind, ids, formula) for ids in every_id))
-        cells = self._index(kind, search.relation)
-        if search.exact or cells.is_small:
-            return search.best(queries, excluded, cells.everything())
-        rankings = {}
-        for row, (query, left_out) in enumerate(zip(queries, excluded, strict=True)):
-            near = cells.near(query, k=search.k, excluded=len(left_out), with_bias=search.with_bias)
-            if near is not None:
-                [rankings[row]] = search.best(query[None], [left_out], [near])
-        if rest := [row for row in range(len(queries)) if row not in rankings]:
-            found = search.best(queries[rest], [excluded[row] for row in rest], cells.everything_cached())
-            rankings.update(zip(rest, found, strict=True))
-        return [rankings[row] for row in range(len(queries))]
+        cells = self._index(search.type, search.relation).cells(self._allowed(search.type, only))
+        return search._replace(k=min(search.k, self.kind(search.type).nodes)).best(cells, queries, excluded)
 
-    def _index(self, kind: NodeType, relation: str | None) -> index.TypeIndex:
+    def _allowed(self, among: str, only: Ids | Stock | None) -> Stock | None:
+        if not isinstance(only, Stock):
+            return None if only is None else self.stock(among, only)
+        if only.type != among:
+            raise UsageError(f"expected a stock of {among}, found one of {only.type}")
+        if only.textual != self.kind(among).textual:
+            raise UsageError(
+                f"the ids of {among} have changed between integers and strings since the stock was made"
+            )
+        return only
+
+    def _index(self, among: str, relation: str | None) -> index.TypeIndex:
         blobs = self.blobs  # A closed reader is refused, even if its index is in memory.
-        if (found := self._indexes.get((kind, relation))) is None:
-            found = self._indexes[kind, relation] = index.TypeIndex(blobs, self.manifest, kind, relation)
+        if (found := self._indexes.get((among, relation))) is None:
+            made = index.TypeIndex(blobs, self.manifest, self.kind(among), relation, self._cell_cache)
+            found = self._indexes.setdefault((among, relation), made)
         found.blobs = blobs  # A forked child keeps what is in memory, and reads the rest by its own client.
         return found
-
-    def _candidates(self, kind: NodeType, ids: Ids, formula: BiasFormula) -> Candidates:
-        """Those of these nodes that the run has, with any edge."""
-        distinct = list(dict.fromkeys(plain_ids(kind, ids)))
-        known, located = self._locate(kind.name, distinct, formula)
-        kept = np.array(distinct, object)[known][located.has_edges]
-        located = located.where(located.has_edges)
-        return Candidates(
-            ids=kept,
-            codes=located.codes(self.blobs, self.manifest.vector_tables),
-            biases=located.biases,
-            degrees=located.degrees,
-        )
 
     def fold_in(self, edges: Iterable[tuple[str, Id] | tuple[str, Id, float]]) -> F32:
         """Make a vector for a node that is newer than the run, as the weighted mean of its neighbours'.

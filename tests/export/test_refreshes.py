@@ -90,10 +90,10 @@ def test_a_refresh_long_after_its_night_shares_nothing_so_that_popularity_fades(
         assert np.array_equal(run.vectors("shopper", UNTOUCHED), night_vectors)
 
 
-@pytest.mark.parametrize("lost", ["nodes", "vectors", "queries", "cell list"])
+@pytest.mark.parametrize("lost", ["nodes", "vectors", "queries"])
 def test_a_refresh_shares_nothing_with_a_night_that_has_lost_a_blob(tmp_path, lost):
     with embed(tmp_path, "night", NIGHT) as night:
-        ref = getattr(night.manifest.parts[1], lost, night.manifest.cell_lists[0])
+        ref = getattr(night.manifest.parts[1], lost)
     [file] = tmp_path.rglob(f"{ref.space}/{ref.digest}")
     file.unlink()
     with embed(tmp_path, "one", until(1), incremental=True) as run:

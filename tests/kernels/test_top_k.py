@@ -5,8 +5,8 @@ import pytest
 
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.kernels.linalg import unit
-from graphquilt.kernels.quantization import decode, encode
-from graphquilt.kernels.top_k import NOBODY, Targets, TopK
+from graphquilt.kernels.quantization import decode, encode, parts
+from graphquilt.kernels.top_k import NOBODY, Targets, TopK, nearest
 
 QUERIES, TARGETS = 37, 1003
 
@@ -79,3 +79,12 @@ def test_lists_that_were_made_apart_merge_into_those_of_the_whole(scene):
         names, scores = lists.ranked()
         merged.offer(np.arange(QUERIES).repeat(20), names.ravel(), scores.ravel())
     assert_best(merged, all_scores(queries, targets), 20)
+
+
+@pytest.mark.parametrize("count", [1, 31, 64, 333])
+def test_the_nearest_centre_is_the_first_with_the_highest_product_of_bytes(scene, count):
+    _, targets = scene
+    centres, rows = targets.codes[490:][:count], np.arange(0, TARGETS, 3, dtype=np.int32)
+    integers, scales = parts(centres)
+    products = (parts(targets.codes)[0][rows, :128] >> 1).astype(np.float32) @ integers[:, :128].T
+    assert nearest(targets.codes, rows, centres).tolist() == (products * scales).argmax(axis=1).tolist()

@@ -15,7 +15,7 @@ from graphquilt.pipeline.index.holdout import fits
 from graphquilt.pipeline.publish.edges import Ties
 from graphquilt.published.directory import read_degrees
 from graphquilt.published.format import Manifest, published_vectors
-from graphquilt.published.index import TypeIndex
+from graphquilt.published.index import TypeIndex, cache_for
 from support.inprocess import Run, prepare, run
 from support.shapes import communities, edge_table, pairs, star, write_graph
 from tests.pipeline.embedding import embed, keys_of
@@ -404,8 +404,11 @@ def test_a_node_whose_only_edges_are_reserved_lies_at_its_neighbour(tmp_path, co
 
     manifest = done.published().manifest
     visitors = next(kind for kind in manifest.types if kind.name == "visitor")
-    [cells] = TypeIndex(done.blobs, manifest, visitors, None).everything()
-    assert np.array_equal(published_vectors(cells.codes), [vectors["visitor", each] for each in cells.ids])
+    index = TypeIndex(done.blobs, manifest, visitors, None, cache_for(manifest))
+    cells = index.read(index.cells().every)
+    assert np.array_equal(
+        published_vectors(cells.codes), [vectors["visitor", each] for each in cells.ids.tolist()]
+    )
 
 
 @pytest.mark.parametrize("second_type", ["member", "page"])

@@ -256,7 +256,7 @@ def test_a_pair_that_left_the_input_and_has_returned_is_not_among_the_newest(tmp
 def handed_on(done):
     """All that a run keeps besides its nodes and their vectors."""
     manifest = done.published().manifest
-    of_nodes = {*manifest.cell_lists, *(ref for each in manifest.shards + manifest.parts for _, ref in each)}
+    of_nodes = {ref for each in manifest.shards + manifest.parts for _, ref in each}
     records = {*manifest.refs} - of_nodes | {shard.signatures for shard in manifest.shards}
     return {ref.digest for ref in records}, manifest.spare_unseen, manifest.unseen_below
 

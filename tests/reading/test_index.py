@@ -1,15 +1,20 @@
 """The search index, as the pipeline builds it."""
 
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 import graphquilt
-from graphquilt.published import index
+from graphquilt.published import index, router, search, stock
 from graphquilt.published.scan import vectors_of
 from graphquilt.storage.blobs.folder import FolderBlobs
 
 SHOPPERS, AISLES, PRODUCTS_IN_AN_AISLE, EDGES = 6000, 40, 500, 200_000
+PRODUCTS = np.array([f"p{product}" for product in range(AISLES * PRODUCTS_IN_AN_AISLE)])
 
 
 @pytest.fixture(scope="module")
@@ -32,8 +37,7 @@ def home(tmp_path_factory):
 def run(home, monkeypatch):
     """It reads a tenth of the products for each query."""
     monkeypatch.setattr(index, "SMALL_TYPE", 5000)
-    monkeypatch.setattr(index, "FEWEST_CANDIDATES", 2000)
-    monkeypatch.setattr(index, "FEWEST_CELLS", 1)
+    monkeypatch.setattr(search, "FIRST_CELLS", 16)
     with graphquilt.open(home) as run:
         yield run
 
@@ -71,16 +75,6 @@ def test_a_search_goes_on_where_the_cells_tell_little(run):
     assert len(search(exact=False) & search(exact=True)) >= 0.96 * 100 * 20
 
 
-def test_a_search_reads_a_share_of_a_type_however_large_that_is(run, monkeypatch):
-    """Far larger types than this one have good answers in cells that a fixed number never reaches."""
-    monkeypatch.setattr(index, "FEWEST_CANDIDATES", 1)
-    monkeypatch.setattr(index, "CANDIDATES_PER_RESULT", 1)
-    monkeypatch.setattr(index, "_FEWEST_WATCHED", 1)
-    run.similar("product", "p1", k=1)
-    products = run.kind("product")
-    assert run._index(products, None)._cached_nodes >= products.nodes / 16
-
-
 def test_the_neighbours_of_a_best_seller_are_found_in_every_aisle(run):
     found, exact = (run.similar("product", ["p0"], exact=exact)[0] for exact in (False, True))
     assert [one.id for one in found] == [one.id for one in exact]
@@ -109,11 +103,108 @@ def test_a_search_reads_only_a_few_cells_and_only_once(run, monkeypatch):
     assert len(read) == count
 
 
-def test_after_preloading_a_search_reads_nothing(run, monkeypatch):
+def test_after_preloading_a_search_reads_nothing(home, run, monkeypatch):
     queries = run.vectors("shopper", range(50))
-    expected = run.nearest(queries, "product")
-    monkeypatch.setattr(index, "_CACHED_NODES", 0)
-    assert run.nearest(queries, "product") == expected, "a full cache is emptied, and changes no answer"
-    run.preload("product")
-    monkeypatch.setattr(FolderBlobs, "read_sections", None)
-    assert run.nearest(queries, "product") == expected
+    stocks = [None, *(run.stock("product", PRODUCTS[::step]) for step in (2, 100))]
+    expected = [run.nearest(queries, "product", only=only) for only in stocks]
+    monkeypatch.setattr(index, "CACHED_NODES", 0)
+    with graphquilt.open(home) as other:
+        assert other.nearest(queries, "product") == expected[0], "a full cache changes no answer"
+        for only in stocks:
+            other.preload("product", only=only)
+        monkeypatch.setattr(FolderBlobs, "read", None)
+        assert [other.nearest(queries, "product", only=only) for only in stocks] == expected
+
+
+def ids_of(rankings):
+    return {(source, one.id) for source, ranking in enumerate(rankings) for one in ranking}
+
+
+def test_groups_of_centres_lead_to_nearly_all_of_the_exact_answer(run, monkeypatch):
+    monkeypatch.setattr(router, "_FEW_CENTRES", 0)
+    monkeypatch.setattr(router, "_GROUP_SIZE", 3)
+    monkeypatch.setattr(router, "_GROUPED_TOGETHER", 50)
+    monkeypatch.setattr(router, "_GROUPS_FOR_A_CELL", 1)
+    monkeypatch.setattr(search, "_MOST_NODES", 0)
+    found, exact = (run.similar("shopper", range(100), "product", 20, exact=exact) for exact in (False, True))
+    assert len(ids_of(found) & ids_of(exact)) >= 0.95 * 100 * 20
+
+
+def test_a_search_of_a_vast_type_gives_up_on_a_query_that_is_near_nothing(run, monkeypatch):
+    monkeypatch.setattr(search, "_MOST_NODES", 5000)
+    [found] = run.nearest(np.random.default_rng(0).normal(size=128), "product", k=20)
+    assert len(found) == 20
+    assert 0 < run._cell_cache._arena.used < 5000
+
+
+STOCKS = {
+    "most": PRODUCTS[np.arange(len(PRODUCTS)) % 5 > 0],
+    "a third": PRODUCTS[::3],
+    "only some aisles": PRODUCTS[:6000],
+    "a tenth": PRODUCTS[::10],
+    "fewer than k": PRODUCTS[::1500],
+}
+
+
+@pytest.mark.parametrize("thin", [0, 1], ids=["as a filter", "in cells of its own"])
+@pytest.mark.parametrize("name", STOCKS)
+def test_a_stock_gives_full_lists_of_the_best_that_it_has(run, monkeypatch, name, thin):
+    monkeypatch.setattr(index, "_THIN_STOCK", thin)
+    allowed = {*STOCKS[name].tolist()}
+    only = run.stock("product", pa.chunked_array([STOCKS[name], ["unknown", None], STOCKS[name][:5]]))
+    searches = [
+        partial(
+            run.recommend, "shopper", range(40), "product", relation="bought", exclude=[PRODUCTS[::7]] * 40
+        ),
+        partial(run.similar, "product", PRODUCTS[1::500]),
+        partial(run.nearest, run.vectors("shopper", range(40)), "product"),
+    ]
+    for ask in searches:
+        best = [[one for one in ranking if one.id in allowed][:20] for ranking in ask(k=10**9, exact=True)]
+        assert ask(k=20, only=only, exact=True) == best
+        found = ask(k=20, only=only)
+        assert list(map(len, found)) == list(map(len, best))
+        assert {id for _, id in ids_of(found)} <= allowed
+        assert len(ids_of(found) & ids_of(best)) >= 0.95 * len(ids_of(best))
+
+
+def test_a_list_is_full_even_if_all_the_stock_is_further_off_than_a_search_would_go(run, monkeypatch):
+    monkeypatch.setattr(search, "_MOST_NODES", 0)
+    furthest = [one.id for one in run.similar("shopper", 0, "product", k=10**6)[-5001:]]
+    assert len(run.similar("shopper", 0, "product", k=200, only=furthest)) == 200
+
+
+def test_a_stock_tells_apart_strings_that_have_one_hash(run, monkeypatch):
+    monkeypatch.setattr(stock, "_words", lambda ids: np.array([len(id) for id in ids.tolist()]))
+    found = run.stock("product", ["a", "b", "cc", "d"]).contains(pa.array(["d", "c", "a", "dd", "ccc"]))
+    assert found.tolist() == [True, False, True, False, False]
+
+
+def test_a_stock_of_another_type_is_refused(run):
+    with pytest.raises(graphquilt.UsageError, match="expected a stock of product, found one of shopper"):
+        run.similar("product", "p1", only=run.stock("shopper", [1]))
+
+
+def test_a_reader_forgets_a_stock_that_is_no_longer_used(run):
+    for ids in (PRODUCTS, PRODUCTS[:5]):
+        run.similar("product", "p1", only=ids)
+    products = run._index("product", None)
+    assert not [*products._gathered, *products._judged]
+
+
+def test_a_list_is_the_same_alone_in_a_batch_and_among_threads_that_overflow_the_cache(
+    home, run, monkeypatch
+):
+    only = run.stock("product", STOCKS["most"])
+    options = [{}, {"relation": "bought"}, {"only": only}, {"exact": True}]
+    seen = {shopper: PRODUCTS[shopper * 500 :][: shopper * 9] for shopper in range(40)}
+    expected = [run.recommend("shopper", seen, "product", exclude=seen, **how) for how in options]
+    monkeypatch.setattr(index, "CACHED_NODES", 8000)
+    monkeypatch.setattr(search, "_NODES_AT_ONCE", 1000)
+    with graphquilt.open(home) as shared, ThreadPoolExecutor(8) as threads:
+
+        def one_by_one(how):
+            return [shared.recommend("shopper", [one], "product", exclude=seen, **how)[0] for one in seen]
+
+        assert list(threads.map(one_by_one, options * 2)) == expected * 2
+        assert len(shared._cell_cache._arena.degrees) == 8000

@@ -12,7 +12,7 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt.cli import app
 from graphquilt.errors import UnknownNodeError
-from graphquilt.published import index
+from graphquilt.published import index, search
 from tests.published_runs import degree_of, publish, random_nodes
 
 SOLD, LOST, LOOPED, WEIGHTLESS, VIEWED = range(50), 50, 51, 52, 53
@@ -52,9 +52,10 @@ def home(request, tmp_path_factory):
 def run(request, home, monkeypatch):
     if request.param == "by the index":
         monkeypatch.setattr(index, "SMALL_TYPE", 10)
+        monkeypatch.setattr(search, "FIRST_CELLS", 2)
     with graphquilt.open(home) as run:
         if request.param == "with no index":
-            run.manifest = run.manifest.model_copy(update={"cell_lists": ()})
+            monkeypatch.setattr(type(run.manifest), "has_cells", False)
         yield run
 
 

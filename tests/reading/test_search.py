@@ -8,7 +8,7 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt import UnknownNodeError, UsageError
 from graphquilt.cli import app
-from graphquilt.published import index
+from graphquilt.published import index, search
 from tests.published_runs import bias_of, degree_of, publish, random_nodes, unit
 
 NODES = random_nodes(product=[*range(3000)], term=[f"{n}" for n in range(400)], seller=[17, -5])
@@ -44,6 +44,7 @@ def test_a_node_is_not_its_own_neighbour_but_its_namesake_may_be(run):
 @pytest.mark.parametrize("how", ["in memory", "by a scan", "by an index"])
 def test_the_bias_acts_inside_the_search(run, monkeypatch, how):
     monkeypatch.setattr(index, "SMALL_TYPE", 10**6 if how == "in memory" else 100)
+    monkeypatch.setattr(search, "FIRST_CELLS", 4)
     queries, products = run.vectors("term", map(str, range(40))), np.arange(3000)
     cosines = queries @ run.vectors("product", products).T
     for ranking in ({"relation": "bought"}, {}, {"with_bias": True}, {"relation": "viewed"}):

@@ -86,33 +86,6 @@ def _best(products: F32, row: int, count: int) -> np.float32:
     return largest(best)  # type: ignore[no-any-return]
 
 
-def nearest(codes: U8, rows: I32, centres: F32) -> I32:
-    """For each of these rows of the codes, the first centre that has the highest dot product with it."""
-    padded = np.pad(centres, ((0, -len(centres) % TILE[1]), (0, 0)), "edge")
-    return _nearest(quantization.parts(codes)[0], rows, np.ascontiguousarray(padded.T))
-
-
-@kernel("i4[::1](i1[:, ::1], i4[::1], f4[:, ::1])")
-def _nearest(integers: I8, rows: I32, columns: F32) -> I32:
-    count = columns.shape[1]
-    vectors = scratch(TILE[0], DIMENSION)
-    products = scratch(TILE[0], count)
-    found = np.empty_like(rows)
-    vectors[:] = 0
-    for first in range(0, len(rows), TILE[0]):
-        some = rows[first : first + TILE[0]]
-        for i, row in enumerate(some):
-            set_scaled(vectors, i, 1.0, integers, row)
-        multiply_into(products, vectors, columns, TILE[0], DIMENSION, count)
-        for i in range(len(some)):
-            best = _best(products, i, count)
-            place = np.int32(count)
-            for j in range(np.int32(count)):
-                place = min(place, np.int32(j if products[i, j] == best else count))
-            found[first + i] = place
-    return found
-
-
 @kernel(
     "i4[:, ::1](f4[:, ::1], f4[:, ::1], i8[::1], i8[::1], i4[::1], i4[::1], i1[:, ::1], i4[::1], f4[:, ::1],"
     " f4[::1], i8)"

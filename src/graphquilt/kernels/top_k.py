@@ -18,12 +18,15 @@ from graphquilt.kernels.simd import (
     WIDTH,
     count_ones,
     fma,
+    larger,
+    largest,
     load,
     multiply_bytes_tile,
     prefetch,
     reaching,
     splat,
     store,
+    store_halved,
     transpose_tile,
 )
 from graphquilt.settings import DIMENSION
@@ -93,25 +96,30 @@ class TopK:
         bounds, _, scores = self._heaps
         return scores[bounds[:-1]]
 
-    def scan(self, targets: Targets) -> None:
-        """Every query meets every target."""
-        askers = np.arange(len(self._queries), dtype=np.int32)
-        whole = np.array([0, len(targets.names)])
-        self.scan_spans(targets, whole[:1], whole[1:], askers, np.zeros_like(askers))
+    def scan(self, targets: Targets, spans: tuple[I64, I64] | None = None) -> None:
+        """Every query meets every target, or those between these starts and ends."""
+        starts, ends = spans or (np.array([0]), np.array([len(targets.names)]))
+        everyone = np.arange(len(self._queries), dtype=np.int32)
+        self._scan(
+            targets, starts, ends, np.zeros_like(starts), np.full_like(starts, len(everyone)), everyone
+        )
 
     def scan_spans(
         self, targets: Targets, starts: I64, ends: I64, askers: I32 | I64, spans: I32 | I64
     ) -> None:
         """The query askers[i] meets the targets from starts[spans[i]] to ends[spans[i]]."""
         order, bounds = group(spans.astype(np.int32), len(starts))
-        askers = askers[order].astype(np.int32)
+        self._scan(targets, starts, ends, bounds[:-1], bounds[1:], askers[order].astype(np.int32))
+
+    def _scan(self, targets: Targets, starts: I64, ends: I64, firsts: I64, lasts: I64, askers: I32) -> None:
         _scan(
             self._queries,
             self._bias_weight,
             *targets,
             starts,
             ends,
-            bounds,
+            firsts,
+            lasts,
             askers,
             self._filter,
             self._heaps,
@@ -219,7 +227,7 @@ def _load_tile(words: F32, first: int, count: int, rows: F32, columns: F32) -> N
 
 
 @kernel(
-    "void(f4[:, ::1], f4, u1[:, ::1], f4[::1], i8[::1], i8[::1], i8[::1], i8[::1], i4[::1],"
+    "void(f4[:, ::1], f4, u1[:, ::1], f4[::1], i8[::1], i8[::1], i8[::1], i8[::1], i8[::1], i4[::1],"
     f" {_FILTER}, {_HEAPS})"
 )
 def _scan(
@@ -230,7 +238,8 @@ def _scan(
     names: I64,
     starts: I64,
     ends: I64,
-    asker_bounds: I64,
+    first_askers: I64,
+    last_askers: I64,
     askers: I32,
     rules: _Filter,
     heaps: _Heaps,
@@ -250,7 +259,7 @@ def _scan(
     excess, scales, lifts = scratch(1, TILE[1]), scratch(1, TILE[1]), scratch(1, TILE[1])
 
     for span in range(len(starts)):
-        asking = askers[asker_bounds[span] : asker_bounds[span + 1]]
+        asking = askers[first_askers[span] : last_askers[span]]
         if len(asking) > len(queries):
             raise ValueError("a query would meet the same targets twice")
         if len(asking) < _FEWEST_FOR_TILES or ends[span] - starts[span] < TILE[0]:
@@ -276,7 +285,7 @@ def _scan(
                 lifts[0, j] = bias_weight * biases[first + j] if j < count else np.nan
             for i in range(len(asking) + 1):
                 if i % TILE[0] == 0:
-                    _multiply(products, left, i, columns)
+                    _multiply(products, left, i, columns, 0)
                 if i == 0:
                     for j in range(0, TILE[1], WIDTH):
                         store(excess, 0, j, load(products, 0, j))
@@ -289,17 +298,66 @@ def _scan(
                     rough = fma(levels * splat(steps[query]), load(scales, 0, j), load(lifts, 0, j))
                     hopeful |= reaching(rough, bar) << j
                 while hopeful:
-                    row = first + count_ones(~hopeful & (hopeful - 1))
+                    row = first + _lowest(hopeful)
                     hopeful &= hopeful - 1
                     score = _score(queries, query, integers, words, row, bias_weight * biases[row])
                     _offer(query, names[row], score, rules, heaps)
 
 
 @inline
-def _multiply(products: F32, left: F32, first: int, columns: F32) -> None:
-    multiply_bytes_tile(products, left[first:], columns, 0, 0, _WORDS)
+def _multiply(products: F32, left: F32, first: int, columns: F32, tile: int) -> None:
+    multiply_bytes_tile(products, left[first:], columns[tile * _WORDS :], 0, 0, _WORDS)
+
+
+@inline
+def _lowest(bits: int) -> int:
+    """The position of the lowest bit that is set."""
+    return count_ones(~bits & (bits - 1))  # type: ignore[no-any-return]
 
 
 @inline
 def _score(queries: F32, query: int, integers: I8, words: F32, row: int, bias: np.float32) -> np.float32:
     return dot(queries, query, integers, row) * words[row, _WORDS] + bias  # type: ignore[no-any-return]
+
+
+@kernel("i4[::1](u1[:, ::1], i4[::1], u1[:, ::1])")
+def nearest(codes: U8, chosen: I32, centres: U8) -> I32:
+    """For each chosen row of the codes, cut to seven bits, the first centre with the highest dot product."""
+    integers: I8 = codes.view(np.int8)
+    words: F32 = centres.view(np.float32)
+    tiles = -(-len(centres) // TILE[1])
+    rows, columns = scratch(TILE[1], _WORDS), scratch(tiles * _WORDS, TILE[1])
+    excess, scales = scratch(tiles, TILE[1]), scratch(tiles, TILE[1])
+    left, products = scratch(TILE[0], _WORDS), scratch(TILE[0], TILE[1])
+    halved = left.view(np.uint8)
+    halved[:] = _MIDDLE
+    for tile, first in enumerate(range(0, len(centres), TILE[1])):
+        _load_tile(words, first, min(TILE[1], len(centres) - first), rows, columns[tile * _WORDS :])
+        _multiply(products, left, 0, columns, tile)
+        for j in range(TILE[1]):
+            excess[tile, j] = products[0, j]
+            scales[tile, j] = words[first + j, _WORDS] if first + j < len(centres) else np.nan
+
+    found = np.zeros_like(chosen)
+    scores, tops = scratch(TILE[0], tiles * TILE[1]), scratch(TILE[0], WIDTH)
+    for first in range(0, len(chosen), TILE[0]):
+        count = min(TILE[0], len(chosen) - first)
+        for i in range(count):
+            store(tops, i, 0, splat(-np.inf))
+            for k in range(0, DIMENSION, 4 * WIDTH):
+                store_halved(halved, i, k, integers, chosen[first + i])
+        for tile in range(tiles):
+            _multiply(products, left, 0, columns, tile)
+            for i in range(TILE[0]):
+                for j in range(0, TILE[1], WIDTH):
+                    score = (load(products, i, j) - load(excess, tile, j)) * load(scales, tile, j)
+                    store(scores, i, tile * TILE[1] + j, score)
+                    store(tops, i, 0, larger(score, load(tops, i, 0)))
+        for i in range(count):
+            best = splat(largest(load(tops, i, 0)))
+            for j in range(0, tiles * TILE[1], WIDTH):
+                bits = reaching(load(scores, i, j), best)
+                if bits:
+                    found[first + i] = j + _lowest(bits)
+                    break
+    return found

@@ -31,7 +31,6 @@ from graphquilt.published.format import (
     read_vector_tables,
 )
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import BlobRef
 
 NEW = -1
 _HALF_LIVES_OF_A_BASE = 0.25
@@ -170,7 +169,6 @@ class Base(Frozen):
     ranking: Ranking
     popular_as_of: int | None
     """Later edges all count as new."""
-    cell_list: BlobRef
 
     @classmethod
     def of(cls, task: Task, types: dict[str, bool], relations: Sequence[str], now: int) -> Self | None:
@@ -187,7 +185,7 @@ class Base(Frozen):
         longest = _HALF_LIVES_OF_A_BASE * last.ranking.half_life_days * DAY
         if last.relations != tuple(relations) or (then is not None and abs(now - then) > longest):
             return None
-        return cls(ranking=last.ranking, popular_as_of=then, cell_list=last.cell_lists[0])
+        return cls(ranking=last.ranking, popular_as_of=then)
 
 
 def compare_with_last_run(

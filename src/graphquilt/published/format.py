@@ -36,7 +36,9 @@ class Part(Frozen):
 
     partition: int
     nodes: BlobRef
-    """A section for each cell, and a last one for the nodes without edges."""
+    """A section for each cell, one for the nodes without edges, and then the cell lists."""
+    cell_lists: int = 0
+    """How many those are: one for each type."""
     vectors: BlobRef
     """A table of 8-bit codes."""
     queries: BlobRef | None = None
@@ -73,7 +75,6 @@ class Outline(Frozen):
     """Version 0.3 did not write this."""
     shard_count: int
     part_count: int = 0
-    cell_lists: tuple[BlobRef, ...] = ()
     popular_as_of: int | None = None
     partition_count: int
     night: int
@@ -100,7 +101,7 @@ class Manifest(Frozen):
     popular_as_of: int | None = None
     """The time from which popularity reckons the ages of edges, if they have any."""
     cell_lists: tuple[BlobRef, ...] = ()
-    """By which a search chooses the cells to read. A run of version 0.2 has none."""
+    """Versions 0.3 and 0.4 wrote one for the whole run, with a section for each type."""
     partition_count: int
     night: int
     """How many runs there have been since the last fresh one."""
@@ -152,6 +153,11 @@ class Manifest(Frozen):
     @property
     def has_queries(self) -> bool:
         return self.shards[0].popularity is not None
+
+    @property
+    def has_cells(self) -> bool:
+        """A run of version 0.2 has none."""
+        return bool(self.parts or self.cells)
 
     @property
     def type_names(self) -> list[str]:

@@ -48,6 +48,16 @@ def plain_ids(kind: NodeType, ids: Ids) -> list[Id]:
     return plain
 
 
+def id_column(kind: NodeType, ids: Ids) -> pa.Array:
+    """`plain_ids` as an array. Millions that are in an array already never become Python's values."""
+    if isinstance(ids, np.ndarray) and ids.dtype.kind == "i" and ids.ndim == 1:
+        ids = pa.array(ids)
+    usual = (pa.large_string(), pa.string()) if kind.textual else (pa.int64(), pa.int32())
+    if isinstance(ids, pa.Array | pa.ChunkedArray) and ids.type in usual:
+        return pa.chunked_array(ids).cast(usual[0]).drop_null().combine_chunks()
+    return id_array(kind, plain_ids(kind, ids))
+
+
 def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
     """A list for each source, from any of the forms that `recommend` takes as `exclude`."""
     if lists is None:

@@ -1,155 +1,170 @@
-"""Choosing and reading the cells of the search index. Its format is in `published.parts`."""
+"""The search index of one type, as a reader holds it. Its format is in `published.parts`."""
 
-from collections.abc import Iterable, Iterator
-from typing import Final
+from functools import partial
+from itertools import pairwise
+from typing import Final, NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
+import pyarrow as pa
 
-from graphquilt.dataflow.transport import unpack_sections
 from graphquilt.forks import cached_property
-from graphquilt.kernels.columns import F32, I64
+from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import bounds_of
+from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.top_k import Targets
+from graphquilt.method.cells import centres, divide
+from graphquilt.published import lookup
+from graphquilt.published.cell_cache import Cached, Candidates, CellCache, places_of
+from graphquilt.published.directory import read_shard
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
-from graphquilt.published.parts import CellList, read_cells
-from graphquilt.published.search import Candidates, dot_products
+from graphquilt.published.parts import read_cell_lists, read_cells
+from graphquilt.published.router import Router
+from graphquilt.published.search import Cells
+from graphquilt.published.stock import Stock
 from graphquilt.storage.blobs import Blobs
 
 SMALL_TYPE: Final = 250_000
-"""A type of this size takes 40 MB, and comparing a query with all of its vectors takes milliseconds."""
-FEWEST_CANDIDATES: Final = 48_000
-FEWEST_CELLS: Final = 128
-"""A search reads at least so many cells of the mean size, since a larger graph has larger cells."""
-SMALLEST_SHARE: Final = 1 / 16
-"""Of the type. Good answers may be strewn thinly over all its cells, and less would not show it."""
-CANDIDATES_PER_RESULT: Final = 100
-_FEWEST_WATCHED: Final = 150
-_WATCHED_PER_RESULT: Final = 5
-"""The results alone are too few to show that further cells still have some. The next best show it too."""
-_LARGEST_SHARE: Final = 0.2
-"""Once a search has read this share of a type, it is cheaper to share a pass over all of it with others."""
-_CACHED_NODES: Final = 4_000_000
-"""They take about 600 MB."""
+"""So many nodes are searched exactly. They take 40 MB, and a query is compared with them all in 2 ms."""
+CACHED_NODES: Final = 4_000_000
+"""They take about 650 MB."""
+_THIN_STOCK: Final = 1 / 16
+"""If less of a type is in stock, a search of the type's own cells reads nearly all their nodes in vain."""
+
+
+def cache_for(manifest: Manifest) -> CellCache:
+    """The one cache that all the indexes of a reader share."""
+    return CellCache(
+        min(CACHED_NODES, sum(kind.nodes for kind in manifest.types) * (1 + len(manifest.relations)))
+    )
+
+
+class _Listing(NamedTuple):
+    """What is kept of the cell lists."""
+
+    bounds: I64
+    parts: I32
+    sections: I32
+    router: Router | None
 
 
 class TypeIndex:
-    """The cells of one type, with the biases of one relation. Threads may share it.
+    """The cells of one type, with the biases of one relation. Threads may share it."""
 
-    It gives only the nodes that have edges. The cells of versions up to 0.4 hold the others too.
-    """
-
-    def __init__(self, blobs: Blobs, manifest: Manifest, kind: NodeType, relation: str | None) -> None:
+    def __init__(
+        self, blobs: Blobs, manifest: Manifest, kind: NodeType, relation: str | None, cache: CellCache
+    ) -> None:
         self.blobs = blobs
         self._manifest = manifest
         self._kind = kind
+        self._type = manifest.types.index(kind)
         self._formula = BiasFormula.of(manifest, relation)
-        sections = blobs.read_sections([(ref, manifest.types.index(kind)) for ref in manifest.cell_lists])
-        self._cells = unpack_sections(CellList, sections).rows
-        self._size = int(self._cells.sizes.sum())
-        self._cache: dict[int, Candidates] = {}
-        self._cached_nodes = 0
-        self._most_cached: float = _CACHED_NODES
+        self._cache = cache
+        self._is_preloaded = False
+        self._gathered: WeakKeyDictionary[Stock, Cells] = WeakKeyDictionary()
+        self._judged: WeakKeyDictionary[Stock, tuple[Mask, Mask]] = WeakKeyDictionary()
+        """Which cells have been compared with a stock, and which places it was found to have."""
 
-    @property
-    def is_small(self) -> bool:
-        return self._size <= SMALL_TYPE
+    def cells(self, stock: Stock | None = None) -> Cells:
+        """What a search among all the type's nodes, or among those in stock, goes through."""
+        if stock is not None and self._is_gathered(stock):
+            if stock not in self._gathered:
+                self._gathered[stock] = _in_memory(self._look_up(stock.ids))
+            return self._gathered[stock]
+        bounds, _, _, router = self._listing
+        if stock is None:
+            return Cells(bounds, router, self._fetch)
+        if stock not in self._judged:
+            self._judged.setdefault(
+                stock, (np.zeros(len(bounds) - 1, np.bool_), np.zeros(bounds[-1], np.bool_))
+            )
+        return Cells(bounds, router, partial(self._fetch_for, stock), allowed=self._judged[stock][1])
 
-    def everything(self) -> Iterable[Candidates]:
-        """All the nodes, a block at a time. A small type is one block, which stays in memory."""
-        return self._in_memory if self.is_small else self._read_blocks()
+    def preload(self, stock: Stock | None = None) -> None:
+        """Keep all those cells in memory, however many there are."""
+        if not self._is_preloaded and (stock is None or not self._is_gathered(stock)):
+            # Searches that run meanwhile may read some cells a second time.
+            self._cache = CellCache(self._kind.nodes + self._cache.capacity)
+            self._is_preloaded = True
+        cells = self.cells(stock)
+        for _ in cells.in_blocks(cells.every):
+            pass
 
-    def everything_cached(self) -> Iterator[Candidates]:
-        """Like `everything`, for a search that may be one of many."""
-        return (Candidates.joined(self._cached(block)) for block in self._blocks())
-
-    def near(self, query: F32, *, k: int, excluded: int, with_bias: bool) -> Candidates | None:
-        """Some nodes that very likely include the query's best results, or None if the cells tell too little.
-
-        It reads the most promising cells, and then as many again while the later half has any of the best.
-        """
-        [promise] = dot_products(query[None], self._cells.centres)
-        if with_bias:
-            promise += self._cells.top_bias(self._formula.relation)
-        order = np.argsort(-promise)
-        sizes = self._cells.sizes
-        before = bounds_of(sizes[order])[:-1]
-        enough = max(
-            FEWEST_CANDIDATES,
-            FEWEST_CELLS * sizes.mean(),
-            SMALLEST_SHARE * self._size,
-            CANDIDATES_PER_RESULT * (k + excluded),
+    def read(self, cells: I64) -> Candidates:
+        """The nodes of these cells, one cell after another."""
+        if not self._manifest.has_cells:
+            return self._look_up(pa.concat_arrays([self._ids_of_shard(shard) for shard in cells]))
+        listing = self._listing
+        nodes, codes, offered = read_cells(
+            self.blobs, self._manifest, listing.parts[cells], listing.sections[cells]
         )
-        watched = max(_FEWEST_WATCHED, _WATCHED_PER_RESULT * k) + excluded
-
-        best: list[Candidates] = []
-        scores = np.empty(0, np.float32)
-        start, end = 0.0, enough / 2
-        while start <= max(enough / 2, _LARGEST_SHARE * self._size):
-            bar = scores.min() if len(scores) == watched else -np.inf
-            cells = np.sort(order[(start <= before) & (before < end)])
-            # A round is empty if all has been read, or if one huge cell spans it, which shows nothing.
-            is_settled = start > before[-1] or (len(scores) == watched and len(cells) > 0)
-            for block in self._in_blocks(cells):
-                nodes = Candidates.joined(self._cached(block))
-                [found] = dot_products(query[None], nodes.codes)
-                if with_bias:
-                    found += nodes.biases
-                better = np.flatnonzero(found > bar)
-                is_settled &= not len(better)
-                scores = np.concatenate([scores, found[better]])
-                kept = np.sort(np.argsort(-scores, kind="stable")[:watched])
-                scores = scores[kept]
-                best = [Candidates.joined([*best, nodes.take(better)]).take(kept)]
-            if is_settled:
-                return best[0]
-            start, end = end, 2 * end
-        return None
-
-    def preload(self) -> None:
-        """Keep every cell in memory, however many there are."""
-        if self.is_small:
-            self.everything()
-        else:
-            self._most_cached = np.inf
-            for block in self._blocks():
-                self._cached(block)
-
-    @cached_property
-    def _in_memory(self) -> list[Candidates]:
-        return list(self._read_blocks())
-
-    def _read_blocks(self) -> Iterator[Candidates]:
-        return (self._read(block)[0] for block in self._blocks())
-
-    def _blocks(self) -> list[I64]:
-        return self._in_blocks(np.arange(len(self._cells.sizes)))
-
-    def _in_blocks(self, cells: I64) -> list[I64]:
-        """These cells, in groups of about the size of a small type."""
-        blocks = bounds_of(self._cells.sizes[cells])[:-1] // SMALL_TYPE
-        return [cells[blocks == block] for block in np.unique(blocks)]
-
-    def _cached(self, cells: I64) -> list[Candidates]:
-        if self._cached_nodes > self._most_cached:
-            self._cache = {}
-            self._cached_nodes = 0
-        cache = self._cache  # Another thread may replace it meanwhile.
-        if missing := [cell for cell in cells.tolist() if cell not in cache]:
-            nodes, bounds = self._read(np.array(missing))
-            cache.update(zip(missing, map(nodes.slice, bounds, bounds[1:]), strict=True))
-            self._cached_nodes += bounds[-1]
-        return [cache[cell] for cell in cells.tolist()]
-
-    def _read(self, cells: I64) -> tuple[Candidates, list[int]]:
-        """Their nodes, and the bounds of each cell's."""
-        parts = self._cells.parts[cells]
-        nodes, codes, offered = read_cells(self.blobs, self._manifest, parts, self._cells.sections[cells])
-        candidates = Candidates(
-            ids=nodes.keys.ids(textual=self._kind.textual).to_numpy(zero_copy_only=False),
+        return Candidates(
+            ids=nodes.keys.ids(textual=self._kind.textual),
             codes=codes,
-            biases=nodes.biases(self._formula),
+            biases=np.where(offered, nodes.biases(self._formula), np.nan),
             degrees=nodes.degrees.of(self._formula.relation),
         )
-        kept = np.flatnonzero(offered)
-        if len(kept) < len(codes):
-            candidates = candidates.take(kept)
-        return candidates, np.searchsorted(kept, bounds_of(self._cells.sizes[cells])).tolist()
+
+    @cached_property
+    def _listing(self) -> _Listing:
+        if not self._manifest.has_cells:  # Each shard then serves as one.
+            shards = np.arange(len(self._manifest.shards), dtype=np.int32)
+            return _Listing(
+                bounds_of([len(self._ids_of_shard(shard)) for shard in shards.tolist()]), shards, shards, None
+            )
+        listed = read_cell_lists(self.blobs, self._manifest, self._type)
+        bounds = bounds_of(listed.sizes)
+        router = None
+        if bounds[-1] > SMALL_TYPE:
+            router = Router(listed.centres, listed.top_bias(self._formula.relation))
+        return _Listing(bounds, listed.parts, listed.sections, router)
+
+    def _fetch(self, cells: I64) -> Cached:
+        return self._cache.fetch((self._type, self._formula.relation), self._listing.bounds, cells, self.read)
+
+    def _fetch_for(self, stock: Stock, cells: I64) -> Cached:
+        cached = self._fetch(cells)
+        judged, allowed = self._judged[stock]
+        if len(new := cells[~judged[cells]]):
+            ids = pa.concat_arrays([cached.ids[cell] for cell in new.tolist()])
+            allowed[places_of(self._listing.bounds, new)] = stock.contains(ids)
+            judged[new] = True
+        return cached
+
+    def _is_gathered(self, stock: Stock) -> bool:
+        """Whether it gets an index of its own. Otherwise it filters the type's."""
+        return len(stock) <= max(SMALL_TYPE, min(_THIN_STOCK * self._kind.nodes, CACHED_NODES))
+
+    def _ids_of_shard(self, shard: int) -> pa.Array:
+        keys = read_shard(self.blobs, self._manifest.shards[shard], shard).keys
+        return keys.where(keys.types == self._type).ids(textual=self._kind.textual)
+
+    def _look_up(self, ids: pa.Array) -> Candidates:
+        """Those of these nodes that the run has."""
+        keys = Keys.of(np.full(len(ids), self._type, np.int32), ids)
+        located = lookup.find(self.blobs, self._manifest, keys, self._formula)
+        known = located.rows >= 0
+        located = located.where(known)
+        return Candidates(
+            ids=ids.filter(known),
+            codes=located.codes(self.blobs, self._manifest.vector_tables),
+            biases=np.where(located.has_edges, located.biases, np.nan),
+            degrees=located.degrees,
+        )
+
+
+def _in_memory(nodes: Candidates) -> Cells:
+    rows = np.flatnonzero(~np.isnan(nodes.biases))
+    if len(rows) > SMALL_TYPE:
+        order, bounds = divide(rows, np.zeros(len(nodes.biases), np.int32), nodes.codes, nodes.biases)
+        nodes = nodes.take(order)
+        router = Router(centres(nodes.codes, bounds), np.maximum.reduceat(nodes.biases, bounds[:-1]))
+    else:
+        nodes, bounds, router = nodes.take(rows), np.unique([0, len(rows)]), None
+    cached = Cached(
+        targets=Targets(nodes.codes, nodes.biases, np.arange(len(rows))),
+        degrees=nodes.degrees,
+        starts=bounds[:-1],
+        ids={cell: nodes.ids[start:end] for cell, (start, end) in enumerate(pairwise(bounds.tolist()))},
+    )
+    return Cells(bounds, router, lambda _: cached)

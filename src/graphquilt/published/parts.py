@@ -1,8 +1,8 @@
 """The format of a run's *parts*, which hold its vectors. Each partition writes its own.
 
 A part lists its nodes cell after cell (see `method.cells`), so a search reads only those that are like its
-query. The nodes without edges come last, and are in no cell. The *cell list* describes the cells of all the
-parts, and has a section for each type.
+query. The nodes without edges come last, and are in no cell. After them, a *cell list* for each type
+describes the part's cells.
 """
 
 from collections.abc import Sequence
@@ -100,14 +100,10 @@ class CellList(Columns):
         column = 0 if relation is None or relation + 1 >= _RANKINGS else relation + 1
         return self.top_biases[:, column]
 
-    def write(self, blobs: Blobs, space: str, type_count: int) -> BlobRef:
-        return blobs.put_sections(space, pack_sections(Shuffle.by(self, self.types, type_count)))
-
 
 class WrittenPart(NamedTuple):
     nodes: BlobRef
     vectors: BlobRef
-    cells: CellList
     order: I32
     """Which of the given nodes each row holds."""
 
@@ -120,6 +116,7 @@ def write_part(
     codes: U8,
     ranking: Ranking,
     relations: Sequence[str],
+    type_count: int,
     earlier_parts: int = 0,
 ) -> WrittenPart:
     """Divide a partition's nodes into cells, and write them in that order."""
@@ -136,28 +133,39 @@ def write_part(
     order = np.append(in_cells, np.flatnonzero(~has_edges).astype(np.int32))
     nodes = replace(nodes.take(order), rows=np.arange(len(order), dtype=np.int32))
     codes = codes.take(order, axis=0)
+    listed = CellList(
+        types=nodes.types[firsts],
+        parts=np.full(len(firsts), earlier_parts + partition, np.int32),
+        sections=np.arange(len(firsts), dtype=np.int32),
+        sizes=np.diff(bounds),
+        centres=cells.centres(codes, bounds),
+        top_biases=top_biases,
+    )
     sections = pack_sections(Shuffle(nodes, np.append(bounds, len(order))))
+    sections += pack_sections(Shuffle.by(listed, listed.types, type_count))
     return WrittenPart(
         nodes=blobs.put_sections(space, sections, partition),
         vectors=blobs.put_table(space, codes, partition),
-        cells=CellList(
-            types=nodes.types[firsts],
-            parts=np.full(len(firsts), earlier_parts + partition, np.int32),
-            sections=np.arange(len(firsts), dtype=np.int32),
-            sizes=np.diff(bounds),
-            centres=cells.centres(codes, bounds),
-            top_biases=top_biases,
-        ),
         order=order,
     )
 
 
 def read_part(blobs: Blobs, part: Part) -> PartNodes:
-    sections = blobs.read_sections([(part.nodes, section) for section in range(part.nodes.count)])
+    sections = blobs.read_sections(
+        [(part.nodes, section) for section in range(part.nodes.count - part.cell_lists)]
+    )
     nodes = unpack_sections(PartNodes, sections).rows
     if not part.superseded:
         return nodes
     return nodes.where(~_are_superseded(blobs, [part], np.zeros_like(nodes.rows), nodes.rows))
+
+
+def read_cell_lists(blobs: Blobs, manifest: Manifest, type: int) -> CellList:
+    """Those of one type, in all the parts."""
+    wanted = [(ref, type) for ref in manifest.cell_lists] or [
+        (part.nodes, part.nodes.count - part.cell_lists + type) for part in manifest.parts
+    ]
+    return unpack_sections(CellList, blobs.read_sections(wanted)).rows
 
 
 def _are_superseded(blobs: Blobs, parts: Sequence[Part], numbers: I32, rows: I32) -> Mask:

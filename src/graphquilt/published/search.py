@@ -1,21 +1,35 @@
-"""Ranking given candidates for many queries, by the dot product and optionally the bias."""
+"""Finding the best nodes for many queries, by the dot product and optionally the bias.
 
-from collections.abc import Iterable, Sequence, Set
-from functools import partial
-from itertools import islice
-from typing import Any, Final, NamedTuple, Self
+A query scans its most promising cells. If the later half of those still had some of its best nodes, the cells
+tell little, and it begins again with four times as many. In the end it may scan them all.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from itertools import islice, repeat
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
-from graphquilt.kernels.columns import F32, I64, U8
-from graphquilt.kernels.quantization import decode
+from graphquilt.kernels.columns import F32, I64, Mask
+from graphquilt.kernels.grouping import distinct, paired
+from graphquilt.kernels.top_k import NOBODY, TopK
+from graphquilt.published.cell_cache import Cached
 from graphquilt.published.ids import Id
+from graphquilt.published.router import Router
 
-_QUERIES_AT_ONCE: Final = 128
-_CODES_AT_ONCE: Final = 1024
-"""Their floats stay in the processor's cache."""
+FIRST_CELLS: Final = 128
+_GROWTH: Final = 4
+_MOST_NODES: Final = 4_000_000
+"""A query scans no more than so many, unless its list is still short."""
+_FEWEST_WATCHED: Final = 150
+_WATCHED_PER_RESULT: Final = 2
+"""The results alone are too few to show that further cells still have some. The next best show it too."""
+_LATE_SHARE: Final = 0.01
+"""So many of those may lie in the later half of the cells. Most queries have a stray or two."""
+_NODES_AT_ONCE: Final = 262_144
+_ENTRIES_AT_ONCE: Final = 262_144
+"""In the lists of the queries that share a scan. Their heaps then stay in the processor's cache."""
 
 
 class Neighbour(NamedTuple):
@@ -59,32 +73,34 @@ class Rankings(list[list[Neighbour]]):
         return polars.from_arrow(self.to_arrow())
 
 
-class Candidates(NamedTuple):
-    """Some nodes of one type."""
+class Cells(NamedTuple):
+    """The nodes that a search goes through."""
 
-    ids: NDArray[Any]
-    codes: U8
-    biases: F32
-    degrees: I64
+    bounds: I64
+    """The nodes of cell c have the *places* from bounds[c] to bounds[c + 1]."""
+    router: Router | None
+    """Without one, every search is exact."""
+    fetch: Callable[[I64], Cached]
+    allowed: Mask | None = None
+    """By place. It is known for the cells that have been fetched."""
 
-    def slice(self, start: int, end: int) -> Self:
-        return type(self)._make(column[start:end] for column in self)
+    @property
+    def every(self) -> I64:
+        return np.arange(len(self.bounds) - 1)
 
-    def take(self, rows: I64) -> Self:
-        return type(self)._make(column[rows] for column in self)
+    def holding(self, places: I64) -> I64:
+        return self.bounds.searchsorted(places, "right") - 1
 
-    @classmethod
-    def joined(cls, parts: Iterable[Self]) -> Self:
-        return cls._make(np.concatenate(column) for column in zip(*parts, strict=True))
-
-
-def dot_products(queries: F32, codes: U8) -> F32:
-    """Of each query with the vector of each code."""
-    products = np.empty((len(queries), len(codes)), np.float32)
-    for first in range(0, len(codes), _CODES_AT_ONCE):
-        some = slice(first, first + _CODES_AT_ONCE)
-        products[:, some] = queries @ decode(codes[some]).T
-    return products
+    def in_blocks(self, cells: I64) -> Iterator[tuple[slice, Cached, I64, I64]]:
+        """Fetch these distinct cells a slice at a time, and yield where in memory each starts and ends."""
+        sizes = self.bounds[cells + 1] - self.bounds[cells]
+        ends = sizes.cumsum()
+        some = slice(0, 0)
+        while some.stop < len(cells):
+            some = slice(some.stop, int(ends.searchsorted(ends[some.stop] + _NODES_AT_ONCE, "right")))
+            cached = self.fetch(cells[some])
+            starts = cached.starts[cells[some]]
+            yield some, cached, starts, starts + sizes[some]
 
 
 class Search(NamedTuple):
@@ -94,33 +110,90 @@ class Search(NamedTuple):
     k: int
     with_bias: bool = False
     relation: str | None = None
-    # Finds all of the best 20, where the index found at least .97 of them on the graphs that we tried. Off,
-    # because it reads all of a type, and the index as little as a sixteenth. Turn it on if no neighbour may
-    # be missed, or for hundreds of queries at once, which share one pass. See journal/the-search-index.md.
+    # Finds all of the best 50, where the index found at least .97 of them on the graphs that we tried. Off,
+    # because it scans all of a type, and the index about 16,000 nodes. Turn it on if no neighbour may be
+    # missed. See journal/one-search-index.md.
     exact: bool = False
 
-    def best(
-        self, queries: F32, excluded: Sequence[Set[Id]], blocks: Iterable[Candidates]
-    ) -> list[list[Neighbour]]:
-        """Make one pass over the blocks, holding only one of them and each query's best results so far."""
+    def best(self, cells: Cells, queries: F32, excluded: Sequence[Set[Id]]) -> list[list[Neighbour]]:
+        """A query's list does not depend on the other queries, or on what is in memory."""
+        size = int(cells.bounds[-1])
+        spare = np.array([len(some) for some in excluded], np.int64)
         rankings: list[list[Neighbour]] = [[] for _ in queries]
-        for block in blocks:
-            for first in range(0, len(queries), _QUERIES_AT_ONCE):
-                cosines = dot_products(queries[first : first + _QUERIES_AT_ONCE], block.codes)
-                for query, row in enumerate(cosines, start=first):
-                    self._improve(rankings[query], block, cosines=row, excluded=excluded[query])
+        is_open = np.full(len(queries), size > 0)
+
+        def settle(rows: I64, places: I64, scores: F32) -> None:
+            is_open[rows] = False
+            for row, found in zip(
+                rows.tolist(), self._described(cells, places, scores, spare[rows]), strict=True
+            ):
+                kept = islice((each for each in found if each.id not in excluded[row]), self.k)
+                rankings[row] = sorted(kept, key=lambda each: (-each.score, each.id))
+
+        watched = max(_FEWEST_WATCHED, _WATCHED_PER_RESULT * self.k)
+        count = FIRST_CELLS
+        cell_count = len(cells.bounds) - 1
+        while cells.router and not self.exact and is_open.any() and count * _GROWTH <= cell_count:
+            is_last = min(count * _GROWTH**2 / cell_count, 1) * size > _MOST_NODES
+            for rows in _blocks(np.flatnonzero(is_open), np.maximum(watched + spare, count)):
+                chosen = cells.router.route(queries[rows], count, with_bias=self.with_bias)
+                places, scores = self._scan(cells, queries[rows], watched + spare[rows], chosen)
+                is_full = (places != NOBODY).sum(axis=1) == watched + spare[rows]
+                late = _count_among(cells.holding(places), chosen[:, count // 2 :])
+                done = is_full & (is_last | (late <= _LATE_SHARE * watched))
+                settle(rows[done], places[done], scores[done])
+            count *= _GROWTH
+        for rows in _blocks(np.flatnonzero(is_open), np.minimum(self.k + spare, size)):
+            settle(rows, *self._scan(cells, queries[rows], self.k + spare[rows], None))
         return rankings
 
-    def _improve(self, ranking: list[Neighbour], block: Candidates, cosines: F32, excluded: Set[Id]) -> None:
-        scores = cosines + block.biases if self.with_bias else cosines
-        bar = ranking[-1].score if len(ranking) == self.k else -np.inf
-        enough = self.k + len(excluded)
-        if np.count_nonzero(scores >= bar) > enough:
-            bar = np.partition(scores, -enough)[-enough]
-        rows = np.flatnonzero(scores >= bar)
-        rows = rows[np.argsort(-scores[rows], kind="stable")][:enough]
-        columns = (block.ids, scores, cosines, block.biases, block.degrees)
-        found = map(partial(Neighbour, self.type), *(column[rows].tolist() for column in columns))
-        ranking += islice((each for each in found if each.id not in excluded), self.k)
-        ranking.sort(key=lambda neighbour: (-neighbour.score, neighbour.id))
-        del ranking[self.k :]
+    def _scan(self, cells: Cells, queries: F32, lengths: I64, chosen: I64 | None) -> tuple[I64, F32]:
+        """The places and scores of each query's best nodes, in its row of chosen cells or else in all."""
+        lengths = np.minimum(lengths, cells.bounds[-1])
+        lists = TopK(queries, lengths, with_bias=self.with_bias, allowed=cells.allowed)
+        if chosen is None:
+            for _, cached, starts, ends in cells.in_blocks(cells.every):
+                lists.scan(cached.targets, (starts, ends))
+        else:
+            firsts, spans = distinct(chosen.ravel())
+            for some, cached, starts, ends in cells.in_blocks(chosen.ravel()[firsts]):
+                pairs = np.flatnonzero((some.start <= spans) & (spans < some.stop))
+                lists.scan_spans(
+                    cached.targets, starts, ends, pairs // chosen.shape[1], spans[pairs] - some.start
+                )
+        return lists.ranked()
+
+    def _described(self, cells: Cells, places: I64, scores: F32, spare: I64) -> Iterator[list[Neighbour]]:
+        """The first nodes of each row: k, and so many to spare."""
+        wanted = (places != NOBODY) & (np.arange(places.shape[1]) < self.k + spare[:, None])
+        places, scores = places[wanted], scores[wanted]
+        holders = cells.holding(places)
+        offsets = places - cells.bounds[holders]
+        ids, biases, degrees = np.empty(len(places), object), np.empty_like(scores), np.empty_like(places)
+        firsts, spans = distinct(holders)
+        for some, cached, _, _ in cells.in_blocks(holders[firsts]):
+            at = np.flatnonzero((some.start <= spans) & (spans < some.stop))
+            rows = cached.starts[holders[at]] + offsets[at]
+            biases[at], degrees[at] = cached.targets.biases[rows], cached.degrees[rows]
+            pairs = zip(holders[at].tolist(), offsets[at].tolist(), strict=True)
+            ids[at] = np.fromiter((cached.ids[cell][offset].as_py() for cell, offset in pairs), object)
+        columns = ids, scores, scores - biases if self.with_bias else scores, biases, degrees
+        found = map(Neighbour._make, zip(repeat(self.type), *(column.tolist() for column in columns)))
+        return (list(islice(found, length)) for length in wanted.sum(axis=1).tolist())
+
+
+def _blocks(rows: I64, lengths: I64) -> Iterator[I64]:
+    """These queries, in blocks that each share a scan. The longer their lists, the smaller the block."""
+    rows = rows[np.argsort(-lengths[rows], kind="stable")]
+    while len(rows):
+        count = max(_ENTRIES_AT_ONCE // lengths[rows[0]], 1)
+        yield rows[:count]
+        rows = rows[count:]
+
+
+def _count_among(values: I64, sets: I64) -> I64:
+    """For each row, how many of its values are in the same row of `sets`."""
+    rows = np.arange(len(sets))[:, None]
+    members, asked = np.sort(paired(rows, sets), axis=None), paired(rows, values)
+    counts: I64 = (members.take(members.searchsorted(asked), mode="clip") == asked).sum(axis=1)
+    return counts

@@ -15,7 +15,6 @@ from graphquilt.pipeline.publish.inspection import ProbeCounts
 from graphquilt.pipeline.publish.sharing import BasePart, shared_parts
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.format import Manifest, NodeType, Part, Shard
-from graphquilt.published.parts import CellList
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -25,7 +24,6 @@ _FEWEST_NODES_FOR_DRIFT = 10
 
 class Concluded(Outputs):
     manifest: Kept[BlobRef]
-    cell_list: Kept[BlobRef]
     facts: RunFacts
 
 
@@ -40,9 +38,7 @@ def write_manifest(
     queries: Sequence[BlobRef | None],
     popularity: Sequence[BlobRef | None],
     bases: Sequence[BasePart],
-    shared_cells: BlobRef | None,
     ranking: Ranking,
-    cells: CellList,
     likeness: Likeness,
     trained: PartitionFacts,
     census: Census,
@@ -59,7 +55,13 @@ def write_manifest(
     parts = shared_parts(bases)
     for number in range(len(vectors)):
         parts.append(
-            Part(partition=number, nodes=nodes[number], vectors=vectors[number], queries=queries[number])
+            Part(
+                partition=number,
+                nodes=nodes[number],
+                cell_lists=len(labels.types),
+                vectors=vectors[number],
+                queries=queries[number],
+            )
         )
     rows = sum(part.vectors.count - (part.superseded.count if part.superseded else 0) for part in parts)
     counts = {"in partitions": trained.nodes, "published": rows}
@@ -67,7 +69,6 @@ def write_manifest(
         raise BrokenPromiseError(f"the graph has {total} nodes, but the counts of vectors are {counts}")
     if objection := inspected.objection(task):
         return objection
-    listed = cells.write(task.blobs, task.space, type_count=len(labels.types))
     now = labels.period.now if task.spec.snapshot.has_times else None
     manifest = Manifest(
         types=tuple(
@@ -90,7 +91,6 @@ def write_manifest(
         row_sample=row_sample,
         parts=tuple(parts),
         popular_as_of=labels.base.popular_as_of if labels.base else now,
-        cell_lists=(shared_cells, listed) if shared_cells else (listed,),
         training_temperature=agreed_temperature(night, proposals),
         unseen_below=labels.reserve.unseen,
         latest=labels.period.latest,
@@ -117,4 +117,4 @@ def write_manifest(
         census=census,
         holdout=holdout,
     )
-    return Concluded(manifest=manifest.write(task.blobs, task.space), cell_list=listed, facts=facts)
+    return Concluded(manifest=manifest.write(task.blobs, task.space), facts=facts)

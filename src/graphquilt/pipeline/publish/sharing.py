@@ -9,14 +9,13 @@ from typing import Self
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Kept, Outputs, Task, step
+from graphquilt.dataflow import Facts, Task, step
 from graphquilt.errors import BlobLostError
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns
 from graphquilt.kernels.grouping import paired
 from graphquilt.kernels.randomness import hashes
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.history import History, last_run
-from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.numbering import NodeCounts
 from graphquilt.published.format import Part
 from graphquilt.published.parts import read_part
@@ -28,25 +27,15 @@ class Erased(Facts):
     nodes: int
 
 
-class Counted(Outputs):
-    erased: Erased
-    cell_list: Kept[BlobRef | None]
-    """A copy of that of the shared parts."""
-
-
 @step("index", per="run")
-def count_erased(task: Task, counts: NodeCounts, labels: Labels) -> Counted:
+def count_erased(task: Task, counts: NodeCounts) -> Erased:
     """Count the nodes that have gone, or have lost all their edges.
 
     If there is one, nothing is shared, or its id and its vector would outlast the runs that had it.
     """
     changes = counts.changes
     gone = sum(kind.nodes for kind in last_run(task).types) - (changes.nodes - changes.new)
-    erased = Erased(nodes=gone + changes.lost_all_edges)
-    if erased.nodes or not labels.base:
-        return Counted(erased, None)
-    ref, data = task.blobs.read_whole(labels.base.cell_list)
-    return Counted(erased, task.blobs.put(Sealed(ref._replace(space=task.space), data)))
+    return Erased(nodes=gone + changes.lost_all_edges)
 
 
 class BasePart(Frozen):

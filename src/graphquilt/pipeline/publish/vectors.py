@@ -35,7 +35,7 @@ from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
 from graphquilt.pipeline.publish.sharing import BasePart, Sharable
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.published.directory import Buckets, Entries
-from graphquilt.published.parts import CellList, PartNodes, write_part
+from graphquilt.published.parts import PartNodes, write_part
 from graphquilt.storage.blobs import BlobRef
 
 
@@ -57,7 +57,6 @@ class Published(Outputs):
     restored_queries: Kept[BlobRef | None]
     base: BasePart
     """The shared part, with any of the last four blobs."""
-    cells: CellList
     listings: Shuffle[Listings]
     places: Lookup[Addresses]
     """Each member's part, and its row there."""
@@ -114,7 +113,9 @@ def publish(
             [superseded] = Lookup.write(task, Rows(gone)).parts
         shared = shared.model_copy(update={**restored, "superseded": superseded})
     relations = labels.relations_with_edges
-    part = write_part(task.blobs, task.space, task.index, nodes, codes, ranking, relations, earlier_parts)
+    part = write_part(
+        task.blobs, task.space, task.index, nodes, codes, ranking, relations, len(labels.types), earlier_parts
+    )
     rows[nodes.rows] = inverse(part.order)
 
     def fetch(numbers: I64) -> U8:
@@ -140,7 +141,6 @@ def publish(
         restored_vectors=restored.get("vectors"),
         restored_queries=restored.get("queries"),
         base=BasePart(part=shared),
-        cells=part.cells,
         listings=Shuffle(listings, members.bounds),
         places=Lookup.write(task, Addresses(tables, rows)),
         likeness=likeness,

@@ -1,0 +1,46 @@
+"""A list of the targets that are allowed, prepared for many searches."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from graphquilt.kernels.columns import I64, Mask
+from graphquilt.kernels.keys import Keys
+from graphquilt.published.format import NodeType
+from graphquilt.published.ids import Ids, id_column
+
+
+class Stock:
+    """Some ids of one type, as `Run.stock` prepares them. It never changes, and later runs take it too."""
+
+    def __init__(self, kind: NodeType, ids: Ids) -> None:
+        self.type = kind.name
+        self.textual = kind.textual
+        distinct = id_column(kind, ids).unique()
+        words = _words(distinct)
+        order = np.argsort(words)
+        self._words = words[order]
+        self.ids = distinct.take(order) if kind.textual else pa.array(self._words)
+
+    def __len__(self) -> int:
+        return len(self._words)
+
+    def __repr__(self) -> str:
+        return f"<stock of {len(self):,} {self.type}>"
+
+    def contains(self, ids: pa.Array) -> Mask:
+        words = _words(ids)
+        found = np.zeros(len(words), np.bool_)
+        rows = np.argsort(words)
+        at = np.searchsorted(self._words, words[rows])
+        while len(rows):  # Several strings may have one hash.
+            is_same = at < len(self)
+            is_same[is_same] = self._words[at[is_same]] == words[rows[is_same]]
+            rows, at = rows[is_same], at[is_same]
+            found[rows] |= np.array(pc.equal(ids.take(rows), self.ids.take(at)), np.bool_)
+            at += 1
+        return found
+
+
+def _words(ids: pa.Array) -> I64:
+    return Keys.of(np.zeros(len(ids), np.int32), ids).words
