@@ -1,28 +1,27 @@
 """Makes and confirms a commit. This runs in a gateway, where a distant client loses no race for the head.
 
 What one member says of a commit counts for nothing. Whether its expectations hold, which head it builds on,
-and whether it was applied, are each read from a quorum.
+and whether it was applied, are each read from a quorum. A group of commits is one link of the chain.
 """
 
-import threading
 import time
 from base64 import b64decode
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Final, NamedTuple
 
+from graphquilt.cluster.commit_groups import Commit, CommitGroups
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.catalog.etcd import as_text
-from graphquilt.storage.catalog.etcd_members import Json
+from graphquilt.storage.catalog.etcd_members import Json, LeaseEndedError
 from graphquilt.storage.catalog.head import HEAD_KEY, Head, new_nonce
 
 HEAD: Final = {"key": as_text(HEAD_KEY.encode())}
 """The request that reads the head."""
 NO_KEY: Final = {"key": as_text(b"\0")}
 """Deleting it adds an entry to etcd's log, which says that one was committed only with the next."""
-_PATIENCE_SECONDS: Final = 2.0
-"""No transaction is begun later than this, so that the client hears that none was before it gives up."""
 
 
 class Link(NamedTuple):
@@ -46,31 +45,48 @@ class Chain:
     def __init__(self, read: Callable[[Json], Json], transact: Callable[[Json], Json]) -> None:
         self._read = read
         self._transact = transact
-        self._turn = threading.Lock()
+        self._linked = CommitGroups(partial(self._settle, self._try_link))
+        self._aside = CommitGroups(partial(self._settle, self._try_aside))
 
     def commit(self, request: Json) -> Json:
         """Takes and returns what etcd's transaction does."""
-        deadline = time.monotonic() + _PATIENCE_SECONDS
         operations = request["success"]
         # Readers could hold up the chain, and what is put under a lease does not last anyway.
-        if operations and all(each.get("request_put", {}).get("lease") for each in operations):
-            return self._repeat(self._try_aside, request, deadline)
-        if not self._turn.acquire(timeout=_PATIENCE_SECONDS):
-            raise UnavailableError("waiting for earlier commits")
-        try:
-            return self._repeat(self._try_link, request, deadline)
-        finally:
-            self._turn.release()
+        is_leased = operations and all(each.get("request_put", {}).get("lease") for each in operations)
+        return (self._aside if is_leased else self._linked).commit(request)
 
-    def _repeat(self, attempt: Callable[[Json, Link], int | None], request: Json, deadline: float) -> Json:
-        while True:
-            verdict = self._read(HEAD | {"compare": request["compare"]})
-            if not verdict["succeeded"]:
-                return {"header": verdict["header"]}
-            if revision := attempt(request, Link.of(verdict)):
-                return {"header": {"revision": revision}, "succeeded": True}
-            if time.monotonic() > deadline:
-                raise UnavailableError("waiting for other commits")
+    def _settle(self, attempt: Callable[[Json, Link], int | None], group: list[Commit]) -> None:
+        while verdict := self._judge(group):
+            group = [commit for commit in group if not commit.reply.done()]
+            request = {
+                "compare": [each for commit in group for each in commit.compare],
+                "success": [each for commit in group for each in commit.operations],
+            }
+            try:
+                revision = attempt(request, Link.of(verdict))
+            except LeaseEndedError as error:  # etcd does not say whose, and has applied nothing.
+                if len(group) == 1:
+                    group[0].reply.set_exception(error)
+                for half in _halves(group):
+                    self._settle(attempt, half)
+                return
+            for commit in group:
+                if revision:
+                    commit.reply.set_result({"header": {"revision": revision}, "succeeded": True})
+                elif time.monotonic() > commit.deadline:
+                    commit.reply.set_exception(UnavailableError("waiting for other commits"))
+
+    def _judge(self, group: list[Commit]) -> Json | None:
+        """Refuse the commits whose expectations fail. Returns a head at which all the others hold."""
+        while group := [commit for commit in group if not commit.reply.done()]:
+            verdict = self._read(HEAD | {"compare": [each for commit in group for each in commit.compare]})
+            if verdict["succeeded"]:
+                return verdict
+            if len(group) == 1:
+                group[0].reply.set_result({"header": verdict["header"]})
+            for half in _halves(group):
+                self._judge(half)
+        return None
 
     def _try_link(self, request: Json, base: Link) -> int | None:
         """The commit's revision, or None if it was certainly not applied."""
@@ -111,3 +127,7 @@ class Chain:
             return self._read(request)
         except UnavailableError as error:
             raise OutcomeUnknownError(str(error)) from error
+
+
+def _halves(group: list[Commit]) -> tuple[list[Commit], list[Commit]]:
+    return group[: len(group) // 2], group[len(group) // 2 :]
