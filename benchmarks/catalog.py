@@ -15,7 +15,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
@@ -23,10 +23,11 @@ from pathlib import Path
 import psutil
 
 from benchmarks.common import GRAPHQUILT, make_parser, print_table
+from graphquilt.cli.graphs import _stored_graphs
 from graphquilt.cluster import processes, worker
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
-from graphquilt.inputs.stored import Part, StoredGraphs
+from graphquilt.inputs.stored import Part
 from graphquilt.storage.transport.wire import allow_many_sockets
 
 UPLOADING_PROCESSES = 8
@@ -61,10 +62,13 @@ def upload_parts(home: Path, numbers: range, parts: int, begin_at: float) -> lis
     def upload(number: int) -> float | None:
         own = Home(home)
         time.sleep(max(0, begin_at - time.time()))
-        with closing(own.catalog()) as catalog, closing(own.blobs()) as blobs, suppress(UnavailableError):
-            StoredGraphs(catalog, blobs).add_part("store://crowd", Part(index=number, of=parts), lambda _: [])
-            return time.time() - begin_at
-        return None
+        try:
+            with _stored_graphs(own, to_write=True) as graphs:
+                graphs.add_part("store://crowd", Part(index=number, of=parts), lambda _: [])
+        except UnavailableError as error:
+            print(f"part {number}: {error}")
+            return None
+        return time.time() - begin_at
 
     allow_many_sockets()
     with ThreadPoolExecutor(len(numbers)) as pool:

@@ -12,6 +12,7 @@ GraphquiltError                 exit code 1
 │   └── OutcomeUnknownError     a write may or may not have happened: read it back
 ├── UnreadableRecordError       a newer version wrote it
 ├── BlobLostError               no sound copy was found
+│   ├── NodesLostError          of these nodes alone: the others can be read
 │   └── BlobUnreachedError      a reader could not ask every store; also an UnavailableError
 └── BrokenPromiseError          a bug of ours, never retried
 """
@@ -124,6 +125,23 @@ class BlobLostError(GraphquiltError):
             return f"no sound copy of {blobs}"
         nodes = f"{len(self.unreached)} storage node(s), among them {self.unreached[0]}"
         return f"cannot reach a sound copy of {blobs}: no answer came from {nodes}"
+
+
+class NodesLostError(BlobLostError):
+    """Some of the nodes that were asked for were in blobs that are lost. `ids` lists them."""
+
+    def __init__(self, digests: Iterable[str], run_id: str, type: str, ids: Iterable[object]) -> None:
+        super().__init__(digests)
+        self.ids = list(ids)
+        self.args = (self.digests, run_id, type, self.ids)
+
+    def __str__(self) -> str:
+        _, run_id, type, _ = self.args
+        more = f", and {len(self.ids) - 1:,} more of those asked for" if len(self.ids) > 1 else ""
+        return (
+            f"run {run_id} has lost the {type} with id {self.ids[0]!r}{more}: {super().__str__()}. "
+            "Its other nodes can be read, unless retention has deleted the run"
+        )
 
 
 class BlobUnreachedError(BlobLostError, UnavailableError):

@@ -3,18 +3,21 @@
 `graphquilt.published` does the reading, and `graphquilt.pin` keeps the run from retention meanwhile.
 """
 
+import functools
 import logging
 import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import compress
-from typing import TYPE_CHECKING, Any, NamedTuple, Self, Unpack, overload
+from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar, Unpack, cast, overload
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
 from graphquilt.errors import (
+    BlobLostError,
+    NodesLostError,
     UnknownNodeError,
     UsageError,
 )
@@ -57,6 +60,25 @@ class Found(NamedTuple):
     degrees: I64
 
 
+Lookup = TypeVar("Lookup", bound=Callable[..., object])
+
+
+def _naming_lost_nodes(method: Lookup) -> Lookup:
+    """A lookup that meets a lost blob says which of its ids that concerns."""
+
+    @functools.wraps(method)
+    def look_up(run: "Run", type: str, ids: Ids, *rest: object, **options: object) -> object:
+        ids = listed(ids)
+        try:
+            return method(run, type, ids, *rest, **options)
+        except BlobLostError as error:
+            if error.unreached or not (lost := run._lost_among(type, ids, error.digests)):
+                raise
+            raise NodesLostError(error.digests, run.id, type, lost) from None
+
+    return cast("Lookup", look_up)
+
+
 class Run:
     """A reader of one run. It stays on that run while newer ones are published, and threads may share it.
 
@@ -76,6 +98,7 @@ class Run:
         self._indexes: dict[tuple[str, str | None], index.TypeIndex] = {}
         self._cell_cache = index.cache_for(self.manifest)
 
+    @_naming_lost_nodes
     def vectors(self, type: str, ids: Ids) -> F32:
         """The nodes' unit vectors, of shape (len(ids), 128). An unknown id raises `UnknownNodeError`.
 
@@ -85,6 +108,7 @@ class Run:
         """
         return self._locate_all(type, ids).vectors(self._lookup_blobs, self.manifest.vector_tables)
 
+    @_naming_lost_nodes
     def biases(self, type: str, ids: Ids, relation: str | None = None) -> F32:
         """What to add to each node's cosine with a source in order to rank it as a recommendation.
 
@@ -92,10 +116,12 @@ class Run:
         """
         return self._locate_all(type, ids, self._formula(relation)).biases
 
+    @_naming_lost_nodes
     def degrees(self, type: str, ids: Ids, relation: str | None = None) -> I64:
         """How many of the input's edges each node has, not counting self-loops or edges of weight zero."""
         return self._locate_all(type, ids, self._formula(relation)).degrees
 
+    @_naming_lost_nodes
     def find(self, type: str, ids: Ids, relation: str | None = None) -> Found:
         """Everything that the run holds about these nodes. Unknown ids are reported and raise nothing."""
         known, located = self._locate(type, listed(ids), self._formula(relation))
@@ -109,13 +135,22 @@ class Run:
 
     def _locate(self, type: str, ids: list[Any], formula: BiasFormula | None) -> tuple[Mask, lookup.Located]:
         """Whether each id is known, and where those that are lie."""
-        asked = id_array(self.kind(type), ids)
-        known = np.array(asked.is_valid())
-        types = np.full(known.sum(), self.manifest.type_names.index(type), np.int32)
-        located = lookup.find(self._lookup_blobs, self.manifest, Keys.of(types, asked.drop_null()), formula)
+        known, keys = self._keys(type, ids)
+        located = lookup.find(self._lookup_blobs, self.manifest, keys, formula)
         there = located.rows >= 0
         known[np.flatnonzero(known)[~there]] = False
         return known, located.where(there)
+
+    def _keys(self, type: str, ids: list[Any]) -> tuple[Mask, Keys]:
+        """Whether each id could be of this type, and the keys of those that could."""
+        asked = id_array(self.kind(type), ids)
+        valid = np.array(asked.is_valid())
+        types = np.full(valid.sum(), self.manifest.type_names.index(type), np.int32)
+        return valid, Keys.of(types, asked.drop_null())
+
+    def _lost_among(self, type: str, ids: list[Any], missed: Sequence[str]) -> list[Any]:
+        valid, keys = self._keys(type, ids)
+        return list(compress(compress(ids, valid), lookup.are_lost(self.blobs, self.manifest, keys, missed)))
 
     def _locate_all(self, type: str, ids: Ids, formula: BiasFormula | None = None) -> lookup.Located:
         ids = listed(ids)
@@ -301,6 +336,7 @@ class Run:
         wanted = Wanted(self.kind(type), self.kind(among or type), k, with_bias=False, only=only)
         return tabulate(self._open_pin(), self.manifest, wanted, out, **how)
 
+    @_naming_lost_nodes
     def queries(self, type: str, ids: Ids, relation: str | None = None) -> F32:
         """What `recommend` multiplies the targets' vectors by, for each of these sources.
 

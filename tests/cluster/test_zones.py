@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
@@ -145,3 +146,25 @@ def test_zones_and_copies_that_are_added_to_a_running_cluster_take_effect(
     cli.run("b", "--fresh")
     assert set(map(len, holders())) == {3}
     assert "3 copies of each" in cli.call("verify")
+
+
+def test_partitions_whose_disks_have_all_been_replaced_are_trained_again_at_once(
+    cli: Commands, cluster: LocalCluster, gate: Path
+) -> None:
+    """Without zones. The snapshot is spared, as it is if the input lies in a bucket."""
+    client, starts = run_until_saved(cli), train_starts(cli)
+    with closing(cli.home.catalog()) as catalog:
+        snapshot = Ledger(catalog).run("a").snapshot_space
+    for name in cluster.names("worker"):  # Their tasks may have read the partitions already.
+        cluster.kill(name)
+    cluster.kill("store-0", "store-1")
+    for name in ("store-0", "store-1"):
+        if (folder := cli.home.data_dir(name) / "store" / snapshot).exists():
+            shutil.copytree(folder, cli.home.data_dir("store-2") / "store" / snapshot, dirs_exist_ok=True)
+        cluster.wipe(name)
+    cluster.up()
+    gate.touch()
+    eventually(lambda: client.poll() is not None)
+    cli.finish(client)
+    assert cli.status()["digest"] == DIGEST
+    assert 0 < sum(count > starts[task] for task, count in train_starts(cli).items()) < len(starts)

@@ -58,6 +58,10 @@ class MemoryBlobs(Blobs):
     def examine(self, refs, *, deep=True, quick=False, without=()):
         return [Copies(sound, corrupt=0) for sound in self.audit(refs, deep=deep, quick=quick)]
 
+    def on_no_disk(self, refs, *, overdue):
+        """As if the store failed to read them, which may pass."""
+        return super().on_no_disk(refs, overdue=overdue) if overdue or not self.nodes else []
+
     def repair(self, refs, *, deep, without=()):
         if deep:
             self.deep_repairs.append(refs)
@@ -72,7 +76,7 @@ def toy_fleet(engine, blobs: MemoryBlobs, health: Health) -> Fleet:
 
 
 def toy_run(blobs: MemoryBlobs, partitions: int) -> RunRecord:
-    listing = blobs.put_sections("run-0", [b"listing"])
+    listing = blobs.put_sections("run-0", [b"listing", b"[]"])
     snapshot = Snapshot(source="toy", fingerprint="", edge_rows=1, node_rows=0, splits=1, listing=listing)
     spec = RunSpec(snapshot=snapshot, settings=RunSettings(partitions=partitions))
     return RunRecord(

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from typer.testing import CliRunner
 
+import graphquilt
 from graphquilt.cli import app
 from graphquilt.cluster.health import cluster_status
 from graphquilt.home import Home
@@ -142,6 +143,33 @@ def test_a_run_whose_scratch_is_lost_too_fails_and_keeps_its_saved_partitions(tm
     file.write_bytes(sound)
     cli.call(*words, **{PIPELINE_VARIABLE: "graphquilt.pipeline.plan"})
     assert most_trainings_of_a_partition(cli) == 1
+
+
+def test_the_same_id_starts_again_if_the_blobs_stay_lost(tmp_path, graph):
+    cli = Commands(tmp_path)
+    file, environment = late_damage(cli, graph)
+    words = "run", graph, "--run-id=two", "--workers=1"
+    cli.call(*words, expect=1, SCRATCH_LOST_IN=cli.home.path, **environment)
+    cli.call(*words, **{PIPELINE_VARIABLE: "graphquilt.pipeline.plan"})
+    with closing(cli.home.catalog()) as catalog:
+        assert Ledger(catalog).current().spec.lost == (file.name,)
+    assert cli.status("two")["drift"] < 0.1
+    assert "is sound" in cli.call("verify", "--run=two")
+
+
+def test_a_reader_is_told_which_nodes_are_lost_and_can_read_the_others(tmp_path, graph):
+    manifest, _ = first_night(tmp_path, graph)
+    with graphquilt.open(tmp_path) as run:
+        ids = [one for batch in run.scan("shopper") for one in batch["id"].to_pylist()][::20]
+        before = dict(zip(ids, run.vectors("shopper", ids).tolist(), strict=True))
+        damage(tmp_path, [manifest.shards[0].keys, manifest.parts[1].vectors], "deleted")
+        with pytest.raises(graphquilt.NodesLostError, match="run one has lost the shopper with id") as caught:
+            run.vectors("shopper", iter(ids))
+        others = [one for one in ids if one not in caught.value.ids]
+        assert run.vectors("shopper", others).tolist() == [before[one] for one in others] != []
+        for one in caught.value.ids:
+            with pytest.raises(graphquilt.NodesLostError):
+                run.find("shopper", [one])
 
 
 def test_last_nights_saved_partitions_do_not_count_as_lost(tmp_path, graph):

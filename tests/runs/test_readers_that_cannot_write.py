@@ -101,8 +101,8 @@ def test_a_replaced_run_goes_when_its_time_is_up(nights, monkeypatch, hours_late
     assert not nights.ledger.catalog.scan("replaced/")
 
 
-@pytest.mark.xfail(raises=BlobLostError, strict=True, reason="a known issue in README.md")
-def test_its_run_stays_in_a_bucket_until_it_is_closed(s3_url, monkeypatch):
+def test_in_a_bucket_it_gets_an_error_once_retention_has_taken_its_run(s3_url, monkeypatch):
+    """docs/limits.md shows why the run cannot be kept."""
     publish(s3_url, random_nodes(shopper=range(10)), run_id="a")
     Home(s3_url).catalog_identity()
     monkeypatch.setattr(Holds, "take", Mock(side_effect=AccessDeniedError("no")))
@@ -112,11 +112,11 @@ def test_its_run_stays_in_a_bucket_until_it_is_closed(s3_url, monkeypatch):
         monkeypatch.setattr(ledger, "_now", lambda: a_day_later)
         fence = runs.catalog.commit(expect={}, put={ledger.LEADER: b"us"})
         clean_up(runs, blobs, fence, keep_runs=1, keep_hours=24)
-        run.vectors("shopper", [3])
+        with pytest.raises(BlobLostError, match="retention"):
+            run.vectors("shopper", [3])
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue in README.md")
-def test_a_paused_reader_keeps_its_run_where_it_can_lock_nothing(nights, monkeypatch):
+def test_a_paused_reader_that_can_lock_nothing_is_taken_for_dead(nights, monkeypatch):
     """A bucket and a cluster have no marks."""
     monkeypatch.setattr(Holds, "mark", lambda *_: None)
     monkeypatch.setattr(Pin, "_keep_holding", lambda _: None)
@@ -124,7 +124,7 @@ def test_a_paused_reader_keeps_its_run_where_it_can_lock_nothing(nights, monkeyp
     with closing(Pin(nights.folder / "home", None)):
         nights.ledger.catalog.delete_prefix("holds/")
         nights.publish("b", "c")
-        assert nights.clean_up(keep=1) == ["a", "c"]
+        assert nights.clean_up(keep=1) == ["c"]
 
 
 def test_a_hold_that_the_catalog_still_honours_is_kept_until_there_is_another(nights, monkeypatch):

@@ -86,7 +86,7 @@ def synth(
     elif not home or only_truth:
         raise UsageError(f"{out} needs --home, and holds no truth")
     else:
-        with _stored_graphs(home) as stored:
+        with _stored_graphs(home, to_write=True) as stored:
             written = store_part(stored, out, recipe, index=index, of=of, threads=threads)
     echo(f"{out}: {written.nodes:,} nodes, {written.edges:,} edges" + (f" in part {part}" if of > 1 else ""))
 
@@ -97,7 +97,7 @@ def upload(
     home: HomeOption,
 ) -> None:
     """Copy a graph into storage, so that runs of store://NAME start at once."""
-    with _stored_graphs(home) as stored:
+    with _stored_graphs(home, to_write=True) as stored:
         stored.upload(graph, url)
         echo(_describe(stored, url))
 
@@ -138,8 +138,15 @@ def _parse_part(part: str) -> tuple[int, int]:
 
 
 @contextmanager
-def _stored_graphs(home: Home) -> Iterator["StoredGraphs"]:
-    from graphquilt.inputs.stored import StoredGraphs
+def _stored_graphs(home: Home, *, to_write: bool = False) -> Iterator["StoredGraphs"]:
+    """A writer may have copied for hours, so it waits for a busy catalog for as long as its hold lasts."""
+    from graphquilt.inputs.stored import LAST_USE, StoredGraphs
+    from graphquilt.storage.catalog.holds import HOLD_SECONDS
 
-    with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
+    catalog = home.catalog()
+    if to_write and home.cluster:
+        with closing(catalog):
+            catalog.get(LAST_USE)  # A cluster that is down is reported at once.
+        catalog = home.catalog_through(home.cluster.gateways, patience=HOLD_SECONDS)
+    with closing(catalog), closing(home.blobs()) as blobs:
         yield StoredGraphs(catalog, blobs)

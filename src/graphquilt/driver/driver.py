@@ -106,8 +106,9 @@ class Driver:
         """Follow the plan, starting again for a new code version or a replan, until the run should end."""
         self._patiently(self._recorder().shut_out_late_receipts)
         self._run = self._patiently(self._recorder().continue_current)
-        if disproved := self._patiently(partial(self._fleet.ledger.progress, self._run)).disproved:
-            raise GraphquiltError(disproved)
+        before = self._patiently(partial(self._fleet.ledger.progress, self._run))
+        if before.disproved:
+            raise GraphquiltError(before.disproved)
         version = self._fleet.code_version
         if self._run.code_version != version:
             self._patiently(self._require_version)
@@ -125,16 +126,21 @@ class Driver:
                 self._retry(ending)
                 continue
             why = f"because {ending.reason}"
-            if self._patiently(partial(self._fleet.ledger.keeps_its_version, self._run)):
-                # Only scratch that was lost too can have led a task back to the previous run.
-                raise GraphquiltError(
-                    f"the run would have to start again {why}, but it has saved partitions, which it keeps. "
-                    "Repeat the command if the blobs come back, or else run the input under another ID"
-                )
+            if not before.may_start_again:
+                self._patiently(partial(self._spare_saved_partitions, why))
             if self._run.restarts >= MAX_RESTARTS:
                 raise GraphquiltError(f"after {MAX_RESTARTS} restarts, a step asked for another {why}")
             self._restart(ending.spec, why)
         return ending._replace(cache=self._patiently(self._leave_cache)) if ending.manifest else ending
+
+    def _spare_saved_partitions(self, why: str) -> None:
+        """Someone may yet put the lost blobs back, so only a repeated command trains those again."""
+        if self._fleet.ledger.keeps_its_version(self._run):
+            self._recorder().write([], [], self.progress.model_copy(update={"may_start_again": True}))
+            raise GraphquiltError(
+                f"the run would have to start again {why}, but it has saved partitions. "
+                "Repeat the command: it resumes if the blobs are back, and otherwise starts again"
+            )
 
     def _with_cache(self, spec: RunSpec) -> RunSpec:
         run = self._run.changed(spec=spec, code_version=self._fleet.code_version)

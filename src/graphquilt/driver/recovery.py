@@ -31,7 +31,7 @@ from graphquilt.storage.blobs import BlobRef
 OVERDUE_SECONDS: Final = 900.0
 """How long to wait for a blob that we cannot recompute, or do not want to.
 
-A saved partition and the previous run are waited for beyond that, as long as any disk may still have a copy.
+Beyond that, a saved partition is waited for while a store is away, and the previous run while a disk is.
 """
 LOOK_AGAIN_SECONDS: Final = 3.0
 """How often to look for the blobs that are being made again."""
@@ -134,9 +134,7 @@ class Recovery:
                 return replan
             if is_of_previous_run(self._run, fleet.ledger, fleet.blobs, digests):
                 return plan_without_lost_blobs(self._run, fleet.ledger, fleet.blobs, digests, overdue=overdue)
-            # With no storage node that could return, a loss that is sure needs no wait.
-            is_final = confirmed and not fleet.blobs.nodes
-            if overdue or (is_final and is_snapshot_lost(self._run, fleet.blobs, digests)):
+            if overdue or (confirmed and is_snapshot_lost(self._run, fleet.blobs, digests)):
                 raise GraphquiltError(f"{reason}. {SNAPSHOT_LOST}")
             return None
 
@@ -148,9 +146,9 @@ class Recovery:
         self._loop.wait_for(audit, on_audited)
 
     def remake(self, missing: list[BlobRef]) -> None:
-        """Recompute scratch at once, and what is kept when it has been waited for long enough.
+        """Recompute scratch at once, and what is kept once no disk has it or it is overdue.
 
-        A saved partition must be surely lost too. With no storage nodes, a loss that is sure needs no wait.
+        A saved partition is waited for until no disk has it.
         """
         if not missing:
             return
@@ -161,10 +159,10 @@ class Recovery:
         self._lose(set(missing).difference(awaited) | (overdue - saved))
         blobs = self._fleet.blobs
         late = sorted(overdue & saved)
-        early = [] if blobs.nodes else sorted(awaited - overdue)
+        early = sorted(awaited - overdue)
 
         def prove() -> list[BlobRef]:
-            return blobs.surely_lost(late, overdue=True) + blobs.surely_lost(early, overdue=False)
+            return blobs.on_no_disk(late, overdue=True) + blobs.on_no_disk(early, overdue=False)
 
         def on_proved(lost: list[BlobRef]) -> None:
             self._is_proving_loss = False

@@ -259,17 +259,22 @@ class Home:
             return BucketCatalog(self.files())
         return FolderCatalog(Path(self.root), is_reader=self._is_reader)
 
-    def catalog_through(self, gateways: Sequence[Node], *, believes_one: bool = False) -> "EtcdCatalog":
+    def catalog_through(
+        self, gateways: Sequence[Node], *, believes_one: bool = False, patience: float = 10
+    ) -> "EtcdCatalog":
         """A client that `believes_one` member costs the catalog least, but its reads are only hints."""
         from graphquilt.storage.catalog.etcd import EtcdCatalog
 
         cluster = self.require_cluster()
         if cluster.etcd and self.credentials.is_node:
-            return EtcdCatalog(*self.external_etcd(), prefix=cluster.key_prefix, answering=self._answering)
+            return EtcdCatalog(
+                *self.external_etcd(), prefix=cluster.key_prefix, patience=patience, answering=self._answering
+            )
         return EtcdCatalog(
             [node.url(Port.SUPERVISOR) for node in gateways],
             self.credentials.client_context(),
             prefix=cluster.key_prefix,
+            patience=patience,
             # The gateways compare an external etcd's members.
             alike=1 if cluster.etcd or believes_one else cluster.quorum,
             answering=None if believes_one else self._answering,

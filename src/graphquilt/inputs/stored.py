@@ -136,7 +136,8 @@ class StoredGraphs:
             files, _ = self._write(entry.files.space, produce)
         # The spaces are listed first. If the key is taken after that, none but its own can ever be needed.
         decision = Decision(self._catalog)
-        attempts = self._unheld_spaces(prefix)
+        attempts = self._spaces_in(prefix)
+        attempts = attempts - self._holds.spaces() if len(attempts) > 1 else set()
         if (stored := self._catalog.get(key)) is None:
             raise UsageError(f"{url} was removed while it was being stored")
         winner = _Entry.model_validate_json(stored.value)
@@ -190,13 +191,12 @@ class StoredGraphs:
         except BlobLostError:
             return False
 
-    def _unheld_spaces(self, prefix: str) -> set[str]:
-        spaces = {space for space in self._blobs.spaces() if space.startswith(prefix)}
-        return spaces - self._holds.spaces()
+    def _spaces_in(self, prefix: str) -> set[str]:
+        return {space for space in self._blobs.spaces() if space.startswith(prefix)}
 
     def _sweep_known(self, spaces: set[str], decision: Decision) -> None:
         """A space without a note may be a graph that was stored after this catalog's backup was made."""
-        notes = self._holds.notes()
+        notes = self._holds.notes() if spaces else {}
         for space in (spaces & notes.keys()) - self.confirmed_later(spaces, notes):
             self._blobs.sweep(space, decided_by=decision)
 
@@ -274,7 +274,7 @@ class StoredGraphs:
         """Notes come first, so that retention frees what a store that is down, or a crash, leaves behind."""
         require_unused()
         decision = Decision(self._catalog)
-        spaces = self._unheld_spaces(_space_prefix(url))
+        spaces = self._spaces_in(_space_prefix(url)) - self._holds.spaces()
         parts = self._catalog.scan(_key_prefix(url))
         self._holds.note_freed(
             [_Entry.model_validate_json(part.value).files.space for part in parts.values()]

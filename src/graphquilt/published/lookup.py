@@ -1,9 +1,10 @@
 """Reading a few nodes of a published run by key. `published.scan` reads them all."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import distinct, paired
@@ -69,3 +70,26 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
             located.degrees[asked] = degrees.of(formula.relation)[hits]
             located.has_edges[asked] = degrees.relation_counts[hits] > 0
     return located
+
+
+def are_lost(blobs: Blobs, manifest: Manifest, keys: Keys, missed: Collection[str]) -> Mask:
+    """Whether each node needs a blob that has no copy, or one whose digest a read has `missed`."""
+
+    def lacking(numbers: NDArray[np.integer], refs_of: Callable[[int], Iterable[BlobRef | None]]) -> Mask:
+        pairs = [(number, ref) for number in np.unique(numbers) for ref in refs_of(number) if ref]
+        counted = zip(pairs, blobs.audit([ref for _, ref in pairs], deep=False), strict=True)
+        return np.isin(
+            numbers, [number for (number, ref), some in counted if not some or ref.digest in missed]
+        )
+
+    def of_shard(number: int) -> list[BlobRef | None]:
+        shard = manifest.shards[number]
+        return [shard.keys, shard.degrees, shard.popularity]
+
+    lost = lacking(manifest.locate(keys)[0], of_shard)
+    others = np.flatnonzero(~lost)
+    located = find(blobs, manifest, keys.take(others))
+    known = located.rows >= 0
+    tables = list(zip(manifest.vector_tables, manifest.query_tables, strict=True))
+    lost[others[known]] = lacking(located.tables[known], tables.__getitem__)
+    return lost

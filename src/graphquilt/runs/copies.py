@@ -145,11 +145,11 @@ def found_again(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
 
 
 def is_snapshot_lost(run: RunRecord, blobs: Blobs, missed: Collection[str]) -> bool:
-    """Whether one of the `missed` digests is of the run's snapshot, and is surely lost."""
+    """Whether one of the `missed` digests is of the run's snapshot, and is on no disk."""
     refs = [run.spec.snapshot.listing]
     with suppress(BlobLostError):
         refs = [ref for ref in snapshot_blobs(blobs, run.spec.snapshot) if ref.digest in missed]
-    return bool(blobs.surely_lost(refs, overdue=False))
+    return bool(blobs.on_no_disk(refs, overdue=False))
 
 
 def is_of_previous_run(run: RunRecord, ledger: Ledger, blobs: Blobs, missed: Collection[str]) -> bool:

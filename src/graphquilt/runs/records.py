@@ -418,3 +418,5 @@ class Progress(Frozen):
     """The tasks that have given several results. Whoever resumes the run needs two machines for each."""
     disproved: str | None = None
     """Why the run can never be published: its saved partitions were made from a wrong result."""
+    may_start_again: bool = False
+    """It has failed for want of lost blobs. If it is repeated without them, its saved partitions may go."""

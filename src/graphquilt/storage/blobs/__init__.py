@@ -152,6 +152,13 @@ class Blobs(Protocol):
         """
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=True), strict=True) if not sound]
 
+    def on_no_disk(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        """Like `surely_lost`, but it believes the disks that the storage nodes have now.
+
+        An earlier disk may yet return. So this is only for what can be made again with the same bytes.
+        """
+        return self.surely_lost(refs, overdue=overdue)
+
     def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> None:
         """Of these blobs, those that have no copy now will never come back from these storage nodes."""
         return

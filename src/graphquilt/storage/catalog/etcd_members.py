@@ -33,6 +33,7 @@ ALIKE_HEADER: Final = "Graphquilt-Alike"
 """How many gateways the client needs to answer alike. One that needs only one asks for no quorum."""
 _FIRST_TIMEOUT: Final = 2.0
 _COMMIT_TIMEOUT: Final = 5.0
+_TRIES: Final = 5
 _RETRY_SECONDS: Final = 0.2
 _LATE_SECONDS: Final = 0.2
 """Whenever no answer has come for this long, one more member is asked."""
@@ -83,7 +84,9 @@ class Members:
         self._answering = [] if answering is None else answering
         self._prefer(self._answering.copy())
         self._needed = alike or (1 if len(endpoints) < 3 else 2)
-        self._timeout = timeout
+        # A crowd that gave up its requests soon, and sent them again, would keep a busy catalog busy.
+        self._timeout = max(timeout, patience / _TRIES)
+        self._commit_timeout = max(_COMMIT_TIMEOUT, patience / _TRIES)
         self._patience = patience
         for_gateways = {MEMBERS_HEADER: " ".join(endpoints), ALIKE_HEADER: str(self._needed)}
         headers = for_gateways if are_gateways else _NEEDS_LEADER
@@ -94,7 +97,7 @@ class Members:
         deadline = time.monotonic() + self._patience
         for attempt in itertools.count(1):
             # The timeout starts short, to leave a paused member quickly, and grows if all of them seem slow.
-            timeout = self._timeout * attempt if repeatable else _COMMIT_TIMEOUT
+            timeout = self._timeout * attempt if repeatable else self._commit_timeout
             for member in self._order:
                 try:
                     return self._post(f"{member}/v3/{route}", request, timeout)

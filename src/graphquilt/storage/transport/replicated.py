@@ -327,9 +327,7 @@ class ReplicatedBlobs(Blobs):
         self.reconnect()
         return super().secure(refs, deep=deep)
 
-    def surely_lost(
-        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
-    ) -> list[BlobRef]:
+    def _hopeless(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
         self._include_latest()
 
         def is_lost(findings: Findings) -> bool:
@@ -338,8 +336,15 @@ class ReplicatedBlobs(Blobs):
             )
             return all(found.is_hopeless(overdue=overdue) for found in answers)
 
-        lost = [each.ref for each in survey(self._stores, self._ring, refs, deep=True) if is_lost(each)]
-        if not lost:
+        return [each.ref for each in survey(self._stores, self._ring, refs, deep=True) if is_lost(each)]
+
+    def on_no_disk(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        return self._hopeless(refs, overdue=overdue) if refs and all(self.disks().values()) else []
+
+    def surely_lost(
+        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
+    ) -> list[BlobRef]:
+        if not (lost := self._hopeless(refs, overdue=overdue)):
             return []
         copies = self.copies if were_stored else 0
         return lost_on_all(self._stores, self._ring, lost, self._listed_disks(), copies, overdue=overdue)
