@@ -14,23 +14,15 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing
-from functools import partial
-from multiprocessing import get_context
 from pathlib import Path
 
 import psutil
 
 from benchmarks.common import GRAPHQUILT, make_parser, print_table
-from graphquilt.cli.graphs import _stored_graphs
 from graphquilt.cluster import processes, worker
-from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
-from graphquilt.inputs.stored import Part
-from graphquilt.storage.transport.wire import allow_many_sockets
-
-UPLOADING_PROCESSES = 8
+from support.crowds import upload_at_once
 
 
 def milliseconds(call: Callable[[], object], repeats: int) -> float:
@@ -54,37 +46,6 @@ def measure(home: Path, repeats: int) -> dict[str, object]:
             "renewal": lambda: catalog.renew(lease),
         }
         return {name: milliseconds(call, repeats) for name, call in calls.items()}
-
-
-def upload_parts(home: Path, numbers: range, parts: int, begin_at: float) -> list[float | None]:
-    """The seconds after which each part was stored, or None if it failed. Each has connections of its own."""
-
-    def upload(number: int) -> float | None:
-        own = Home(home)
-        time.sleep(max(0, begin_at - time.time()))
-        try:
-            with _stored_graphs(own, to_write=True) as graphs:
-                graphs.add_part("store://crowd", Part(index=number, of=parts), lambda _: [])
-        except UnavailableError as error:
-            print(f"part {number}: {error}")
-            return None
-        return time.time() - begin_at
-
-    allow_many_sockets()
-    with ThreadPoolExecutor(len(numbers)) as pool:
-        return list(pool.map(upload, numbers))
-
-
-def upload_at_once(home: Path, parts: int) -> dict[str, object]:
-    """The parts are empty, so that only the catalog is loaded."""
-    shares = [range(first, parts, UPLOADING_PROCESSES) for first in range(min(parts, UPLOADING_PROCESSES))]
-    with ProcessPoolExecutor(len(shares), get_context("spawn")) as pool:
-        job = partial(upload_parts, home, parts=parts, begin_at=time.time() + 10)
-        ends = [end for some in pool.map(job, shares) for end in some]
-    return {
-        "failed uploads": ends.count(None),
-        "last upload, s": round(max(filter(None, ends), default=0), 1),
-    }
 
 
 def seconds_by_kind(home: Home) -> Counter[str]:

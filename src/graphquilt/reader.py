@@ -159,6 +159,12 @@ class Run:
             raise unknown(self.id, self.kind(type), list(compress(ids, ~known)))
         return located
 
+    @_naming_lost_nodes
+    def _of_those_with_edges(self, type: str, ids: Ids) -> tuple[lookup.Located, F32]:
+        located = self._locate_all(type, ids, self._formula(None))
+        tables = self.manifest.vector_tables
+        return located, located.where(located.has_edges).vectors(self._lookup_blobs, tables)
+
     def scan(self, type: str | None = None, relation: str | None = None) -> Iterator[pa.RecordBatch]:
         """Every node, or those of one type, in batches that each hold one type. See `scan.schema`."""
         formula = self._formula(relation)
@@ -394,8 +400,7 @@ class Run:
         if isinstance(ids, str) or not isinstance(ids, Iterable):
             return self.similar(type, [ids], among, k, only=only, exact=exact)[0]
         ids = listed(ids)
-        located = self._locate_all(type, ids, self._formula(None))
-        vectors = located.where(located.has_edges).vectors(self._lookup_blobs, self.manifest.vector_tables)
+        located, vectors = self._of_those_with_edges(type, ids)
         sources = plain_ids(self.kind(type), ids)
         search = Search(type=among or type, k=k, exact=exact)
         asked = compress(sources, located.has_edges)

@@ -5,9 +5,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-from benchmarks.catalog import upload_at_once
 from graphquilt.storage.catalog import ABSENT, value_of
 from graphquilt.storage.catalog.head import HEAD_KEY, Head
+from support.crowds import upload_at_once
 from tests.local_cluster import LocalCluster
 
 WRITERS = 48
