@@ -406,3 +406,18 @@ def test_a_graph_keeps_its_layout_and_its_cache_until_it_has_grown_by_a_tenth(la
         found.append((record.partitions, record.spec.cache is not None))
         lake.append()
     assert found == [(4, False), (4, True), (8, False), (8, True)]
+
+
+def test_refreshes_hand_on_the_nights_cache(lake, tmp_path):
+    home, calm = tmp_path / "home", tmp_path / "calm"
+    night(lake, calm)
+    arcs = cached(home, night(lake, home), "collect.arcs")
+    (home / "graphquilt.toml").write_text("keep_runs = 1\nkeep_hours = 0\n")
+    lake._add(lake.today, lake._rows(lake.today, 20, src_type=["a"] * 20))  # This shifts the types' codes.
+    for is_refresh in (True, True, False):
+        lake._add(lake.today, lake._rows(lake.today, 20))
+        record = night(lake, home, incremental=is_refresh)
+        assert record.spec.cache and record.spec.borrows_cache == is_refresh
+        assert record.facts == night(lake, calm, incremental=is_refresh, reread=True).facts
+        assert [file_of(home, ref).exists() for ref in arcs] == [is_refresh] * len(arcs)
+        assert (cached(home, record, "collect.arcs") == arcs) == is_refresh

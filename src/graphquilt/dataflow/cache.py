@@ -6,26 +6,35 @@ names them all. It has a section for each, so a task reads only its own.
 
 import json
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import chain
+from itertools import accumulate, chain, pairwise
 from typing import Any
 
-from graphquilt.dataflow.tasks import Result, Step, Task
+from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 
 def write_index(
-    blobs: Blobs, space: str, results: Iterable[tuple[Step, Sequence[Result]]], copies: Sequence[BlobRef] = ()
+    blobs: Blobs,
+    space: str,
+    spec: RunSpec,
+    results: Iterable[tuple[Step, Sequence[Result]]],
+    copies: Sequence[BlobRef] = (),
 ) -> BlobRef | None:
-    """Returns None if no step has cached anything."""
-    refs: list[BlobRef] = []
-    sections = {}
-    for step, of_step in results:
-        for output in step.caches:
-            sections[f"{step.name}.{output}"] = (1 + len(refs), 1 + len(refs) + step.tasks)
-            refs += [result.blobs[output] for result in of_step]
-    if not refs:
+    """Returns None if the run has neither cached nor borrowed anything."""
+    named = {
+        f"{step.name}.{output}": [result.blobs[output] for result in of_step]
+        for step, of_step in results
+        for output in step.caches
+    }
+    if spec.cache and spec.borrows_cache:
+        index = spec.cache.index
+        named = {name: _read(blobs, index, sections) for name, sections in contents(blobs, index).items()}
+    if not named:
         return None
-    return blobs.put_sections(space, [json.dumps(each).encode() for each in (sections, *refs, *copies)])
+    bounds = dict(zip(named, pairwise(accumulate(map(len, named.values()), initial=1)), strict=True))
+    return blobs.put_sections(
+        space, [json.dumps(each).encode() for each in chain([bounds], *named.values(), copies)]
+    )
 
 
 def contents(blobs: Blobs, index: BlobRef) -> Mapping[str, range]:
@@ -39,7 +48,7 @@ def find(blobs: Blobs, index: BlobRef, output: str, part: int = 0) -> BlobRef:
 
 
 def left_for(task: Task, output: str) -> Any:
-    """The blob that the last run's task with this index cached.
+    """The blob that the task with this index has cached.
 
     A step may return it as an output of the same type, and later steps then read it like any other.
     """

@@ -78,6 +78,12 @@ class RunSpec(Frozen):
         return self.continues and not self.recut
 
     @property
+    def borrows_cache(self) -> bool:
+        """Whether it hands on the cache as it found it. A refresh does, until too many splits are new."""
+        is_little_new = self.splits_to_read <= self.snapshot.splits / 4
+        return self.is_incremental and self.cache is not None and is_little_new
+
+    @property
     def is_turned(self) -> bool:
         """Whether the trained vectors are rotated onto the previous run's."""
         return self.previous is not None and self.continuation in ("full", "space")

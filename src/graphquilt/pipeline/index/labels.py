@@ -177,7 +177,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         fingerprints=Fingerprints.merged(split.fingerprints for split in new),
         night=Night.of(task),
         kept=KeptLabels(splits=splits, types=list(labels.types), relations=labels.relations_with_edges),
-        origins=Origins(by_split=[split.origin for split in splits]),
+        origins=Origins(by_split=[split.origin for split in splits], types=list(labels.types)),
     )
 
 

@@ -5,7 +5,7 @@ the same, and the window on time cuts it alike. The edges of any other origin ar
 """
 
 from itertools import count
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, Self
 
 from graphquilt.dataflow import cache
 from graphquilt.dataflow.tasks import CacheUse, RunSpec, Task
@@ -32,6 +32,13 @@ class Origin(NamedTuple):
 
 class Origins(Frozen):
     by_split: list[Origin]
+    types: list[str]
+    """What the codes of the kept keys stand for."""
+
+    @classmethod
+    def read(cls, blobs: Blobs, index: BlobRef) -> Self:
+        [section] = blobs.read_sections([(cache.find(blobs, index, "list_labels.origins"), 0)])
+        return cls.model_validate_json(bytes(section))
 
 
 class Matching(NamedTuple):
@@ -60,8 +67,7 @@ def matching(task: Task) -> Matching:
 
 
 def _match(blobs: Blobs, snapshot: Snapshot, index: BlobRef) -> Matching:
-    [section] = blobs.read_sections([(cache.find(blobs, index, "list_labels.origins"), 0)])
-    origins = Origins.model_validate_json(bytes(section)).by_split
+    origins = Origins.read(blobs, index).by_split
     place_of = {origin.identity: place for place, origin in enumerate(origins) if origin.identity}
     kept = {
         split: place_of[identity]

@@ -8,7 +8,7 @@ from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.keys import Keys
 from graphquilt.pipeline.common import Rows, T
 from graphquilt.pipeline.held import HeldNodes, Marked, RawArcs, count_holders
-from graphquilt.pipeline.history import last_run
+from graphquilt.pipeline.index.origins import Origins
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import Wanted, answer, ask, number_rows
 
@@ -47,7 +47,9 @@ class Identities(Columns):
 def identify(task: Task, roll: Shuffle[Wanted]) -> Shuffle[Identities]:
     """Tell each part who its nodes are."""
     keys = read_columns(task.blobs, Keys, [cache.left_for(task, "number.keys")])
-    return answer(roll, Identities(keys.hashes([kind.name for kind in last_run(task).types]), keys.types))
+    assert task.spec.cache is not None
+    types = Origins.read(task.blobs, task.spec.cache.index).types
+    return answer(roll, Identities(keys.hashes(types), keys.types))
 
 
 @step("index", per="shard")
