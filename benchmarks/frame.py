@@ -63,7 +63,7 @@ def made_up_links(task: Task) -> Linked:
 
 def no_counts(task: Task) -> Result:
     """`fit_planes` is given the counts of the nodes, but needs them only on a continued night."""
-    changes = Changes(nodes=0, new=0, with_edges=0, had_edges=0, agreeing_lanes=0, without_checksums=0)
+    changes = Changes(**dict.fromkeys(Changes.model_fields, 0))
     counts = NodeCounts(
         by_type_code=[], connected={}, at_hubs={}, survivors={}, changes=changes, arcs_of_new_nodes=0
     )

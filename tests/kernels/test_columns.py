@@ -42,6 +42,21 @@ def test_any_choice_of_pieces_unpacks_to_what_was_packed(data, pieces):
         assert stored.next(dtype).tolist() == [value for piece in wanted for value in values[piece]]
 
 
+@thorough
+@given(st.data(), st.lists(columns(1), min_size=1, max_size=3))
+def test_any_runs_of_a_column_unpack_alone(data, table):
+    arrays = [
+        np.array(values, dtype).repeat(data.draw(st.sampled_from([1, 40]))) for dtype, [values] in table
+    ]
+    [words] = pack([(array, np.array([0, len(array)])) for array in arrays])
+    stored = Unpacker([memoryview(words)])
+    for array in arrays:
+        places = st.integers(0, len(array))
+        edges = np.sort(np.array(data.draw(st.lists(st.tuples(places, places))), np.int64).ravel())
+        expected = [value for first, stop in edges.reshape(-1, 2) for value in array[first:stop]]
+        assert stored.next_runs(array.dtype.type, edges).tolist() == expected
+
+
 def test_repeats_take_a_bit_each_and_a_small_least_value_takes_no_word():
     [words] = pack([(np.repeat(np.array([3, 2**40, 3]), 640), np.array([0, 1920]))])
     assert len(words) == 1 + 1920 // 64 + 2

@@ -34,6 +34,8 @@ def print_status(status: RunStatus) -> None:
     for line in status.census.skipped if status.census else ():
         echo(line)
     if holdout := status.holdout:
+        if holdout.inherited:
+            echo("this refresh changed too little to be scored, so the scores are the last scored run's")
         if not holdout.edges:
             echo(f"not scored on held-out edges: {holdout.note}")
         _print_recall(holdout, edges="held-out edges", rival="popularity alone")

@@ -129,7 +129,8 @@ def load(task: Task, field: Field, results: Sequence[Result]) -> Any:
         return value
     refs = [result.blobs[field.name] for result in results]
     if is_a(field.kind, Shuffle):
-        return transport.read_shuffle(task.blobs, get_args(field.kind)[0], refs, task.index)
+        [kind] = get_args(field.kind)
+        return Shuffle.deferred(lambda: transport.read_shuffle(task.blobs, kind, refs, task.index))
     if is_a(field.kind, Lookup):
         return Lookup(task.blobs, refs, get_args(field.kind)[0])
     return field.kind.deferred(lambda: transport.read_columns(task.blobs, field.kind, refs))

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from graphquilt.dataflow.tasks import Task
 from graphquilt.kernels import bitpack
-from graphquilt.kernels.columns import F32, I32, I64, U8, Column, Columns, schema
+from graphquilt.kernels.columns import F32, I32, I64, U8, Column, Columns, Deferrable, Mask, schema
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of, scatter, spread
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -26,7 +26,7 @@ _HEAVIEST = (255 << (23 - _DROPPED_BITS)) - 1
 
 
 @dataclass(frozen=True)
-class Shuffle(Generic[T]):
+class Shuffle(Deferrable, Generic[T]):
     """Rows on their way from every task of one step to every task of another.
 
     For a sender, the rows bounds[i]:bounds[i + 1] are those that go to task i. For a receiver, they are
@@ -127,6 +127,15 @@ def _one_section(rows: Columns) -> list[I64]:
 def read_columns(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef]) -> T:
     """The columns of all these blobs, end to end."""
     return read_shuffle(blobs, kind, refs, receiver=0).rows
+
+
+def read_runs(blobs: Blobs, kind: type[T], ref: BlobRef, chosen: Mask) -> T:
+    """The first column has the lengths of the runs of all the others. Only the chosen runs are unpacked."""
+    packed = bitpack.Unpacker(blobs.read_sections([(ref, 0)]))
+    lengths = packed.next(np.int64)
+    edges = bounds_of(lengths)[np.flatnonzero(np.diff(chosen, prepend=False, append=False))]
+    columns = [packed.next_runs(column.dtype.type, edges) for column in schema(kind)[1:]]
+    return kind(*(lengths * chosen, *columns))
 
 
 def write_shuffle(task: Task, shuffle: Shuffle[Any]) -> BlobRef:

@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from graphquilt.kernels.columns import I64
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of
-from graphquilt.kernels.simd import load_word, store_word
+from graphquilt.kernels.simd import count_ones, load_word, store_word
 
 Integers: TypeAlias = NDArray[Any]
 """An array of int64, int32 or uint8."""
@@ -180,41 +180,71 @@ def _bits_at(words: I64, position: int, mask: np.uint64) -> np.uint64:
     return (low | high) & mask
 
 
-@kernel(*(f"void(i8[::1], i8[::1], {kind}[::1])" for kind in _KINDS))
-def _read(words: I64, cursors: I64, column: Integers) -> None:
-    done = 0
-    for group, at in enumerate(cursors):
-        header = words[at]
-        least = np.uint64((header >> _LEAST_SHIFT) & _SHORT_LEAST_MASK if header & _SHORT else words[at + 1])
-        width = header & _WIDTH_MASK
-        mask = ~np.uint64(0) >> np.uint64(64 - width)
-        values = column[done : done + _count(header)]
-        stored = len(values)
-        at += _header_words(header)
+@inline
+def _ones_between(marks: I64, first: int, stop: int) -> int:
+    ones = -count_ones(marks[first >> 6] & ((1 << (first & 63)) - 1))
+    for word in range(first >> 6, stop >> 6):
+        ones += count_ones(marks[word])
+    return int(ones + count_ones(marks[stop >> 6] & ((1 << (stop & 63)) - 1)))
+
+
+@inline
+def _read_group(words: I64, at: int, edges: I64, column: Integers) -> int:
+    """Unpack the values from edges[0] to edges[1], from edges[2] to edges[3] and so on.
+
+    Returns where the group ends.
+    """
+    header = words[at]
+    least = np.uint64((header >> _LEAST_SHIFT) & _SHORT_LEAST_MASK if header & _SHORT else words[at + 1])
+    width = header & _WIDTH_MASK
+    mask = ~np.uint64(0) >> np.uint64(64 - width)
+    stored = _count(header)
+    at += _header_words(header)
+    marks = words[at:]
+    if header & _WITHOUT_REPEATS:
+        at += _words(stored)
+        stored = _ones_between(marks, 0, stored)
+    done = passed = 0
+    for run in range(0, len(edges), 2):
+        first = edges[run]
+        values = column[done : done + edges[run + 1] - first]
+        done += len(values)
         if header & _WITHOUT_REPEATS:
-            marks = words[at:]
-            at += _words(len(values))
-            stored = 0
+            passed += _ones_between(marks, edges[run - 1] if run else 0, first)
             for i in range(len(values)):
-                stored += (marks[i >> 6] >> (i & 63)) & 1
-                values[i] = least + _bits_at(words, 64 * at + (stored - 1) * width, mask)
+                passed += (marks[np.uint64((first + i) >> 6)] >> ((first + i) & 63)) & 1
+                values[i] = least + _bits_at(words, 64 * at + (passed - 1) * width, mask)
         elif width == 8:
-            source = words[at:].view(np.uint8)
+            source = words[at:].view(np.uint8)[first:]
             for i in range(len(values)):
                 values[i] = least + source[i]
         elif 0 < width <= _NARROW:
-            position = np.uint64(64 * at)
+            position = np.uint64(64 * at + first * width)
             for i in range(len(values)):
                 word = load_word(words, position >> np.uint64(3))
                 values[i] = least + (word >> (position & np.uint64(7)) & mask)
                 position += np.uint64(width)
         elif width:
             for i in range(len(values)):
-                values[i] = least + _bits_at(words, 64 * at + i * width, mask)
+                values[i] = least + _bits_at(words, 64 * at + (first + i) * width, mask)
         else:
             values[:] = least
-        cursors[group] = at + _words(stored * width)
-        done += len(values)
+    return at + _words(stored * width)
+
+
+@kernel(*(f"void(i8[::1], i8[::1], {kind}[::1])" for kind in _KINDS))
+def _read(words: I64, cursors: I64, column: Integers) -> None:
+    whole = np.zeros(2, np.int64)
+    done = 0
+    for group, at in enumerate(cursors):
+        whole[1] = _count(words[at])
+        cursors[group] = _read_group(words, at, whole, column[done:])
+        done += whole[1]
+
+
+@kernel(*(f"i8(i8[::1], i8, i8[::1], {kind}[::1])" for kind in _KINDS))
+def _read_runs(words: I64, at: int, edges: I64, column: Integers) -> int:
+    return _read_group(words, at, edges, column)
 
 
 @kernel("i8[::1](i8[::1])")
@@ -249,4 +279,10 @@ class Unpacker:
     def next(self, dtype: type[np.integer] = np.int32) -> Integers:
         column = np.empty(self.counts().sum(), dtype)
         _read(self._words, self._cursors, column)
+        return column
+
+    def next_runs(self, dtype: type[np.integer], edges: I64) -> Integers:
+        """Only some of a single section's next column. `edges` has each run's start and end, in order."""
+        column = np.empty((edges[1::2] - edges[::2]).sum(), dtype)
+        self._cursors[0] = _read_runs(self._words, self._cursors.item(), edges, column)
         return column

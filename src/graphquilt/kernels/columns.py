@@ -64,19 +64,35 @@ class Column(NamedTuple):
         return self.row_shape[0] if self.row_shape else 1
 
 
-@dataclass_transform(frozen_default=True)
-class Columns:
-    """A frozen record whose fields are arrays. Subclasses declare the fields, as a dataclass does."""
-
-    def __init_subclass__(cls) -> None:
-        dataclass(frozen=True, eq=False)(cls)
-
+class Deferrable:
     @classmethod
     def deferred(cls, load: Callable[[], Self]) -> Self:
         """A record that calls `load` when a column is first used, so an unused input is never read."""
         record = object.__new__(cls)
         vars(record)["_load"] = load
         return record
+
+    if not TYPE_CHECKING:  # A type checker that saw this would accept any misspelt column.
+
+        def __getattr__(self, name):
+            if "_load" not in vars(self):
+                raise AttributeError(f"{type(self).__name__} has no column {name!r}")
+            loaded = self._load()
+            vars(self).update(vars(loaded))
+            del vars(self)["_load"]
+            return getattr(self, name)
+
+
+@dataclass_transform(frozen_default=True)
+class Columns(Deferrable):
+    """A frozen record whose fields are arrays. Subclasses declare the fields, as a dataclass does."""
+
+    def __init_subclass__(cls) -> None:
+        dataclass(frozen=True, eq=False)(cls)
+
+    @classmethod
+    def empty(cls) -> Self:
+        return cls(*(np.empty((0, *column.row_shape), column.dtype) for column in schema(cls)))
 
     @classmethod
     def concatenated(cls, records: Sequence["Columns"]) -> Self:
@@ -91,16 +107,6 @@ class Columns:
 
     def where(self, chosen: Mask) -> Self:
         return self.take(np.flatnonzero(chosen))
-
-    if not TYPE_CHECKING:  # A type checker that saw this would accept any misspelt column.
-
-        def __getattr__(self, name):
-            if "_load" not in vars(self):
-                raise AttributeError(f"{type(self).__name__} has no column {name!r}")
-            loaded = self._load()
-            vars(self).update(vars(loaded))
-            del vars(self)["_load"]
-            return getattr(self, name)
 
 
 def _read_annotations(record: type[Columns]) -> list[Column]:

@@ -87,9 +87,9 @@ def _bits(values: NDArray[Any]) -> NDArray[Any]:
     return np.require(values, requirements=["C", "W"]).view(f"u{values.itemsize}")
 
 
-def take(values: Values, rows: I32) -> Values:
+def take(values: Values, rows: I32, out: NDArray[Any] | None = None) -> Values:
     """values[rows], for one-dimensional values. NumPy would first copy all the rows to 64 bits."""
-    taken = np.empty(len(rows), values.dtype)
+    taken = np.empty(len(rows), values.dtype) if out is None else out
     _take(_bits(values), _bits(rows).view(np.int32), _bits(taken))
     return cast(Values, taken)
 

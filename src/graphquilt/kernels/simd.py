@@ -208,6 +208,45 @@ def store_halved(builder, matrix, row, column, source, source_row):
     _store(builder, matrix(row, column), builder.add(builder.ashr(numbers, kind(1)), kind(64)))
 
 
+def _eight_at(builder, matrix, row):
+    address = matrix(row, row.type(0))
+    return builder.bitcast(address, ir.VectorType(address.type.pointee, 8).as_pointer())
+
+
+def _eight_times(builder, value):
+    first = builder.insert_element(ir.VectorType(value.type, 8)(0), value, _INT(0))
+    return _shuffle(builder, first, first, [0] * 8)
+
+
+@_operation(types.void)
+def add_multiple(builder, matrix, row, source, source_row, factor):
+    """matrix[row] += factor * source[source_row], for rows of eight int64."""
+    target = _eight_at(builder, matrix, row)
+    added = builder.load(_eight_at(builder, source, source_row), align=1)
+    added = builder.mul(added, _eight_times(builder, factor))
+    builder.store(builder.add(builder.load(target, align=1), added), target, align=1)
+
+
+@_operation(types.void)
+def keep_if_low(builder, matrix, row, value):
+    """A row of eight int32 holds the lowest distinct values that it is given, in ascending order."""
+    target = _eight_at(builder, matrix, row)
+    old = builder.load(target, align=1)
+    values = _eight_times(builder, builder.trunc(value, _INT))
+    moved = _call(builder, "smax.v8i32", old.type, _shuffle(builder, old, values, [8, *range(7)]), values)
+    new = _call(builder, "smin.v8i32", old.type, old, moved)
+    is_there = _call(builder, "vector.reduce.or.v8i1", ir.IntType(1), builder.icmp_signed("==", old, values))
+    builder.store(builder.select(_eight_times(builder, is_there), old, new), target, align=1)
+
+
+@_operation(types.int64)
+def least_bytes(builder, one, other):
+    """Each of its eight bytes is the lower of the two words' there."""
+    kind = _integers(8, 8)
+    least = _call(builder, "umin.v8i8", kind, builder.bitcast(one, kind), builder.bitcast(other, kind))
+    return builder.bitcast(least, one.type)
+
+
 @_operation(types.uint64)
 def load_word(builder, values, byte):
     """The eight bytes that begin so many bytes into a one-dimensional array."""

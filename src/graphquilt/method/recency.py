@@ -12,6 +12,7 @@ from graphquilt.kernels.columns import F32, F64, I32, I64, Columns, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.elementary import power
 from graphquilt.kernels.grouping import group
+from graphquilt.kernels.simd import add_multiple
 from graphquilt.method import tuning
 
 DAY = 86_400
@@ -31,6 +32,11 @@ _OLDEST_IN_VIEW = 4 * tuning.ATTENTION_DAYS * DAY
 """An edge that came this long before its source's last one weighs too little to be worth fetching."""
 _LAST_IN_VIEW = np.searchsorted(SECONDS, SECONDS + _OLDEST_IN_VIEW, side="right") - 1
 """By the age of the source's last edge."""
+_BIN_SHIFT = 48
+"""This leaves a float64 sixteen bins to the octave."""
+_BIN_OF_ONE = 1023 * 16
+_BINS = (np.arange(_BIN_OF_ONE, _BIN_OF_ONE + 40 * 16) << _BIN_SHIFT).view(np.float64)
+_LEAST_AGES = np.searchsorted(SECONDS[:-1], _BINS, side="right") - 1
 
 
 def ages_of(times: I64, now: int) -> I32:
@@ -40,13 +46,12 @@ def ages_of(times: I64, now: int) -> I32:
 
 @kernel("i4[::1](i8[::1], i8)")
 def _ages(times: I64, now: int) -> I32:
-    """A binary search, with no branch to mispredict."""
+    """A float's upper bits leave only two ages to choose from."""
     ages = np.empty(len(times), np.int32)
     for edge in range(len(times)):
-        age = 0
-        for bit in range(7, -1, -1):
-            age += (SECONDS[np.uint64(age + (1 << bit))] <= now - times[edge]) << bit
-        ages[edge] = age
+        seconds = min(max(now - times[edge], 1), SECONDS[-1])
+        age = _LEAST_AGES[np.uint64((np.float64(seconds).view(np.int64) >> _BIN_SHIFT) - _BIN_OF_ONE)]
+        ages[edge] = age + (SECONDS[np.uint64(age + 1)] <= seconds)
     return ages
 
 
@@ -78,39 +83,53 @@ class Sums(Columns):
         return _popularity(degrees, rows, self.counts, self.oldest, self.weights, _weights(cutoff))
 
 
-def add_up(tails: I32, relations: I32, ages: I32, repeats: I32, cutoff: int) -> tuple[I32, Sums]:
-    """For each tail and relation of these arcs, which are in order of tail: its first arc, and its sums."""
-    firsts, sums = _add_up(tails, relations, ages, repeats, _weights(cutoff), cutoff)
-    return firsts, Sums(newer=sums[:, -3], counts=sums[:, -2], oldest=sums[:, -1], weights=sums[:, :-3])
+def add_up(
+    tails: I32, bounds: I64, kinds: I32, ages: I32, repeats: I32, cutoff: int
+) -> tuple[I32, I32, Sums]:
+    """A row for each of these tails, in turn, and each relation of its dated arcs: both, and their sums.
+
+    Tail i has the arcs bounds[i]:bounds[i + 1]. An arc's relation is half of its kind.
+    """
+    relations = int(kinds.max(initial=0)) // 2 + 1
+    most = np.diff(bounds)[tails].clip(max=relations).sum()
+    rows = np.zeros((most + 1, 5), np.int64)
+    sums = np.zeros((most, len(HALF_LIVES)), np.int64)
+    found = _add_up(tails, bounds, kinds, ages, repeats, _weights(cutoff), cutoff, relations, rows, sums)
+    newer, counts, oldest, of_tails, of_relations = rows[:found].T
+    return of_tails.astype(np.int32), of_relations.astype(np.int32), Sums(newer, counts, oldest, sums[:found])
 
 
-@kernel("Tuple((i4[::1], i8[:, ::1]))(i4[::1], i4[::1], i4[::1], i4[::1], i8[:, ::1], i8)")
+@kernel("i8(i4[::1], i8[::1], i4[::1], i4[::1], i4[::1], i8[:, ::1], i8, i8, i8[:, ::1], i8[:, ::1])")
 def _add_up(
-    tails: I32, relations: I32, ages: I32, repeats: I32, weights: I64, cutoff: int
-) -> tuple[I32, I64]:
-    last_tail = np.full(relations.max() + 1 if len(tails) else 0, -1, np.int32)
-    last_row = np.empty_like(last_tail)
-    rows = np.empty_like(tails)
-    firsts = np.empty(len(tails) + 1, np.int32)
+    tails: I32,
+    bounds: I64,
+    kinds: I32,
+    ages: I32,
+    repeats: I32,
+    weights: I64,
+    cutoff: int,
+    relations: int,
+    rows: I64,
+    sums: I64,
+) -> int:
+    last_rows = np.full(relations, -1)
     found = 0
-    for arc, relation in enumerate(relations.view(np.uint32)):
-        if ages[arc] == NO_AGE:
-            continue
-        is_first = last_tail[relation] != tails[arc]
-        firsts[found] = arc
-        last_tail[relation] = tails[arc]
-        rows[arc] = last_row[relation] = found if is_first else last_row[relation]
-        found += is_first
-    sums = np.zeros((found, len(HALF_LIVES) + 3), np.int64)
-    for arc, row in enumerate(rows.view(np.uint32)):
-        if ages[arc] == NO_AGE:
-            continue
-        age = np.uint32(ages[arc])
-        for column in range(len(HALF_LIVES)):
-            sums[row, column] += repeats[arc] * weights[age, column]
-        sums[row, len(HALF_LIVES) + (age >= cutoff)] += repeats[arc]
-        sums[row, len(HALF_LIVES) + 2] = max(sums[row, len(HALF_LIVES) + 2], ages[arc])
-    return firsts[:found], sums
+    for tail in tails:
+        first_row = found
+        for arc in range(np.uint64(bounds[tail]), np.uint64(bounds[tail + 1])):
+            if ages[arc] == NO_AGE:
+                continue
+            relation = np.uint32(kinds[arc] >> 1)
+            is_first = last_rows[relation] < first_row
+            last_rows[relation] = found if is_first else last_rows[relation]
+            found += is_first
+            row = np.uint64(last_rows[relation])
+            add_multiple(sums, row, weights, ages[arc], repeats[arc])
+            rows[row, np.uint64(ages[arc] >= cutoff)] += repeats[arc]
+            rows[row, 2] = max(rows[row, 2], ages[arc])
+            rows[row, 3] = tail
+            rows[row, 4] = relation
+    return found
 
 
 @kernel("i8[:, ::1](i8[::1], i4[::1], i8[::1], i8[::1], i8[:, ::1], i8[:, ::1])")
@@ -139,6 +158,28 @@ def _popularity(degrees: I64, rows: I32, counts: I64, ages: I64, sums: I64, weig
 def latest(sources: I32, ages: I32, nodes: int) -> tuple[I32, I64]:
     """The rows of each source's youngest edges that are in view, source after source, and their bounds."""
     return _latest(*group(sources, nodes), ages)
+
+
+def latest_arcs(tails: I32, bounds: I64, kinds: I32, ages: I32, repeats: I32, cutoff: int) -> tuple[I32, I64]:
+    """The same as of a cutoff, for arcs as `add_up` takes them. Those of even kinds leave their sources."""
+    room = len(repeats) + int(np.count_nonzero(repeats > 1)) * tuning.LATEST_EDGES
+    return _latest(*_edges_of(tails, bounds, kinds, ages, repeats, cutoff, room), ages)
+
+
+@kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8[::1], i4[::1], i4[::1], i4[::1], i8, i8)")
+def _edges_of(
+    tails: I32, bounds: I64, kinds: I32, ages: I32, repeats: I32, cutoff: int, room: int
+) -> tuple[I32, I64]:
+    edges = np.empty(room + 1, np.int32)
+    edge_bounds = np.zeros(len(tails) + 1, np.int64)
+    found = np.uint64(0)
+    for at, tail in enumerate(tails):
+        for arc in range(np.uint64(bounds[tail]), np.uint64(bounds[tail + 1])):
+            for _ in range(min(repeats[arc], tuning.LATEST_EDGES)):
+                edges[found] = arc
+                found += np.uint64((kinds[arc] & 1 == 0) & (ages[arc] >= cutoff))
+        edge_bounds[at + 1] = found
+    return edges[:found], edge_bounds
 
 
 @kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8[::1], i4[::1])")

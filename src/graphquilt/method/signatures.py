@@ -16,6 +16,7 @@ import numpy as np
 from graphquilt.kernels.columns import I64, U8, Mask, Width
 from graphquilt.kernels.compiling import inline
 from graphquilt.kernels.randomness import mix
+from graphquilt.kernels.simd import least_bytes
 from graphquilt.method.weights import OCTAVE
 
 LANES = 4
@@ -32,6 +33,8 @@ EMPTY = (1 << 8 * LANES) - 1
 _GROWTH = 1 / 8
 """A degree that moves by more than this share is a change, whatever the signature says."""
 _BITS_WITHOUT_WEIGHTS = (1 << 24) - 1
+TIMING_BITS = (1 << 16) - 1
+"""Of the checksum of a node's times. A change that it misses only waits for the next full night."""
 
 
 @inline
@@ -65,11 +68,7 @@ def signature_of_arc(seed: int, tail: int, head: int, is_backward: int, logarith
 @inline
 def merged(one: int, other: int) -> int:
     """The signature of two sets of edges together."""
-    least = 0
-    for lane in range(LANES):
-        lane_bits = 255 << (8 * lane)
-        least |= min(one & lane_bits, other & lane_bits)
-    return least
+    return int(least_bytes(one, other))
 
 
 @inline
@@ -83,6 +82,12 @@ def checksum_of_arc(seed: int, tail: int, head: int, is_backward: int, logarithm
     weighed = mix(plain, logarithm * ((1 << 23) // OCTAVE))
     forward, backward = _spliced(weighed, plain), _spliced(mix(weighed, 1), mix(plain, -1))
     return backward if is_backward else forward
+
+
+@inline
+def timing_of_arc(neighbour: int, time: int) -> int:
+    """Of a hash of the arc's head and kind. It is zero at the time zero, and then takes no room."""
+    return (mix(0, time) >> 32) * (neighbour | 1) & TIMING_BITS
 
 
 @inline

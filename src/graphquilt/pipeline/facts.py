@@ -328,6 +328,8 @@ class Holdout(Recall, Facts):
     """By relation, for `runs.recall` to compare two runs by. Versions up to 0.4 did not count these."""
     rows: int = 0
     """Of the whole input, likewise."""
+    inherited: bool = False
+    """Whether all this is the last scored run's, since a refresh changed too little to be scored."""
 
     @property
     def breakdowns(self) -> dict[str, dict[str, Recall]]:

@@ -28,7 +28,7 @@ NO_TICKET = (1 << 63) - 1
 _SMALLEST_GIANT = 16 * MOST_ARCS
 _DEGREE_OF_A_LODGER = 2 * MOST_ARCS
 """Hubs gather in a few partitions, which train only samples of their arcs and could not hold them all."""
-_OWNER_SHIFT = 6
+_OWNER_SHIFT = 7
 
 
 class Mark(IntEnum):
@@ -44,6 +44,8 @@ class Mark(IntEnum):
     STALE = 16
     """It is trained tonight."""
     GIANT = 32
+    RENEWED = 64
+    """Its edges or their times differ from last night's."""
 
 
 def count_holders(spec: RunSpec) -> int:
@@ -135,11 +137,14 @@ class ArcValues(Columns):
     """The tag of the split that had it."""
 
 
-class RawArcs(ArcValues):
+class _Lengths(Columns):
+    lengths: I64
+    """How many arcs each of the holder's own rows has. This is stored first, for `read_runs`."""
+
+
+class RawArcs(ArcValues, _Lengths):
     """A holder's arcs, in order of tail, of head and of kind. The even kinds are its share of the edges."""
 
-    lengths: I64
-    """How many each of the holder's own rows has."""
     heads: I32
 
     @cached_property

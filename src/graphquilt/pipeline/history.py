@@ -14,8 +14,6 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures, tuning
-from graphquilt.method.bias import Ranking
-from graphquilt.method.recency import DAY
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
@@ -33,8 +31,6 @@ from graphquilt.published.format import (
 from graphquilt.settings import Frozen
 
 NEW = -1
-_HALF_LIVES_OF_A_BASE = 0.25
-"""In that time an edge would have lost 16% of its weight."""
 _MOST_CONTROLS = 256
 _FEWEST_CONTROLS = 96
 """For each partition. With fewer, too few of them could be held out."""
@@ -52,6 +48,8 @@ class History(Columns):
     """Whether the node is new, or its edges are noticeably other than they were."""
     touched: Mask
     """Whether it is new, or its edges differ at all."""
+    renewed: Mask
+    """Whether it is touched, or they have other times."""
     rewired: Mask
     """Whether it is new, or they differ in more than their weights."""
     displaced: Mask
@@ -83,6 +81,7 @@ class Changes(Frozen):
 
     nodes: int
     new: int
+    touched: int
     with_edges: int
     """The nodes that have edges tonight, or had some last night. The others say nothing of the graph."""
     had_edges: int
@@ -113,6 +112,7 @@ class _Before(NamedTuple):
     degrees: I64
     signatures: U8
     checksums: I64
+    timings: I32
     baselines: I64
     lacks_checksum: Mask
     was_idle: Mask
@@ -127,6 +127,7 @@ class _Before(NamedTuple):
             degrees=np.zeros(count, np.int64),
             signatures=np.zeros((count, signatures.LANES), np.uint8),
             checksums=np.zeros(count, np.int64),
+            timings=np.zeros(count, np.int32),
             baselines=np.zeros(count, np.int64),
             lacks_checksum=np.zeros(count, np.bool_),
             was_idle=np.zeros(count, np.bool_),
@@ -163,31 +164,6 @@ class Night(Facts):
         )
 
 
-class Base(Frozen):
-    """What a refresh keeps of the run whose parts it shares, so that an untouched node's bias stays."""
-
-    ranking: Ranking
-    popular_as_of: int | None
-    """Later edges all count as new."""
-
-    @classmethod
-    def of(cls, task: Task, types: dict[str, bool], relations: Sequence[str], now: int) -> Self | None:
-        """It is None if the run must publish every node."""
-        spec = task.spec
-        if not spec.is_incremental or spec.lost:
-            return None
-        last = last_run(task)
-        then = last.popular_as_of
-        if not last.part_count or spec.snapshot.has_times != (then is not None):
-            return None
-        if [(kind.name, kind.textual) for kind in last.types] != [*types.items()]:
-            return None
-        longest = _HALF_LIVES_OF_A_BASE * last.ranking.half_life_days * DAY
-        if last.relations != tuple(relations) or (then is not None and abs(now - then) > longest):
-            return None
-        return cls(ranking=last.ranking, popular_as_of=then)
-
-
 def compare_with_last_run(
     task: Task, keys: Keys, types: dict[str, bool], degrees: I64, signed: Signed, survey: Survey
 ) -> tuple[History, Changes]:
@@ -219,6 +195,7 @@ def compare_with_last_run(
     counts = Changes(
         nodes=len(keys),
         new=new.sum(),
+        touched=touched.sum(),
         with_edges=with_edges.sum(),
         had_edges=(before.degrees > 0).sum(),
         lost_all_edges=(with_edges & (degrees == 0)).sum(),
@@ -232,6 +209,7 @@ def compare_with_last_run(
         base_bias=before.base_bias,
         changed=changed,
         touched=touched,
+        renewed=touched | (signed.timings != before.timings),
         rewired=rewired,
         displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
         shrunken=2 * degrees < before.degrees,
@@ -287,8 +265,10 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
                 found.checksums[known] = np.frombuffer(summed[0], np.int64)[rows]
             else:
                 found.lacks_checksum[known] = True
-            if summed[2:]:
+            if summed[2:] and summed[2].nbytes:
                 found.baselines[known] = np.frombuffer(summed[2], np.int64)[rows]
+            if summed[3:]:
+                found.timings[known] = np.frombuffer(summed[3], np.int32)[rows]
             is_first = number * shards // count == task.index
             survey.add(entries.keys.types, degrees, known=known, rows=rows, is_first=is_first)
             if is_first:
@@ -296,8 +276,8 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
     if task.spec.lost:  # So do the nodes whose vectors are lost, though they have survived.
         tables = read_vector_tables(task.blobs, task.spec.previous)
         is_lost = np.isin(found.tables, [at for at, ref in enumerate(tables) if not task.spec.can_use(ref)])
-        for column, blank in zip(found, _Before.of_new_nodes(1), strict=True):
-            np.asarray(column)[is_lost] = blank
+        for values, blank in zip(found, _Before.of_new_nodes(1), strict=True):
+            np.asarray(values)[is_lost] = blank
     return found
 
 

@@ -15,7 +15,7 @@ from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes, mix
-from graphquilt.kernels.simd import prefetch
+from graphquilt.kernels.simd import keep_if_low, prefetch
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.facts import Renamed
 
@@ -33,19 +33,6 @@ _SEVERAL: Final = -1
 @inline
 def hash_of_neighbour(seed: int, key_hash: int) -> int:
     return mix(0, seed ^ key_hash) >> 33
-
-
-@inline
-def keep_if_low(lowest: I32, row: np.uint32, value: int) -> None:
-    """The row stays in ascending order, and gets no value twice."""
-    if value < lowest[row, NEIGHBOURS - 1]:
-        is_new = True
-        for at in range(NEIGHBOURS):
-            is_new &= lowest[row, at] != value
-        value = value if is_new else NO_NEIGHBOUR
-        for at in range(NEIGHBOURS - 1, 0, -1):
-            lowest[row, at] = min(lowest[row, at], max(lowest[row, at - 1], np.int32(value)))
-        lowest[row, 0] = min(lowest[row, 0], value)
 
 
 def merge(degrees: Degrees, lowest: I32, nodes: I32, relations: I32, edge_counts: I64) -> I64:

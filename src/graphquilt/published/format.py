@@ -216,9 +216,11 @@ def read_shards(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> list
     return [Shard.model_validate_json(bytes(section)) for section in sections]
 
 
-def read_first_part(blobs: Blobs, manifest: BlobRef, partition: int) -> Part:
-    section = 2 + read_outline(blobs, manifest).shard_count + partition
-    return Part.model_validate_json(bytes(blobs.read_sections([(manifest, section)])[0]))
+def read_parts_of(blobs: Blobs, manifest: BlobRef, partition: int) -> list[Part]:
+    outline = read_outline(blobs, manifest)
+    numbers = range(partition, outline.part_count, outline.partition_count)
+    sections = blobs.read_sections([(manifest, 2 + outline.shard_count + number) for number in numbers])
+    return [Part.model_validate_json(bytes(section)) for section in sections]
 
 
 def _read_tables(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:

@@ -68,7 +68,7 @@ def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> li
         )
     else:
         found = []
-    if tonight.holdout and last_night.holdout:
+    if tonight.holdout and last_night.holdout and not tonight.holdout.inherited:
         found += lower_recall(tonight.holdout, last_night.holdout, limits.max_recall_loss)
     return [*found, *_drift(tonight, limits)]
 

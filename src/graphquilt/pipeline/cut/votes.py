@@ -82,7 +82,8 @@ def _terms(task: Task, own: Marked, arcs: Arcs) -> Terms:
         is_fixed |= own.last_owners != NOWHERE
     # A partition must also have room for the rows that its nodes' arcs were merged from.
     rows = np.minimum(handles.degrees(own.handles), MOST_ARCS).astype(np.int64)
-    of_residents = np.maximum(arcs.counts() + tuning.WORK_OF_A_NODE, rows // 2)
+    counts = np.where(own.has(Mark.STALE), arcs.counts(), rows)
+    of_residents = np.maximum(counts + tuning.WORK_OF_A_NODE, rows // 2)
     return Terms(
         work=np.where(own.holders(task.spec) == task.index, of_residents, arcs.counts()),
         fixed=np.where(is_fixed, own.homes(task.spec), np.int32(NOWHERE)),
@@ -107,9 +108,9 @@ class Revised(FinalBids):
 def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Night) -> Revised:
     """Merge the arcs of the partition's residents, and let those bid for where their neighbours were."""
     arcs = trainable_arcs(task, nodes, raw, labels)
-    terms = _terms(task, nodes.tails, arcs)
     if task.spec.is_incremental:
         arcs = arcs.of_tails(nodes.tails.has(Mark.STALE))
+    terms = _terms(task, nodes.tails, arcs)
     votes = np.where(is_hub(task, nodes.handles), np.int32(NOWHERE), nodes.marked.last_owners)
     rests = hashes(derive("rest", night.number), nodes.own) % tuning.NIGHTS_PER_REST == 0
     bids = _bid(task, tuning.VOTES + night.number, arcs, votes, terms, pinned=rests)

@@ -23,7 +23,8 @@ class Surveyed(SampledRows):
 @step("index", per="kept")
 def survey_kept(task: Task, identities: Shuffle[Identities], labels: Labels) -> Surveyed:
     """Sum up and sample the arcs of one part of the cache, but for those whose splits have gone."""
-    nodes, arcs = kept_nodes(task), kept_arcs(task)
+    nodes = kept_nodes(task)
+    arcs = kept_arcs(task, np.ones(len(nodes.own), np.bool_))
     keys = by_row(task, nodes, identities.rows)
     names = labels.last_relations
     tables = labels.tables_of(arcs.origins)

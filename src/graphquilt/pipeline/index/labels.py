@@ -12,7 +12,7 @@ from graphquilt.inputs.rows import Tally, by_table, check_tallies
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, RaggedBy
 from graphquilt.kernels.grouping import take
 from graphquilt.method.weights import Moments
-from graphquilt.pipeline.history import Base, Night
+from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.distinct import Fingerprints
 from graphquilt.pipeline.index.holdout import Period
 from graphquilt.pipeline.index.origins import Origin, Origins, matching
@@ -70,7 +70,6 @@ class Labels(Frozen):
     """Those that have edges with times."""
     reserve: Reserve
     period: Period
-    base: Base | None = None
     table_of_origin: list[int]
     """It is -1 for a split that tonight has dropped."""
     last_types: list[str]
@@ -165,8 +164,6 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         last_types=list(last.types),
         last_relations=list(last.relations),
     )
-    base = Base.of(task, labels.types, labels.relations_with_edges, labels.period.now)
-    labels = labels.model_copy(update={"base": base})
     return Listed(
         labels=labels,
         codes=LabelCodes(

@@ -124,6 +124,7 @@ def number(
         Mark.DRAWN: drawn,
         Mark.ESTABLISHED: established,
         Mark.STALE: history.stale,
+        Mark.RENEWED: history.renewed,
         Mark.GIANT: are_giants(task.spec, by_relation.of()),
     }
     marked = Marked.of(task.spec, local, history.partitions, flags)

@@ -3,8 +3,8 @@
 import numpy as np
 
 from graphquilt.dataflow import Shuffle, Task, cache, step
-from graphquilt.dataflow.transport import read_columns
-from graphquilt.kernels.columns import I32, I64, Columns
+from graphquilt.dataflow.transport import read_columns, read_runs
+from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.pipeline.common import Rows, T
 from graphquilt.pipeline.held import HeldNodes, Marked, RawArcs, count_holders
@@ -17,8 +17,9 @@ def kept_nodes(task: Task) -> HeldNodes:
     return read_columns(task.blobs, HeldNodes, [cache.left_for(task, "collect.nodes")])
 
 
-def kept_arcs(task: Task) -> RawArcs:
-    return read_columns(task.blobs, RawArcs, [cache.left_for(task, "collect.arcs")])
+def kept_arcs(task: Task, tails: Mask) -> RawArcs:
+    """Only the chosen among the part's own rows have any."""
+    return read_runs(task.blobs, RawArcs, cache.left_for(task, "collect.arcs"), tails)
 
 
 def by_row(task: Task, nodes: HeldNodes, answers: T) -> T:

@@ -14,7 +14,7 @@ from graphquilt.kernels.columns import I32, I64, U8, Columns, RaggedBy, schema
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of, ranges, take
 from graphquilt.kernels.randomness import derive
-from graphquilt.kernels.simd import prefetch, prefetch_item
+from graphquilt.kernels.simd import keep_if_low, prefetch, prefetch_item
 from graphquilt.method import signatures
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED
@@ -64,6 +64,7 @@ class Summaries(Columns):
     signatures: I32
     """The four lanes together."""
     checksums: I64
+    timings: I32
 
     def take(self, rows: I32 | I64) -> Self:
         places: dict[str | None, I32] = {None: rows.astype(np.int32)}
@@ -128,7 +129,7 @@ def _insert_in_order(values: I32, count: int, value: int) -> None:
 
 @kernel(
     "UniTuple(i8, 2)(i8[::1], i4[::1], i4[::1], i4[::1], i8[::1], i4[::1], i8[::1], i8[:, ::1], i8[::1], "
-    "i4[::1], i4[::1], i8[::1], i4[::1], i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1])"
+    "i4[::1], i4[::1], i8[::1], i4[::1], i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1], i4[::1])"
 )
 def _summarize(
     bounds: I64,
@@ -150,6 +151,7 @@ def _summarize(
     first_times: I64,
     signed: I32,
     checksums: I64,
+    timings: I32,
 ) -> tuple[int, int]:
     """Fill in the columns of `Summaries`, and return the lengths of the ragged ones."""
     reserved_below, sampled_below, last_time = limits
@@ -160,7 +162,7 @@ def _summarize(
     least = np.full((len(counts), NEIGHBOURS), NO_NEIGHBOUR, np.int32)
     entries = kept = time = done = 0
     for node in range(len(bounds) - 1):
-        relations_met = reserved = flag = checksum = 0
+        relations_met = reserved = flag = checksum = timing = 0
         signature = signatures.EMPTY
         first_time = -UNDATED
         for arc in range(np.uint64(bounds[node]), np.uint64(bounds[node + 1])):
@@ -179,8 +181,9 @@ def _summarize(
             counts[relation] += rows
             signature = signatures.merged(signature, hashed[0, at])
             checksum = signatures.added(checksum, hashed[1, at], rows)
-            imprints.keep_if_low(least, relation, hashed[2, at])
+            keep_if_low(least, relation, hashed[2, at])
             time = times[arc] if len(times) else UNDATED
+            timing += rows * signatures.timing_of_arc(hashed[2, at], time - UNDATED)
             if hashed[3, at] >= reserved_below:
                 flag |= IS_TRAINED
                 first_time = min(first_time, time)
@@ -194,6 +197,7 @@ def _summarize(
         first_times[node] = first_time if flag & IS_TRAINED else time  # A likely time packs into fewer bits.
         signed[node] = signature
         checksums[node] = checksum
+        timings[node] = timing & signatures.TIMING_BITS
         relation_counts[node] = relations_met
         before = kept
         for place in range(relations_met):
@@ -245,13 +249,14 @@ def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
     sent = Summaries(*(np.concatenate(each) if len(each) > 1 else each[0] for each in columns))
     node_of_entry = node_of_row.repeat(sent.relation_counts)
     degrees = Degrees.count(node_of_entry, sent.relations, sent.edge_counts, nodes)
-    reserved, flags, first_times, signed, checksums = _merge(
+    reserved, flags, first_times, signed, checksums, timings = _merge(
         node_of_row,
         sent.reserved_degrees,
         sent.flags,
         sent.first_times,
         sent.signatures,
         sent.checksums,
+        sent.timings,
         nodes,
     ).T.copy()
     return Merged(
@@ -260,16 +265,27 @@ def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
         reserved_degrees=reserved,
         flags=flags.astype(np.uint8),
         first_times=first_times,
-        signed=Signed(signed.astype("<u4").view(np.uint8).reshape(-1, signatures.LANES), checksums),
+        signed=Signed(
+            signed.astype("<u4").view(np.uint8).reshape(-1, signatures.LANES),
+            checksums,
+            timings.astype(np.int32) & signatures.TIMING_BITS,
+        ),
     )
 
 
-@kernel("i8[:, ::1](i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1], i8)")
+@kernel("i8[:, ::1](i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1], i4[::1], i8)")
 def _merge(
-    node_of_row: I32, reserved: I64, flags: U8, first_times: I64, signed: I32, checksums: I64, nodes: int
+    node_of_row: I32,
+    reserved: I64,
+    flags: U8,
+    first_times: I64,
+    signed: I32,
+    checksums: I64,
+    timings: I32,
+    nodes: int,
 ) -> I64:
-    """A node's five values lie side by side, so that a row misses the cache only once."""
-    merged = np.zeros((nodes, 5), np.int64)
+    """A node's six values lie side by side, so that a row misses the cache only once."""
+    merged = np.zeros((nodes, 6), np.int64)
     merged[:, 2] = -UNDATED
     merged[:, 3] = signatures.EMPTY
     for row in range(len(node_of_row)):
@@ -280,4 +296,5 @@ def _merge(
         merged[node, 2] = min(merged[node, 2], first_times[row] if flags[row] & IS_TRAINED else -UNDATED)
         merged[node, 3] = signatures.merged(merged[node, 3], signed[row])
         merged[node, 4] = signatures.added(merged[node, 4], checksums[row], 1)
+        merged[node, 5] += timings[row]
     return merged

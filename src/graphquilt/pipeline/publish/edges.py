@@ -6,10 +6,11 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask, Weights
-from graphquilt.kernels.grouping import distinct, paired, take
-from graphquilt.method import handles, recency, tuning
+from graphquilt.kernels.grouping import distinct, group, paired, take
+from graphquilt.method import handles, recency
 from graphquilt.pipeline.common import Owners
 from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
+from graphquilt.pipeline.index.extent import Extent
 from graphquilt.pipeline.index.holdout import Edges, TestEdges
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.weighing import final_weights, hidden_newest
@@ -17,6 +18,8 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.queries import LatestEdges
 
 T = TypeVar("T", bound=Columns)
+
+_TYPE_SHIFT = 4
 
 
 class DatedEdges(recency.Sums):
@@ -67,9 +70,8 @@ class _Holder(NamedTuple):
         tails, heads = (take(self.nodes.handles, ends.take(arcs)) for ends in (raw.tails, raw.heads))
         return Edges(handles.numbers(tails), raw.kinds.take(arcs) >> 1, handles.numbers(heads))
 
-    def known(self, chosen: Mask) -> Shuffle[Edges]:
+    def known(self, arcs: I64) -> Shuffle[Edges]:
         """These arcs, reversed."""
-        arcs = np.flatnonzero(chosen)
         edges = self.edges(arcs)
         return self.send(Edges(edges.targets, edges.relations, edges.sources), arcs)
 
@@ -85,19 +87,51 @@ class _Holder(NamedTuple):
             repeats=self.raw.repeats[arcs].astype(np.int64),
         ).merged()
 
-    def dated(self, ages: I32, cutoff: int) -> Shuffle[DatedEdges]:
-        arcs, sums = recency.add_up(self.raw.tails, self.raw.kinds >> 1, ages, self.raw.repeats, cutoff)
-        edges = self.edges(arcs)
-        return self.send(DatedEdges(**vars(sums), numbers=edges.sources, relations=edges.relations), arcs)
+    def by_owner(self, chosen: Mask) -> I32:
+        """The chosen among the own rows, in the order in which their results are sent."""
+        rows = np.flatnonzero(chosen).astype(np.int32)
+        return rows[group(self.owners.partitions[rows], layout(self.task.spec).partitions)[0]]
 
-    def latest(self, chosen: Mask, ages: I32) -> tuple[LatestEdges, I32]:
-        """The latest among the chosen arcs, and their positions."""
-        arcs = np.flatnonzero(chosen).astype(np.int32)
-        arcs = arcs.repeat(take(self.raw.repeats, arcs).clip(max=tuning.LATEST_EDGES))
-        in_view, _ = recency.latest(take(self.raw.tails, arcs), take(ages, arcs), len(self.nodes.own))
-        arcs = take(arcs, in_view)
-        edges = self.edges(arcs)
-        return LatestEdges(edges.sources, take(ages, arcs), edges.targets), arcs
+    def send_in_order(self, rows: T, tails: I32) -> Shuffle[T]:
+        partitions = np.arange(layout(self.task.spec).partitions + 1, dtype=np.int32)
+        return Shuffle(rows, take(self.owners.partitions, tails).searchsorted(partitions))
+
+    def dated(self, chosen: Mask, ages: I32, cutoff: int) -> Shuffle[DatedEdges]:
+        raw = self.raw
+        tails = self.by_owner(chosen)
+        tails, relations, sums = recency.add_up(tails, raw.bounds, raw.kinds, ages, raw.repeats, cutoff)
+        numbers = take(handles.numbers(self.nodes.own), tails)
+        return self.send_in_order(DatedEdges(**vars(sums), numbers=numbers, relations=relations), tails)
+
+    def latest(self, chosen: Mask, ages: I32, cutoff: int) -> Shuffle[LatestEdges]:
+        """The latest edges that the chosen tails are the sources of, as of the cutoff."""
+        raw = self.raw
+        tails = self.by_owner(chosen)
+        arcs, bounds = recency.latest_arcs(tails, raw.bounds, raw.kinds, ages, raw.repeats, cutoff)
+        tails = tails.repeat(np.diff(bounds))
+        numbers = handles.numbers(self.nodes.handles)
+        edges = LatestEdges(take(numbers, tails), take(ages, arcs), take(numbers, take(raw.heads, arcs)))
+        return self.send_in_order(edges, tails)
+
+    def of_exams(self) -> list[I64]:
+        """The positions of the test edges of the two exams, and then of the arcs that each knows."""
+        task, nodes, raw, _, labels = self
+        types, _ = handles.types_and_grades(nodes.handles)
+        traits = (types << _TYPE_SHIFT | nodes.marks & (Mark.SAMPLED | Mark.DRAWN)).astype(np.uint8)
+        tails = traits[: len(raw.lengths)].repeat(raw.lengths)
+        heads = take(traits, raw.heads)
+        is_forward = raw.kinds.astype(np.uint8) & 1 == 0
+        # An edge also counts from its target if it joins two nodes of one type.
+        counts_from_head = ~is_forward | (tails ^ heads < 1 << _TYPE_SHIFT)
+        is_sampled = (raw.tickets < labels.reserve.sampled) & _have(tails & heads, Mark.SAMPLED)
+        is_hidden = np.zeros_like(is_sampled)
+        is_hidden[hidden_newest(task, nodes, raw, labels)] = True
+        return [
+            np.flatnonzero(is_sampled & is_forward),
+            np.flatnonzero(is_hidden & is_forward & _have(tails, Mark.DRAWN)),
+            np.flatnonzero(_have(heads, Mark.SAMPLED) & counts_from_head & ~is_sampled),
+            np.flatnonzero(_have(heads, Mark.DRAWN) & ~is_hidden),
+        ]
 
     def ties(self) -> Shuffle[Ties]:
         """The distinct arcs of the loose nodes that get a new vector tonight."""
@@ -118,38 +152,35 @@ class _Holder(NamedTuple):
 
 
 @step("pack", per="shard")
-def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels: Labels) -> SetAside:
+def set_aside(
+    task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels: Labels, extent: Extent
+) -> SetAside:
     """Find the exams' edges and the loose nodes' arcs, and sum up how old each node's edges are."""
     holder = _Holder(task, nodes, raw, owners, labels)
-    is_forward = raw.kinds & 1 == 0
-    marks = nodes.marks.astype(np.uint8)
-    tails = take(marks, raw.tails)
-    heads = take(marks, raw.heads)
-    types, _ = handles.types_and_grades(nodes.handles)
-    # An edge also counts from its target if it joins two nodes of one type.
-    counts_from_head = ~is_forward | (take(types, raw.tails) == take(types, raw.heads))
-    is_sampled = (raw.tickets < labels.reserve.sampled) & _have(tails & heads, Mark.SAMPLED)
-    is_hidden = np.zeros_like(is_sampled)
-    is_hidden[hidden_newest(task, nodes, raw, labels)] = True
-    is_asked = is_forward & _have(tails, Mark.DRAWN)
+    sampled, newest, known, known_before = holder.of_exams() if extent.is_scored else [raw.lengths[:0]] * 4
+    is_examined = np.full(len(nodes.own), extent.is_scored)
+    is_renewed = extent.renews(nodes.tails)
 
     period = labels.period
-    ages = np.full_like(raw.heads, recency.NO_AGE)
+    ages = popular_ages = np.full_like(raw.heads, recency.NO_AGE)
     if task.spec.snapshot.has_times:
-        ages = recency.ages_of(raw.times, period.now)
-        ages[period.believed(raw.times) == recency.UNDATED] = recency.NO_AGE
-    popular_ages = ages
-    if labels.base and labels.base.popular_as_of is not None:
-        popular_ages = np.where(ages < 0, ages, recency.ages_of(raw.times, labels.base.popular_as_of))
+        ages = popular_ages = recency.ages_of(raw.times, period.now)
+        ages[(raw.times > period.end) | (raw.times == recency.UNDATED)] = recency.NO_AGE
+    if extent.base and extent.base.popular_as_of is not None:
+        popular_ages = np.where(ages < 0, ages, recency.ages_of(raw.times, extent.base.popular_as_of))
+    is_drawn = is_examined & nodes.tails.has(Mark.DRAWN)
+    asked, _ = raw.leaving(is_drawn)
+    trained_ages = ages.copy()
+    trained_ages[asked[nodes.marked.take(raw.heads[asked]).has(Mark.LOOSE)]] = recency.NO_AGE
     return SetAside(
-        tests=holder.tests(np.flatnonzero(is_sampled & is_forward), np.flatnonzero(is_hidden & is_asked)),
-        known=holder.known(_have(heads, Mark.SAMPLED) & counts_from_head & ~is_sampled),
-        known_before=holder.known(_have(heads, Mark.DRAWN) & ~is_hidden),
+        tests=holder.tests(sampled, newest),
+        known=holder.known(known),
+        known_before=holder.known(known_before),
         ties=holder.ties(),
-        dated=holder.dated(popular_ages, cutoff=0),
-        latest=holder.send(*holder.latest(is_forward & (ages >= 0), ages)),
-        dated_before=holder.dated(ages, period.cutoff),
-        latest_before=holder.latest(is_asked & (ages >= period.cutoff) & ~_have(heads, Mark.LOOSE), ages)[0],
+        dated=holder.dated(is_renewed, popular_ages, cutoff=0),
+        latest=holder.latest(is_renewed, ages, cutoff=0),
+        dated_before=holder.dated(is_examined, ages, period.cutoff),
+        latest_before=holder.latest(is_drawn, trained_ages, period.cutoff).rows,
     )
 
 

@@ -139,6 +139,8 @@ def describe_ends(
     labels: Labels,
 ) -> Ends:
     """Describe the ends that this partition owns."""
+    if not len(edges.sources):
+        return Ends.empty()
     own = members.rows
     examinees = Examinees(own, held_out, past, labels.period.cutoff)
     rows = own.rows_of(np.append(edges.sources, edges.targets))

@@ -8,6 +8,7 @@ from graphquilt.errors import BrokenPromiseError
 from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts, fitting_names
 from graphquilt.pipeline.history import Night
+from graphquilt.pipeline.index.extent import Extent, LastScore
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import Likeness
@@ -44,7 +45,9 @@ def write_manifest(
     census: Census,
     row_sample: BlobRef | None,
     holdout: Holdout,
+    last_score: LastScore,
     labels: Labels,
+    extent: Extent,
     statistics: Frozen,
     inspected: ProbeCounts,
     proposals: Proposals | None,
@@ -70,6 +73,7 @@ def write_manifest(
     if objection := inspected.objection(task):
         return objection
     now = labels.period.now if task.spec.snapshot.has_times else None
+    holdout = last_score.holdout or holdout
     manifest = Manifest(
         types=tuple(
             NodeType(name=name, textual=textual, nodes=count)
@@ -90,12 +94,13 @@ def write_manifest(
         night=night.number,
         row_sample=row_sample,
         parts=tuple(parts),
-        popular_as_of=labels.base.popular_as_of if labels.base else now,
+        popular_as_of=extent.base.popular_as_of if extent.base else now,
         training_temperature=agreed_temperature(night, proposals),
         unseen_below=labels.reserve.unseen,
         latest=labels.period.latest,
         statistics={
             "cut": statistics.model_dump(mode="json"),
+            "holdout": holdout.model_dump(mode="json"),
             "worst_published_error": max(inspected.errors().values(), default=None),
         },
     )

@@ -69,6 +69,8 @@ def rank_targets(
     labels: Labels,
 ) -> Rivals:
     """Count the partition's nodes that beat each target, in the last exam that has its rankings."""
+    if not len(questions.sources):
+        return Rivals.empty()
     own = members.rows
     examinees = Examinees(own, held_out, past, labels.period.cutoff)
     embedding = placed.among(task, finished.read())

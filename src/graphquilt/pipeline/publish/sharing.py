@@ -1,41 +1,26 @@
-"""Finding the nodes that a refresh need not publish again, since the part of its base has them as they are.
+"""What a refresh takes over of the nodes whose edges and their times are as they were.
 
-A node keeps its row there if its vector, base bias, degrees and popularity are the same. It then keeps its
-query too, even if one of its latest targets has moved.
+Such a node keeps its popularity, and its query even if one of its latest targets has moved. If the refresh
+shares the parts of its base, the node also keeps any row that it has there.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Self
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Task, step
+from graphquilt.dataflow import Task
 from graphquilt.errors import BlobLostError
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns
+from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.grouping import paired
-from graphquilt.kernels.randomness import hashes
+from graphquilt.kernels.quantization import WIDTH_8, Codes8
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.history import History, last_run
-from graphquilt.pipeline.index.numbering import NodeCounts
-from graphquilt.published.format import Part
+from graphquilt.pipeline.history import History
+from graphquilt.published.format import Part, gather_codes
 from graphquilt.published.parts import read_part
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Sealed
-
-
-class Erased(Facts):
-    nodes: int
-
-
-@step("index", per="run")
-def count_erased(task: Task, counts: NodeCounts) -> Erased:
-    """Count the nodes that have gone, or have lost all their edges.
-
-    If there is one, nothing is shared, or its id and its vector would outlast the runs that had it.
-    """
-    changes = counts.changes
-    gone = sum(kind.nodes for kind in last_run(task).types) - (changes.nodes - changes.new)
-    return Erased(nodes=gone + changes.lost_all_edges)
 
 
 class BasePart(Frozen):
@@ -68,35 +53,39 @@ def shared_parts(bases: Sequence[BasePart]) -> list[Part]:
     return [base.part for base in bases if base.part]
 
 
-class Sharable(Columns):
-    """Some members, and their rows in the partition's part of the base."""
+class Unchanged(Columns):
+    """The columns differ in length. All are empty unless the run has a base."""
 
     members: I64
+    is_shared: Mask
     rows: I32
-    checksums: I64
-    """Of all that is published of them, but for their vectors."""
+    """Of those that are, in the partition's part of the base."""
+    popularity: I64
+    """For each of their relations."""
+    queries: Codes8
+    """Of those that are not shared."""
 
     @classmethod
-    def of(cls, task: Task, part: Part | None, history: History) -> Self:
-        """The members that the previous run still read from that part."""
-        if part is None:
-            return cls(np.empty(0, np.int64), np.empty(0, np.int32), np.empty(0, np.int64))
-        nodes = read_part(task.blobs, part)
-        members = np.flatnonzero(history.tables == task.index)
+    def of(cls, task: Task, parts: Sequence[Part], history: History, *, shares: bool) -> Self:
+        """`parts` are the partition's in the previous run. No old node moves to another in a refresh."""
+        members = np.flatnonzero(~history.renewed & bool(parts))
         rows = history.rows[members]
-        checksums = _checksums(nodes.base_bias, nodes.degrees, nodes.popularity)
-        return cls(members, rows, checksums[np.searchsorted(nodes.rows, rows)])
+        places = (history.tables[members] != task.index).astype(np.int32)
+        is_shared = shares & (places == 0)
+        popularity = np.empty(0, np.int64)
+        queries = np.empty((0, WIDTH_8), np.uint8)
+        if nodes := [read_part(task.blobs, part) for part in parts]:
+            listed = np.concatenate([paired(np.array(place), each.rows) for place, each in enumerate(nodes)])
+            found = np.searchsorted(listed, paired(places.astype(np.int64), rows))
+            popularity = Degrees.concatenated([each.popularity for each in nodes]).take(found).edge_counts
+        if tables := [part.queries for part in parts if part.queries]:
+            queries = gather_codes(task.blobs, tables, places[~is_shared], rows[~is_shared])
+        return cls(members, is_shared, rows[is_shared], popularity, queries)
 
-    def unchanged(
-        self, last_codes: U8, codes: U8, base_bias: F32, degrees: Degrees, popularity: Degrees
-    ) -> Self:
-        """The arguments are for all the members."""
-        is_same = (last_codes.view(np.int32) == codes.view(np.int32)).all(axis=1)[self.members]
-        return self.where(
-            is_same & (_checksums(base_bias, degrees, popularity)[self.members] == self.checksums)
-        )
-
-
-def _checksums(base_bias: F32, degrees: Degrees, popularity: Degrees) -> I64:
-    mixed = hashes(0, hashes(0, paired(degrees.edge_counts, degrees.relations)) ^ popularity.edge_counts)
-    return Degrees(degrees.relation_counts, degrees.relations, mixed).of() + base_bias.view(np.int32)
+    def among(self, popularity: Degrees) -> Degrees:
+        """That of all the members, with theirs put back."""
+        is_unchanged = np.zeros(len(popularity.relation_counts), np.bool_)
+        is_unchanged[self.members] = True
+        counts = popularity.edge_counts.copy()
+        counts[is_unchanged.repeat(popularity.relation_counts)] = self.popularity
+        return replace(popularity, edge_counts=counts)

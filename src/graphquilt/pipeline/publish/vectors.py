@@ -20,7 +20,6 @@ from graphquilt.pipeline.common import (
     Owners,
     Rows,
     Signed,
-    Vectors,
     locate,
 )
 from graphquilt.pipeline.history import History
@@ -32,7 +31,7 @@ from graphquilt.pipeline.publish.edges import DatedEdges
 from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
-from graphquilt.pipeline.publish.sharing import BasePart, Sharable
+from graphquilt.pipeline.publish.sharing import BasePart, Unchanged
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.parts import PartNodes, write_part
@@ -76,8 +75,7 @@ def publish(
     targets: Lookup[CoarseVectors],
     addresses: Lookup[Addresses],
     drift: DriftSample | None,
-    sharable: Sharable | None,
-    last_night: Vectors | None,
+    unchanged: Unchanged | None,
     base: BasePart | None,
     spare: BlobRef | None,
     ranking: Ranking,
@@ -94,6 +92,8 @@ def publish(
     if turn:
         turn.apply(codes, has_edges=own.relation_counts > 0)
     popularity = _popularity(own, dated, ranking)
+    if unchanged:
+        popularity = unchanged.among(popularity)
     nodes = PartNodes.of(keys.rows, embedding.base_bias, own.degrees, popularity)
     likeness = drift.compare(codes, labels.types) if drift else Likeness()
 
@@ -103,13 +103,13 @@ def publish(
     tables = np.full(len(codes), earlier_parts + task.index, np.int32)
     rows = np.empty_like(tables)
     superseded = None
-    if shared and sharable and last_night:
-        kept = sharable.unchanged(last_night.codes, codes, embedding.base_bias, own.degrees, popularity)
-        tables[kept.members] = task.index
-        rows[kept.members] = kept.rows
+    if shared and unchanged:
+        staying = unchanged.members[unchanged.is_shared]
+        tables[staying] = task.index
+        rows[staying] = unchanged.rows
         nodes = nodes.where(tables != task.index)
         codes = codes[nodes.rows]
-        if len(gone := np.delete(np.arange(shared.vectors.count, dtype=np.int32), kept.rows)):
+        if len(gone := np.delete(np.arange(shared.vectors.count, dtype=np.int32), rows[staying])):
             [superseded] = Lookup.write(task, Rows(gone)).parts
         shared = shared.model_copy(update={**restored, "superseded": superseded})
     relations = labels.relations_with_edges
@@ -126,10 +126,9 @@ def publish(
     if latest:
         edges = latest.rows
         sources = own.rows_of(edges.sources)
-        if shared:
-            is_written = tables[sources] != task.index
-            edges, sources = edges.where(is_written), sources[is_written]
         turned = make_queries(codes[part.order], rows[sources], edges, fetch, turn.rotation if turn else None)
+        if unchanged:
+            turned[rows[unchanged.members[~unchanged.is_shared]]] = unchanged.queries
         queries = task.blobs.put_table(task.space, turned, task.index)
     listings = Listings(**vars(popularity), tables=tables, rows=rows, base_bias=embedding.base_bias)
     return Published(
@@ -194,11 +193,11 @@ def write_directory(
         counts = Degrees(told.relation_counts, told.relations, told.edge_counts).take(places)
         popularity = buckets.of_degrees(np.zeros_like(base_bias), counts)
     signed = signed.take(buckets.order)
-    baselines = [history.baselines[buckets.order]] if task.spec.is_incremental else []
+    baselines = history.baselines[buckets.order] if task.spec.is_incremental else b""
     put = partial(task.blobs.put_sections, task.space, affinity=task.index)
     return Listed(
         keys=put(buckets.of_entries(entries)),
         degrees=put(buckets.of_degrees(base_bias, degrees)),
         popularity=put(popularity) if popularity else None,
-        signatures=put([signed.signatures, signed.checksums, imprints.to_bytes(), *baselines]),
+        signatures=put([signed.signatures, signed.checksums, imprints.to_bytes(), baselines, signed.timings]),
     )
