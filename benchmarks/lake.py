@@ -1,6 +1,7 @@
 """Does night after night of a real-looking lake pass unheld, and what does each cost?
 
     python -m benchmarks lake --edges 1e6 --nights 60 --hours 1
+    python -m benchmarks lake --edges 20e6 --nights 2 --hours 23 --from-night 2
 
 It moves `synth --lake` on in place, and runs each night as a scheduler would, with its date as its ID. With
 `--hours`, that many hourly refreshes follow each night. It exits with 1 if any run did not become current.
@@ -48,6 +49,7 @@ def main() -> None:
     parser.add_argument("--nights", type=int, default=60)
     parser.add_argument("--every", type=int, default=1, help="run only on one night in so many")
     parser.add_argument("--hours", type=int, default=0)
+    parser.add_argument("--from-night", type=int, default=0, help="the first that refreshes follow")
     options, run_options = parser.parse_known_args()
 
     runs = []
@@ -55,13 +57,16 @@ def main() -> None:
         lake, home = Path(scratch, "lake"), Path(scratch, "home")
         synth = [*GRAPHQUILT, "synth", lake, "--lake", "--edges", options.edges, "--seed", options.seed]
         for night in range(0, options.nights + 1, options.every):
-            for hour in range(options.hours + 1):
+            for hour in range(options.hours + 1 if night >= options.from_night else 1):
                 subprocess.run(
                     [*synth, f"--night={night}", f"--hour={hour}"], check=True, capture_output=True
                 )
                 runs.append(run(lake, home, night, hour, run_options))
                 print(json.dumps(runs[-1]), file=sys.stderr)
     print_table(runs)
+    last_day = runs[-options.hours - 1 :]
+    cost = 1e6 * sum(each["cpu_seconds"] / each["edges"] for each in last_day)
+    print(f"the last night and its refreshes took {cost:.1f} CPU us a row")
     stopped = sum(each["state"] != "published" for each in runs)
     print(f"{stopped} of {len(runs)} runs did not become current")
     sys.exit(1 if stopped else 0)
