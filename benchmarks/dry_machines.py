@@ -14,6 +14,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import cache, partial
+from types import SimpleNamespace
 
 from benchmarks import dry_plan
 from graphquilt.cluster import dask_setup
@@ -50,6 +51,8 @@ def outputs() -> dict[str, set[str]]:
 
 class Sleepers:
     """Stands in for a machine's task processes."""
+
+    lag = SimpleNamespace(seconds=0)
 
     def __init__(self, *, name: str, **_: object) -> None:
         self.name = name

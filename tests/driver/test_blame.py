@@ -323,3 +323,14 @@ def test_a_machine_rests_while_its_timers_are_late_and_the_others_are_not():
     for lags, resting in [((0, 0.01, 0.4), ["c"]), ((0.3, 0.3, 0.4), []), ((0, 0, 0.02), [])]:
         health.note_lags(dict(zip("abc", lags, strict=True)))
         assert health.resting(0) == resting
+
+
+def test_a_machine_whose_lag_changes_is_rested_and_has_not_gone():
+    bench = Bench(step("x", 3), step("y", 3, reads_all=(Output("x"),)), workers=[(name, 1) for name in "abc"])
+    listed = bench.engine.machines()
+    bench.engine.machines = lambda: {**listed, "c": listed["c"]._replace(lag=0.4)}
+    bench.wait(0.5)
+    for start in bench.running():
+        bench.finish(start)
+    assert bench.started()[:3] == ["x/0", "x/1", "x/2"] and len(bench.starts) == 5
+    assert [start.request.avoid for start in bench.running()] == [("c",)] * 2

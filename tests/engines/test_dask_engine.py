@@ -25,6 +25,8 @@ pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptio
 class Echo:
     """Stands in for a worker's task processes, and keeps a diary in place of scratch."""
 
+    lag = SimpleNamespace(seconds=0.25)
+
     def __init__(self, *, name, host, folder):
         if (obstacle := os.environ.get("ECHO_FAILS_WHILE")) and Path(obstacle).exists():
             raise OSError("its port is taken")
@@ -118,6 +120,11 @@ def test_a_driver_never_gets_the_answer_to_a_call_of_the_one_that_it_replaced(da
         (dask.folder / "go").touch()
         theirs.result()
         assert new.answer() == "new"
+
+
+def test_the_driver_hears_how_late_a_workers_timers_are(elect):
+    driver = elect()
+    eventually(lambda: driver.sees("a").lag == Echo.lag.seconds)
 
 
 def test_a_share_is_one_task_of_dasks_and_each_of_its_calls_can_be_cancelled(dask, elect):

@@ -15,7 +15,6 @@ from prometheus_client import REGISTRY, Counter, Gauge
 from graphquilt.cluster import dask_setup, processes, reports
 from graphquilt.cluster.failover import HEARTBEAT_SECONDS, Announcer, Failovers, Standby
 from graphquilt.cluster.handicaps import (
-    LAG_METRIC,
     LOSS_METRIC,
     METER_SECONDS,
     Handicaps,
@@ -128,7 +127,6 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
         leader = Leader(home, fleet)
         with closing(Jobs()) as jobs:
             jobs.repeat(partial(_rest_lossy_machines, home, engine, health), METER_SECONDS)
-            jobs.repeat(partial(_rest_lagging_machines, engine, health), METER_SECONDS / 4)
             _take_term(leader, fleet, failovers, scheduler, state, handicaps.own_loss)
         gc.collect()
         time.sleep(STAND_ASIDE_SECONDS if leader.stood_aside else 0)
@@ -187,10 +185,6 @@ def _rest_lossy_machines(home: Home, engine: "DaskEngine", health: Health) -> No
     answers = reports.ask(home, random.sample(stores, min(len(stores), STORES_ASKED)))
     shares = {name: report.loss for name, report in answers.items()} | engine.metric(LOSS_METRIC)
     health.note_lossy(lossy_machines(shares), time.monotonic())
-
-
-def _rest_lagging_machines(engine: "DaskEngine", health: Health) -> None:
-    health.note_lags(engine.metric(LAG_METRIC))
 
 
 def _count_workers_up(home: Home) -> int:

@@ -17,8 +17,6 @@ JOIN_SECONDS: Final = 45.0
 """How long a leader may lack most of the workers that are up, if it gains none."""
 LOSS_METRIC: Final = "graphquilt_loss"
 """The name under which a worker's heartbeats carry the share that its `LossMeter` gives."""
-LAG_METRIC: Final = "graphquilt_lag"
-"""Likewise, the seconds by which its timers are usually late, as on a machine that is throttled or swaps."""
 METER_SECONDS: Final = 2.0
 LOSSY_SECONDS: Final = 6.0
 LOSSY_SHARE: Final = 0.06

@@ -7,16 +7,14 @@ import asyncio
 import logging
 import os
 import random
-import statistics
 import threading
 import time
-from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Final, NoReturn
 
 from graphquilt.cluster import dask_setup, processes
-from graphquilt.cluster.handicaps import LAG_METRIC, LOSS_METRIC, LossMeter
+from graphquilt.cluster.handicaps import LOSS_METRIC, LossMeter
 from graphquilt.cluster.reports import NO_LEADER, RoleState
 from graphquilt.cores import usable_cores
 from graphquilt.driver import election
@@ -31,7 +29,6 @@ log = logging.getLogger(__name__)
 POLL_SECONDS: Final = 0.2
 FLEET_POLLS_PER_SECOND: Final = 200
 """In a large fleet the workers ask for the leader less often, which also spreads out their joins."""
-LAGS_KEPT: Final = 9
 JOIN_SECONDS: Final = 60
 """A scheduler that still lists our address, as after a power cut, never answers. So we end, and try anew."""
 
@@ -96,7 +93,6 @@ async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> Non
             _, port = spare.getsockname()
     loss = LossMeter()
     loss.start()
-    lags = deque([0.0] * LAGS_KEPT, LAGS_KEPT)
     give_up = threading.Timer(JOIN_SECONDS, os._exit, [0])
     give_up.start()
     worker = await Worker(
@@ -105,7 +101,7 @@ async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> Non
         port=port,
         nthreads=node.slots or usable_cores(),
         contact_address=f"tls://{node.host}:{port}",
-        metrics={LOSS_METRIC: lambda _: loss.share, LAG_METRIC: lambda _: statistics.median(lags)},
+        metrics={LOSS_METRIC: lambda _: loss.share},
         memory_limit=0,  # The tasks' memory is in other processes.
         **dask_setup.server_options(home, node),
     )
@@ -116,7 +112,5 @@ async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> Non
         machine = getattr(worker.plugins.get(dask_setup.ENGINE_NAME), "machine", None)
         state.code_version = machine and machine.code_version
         state.waiting_for = None if machine else until_ready
-        due = time.monotonic() + POLL_SECONDS
         await asyncio.sleep(POLL_SECONDS)
-        lags.append(time.monotonic() - due)
     os._exit(0)  # Returning would cancel Dask's task that closes, and wait for ever for one that awaits it.

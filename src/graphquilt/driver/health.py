@@ -114,7 +114,7 @@ class Health:
             pace.rest(now)
 
     def note_lags(self, lags: Mapping[str, float]) -> None:
-        """From any thread. A machine whose timers are late is rested before it has taken any blobs."""
+        """A machine whose timers are late is rested before it has taken any blobs."""
         limit = max(LAG_SECONDS, SLOW_RATIO * statistics.median_low(lags.values() or [0]))
         self._lagging = [machine for machine, lag in lags.items() if lag > limit]
 

@@ -57,9 +57,14 @@ class Machines:
         self._listed = self._fleet.engine.machines()
         candidates = sum(m.is_starting or not m.problem for m in self._listed.values())
         self._health.machines = max(self._health.machines, candidates)
-        fit = {name: m for name, m in self._listed.items() if m.code_version == self._fleet.code_version}
+        fit = {
+            name: m._replace(lag=0) if m.lag else m
+            for name, m in self._listed.items()
+            if m.code_version == self._fleet.code_version
+        }
         gone = [name for name, machine in self.fit.items() if fit.get(name) != machine]
         self.fit = fit
+        self._health.note_lags({name: self._listed[name].lag for name in fit})
         self._gone |= dict.fromkeys(gone, now)
         return gone
 

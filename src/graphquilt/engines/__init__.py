@@ -5,7 +5,7 @@ dask_exits         what holds a Dask worker back until it has handed over its sc
 ray_process        what lets a driver outlast Ray's head
 call_queue         what each of them puts on a machine: its share of the calls
 task_processes     the processes in which those run
-hangs              how a process that has hung is told from a slow one
+hangs, lag         how a process that has hung, and a machine that is slow, are noticed
 
 Requests and answers are short texts that name blobs. An engine never sees the data itself.
 """
@@ -21,7 +21,7 @@ UNREACHED: Final = "graphquilt has not yet been sent to it"
 
 
 class Machine(NamedTuple):
-    """One of the engine's workers. If any of this changes, it counts as another machine."""
+    """One of the engine's workers. If any of this but its `lag` changes, it counts as another machine."""
 
     slots: int = 0
     """How many calls it can run at once."""
@@ -33,6 +33,8 @@ class Machine(NamedTuple):
     address: str = ""
     zone: str = ""
     """What it shares its fate with, if it has said. Two copies of its scratch go to different zones."""
+    lag: float = 0
+    """The seconds by which its timers are usually late."""
 
     @property
     def is_starting(self) -> bool:

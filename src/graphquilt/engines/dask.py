@@ -383,7 +383,8 @@ class DaskEngine:
             unknown = Machine(problem=STARTING if address in self._reached else UNREACHED)
             name, machine = self._greetings.get(address, (str(worker["name"]), unknown))
             if looks < SILENT_LOOKS and worker.get("status", "running") == "running":
-                machines[name] = machine._replace(slots=worker["nthreads"], address=address)
+                lag = worker.get("metrics", {}).get(self._plugin.name, 0)
+                machines[name] = machine._replace(slots=worker["nthreads"], address=address, lag=lag)
         self._metrics = {name: workers[each.address].get("metrics", {}) for name, each in machines.items()}
         self._machines = machines
         self._looked = time.monotonic()

@@ -63,6 +63,7 @@ class Plugin(distributed.WorkerPlugin):
     def setup(self, worker: distributed.Worker) -> None:
         worker.handlers[_sweep_request(self.token)] = self.sweep
         worker.executors[self.name] = ThreadPoolExecutor(1)  # An order must not wait behind our own calls.
+        worker.metrics[self.name] = lambda _: self.processes.lag.seconds if self.processes else 0
         self._send(worker, starting=True)  # An earlier worker may have greeted from this address.
         threading.Thread(target=self._start, args=[worker], daemon=True).start()
 
@@ -70,6 +71,7 @@ class Plugin(distributed.WorkerPlugin):
         if self._exits:
             await self._exits.close()
         worker.handlers.pop(_sweep_request(self.token), None)
+        worker.metrics.pop(self.name, None)
         if executor := worker.executors.pop(self.name, None):
             executor.shutdown(wait=False)
         self._stop()

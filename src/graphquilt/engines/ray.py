@@ -59,7 +59,9 @@ class _Host:
     def describe(self) -> Machine:
         if self._machine is _DRAINED:
             return _DRAINED
-        return self._processes.machine._replace(address=self._start_id) if self._processes else self._machine
+        if not self._processes:
+            return self._machine
+        return self._processes.machine._replace(address=self._start_id, lag=self._processes.lag.seconds)
 
     def enqueue(self, calls: Sequence[Call]) -> None:
         """Ray lends a CPU to whoever submits a task, until that process gives it back. If the driver

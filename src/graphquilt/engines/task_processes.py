@@ -19,6 +19,7 @@ from typing import Final, Literal, NamedTuple, TypeAlias
 
 from graphquilt.engines import LEAVING, STARTING, Machine, Report
 from graphquilt.engines.hangs import HangDetector, HungError
+from graphquilt.engines.lag import LagMeter
 from graphquilt.errors import GraphquiltError, describe
 from graphquilt.home import Home
 from graphquilt.home.config import ScratchSettings
@@ -90,6 +91,7 @@ class TaskProcesses:
         self._fork_server_lock = threading.Lock()
         self._closed = threading.Event()
         self._start_fork_server()
+        self.lag = LagMeter(self._closed)
 
     @classmethod
     def as_guest(cls, invitation_json: str, *, name: str, host: str, folder: Path) -> "TaskProcesses":
