@@ -11,7 +11,7 @@ Make a home with `graphquilt cluster init`, and copy it to every machine. Then:
 The report accounts for every second of every worker's slots and cores, step by step, as `trace` does.
 Production's size is 250 workers with `synth --edges-each 160e6 --hub-share 0.00075 --new-share 0.03`.
 The cache serves only a graph of the same name. So make and run `--only fresh --graph G`, remove store://G,
-and go on with `--only next --graph G`.
+and go on with `--only next --graph G`. The `third` night is the first whose cache lies where it is needed.
 """
 
 import json
@@ -30,7 +30,7 @@ from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.tools.synth import Recipe, store_part
 
-NIGHTS = ("fresh", "next")
+NIGHTS = ("fresh", "next", "third")
 SEED = 23
 GROUPS = {
     "computing": ("computing",),
@@ -169,7 +169,7 @@ def main() -> None:
         "--edges-each": {"type": float, "default": 200e6 / 30},
         "--hub-share": {"type": float, "default": 0.03},
         "--new-share": {"type": float, "default": 1, "help": "of the next night's files"},
-        "--only": {"nargs": 1, "choices": NIGHTS, "default": NIGHTS},
+        "--only": {"nargs": 1, "choices": NIGHTS, "default": NIGHTS[:2]},
         "--graph": {"default": "", "help": "the name under which it is stored; by default the night's"},
         "--partitions": {"type": int},
         "--label": {"default": "", "help": "added to the runs' IDs, so that they can be repeated"},

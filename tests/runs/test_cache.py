@@ -20,6 +20,7 @@ import graphquilt
 from graphquilt.cli import app
 from graphquilt.dataflow import cache
 from graphquilt.dataflow.transport import read_columns
+from graphquilt.driver.dealing import Dealer
 from graphquilt.errors import HeldError
 from graphquilt.home import Home
 from graphquilt.kernels.keys import Keys
@@ -421,3 +422,28 @@ def test_refreshes_hand_on_the_nights_cache(lake, tmp_path):
         assert record.facts == night(lake, calm, incremental=is_refresh, reread=True).facts
         assert [file_of(home, ref).exists() for ref in arcs] == [is_refresh] * len(arcs)
         assert (cached(home, record, "collect.arcs") == arcs) == is_refresh
+
+
+def test_with_low_disk_no_cache_outlasts_its_readers_and_no_bit_changes(lake, tmp_path, monkeypatch):
+    usual, tight = tmp_path / "usual", tmp_path / "tight"
+    night(lake, usual)
+    arcs = cached(tight, night(lake, tight), "collect.arcs")
+    (tight / "graphquilt.toml").write_text("run.low_disk = true")
+    lake.slide()
+    expected = outcome(usual, night(lake, usual))
+    start_ready_tasks = Dealer._start_ready_tasks
+    give_up = time.monotonic() + 300
+
+    def once_the_caches_are_gone(dealer, state, held_back):
+        assert time.monotonic() < give_up
+        if state.step.stage != "stitch" or not any(tight.glob("blobs/*-collect.cache/*")):
+            start_ready_tasks(dealer, state, held_back)
+
+    assert all(file_of(tight, ref).exists() for ref in arcs)
+    with monkeypatch.context() as patch:
+        patch.setattr(Dealer, "_start_ready_tasks", once_the_caches_are_gone)
+        second = night(lake, tight)
+    assert second.spec.cache and not second.cache and outcome(tight, second) == expected
+    assert command("verify", "--home", tight).exit_code == 0
+    lake.slide()
+    assert outcome(tight, night(lake, tight)) == outcome(usual, night(lake, usual))

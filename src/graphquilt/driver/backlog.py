@@ -86,6 +86,7 @@ class Backlog:
 
     def __init__(self, run: RunRecord, plan: Sequence[Step]) -> None:
         self.steps = {step.name: StepState(step, run, position) for position, step in enumerate(plan)}
+        self._leaves_cache = not run.spec.settings.low_disk
         self._own_spaces = run.space_of("")
         self._claims: dict[str, list[BlobRef]] = {}
         """Every entry of the steps' `stored`, by digest. Several results may name the same blob."""
@@ -162,7 +163,7 @@ class Backlog:
             if state.due:  # One of its tasks may be writing the same bytes at this moment.
                 continue
             for output, stored in state.stored.items():
-                if stored and output not in state.step.caches:
+                if stored and not (self._leaves_cache and output in state.step.caches):
                     unneeded += map(stored.pop, sorted(stored.keys() - state.needed(output, stored)))
         return [ref for ref in unneeded if self._drop_claim(ref)]
 

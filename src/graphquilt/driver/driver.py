@@ -22,7 +22,7 @@ from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State, TaskId
-from graphquilt.runs.retention import INTERRUPTED
+from graphquilt.runs.retention import INTERRUPTED, free_cache
 from graphquilt.storage.blobs import BlobRef
 
 T = TypeVar("T")
@@ -131,7 +131,8 @@ class Driver:
             if self._run.restarts >= MAX_RESTARTS:
                 raise GraphquiltError(f"after {MAX_RESTARTS} restarts, a step asked for another {why}")
             self._restart(ending.spec, why)
-        return ending._replace(cache=self._patiently(self._leave_cache)) if ending.manifest else ending
+        leaves_cache = ending.manifest and not self._run.spec.settings.low_disk
+        return ending._replace(cache=self._patiently(self._leave_cache)) if leaves_cache else ending
 
     def _spare_saved_partitions(self, why: str) -> None:
         """Someone may yet put the lost blobs back, so only a repeated command trains those again."""
@@ -212,6 +213,8 @@ class Driver:
         bookkeeper.flush(self._patiently)  # This posts the permits, without which no partition can start.
         bookkeeper.start()
         loop.repeat(self._watch, WATCH_SECONDS)
+        if self._run.spec.settings.low_disk and not self._run.spec.is_incremental:
+            loop.repeat(partial(self._free_last_cache, schedule), WATCH_SECONDS)
         with closing(loop), closing(schedule.dispatcher):
             while schedule.end is None:
                 self._check_term()
@@ -223,6 +226,11 @@ class Driver:
                     schedule.end = End.by(error)
         bookkeeper.flush(self._patiently)
         return schedule.end
+
+    def _free_last_cache(self, schedule: Schedule) -> None:
+        is_read = not any(each.due for each in schedule.backlog.steps.values() if each.step.stage == "index")
+        if is_read and self._run.continues:
+            free_cache(self._fleet.ledger, self._fleet.blobs, self._run.continues, self._fleet.term.fence)
 
     def _resume(self, loop: Loop) -> Schedule:
         run = self._run

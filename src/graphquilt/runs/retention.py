@@ -10,6 +10,7 @@ even when a leader that has been deposed does it.
 
 import logging
 from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
 from typing import Final, TypeAlias
 
 from graphquilt.crashpoints import crash_point
@@ -115,6 +116,18 @@ def _give_up_caches(ledger: Ledger, fence: int) -> None:
     for stored in runs:
         if stored.record.cache and stored.record.id not in wanted:
             ledger.change(stored, expect={LEADER: fence, CURRENT: pointer}, cache=None)
+
+
+def free_cache(ledger: Ledger, blobs: Blobs, run_id: str, fence: int) -> None:
+    """Delete a run's cache before its time. The index stays, so that a reader can tell what it misses."""
+    if (stored := ledger.stored(run_id)) and (index := stored.record.cache):
+        sweep = sweeper(ledger, blobs)
+        if ledger.change(stored, expect={LEADER: fence}, cache=None):
+            with suppress(BlobLostError):
+                sweep = _sparing(sharing.by_space(blobs, (run for run, _ in ledger.all_stored())), sweep)
+                for space in blobs.spaces():
+                    if stored.record.owns(space) and space.endswith(FOR_NEXT_RUN):
+                        sweep(space, [index])
 
 
 def _take_stock(ledger: Ledger, blobs: Blobs) -> tuple[set[str], list[Stored], set[str]]:

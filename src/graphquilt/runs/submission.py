@@ -88,6 +88,9 @@ class Submission:
             raise UsageError("a run cannot be both fresh and incremental")
 
 
+_ECONOMIES = {"low_memory", "low_disk"}
+
+
 class _SnapshotLostError(Exception):
     """The hold on a snapshot ended before its run was recorded, so retention may have deleted it."""
 
@@ -391,7 +394,7 @@ class Submitter:
         self._ledger.note_old_rollback(request.run_id)
         while (stored := self._ledger.find(request.run_id)).record.is_resumable:
             stored = stored._replace(record=self._with_whole_snapshot(stored.record, source))
-            stored = stored._replace(record=_with_low_memory(stored.record, settings))
+            stored = stored._replace(record=_with_economies(stored.record, settings))
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = _amended(stored.record.terms, request, self._config.checks)
             if self._ledger.reopen(stored, terms, _export_entry(stored.record, request)):
@@ -455,11 +458,11 @@ def _outline(snapshot: Snapshot) -> tuple[object, ...]:
     return snapshot.source, snapshot.fingerprint, snapshot.splits, snapshot.edge_rows, snapshot.node_rows
 
 
-def _with_low_memory(run: RunRecord, settings: RunSettings) -> RunRecord:
-    """It changes no bit and only adds steps, so it may be turned on for a run that ran out of memory."""
-    if not settings.low_memory:
-        return run
-    changed = run.spec.settings.model_copy(update={"low_memory": True})
+def _with_economies(run: RunRecord, settings: RunSettings) -> RunRecord:
+    """They change no bit, so they may be turned on for a run that ran out of memory or of disk."""
+    changed = run.spec.settings.model_copy(
+        update={name: True for name in _ECONOMIES if getattr(settings, name)}
+    )
     return run.changed(spec=run.spec.model_copy(update={"settings": changed}))
 
 
@@ -503,7 +506,7 @@ def _check_settings(request: Submission, settings: RunSettings, in_file: set[str
     """A flag need not be repeated. Any other setting must be as it was, even if the file no longer has it."""
     every = RunSettings.model_fields.keys()
     flags = every if record.terms.flags is None else record.terms.flags
-    compared = {*request.overrides, *in_file, *(every - flags)} - {"low_memory"}
+    compared = {*request.overrides, *in_file, *(every - flags)} - _ECONOMIES
     recorded = {**record.spec.settings.model_dump(), "partitions": record.partitions}
     for name in sorted(compared):
         value = getattr(settings, name)
