@@ -55,7 +55,7 @@ def test_a_client_that_lists_three_of_four_members_is_told_to_update_its_file(
         with pytest.raises(UnavailableError, match="too few catalog members, so update it"):
             client.commit(expect={}, put={"runs/late": b"{}"})
     for believes_one in (False, True):
-        with closing(four.home.catalog_through(listed, believes_one=believes_one)) as client:
+        with closing(four.home.clients.catalog(listed, believes_one=believes_one)) as client:
             assert set(patiently(partial(client.scan, "runs/"), 120)) == {"runs/early"}
 
 

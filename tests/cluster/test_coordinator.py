@@ -15,8 +15,8 @@ import psutil
 import pytest
 
 from graphquilt.cluster import dask_setup, local, reports
-from graphquilt.cluster.coordinator import Leader
 from graphquilt.cluster.health import cluster_status
+from graphquilt.cluster.upkeep import Upkeep
 from graphquilt.driver import chores
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
@@ -242,7 +242,7 @@ def test_a_leader_connects_afresh_before_it_counts_a_store_that_has_started(monk
     monkeypatch.setattr(reports, "ask", Mock())
     monkeypatch.setattr(reports, "store_starts", lambda *_: {"store-0": "new"})
     for _ in range(2):
-        Leader._note_store_starts(leader)
+        Upkeep._note_store_starts(leader)
     assert known_then == ["old"]
 
 

@@ -153,7 +153,7 @@ def test_the_stores_refuse_the_catalog_under_another_prefix(cluster):
 
 def test_etcd_must_have_the_name_by_which_it_is_called(idle_cluster):
     """The company's CA signs for other servers too."""
-    urls, tls = idle_cluster.home.external_etcd()
+    urls, tls = idle_cluster.home.clients.external_etcd()
     misnamed = [url.replace("127.0.0.1", "localhost") for url in urls]
     catalog = EtcdCatalog(misnamed, tls, patience=0)
     with closing(catalog), pytest.raises(UnavailableError, match="Hostname mismatch"):

@@ -10,7 +10,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.cluster import coordinator, worker
+from graphquilt.cluster import leader as leading
+from graphquilt.cluster import upkeep, worker
 from graphquilt.dataflow.tasks import Result
 from graphquilt.driver import driver
 from graphquilt.driver.election import DeposedError, campaign
@@ -69,7 +70,9 @@ def queue(ledger, order):
 
 def leader_duties(ledger, blobs, term, engine=None):
     fleet = Fleet(engine or Mock(machines=dict), ledger, blobs, Mock(), term, Health())
-    return coordinator.Leader(Mock(config=Mock(keep_runs=1), stores_taken_out=lambda _: set()), fleet)
+    leader = leading.Leader(Mock(config=Mock(keep_runs=1)), fleet)
+    leader._upkeep._stores_taken_out = set
+    return leader
 
 
 def test_a_background_job_that_raises_is_tried_again():
@@ -93,17 +96,17 @@ def test_runs_that_break_the_coordinator_hold_up_no_later_run(ledger, elect, tmp
     monkeypatch.setattr(Recorder, "conclude", conclude_unless_second)
     monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
     monkeypatch.setattr(Jobs, "_repeat", Mock())
-    for module in (driver, coordinator):
+    for module in (driver, leading):
         monkeypatch.setattr(module, "log", Mock())
     ledger.catalog.commit(expect={}, put={run_key("r1"): b"{}", queue_key("r1"): b"1"})
     queue(ledger, 2)
     queue(ledger, 3)
     engine, term = Mock(machines=Mock(side_effect=RuntimeError("\udcff" * 10_000_000))), elect()
     leader = leader_duties(ledger, FolderBlobs(tmp_path / "blobs"), term, engine)
-    (leading := threading.Thread(target=lead)).start()
+    (thread := threading.Thread(target=lead)).start()
     eventually(lambda: ledger.run("r3").state == "failed")
     term.lease.release()
-    leading.join()
+    thread.join()
     assert ledger.run("r3").reason.startswith("the driver failed: RuntimeError")
 
 
@@ -193,14 +196,14 @@ def test_whoever_wakes_after_a_restore_deletes_no_receipt(ledger, elect, tmp_pat
 def test_a_cluster_that_is_never_idle_is_still_scrubbed(ledger, elect, monkeypatch):
     """Even though no leader lasts as long as a scrub may be put off."""
     clock, blobs, scrubs = Mock(), Mock(repair=Mock(return_value=[])), []
-    monkeypatch.setattr(coordinator, "time", clock)
-    monkeypatch.setattr(coordinator, "Inventory", lambda *_: Mock(refs=list))
+    monkeypatch.setattr(upkeep, "time", clock)
+    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(refs=list))
     queue(ledger, 1)
     for _ in range(8):
         clock.monotonic = lambda: 0.0
         leader = leader_duties(ledger, blobs, elect())
         clock.monotonic = lambda: 3600.0
-        leader._scrub()
+        leader._upkeep._scrub()
         scrubs.append(blobs.repair.call_count)
     assert scrubs == [0, 0, 0, 1, 1, 1, 1, 2]
 
@@ -304,7 +307,7 @@ def test_a_large_fleet_spreads_its_joins():
 
 def test_a_clean_up_that_fails_is_tried_again_during_the_next_run(ledger, elect, tmp_path, monkeypatch):
     clean_up = Mock(side_effect=[OSError, None])
-    monkeypatch.setattr(coordinator.retention, "clean_up", clean_up)
+    monkeypatch.setattr(retention, "clean_up", clean_up)
     duties = leader_duties(ledger, FolderBlobs(tmp_path / "blobs"), elect())
     duties._driver = Mock()
     for _ in range(3):
@@ -317,19 +320,19 @@ def test_a_scrub_is_put_off_by_the_bytes_that_it_reads_and_not_by_its_waits(ledg
     clock, repeat = Mock(monotonic=lambda: 0.0), Mock()
     blobs = Mock(repair=Mock(return_value=[]), copies=2, nodes="ab")
     large = BlobRef("run", "digest", 10**9, 0, 1, 0)
-    monkeypatch.setattr(coordinator, "time", clock)
-    monkeypatch.setattr(coordinator, "Inventory", lambda *_: Mock(refs=lambda: [large]))
+    monkeypatch.setattr(upkeep, "time", clock)
+    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(refs=lambda: [large]))
     monkeypatch.setattr(Jobs, "repeat", repeat)
     leader, scrubs = leader_duties(ledger, blobs, elect()), []
     for seconds in (300, 400, 600):
         clock.monotonic = lambda now=seconds: now
-        leader._scrub()
+        leader._upkeep._scrub()
         scrubs.append(blobs.repair.call_count)
     assert scrubs == [1, 1, 2]
     monkeypatch.setattr(leader, "_next_run", Mock(side_effect=DeposedError))
     with pytest.raises(DeposedError):
         leader.lead()
-    [call] = [call for call in repeat.call_args_list if call.args[0] == leader._scrub]
+    [call] = [call for call in repeat.call_args_list if call.args[0] == leader._upkeep._scrub]
     assert "share" not in call.kwargs
 
 
@@ -337,24 +340,24 @@ def test_the_leader_says_how_many_blobs_it_cannot_give_a_second_copy(ledger, ele
     blobs = MemoryBlobs()
     refs = [blobs.put_sections("graph", [b"one copy"])]
     blobs.examine = lambda refs, **_: [Copies(blobs.copies_found, 0) for _ in refs]
-    monkeypatch.setattr(coordinator, "Inventory", lambda *_: Mock(refs=lambda: refs))
+    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(refs=lambda: refs))
     leader = leader_duties(ledger, blobs, elect())
     for blobs.copies_found, short in ((1, b"1"), (2, b"0")):
-        leader._repairer._full_check_due = 0
-        leader._repairer.repair()
-        leader._measure()
+        leader._upkeep._repairer._full_check_due = 0
+        leader._upkeep._repairer.repair()
+        leader._upkeep._report()
         assert ledger.catalog.get("short").value == short
 
 
 def test_a_leader_trims_only_once_its_predecessors_warrants_have_expired(ledger, elect, monkeypatch):
     clock, blobs = Mock(monotonic=lambda: 0.0), Mock(repair=Mock(return_value=[]))
-    monkeypatch.setattr(coordinator, "time", clock)
-    monkeypatch.setattr(coordinator, "Inventory", lambda *_: Mock(refs=list))
-    leader_duties(ledger, blobs, elect())._scrub()
+    monkeypatch.setattr(upkeep, "time", clock)
+    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(refs=list))
+    leader_duties(ledger, blobs, elect())._upkeep._scrub()
     _, may_trim = blobs.trim.call_args.args
     clock.monotonic = lambda: WARRANT_SECONDS
     assert not may_trim()
-    clock.monotonic = lambda: coordinator.SCRUB_SECONDS
+    clock.monotonic = lambda: upkeep.SCRUB_SECONDS
     assert may_trim()
     elect()
     assert not may_trim()
@@ -362,14 +365,14 @@ def test_a_leader_trims_only_once_its_predecessors_warrants_have_expired(ledger,
 
 def test_a_leader_trims_nothing_while_it_uses_a_store_that_was_taken_out(ledger, elect):
     leader = leader_duties(ledger, Mock(), elect())
-    leader._elected_at -= coordinator.SCRUB_SECONDS
-    assert leader._may_trim()
-    leader._home.stores_taken_out = lambda _: {"store-2"}
-    assert not leader._may_trim()
+    leader._upkeep._elected_at -= upkeep.SCRUB_SECONDS
+    assert leader._upkeep._may_trim()
+    leader._upkeep._stores_taken_out = lambda: {"store-2"}
+    assert not leader._upkeep._may_trim()
 
 
 def test_a_leader_clears_the_current_run_if_an_earlier_version_returned_to_it(ledger, elect, monkeypatch):
-    monkeypatch.setattr(coordinator.retention, "clean_up", Mock())
+    monkeypatch.setattr(retention, "clean_up", Mock())
     run = queue(ledger, 1)
     left_by_0_3 = {"state": "published", "rolled_back": True, "exit_code": 3}
     ledger.change(ledger.find(run.id), expect={}, make_current=True, **left_by_0_3)
@@ -390,9 +393,9 @@ def test_a_leader_confirms_a_stored_graph_whose_confirmation_it_does_not_find(le
         with suppress(DeposedError):
             leader_duties(ledger, blobs, term).lead()
 
-    (leading := threading.Thread(target=lead)).start()
+    (thread := threading.Thread(target=lead)).start()
     try:
         eventually(graphs.confirmations)
     finally:
         term.lease.release()
-        leading.join()
+        thread.join()

@@ -159,7 +159,7 @@ def test_repeating_the_command_resumes_and_finds_the_scratch(cli, dask, gate):
     cli.run("a", "--scheduler", dask.address)
     assert cli.status()["digest"] == DIGEST
     assert all(cli.starts("a")[task] == starts[task] for task in finished)
-    assert not [space for space in cli.home.precious_blobs().spaces() if space.startswith("directions")]
+    assert not [space for space in cli.home.storage.blobs().spaces() if space.startswith("directions")]
     assert_nothing_is_left(dask)
 
 
@@ -256,6 +256,6 @@ def test_repeating_the_command_clears_what_a_driver_that_died_after_publishing_l
     cli.finish(driver, -signal.SIGKILL)
     assert list(dask.folder.rglob("run-*.scratch"))
     cli.run("a", "--scheduler", dask.address)
-    with closing(cli.home.precious_blobs()) as blobs:
+    with closing(cli.home.storage.blobs()) as blobs:
         assert not [space for space in blobs.spaces() if space.startswith("directions-")]
     eventually(lambda: not list(dask.folder.rglob("run-*.scratch")))

@@ -111,7 +111,6 @@ def test_a_lost_node_and_a_killed_driver_cost_only_time(cli, ray, tmp_path, faul
     assert train_starts(cli) == starts
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue in README.md")
 def test_a_node_that_is_paused_as_a_run_ends_keeps_no_scratch(cli, ray, tmp_path):
     def scratch():
         return [file for file in ray.folder.glob("graphquilt-*/**/*") if file.is_file()]

@@ -238,7 +238,7 @@ def installed(
         endpoint = stack.enter_context(serving_s3(home / "s3"))
         url = f"s3://{S3_BUCKET}/home"
         stack.enter_context(mock.patch.dict(os.environ, s3_environment(endpoint)))
-        Home(url).files().put("graphquilt.toml", settings.encode())
+        Home(url).storage.files().put("graphquilt.toml", settings.encode())
         elsewhere: Any = stack.enter_context(_Elsewhere(ctx=get_context("spawn")))
         proxy = elsewhere.proxy(endpoint, seed)
         keys = s3_environment(proxy.set_weather(BAD_WEATHER))

@@ -110,7 +110,7 @@ def test_scratch_has_two_copies_of_which_one_is_on_its_tasks_worker(fleet):
         disks = [path.parent.parent.name for path in fleet.files(ref)]
         assert len(disks) == 2
         assert any(disk.endswith(homes[ref.affinity % 3]) for disk in disks)
-    assert fleet.home.precious_blobs().spaces().isdisjoint({STEP, SCRATCH})
+    assert fleet.home.storage.blobs().spaces().isdisjoint({STEP, SCRATCH})
 
 
 def test_scratch_and_cached_copies_on_someone_elses_workers_outlast_a_zone(fleet):

@@ -18,7 +18,7 @@ def home(tmp_path):
 def task_blobs(home):
     """A task is told the catalog's identity, and opens no catalog."""
     identity = home.catalog_identity()
-    return Home(home.path).precious_blobs(lambda: identity)
+    return Home(home.path).storage.blobs(lambda: identity)
 
 
 def unmount(home):

@@ -155,7 +155,7 @@ def test_a_process_from_before_a_restore_confirms_nothing_and_reaches_nothing_ne
         catalog.commit(expect={}, put={"late": b"1"})
     with pytest.raises(CatalogReplacedError):
         earlier.catalog()
-    blobs = earlier.precious_blobs()
+    blobs = earlier.storage.blobs()
     for space in blobs.spaces():
         blobs.sweep(space)
     assert_is_as_0_4_left_it(home, old / f"export-{kind}")

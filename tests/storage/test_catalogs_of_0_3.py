@@ -208,7 +208,7 @@ def test_the_old_version_keeps_nobody_out_if_it_is_paused_in_a_write(home, old_c
     old_client.execute("DELETE FROM entries")
     old_client.execute("COMMIT")
     with pytest.raises(WrongOwnerError):
-        Home(home).precious_blobs(identity.decode).sweep(Ledger(catalog).current().space)
+        Home(home).storage.blobs(identity.decode).sweep(Ledger(catalog).current().space)
     assert CliRunner().invoke(app, ["verify", "--home", str(home)]).exit_code == 0
 
 

@@ -143,9 +143,9 @@ def test_a_homes_next_client_does_not_begin_with_a_member_that_is_down(
     monkeypatch.setattr(home, "require_cluster", lambda: Mock(key_prefix=""))
     etcd.members[0].kill()
     catalog.get("ready")
-    with closing(home.catalog_through([])) as first:
+    with closing(home.clients.catalog([])) as first:
         first.get("key")
-    with closing(home.catalog_through([])) as second:
+    with closing(home.clients.catalog([])) as second:
         assert second._members._order[-1] == etcd.urls[0]
 
 

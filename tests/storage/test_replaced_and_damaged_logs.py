@@ -200,10 +200,10 @@ def decide_to_sweep(place):
     """Returns a sweep that is decided on after a backup, and that backup."""
     home = Home(place.location)
     catalog = place.client()
-    home.precious_blobs(home.catalog_identity).put_sections("run-1", [b"precious"])
+    home.storage.blobs(home.catalog_identity).put_sections("run-1", [b"precious"])
     saved = place.objects()
     write(catalog, b"the run is retired", 1)
-    blobs = home.precious_blobs(home.catalog_identity)
+    blobs = home.storage.blobs(home.catalog_identity)
     return sweeper(Ledger(catalog), blobs), blobs, saved
 
 
@@ -241,7 +241,7 @@ def test_a_sweep_that_is_on_its_way_takes_no_blob_from_a_restored_home(place, mo
 
 
 def assert_has_precious(place):
-    blobs = Home(place.location).precious_blobs()
+    blobs = Home(place.location).storage.blobs()
     assert blobs.spaces() == {"run-1"}
     assert blobs.surely_lost([PRECIOUS], overdue=True) == []
     assert blobs.read_sections([(PRECIOUS, 0)]) == [b"precious"]

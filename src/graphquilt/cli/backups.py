@@ -36,7 +36,8 @@ def restore(
     from graphquilt.runs import backups
 
     _announce(backups.restore(Home(backup), home, allow_missing=allow_missing), f"Restored {home.location}")
-    echo(f"It now uses {Home(home.location).root}. Any other catalog/ and blobs/ in the home may be deleted.")
+    root = Home(home.location).storage.root
+    echo(f"It now uses {root}. Any other catalog/ and blobs/ in the home may be deleted.")
 
 
 def _announce(copied: "Copied", what: str) -> None:

@@ -147,6 +147,6 @@ def _stored_graphs(home: Home, *, to_write: bool = False) -> Iterator["StoredGra
     if to_write and home.cluster:
         with closing(catalog):
             catalog.get(LAST_USE)  # A cluster that is down is reported at once.
-        catalog = home.catalog_through(home.cluster.gateways, patience=HOLD_SECONDS)
+        catalog = home.clients.catalog(patience=HOLD_SECONDS)
     with closing(catalog), closing(home.blobs()) as blobs:
         yield StoredGraphs(catalog, blobs)

@@ -153,7 +153,7 @@ class Gateway:
 def for_external_etcd(home: Home) -> Gateway:
     """A reader cannot choose among the members of an etcd of the user's own, so this compares them for it."""
     prefix = home.require_cluster().key_prefix
-    members = Members(*home.external_etcd(), patience=_PATIENCE_SECONDS)
+    members = Members(*home.clients.external_etcd(), patience=_PATIENCE_SECONDS)
 
     def answer(route: str, request: Json) -> Json:
         if route == "kv/range":

@@ -151,7 +151,7 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
     view = _CatalogView()
 
     def read() -> None:
-        with closing(home.catalog_through(gateways)) as catalog, suppress(UnavailableError):
+        with closing(home.clients.catalog(gateways)) as catalog, suppress(UnavailableError):
             leader = election.leader(catalog)
             view.leader = leader.name if leader else None
             view.identity = value_of(catalog, IDENTITY_KEY).decode()

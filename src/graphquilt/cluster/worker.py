@@ -69,7 +69,7 @@ def _leaders(home: Home) -> Iterator[str]:
     """
     cluster = home.require_cluster()
     catalog = home.catalog()
-    hints = home.catalog_through(random.sample(cluster.gateways, len(cluster.gateways)), believes_one=True)
+    hints = home.clients.catalog(random.sample(cluster.gateways, len(cluster.gateways)), believes_one=True)
     workers = len(cluster.having("worker"))
     leader = None
     while True:

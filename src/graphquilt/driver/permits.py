@@ -34,7 +34,7 @@ class Permits:
 
     def __init__(self, home: Home) -> None:
         self._open_catalog = home.catalog
-        self._files: Bucket | None = None if home.cluster else home.files()
+        self._files: Bucket | None = None if home.cluster else home.storage.files()
         self._key = OrderedKey(UNSAVED)
         self._numbers = itertools.count()
 

@@ -5,20 +5,18 @@ workers that process's current folder to import from, so the child runs in the r
 """
 
 import os
-import subprocess
-import sys
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from multiprocessing.connection import Connection, Pipe
+from multiprocessing.connection import Connection
 from queue import SimpleQueue
 from typing import Final
 
+from graphquilt import children
 from graphquilt.engines import Call, Machine, Report, Term
 from graphquilt.engines.ray import CLOSE_SECONDS, LOOK_SECONDS, RayEngine
 from graphquilt.engines.task_processes import Setup
 from graphquilt.errors import UnavailableError, describe
-from graphquilt.paths import PYTHON
 
 SILENT_POLLS: Final = 30
 """The child is replaced after so many seconds without a look at Ray. A pause of ours counts as one."""
@@ -78,10 +76,8 @@ class RayProcess:
             self._closed.wait(LOOK_SECONDS)
 
     def _follow_a_child(self) -> None:
-        ours, theirs = Pipe()
-        with theirs:
-            command = [*PYTHON, "-m", __name__, str(theirs.fileno())]
-            child = subprocess.Popen(command, pass_fds=[theirs.fileno()], cwd="/", process_group=0)
+        child, line = children.start(__name__, cwd="/", process_group=0)
+        ours = Connection(line.detach())
         try:
             ours.send(self._arguments)
             threading.Thread(target=_keep_sending, args=[self._outbox, ours], daemon=True).start()
@@ -177,4 +173,4 @@ def _serve(line: Connection) -> None:
 
 
 if __name__ == "__main__":
-    _serve(Connection(int(sys.argv[1])))
+    _serve(Connection(children.parent().detach()))

@@ -17,6 +17,7 @@ from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 from typing import Final, Literal, NamedTuple, TypeAlias
 
+from graphquilt import children
 from graphquilt.engines import LEAVING, STARTING, Machine, Report
 from graphquilt.engines.hangs import HangDetector, HungError
 from graphquilt.engines.lag import LagMeter
@@ -24,7 +25,6 @@ from graphquilt.errors import GraphquiltError, describe
 from graphquilt.home import Home
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import Invitation, WorkerStore
-from graphquilt.paths import PYTHON
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs.notice import Notice
 
@@ -222,10 +222,8 @@ class TaskProcesses:
 
     def _start_fork_server(self) -> None:
         environment = os.environ | _ENVIRONMENT | {WORKPLACE_VARIABLE: self._workplace.model_dump_json()}
-        command = [*PYTHON, "-m", "graphquilt.cluster.fork_server", self.name]
-        self._socket, theirs = socket.socketpair()
-        with theirs:
-            self._fork_server = subprocess.Popen(command, stdin=theirs.fileno(), env=environment)
+        module = "graphquilt.cluster.fork_server"
+        self._fork_server, self._socket = children.start(module, self.name, env=environment)
         self._fork_server_hangs = HangDetector(self._fork_server.pid)
 
 

@@ -20,8 +20,7 @@ import hashlib
 import os
 import secrets
 import socket
-import ssl
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
@@ -33,18 +32,16 @@ from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port, Role
 from graphquilt.paths import local_path, private_folder, refuse_secrets
 from graphquilt.settings import parse_toml, read_toml
-from graphquilt.storage.catalog import Catalog, CatalogDamagedError, CatalogReplacedError, ownership
-from graphquilt.storage.catalog.disk_list import ListedDisk, listed_disks
+from graphquilt.storage.catalog import Catalog, ownership
 from graphquilt.storage.object_stores import is_object_url, tidy_url
 from graphquilt.storage.volume import Volume
 
 if TYPE_CHECKING:
+    from graphquilt.home.clients import Clients
+    from graphquilt.home.own_storage import OwnStorage
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
     from graphquilt.storage.bucket import Bucket
-    from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
     from graphquilt.storage.catalog.commit_log import Files
-    from graphquilt.storage.catalog.etcd import EtcdCatalog
-    from graphquilt.storage.transport.replicated import Topology
 
 __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
 
@@ -52,17 +49,6 @@ DATA_DIR_VARIABLE: Final = "GRAPHQUILT_DATA_DIR"
 """How a supervisor tells its children where their node's state is."""
 SETTINGS_FILE: Final = "graphquilt.toml"
 _BUCKET_KEEP_HOURS: Final = 24
-
-
-def _topology(cluster: ClusterDescription) -> "Topology":
-    from graphquilt.storage.transport.replicated import Topology
-
-    return Topology(
-        stores={node.name: node.url(Port.STORE) for node in cluster.having("store")},
-        workers={node.name: node.url(Port.STORE) for node in cluster.having("worker")},
-        zones=cluster.zones,
-        copies=cluster.copies,
-    )
 
 
 def _local_folder(parent: Path, url: str, *, is_needed: bool = True) -> Path:
@@ -109,12 +95,9 @@ class Home:
         self.location = self._bucket.url if self._bucket else str(self.path)
         """How another process, or another machine, names this home."""
         self._answering: list[str] = []
-        """The catalog's members that answered last."""
         self.description_file = self.path / "cluster.toml"
         self.founding_token = self.path / "may-found-catalog"
         self.credentials = Credentials(self.path / "credentials")
-        self._log: BucketCatalog | None = None
-        """The client of the catalog, which is shared because each replays the log. It outlasts `close`."""
 
     @cached_property
     def config(self) -> Config:
@@ -133,24 +116,18 @@ class Home:
 
         return lineage(self.top())[-1]
 
-    @property
-    def root(self) -> str:
-        """The folder or the prefix that has this generation's catalog and blobs."""
-        from graphquilt.storage.catalog.generations import prefix_of
+    @cached_property
+    def storage(self) -> "OwnStorage":
+        """That generation's catalog and blobs. A cluster has neither in its home."""
+        from graphquilt.home.own_storage import OwnStorage
 
-        return f"{self.location}/{prefix_of(self.generation)}".rstrip("/")
+        return OwnStorage(self.location, self._bucket, self.generation, is_reader=self._is_reader)
 
     def top(self) -> "Files":
         """The home's own files, which are above any later generation."""
         from graphquilt.storage.catalog.folder_files import FolderFiles
 
         return self._bucket or FolderFiles(self.path)
-
-    def files(self) -> "Bucket":
-        """This generation as plain files, whether it is in a bucket or a folder."""
-        from graphquilt.storage.bucket import Bucket
-
-        return self._bucket if self._bucket and not self.generation else Bucket(self.root)
 
     @property
     def keep_hours(self) -> float:
@@ -193,99 +170,31 @@ class Home:
 
     # Backends are imported on demand, since most processes need only one and supervisors need none.
 
+    @property
+    def clients(self) -> "Clients":
+        from graphquilt.home.clients import Clients
+
+        return Clients(
+            self.require_cluster(), self.credentials, self.latest_cluster, self._answering, self._is_reader
+        )
+
     def catalog(self, *, start_over: bool = False) -> Catalog:
         """Open a connection, which the caller must close.
 
         If there are blobs but the catalog is missing, a new one is created only with `start_over`.
         """
         if self.cluster:
-            return self.catalog_through(self.cluster.gateways)
-        try:
-            if log := self._existing_log():
-                return log
-        except CatalogDamagedError:
-            if not start_over:
-                raise
-        if start_over:
-            self.new_log().set_aside()
-        elif self.generation:
-            raise UsageError(
-                f"{self.root} has no catalog, though it is in use: put it back, or restore again"
-            )
-        elif self.precious_blobs().spaces():
-            if log := self._existing_log():  # Another process may have begun both since we looked.
-                return log
-            raise UsageError(
-                f"{self.location} has blobs, but catalog/ is missing: "
-                "put it back, or start over with `graphquilt adopt`"
-            )
-        elif self._log:
-            self._log.exists()  # This raises if we knew a catalog here: its mount may only have gone away.
-        log = self._log = self.new_log()
-        if start_over or not self._bucket:
-            log.prepare()
-            ownership.catalog_identity(log)  # Its first commit creates it.
-        return log
+            return self.clients.catalog()
+        return self.storage.catalog(start_over=start_over)
 
     def exists(self) -> bool:
-        try:
-            return bool(
-                self.cluster or self.generation or self._existing_log() or self.precious_blobs().spaces()
-            )
-        except CatalogDamagedError:
-            return True
+        return bool(self.cluster) or self.storage.exists()
 
     def existing_catalog(self) -> Catalog:
         """Like `catalog`, but for commands that must not create a home out of a mistyped path."""
         if not self.exists():
             raise UsageError(f"{self.location} holds no run yet; start one with `graphquilt run`")
         return self.catalog()
-
-    def _existing_log(self) -> "BucketCatalog | None":
-        log = self._log = self._log or self.new_log()
-        try:
-            return log if log.exists() else None
-        except CatalogReplacedError:
-            if not (log := self.new_log()).exists():
-                return None
-            self._log = log
-            return log
-
-    def new_log(self) -> "BucketCatalog":
-        from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
-        from graphquilt.storage.catalog.folder_catalog import FolderCatalog
-
-        if self._bucket:
-            return BucketCatalog(self.files())
-        return FolderCatalog(Path(self.root), is_reader=self._is_reader)
-
-    def catalog_through(
-        self, gateways: Sequence[Node], *, believes_one: bool = False, patience: float = 10
-    ) -> "EtcdCatalog":
-        """A client that `believes_one` member costs the catalog least, but its reads are only hints."""
-        from graphquilt.storage.catalog.etcd import EtcdCatalog
-
-        cluster = self.require_cluster()
-        if cluster.etcd and self.credentials.is_node:
-            return EtcdCatalog(
-                *self.external_etcd(), prefix=cluster.key_prefix, patience=patience, answering=self._answering
-            )
-        return EtcdCatalog(
-            [node.url(Port.SUPERVISOR) for node in gateways],
-            self.credentials.client_context(),
-            prefix=cluster.key_prefix,
-            patience=patience,
-            # The gateways compare an external etcd's members.
-            alike=1 if cluster.etcd or believes_one else cluster.quorum,
-            answering=None if believes_one else self._answering,
-            confirms=True,
-        )
-
-    def external_etcd(self) -> tuple[Sequence[str], ssl.SSLContext]:
-        """The URLs of the user's own etcd, and a node's way to connect to them."""
-        if not (etcd := self.require_cluster().etcd):
-            raise UsageError("this cluster runs its own catalog")
-        return etcd.endpoints, self.credentials.etcd.client_context(check_hostname=True)
 
     def blobs(
         self,
@@ -302,70 +211,13 @@ class Home:
         """
         catalog_identity = catalog_identity or self.catalog_identity
         if self._bucket:
-            return self._with_local_scratch(self.precious_blobs(catalog_identity), for_tasks=here is not None)
+            return self._with_local_scratch(self.storage.blobs(catalog_identity), for_tasks=here is not None)
         if self.cluster is None:
-            return self.precious_blobs(catalog_identity)
+            return self.storage.blobs(catalog_identity)
         from graphquilt.storage.blobs.disk import Disk
-        from graphquilt.storage.transport.connections import Timing
-        from graphquilt.storage.transport.replicated import ReplicatedBlobs
 
-        stores, workers, zones, copies = _topology(self.cluster)
-        return ReplicatedBlobs(
-            stores,
-            self.credentials.keys(),
-            catalog_identity,
-            Timing(late) if late else None,
-            workers=workers,
-            zones=zones,
-            copies=copies,
-            latest=lambda: _topology(self.latest_cluster()),
-            here=Disk(self.data_dir(here) / "store", here, volume=self.volume(here)) if here else None,
-            listed_disks=self._listed_disks,
-            multiplexer=multiplexer,
-            is_reader=self._is_reader,
-        )
-
-    def _listed_disks(self) -> set[ListedDisk]:
-        with closing(self.catalog()) as catalog:
-            return listed_disks(catalog)
-
-    def tell_of_new_stores(self, blobs: "Blobs") -> None:
-        """A client that knows only some of the stores would take the blobs on the others for lost."""
-        from graphquilt.storage.transport.replicated import ReplicatedBlobs
-
-        if isinstance(blobs, ReplicatedBlobs):
-            blobs.include(*_topology(self.latest_cluster()))
-
-    def stores_used_by(self, blobs: "Blobs") -> list[Node]:
-        """Without those that have moved since this client learnt of them, whose old machines it asks."""
-        from graphquilt.storage.transport.replicated import ReplicatedBlobs
-
-        stores = self.latest_cluster().having("store")
-        if not isinstance(blobs, ReplicatedBlobs):
-            return list(stores)
-        return [
-            node
-            for node in stores
-            if (blobs.url_of(node.name), blobs.zone_of(node.name)) == (node.url(Port.STORE), node.zone)
-        ]
-
-    def stores_taken_out(self, blobs: "Blobs") -> set[str]:
-        """Those that this client still uses, and that the file no longer names."""
-        return set(blobs.nodes) - {node.name for node in self.latest_cluster().having("store")}
-
-    def precious_blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
-        """The blobs that lie in the home itself. A cluster's home has none."""
-        if self._bucket:
-            from graphquilt.storage.blobs.bucket_blobs import BucketBlobs
-
-            return BucketBlobs(self.files(), catalog_identity)
-        from graphquilt.storage.blobs.folder import FolderBlobs
-
-        return FolderBlobs(Path(self.root, "blobs"), catalog_identity, has_catalog=self._has_catalog_files)
-
-    def _has_catalog_files(self) -> bool:
-        """This reads none of them, and counts the SQLite file that version 0.3 kept."""
-        return Path(self.root, "catalog").is_dir() or Path(self.root, "catalog.sqlite").exists()
+        disk = Disk(self.data_dir(here) / "store", here, volume=self.volume(here)) if here else None
+        return self.clients.blobs(catalog_identity, late=late, here=disk, multiplexer=multiplexer)
 
     def _with_local_scratch(self, precious: "Blobs", *, for_tasks: bool) -> "Blobs":
         from graphquilt.storage.blobs.disk import Disk

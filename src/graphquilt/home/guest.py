@@ -24,14 +24,14 @@ from typing import Final
 import psutil
 from pydantic import Field
 
-from graphquilt import logs
+from graphquilt import children, logs
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
 from graphquilt.home.authority import self_signed
 from graphquilt.home.config import ScratchSettings
-from graphquilt.paths import PYTHON, private_folder
+from graphquilt.paths import private_folder
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import DIRECTIONS, Blobs
 from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.split import fill_from
@@ -42,6 +42,7 @@ from graphquilt.storage.transport.replicated import ReplicatedBlobs
 
 _LONGEST_NAME: Final = 100
 _RESTART_SECONDS: Final = 1.0
+_CLEARING_SECONDS: Final = 20
 STOPPED_LOOKS: Final = 10
 """A store that is paused for so many looks, while its worker is not, is replaced."""
 
@@ -121,7 +122,7 @@ class WorkerStore:
         with ExitStack() as opened:
             opened.enter_context(self._listener)
             opened.enter_context(_locked(self.folder, fcntl.LOCK_SH))
-            self._child = self._start()
+            self._child, self._line = self._start()
             self._opened = opened.pop_all()
         self._keeper = threading.Thread(target=self._keep_running, name="store", daemon=True)
         self._keeper.start()
@@ -130,7 +131,8 @@ class WorkerStore:
         self._closing.set()
         self._keeper.join()
         self._child.kill()
-        self._child.communicate()
+        self._child.wait()
+        self._line.close()
         with suppress(OSError):  # The store's forks outlive it by a moment, and must not keep the port.
             self._listener.shutdown(socket.SHUT_RDWR)
         self._opened.close()
@@ -141,20 +143,15 @@ class WorkerStore:
     def _remove_forsaken_folders(self) -> None:
         """A worker that was killed, or has another name now, left scratch that nobody else would remove."""
         for folder in self.folder.parent.glob(f"{self._invitation.name}-*"):
-            with suppress(OSError):
-                if folder.lstat().st_uid == os.geteuid():
-                    with _locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
-                        shutil.rmtree(folder)
+            _remove_if_unused(folder)
 
-    def _start(self) -> "subprocess.Popen[bytes]":
+    def _start(self) -> tuple["subprocess.Popen[bytes]", socket.socket]:
         listener = self._listener.fileno()
-        command = [*PYTHON, "-m", __name__, self.name, str(self.folder), str(listener)]
-        child = subprocess.Popen(
-            command, stdin=subprocess.PIPE, bufsize=0, pass_fds=[listener], process_group=0
+        child, line = children.start(
+            __name__, self.name, self.folder, listener, pass_fds=[listener], process_group=0
         )
-        assert child.stdin
-        child.stdin.write(self._invitation.model_dump_json().encode() + b"\n")
-        return child
+        line.sendall(self._invitation.model_dump_json().encode() + b"\n")
+        return child, line
 
     def _keep_running(self) -> None:
         stopped = 0
@@ -166,9 +163,8 @@ class WorkerStore:
                     os.killpg(self._child.pid, signal.SIGKILL)
             if self._child.poll() is not None:
                 with suppress(OSError):  # The machine may be short of memory for a moment.
-                    child = self._start()
-                    self._child.communicate()
-                    self._child = child
+                    self._line.close()
+                    self._child, self._line = self._start()
 
 
 def guest_blobs(
@@ -190,12 +186,19 @@ def guest_blobs(
         multiplexer=multiplexer,
     )
     return GuestBlobs(
-        home=home.precious_blobs(catalog_identity),
+        home=home.storage.blobs(catalog_identity),
         stores=stores,
         here=here,
         catalog=home.catalog,
         fence=fence or {},
     )
+
+
+def _remove_if_unused(folder: Path) -> None:
+    with suppress(OSError):
+        if folder.lstat().st_uid == os.geteuid():
+            with _locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
+                shutil.rmtree(folder)
 
 
 @contextmanager
@@ -227,14 +230,18 @@ def _serve() -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # Slurm and systemd send it to all, and a drain needs us.
     _, name, folder, listener = sys.argv
 
-    def end_with_parent() -> None:
+    def outlive_parent() -> None:
+        """If it was paused as the run ended, it had no chance to clear up. Only a driver that is at work, or
+        was killed and may be repeated, has directions in the home."""
         os.read(sys.stdin.fileno(), 1)
-        os._exit(0)
+        signal.alarm(_CLEARING_SECONDS)
+        if not any(space.startswith(DIRECTIONS) for space in home.spaces()):
+            _remove_if_unused(Path(folder))
 
     invitation = Invitation.model_validate_json(sys.stdin.readline())
-    threading.Thread(target=end_with_parent, daemon=True).start()
     logs.configure(node=name, role="store")
-    home = invitation.open_home().precious_blobs(lambda: invitation.catalog)
+    home = invitation.open_home().storage.blobs(lambda: invitation.catalog)
+    children.end_after(outlive_parent)
     serve(
         name,
         Path(folder),

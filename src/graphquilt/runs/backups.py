@@ -52,8 +52,10 @@ class _Moment:
 def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
     """The backup is itself a home. Runs and readers may go on meanwhile."""
     _require_no_cluster(home, backup)
-    begun = (Home(backup.location, generation=name) for name in backup.files().folders(generations.FOLDER))
-    if backup.exists() or any(each.precious_blobs().spaces() for each in begun):
+    begun = (
+        Home(backup.location, generation=name) for name in backup.storage.files().folders(generations.FOLDER)
+    )
+    if backup.exists() or any(each.storage.blobs().spaces() for each in begun):
         raise UsageError(f"{backup.location} holds a home, or the start of a backup: choose a new place")
     return _copy_and_switch(home, backup, [generations.FIRST], allow_missing=allow_missing)
 
@@ -68,7 +70,7 @@ def _copy_and_switch(source: Home, target: Home, earlier: list[str], *, allow_mi
     last = Home(target.location, generation=earlier[-1])
     new = Home(target.location, generation=generations.new_name())
     copied = _copy(source, new, allow_missing=allow_missing)
-    last.new_log().prepare()
+    last.storage.new_log().prepare()
     crash_point("restore-before-switch")
     if not generations.switch(target.top(), earlier, new.generation):
         raise GraphquiltError(
@@ -87,30 +89,34 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
     state = _fresh_start(_read_catalog(source))
     identity = state.entries[IDENTITY_KEY].value.decode()
     ledger = Ledger(cast(Catalog, _Moment(state)))
-    blobs = source.precious_blobs()
+    blobs = source.storage.blobs()
     done_without = {digest for run in ledger.runs() for digest in run.spec.lost}
     inventory = Inventory(ledger, blobs)
     lasting = inventory.refs(with_caches=False)
     needed = {_name(ref) for ref in lasting if ref.digest not in done_without}
     cached = set(map(_name, set(inventory.refs()).difference(lasting)))
     files = {
-        name: file for name, file in _precious_files(source.files(), blobs).items() if name not in cached
+        name: file
+        for name, file in _precious_files(source.storage.files(), blobs).items()
+        if name not in cached
     }
     if not allow_missing:
         _require_all(source, needed - files.keys(), "lacks")
 
-    log = target.new_log()
+    log = target.storage.new_log()
     log.prepare()
-    copies = target.precious_blobs(lambda: identity)
+    copies = target.storage.blobs(lambda: identity)
     with ThreadPoolExecutor(_BLOBS_AT_ONCE) as pool:
-        copy = partial(_copy_blob, source.files(), copies)
+        copy = partial(_copy_blob, source.storage.files(), copies)
         sound = set(compress(files, pool.map(copy, files.values())))
     if needed - sound and not allow_missing:
         for space in copies.spaces():
             copies.sweep(space)
         _require_all(source, needed - sound, "has lost or damaged")
-    if sound - _precious_files(target.files(), copies).keys():
-        raise GraphquiltError(f"{target.root} was deleted while it was being written, so it is not used")
+    if sound - _precious_files(target.storage.files(), copies).keys():
+        raise GraphquiltError(
+            f"{target.storage.root} was deleted while it was being written, so it is not used"
+        )
     if (settings := source.top().get(SETTINGS_FILE)) is not None:
         target.top().create(SETTINGS_FILE, bytes(settings))
     log.begin_with(state)
@@ -120,7 +126,7 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
 
 def _read_catalog(home: Home) -> State:
     try:
-        state = home.new_log().peek()
+        state = home.storage.new_log().peek()
     except CatalogDamagedError as error:
         what, _, _ = str(error).rpartition(": ")  # The advice is for a home.
         raise UsageError(f"{what}, so nothing was copied") from error

@@ -11,7 +11,6 @@ import os
 import signal
 import socket
 import subprocess
-import sys
 import threading
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -20,7 +19,7 @@ from typing import Any, NamedTuple
 
 from obstore import exceptions
 
-from graphquilt.paths import PYTHON
+from graphquilt import children
 from graphquilt.storage import object_stores
 
 
@@ -89,10 +88,7 @@ class _Relay:
             if self._running is None or self._running[0].poll() is not None:
                 if self._running:
                     self._running[1].close()
-                control, its_control = socket.socketpair()
-                with its_control:
-                    command = [*PYTHON, "-m", __name__]
-                    self._running = subprocess.Popen(command, stdin=its_control.fileno()), control
+                self._running = children.start(__name__)
             ours, theirs = Pipe()
             with theirs:
                 socket.send_fds(self._running[1], [b"."], [theirs.fileno()])
@@ -108,7 +104,7 @@ def _relay_of(pid: int) -> _Relay:
 
 def _serve() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Our parent decides what Ctrl-C means.
-    parent = socket.socket(fileno=sys.stdin.fileno())
+    parent = children.parent()
     opening = threading.Lock()
     while descriptors := socket.recv_fds(parent, 1, 1)[1]:
         threading.Thread(target=_answer, args=[Connection(descriptors[0]), opening], daemon=True).start()

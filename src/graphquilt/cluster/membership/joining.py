@@ -104,7 +104,7 @@ class Joining:
 
         It also has them tell their witnesses anew, which makes up for any records that our disk has lost.
         """
-        with closing(self._home.catalog_through(self._others)) as catalog:
+        with closing(self._home.clients.catalog(self._others)) as catalog:
             while self._head.number <= number:
                 catalog.commit(expect={})
                 self._head = Head.parse(value_of(catalog, HEAD_KEY))

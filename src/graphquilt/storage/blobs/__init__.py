@@ -182,6 +182,14 @@ class Blobs(Protocol):
                 lost.add(ref)
         return [ref for ref in refs if ref in lost]
 
+    def refresh(self) -> None:
+        """Take in the nodes, the zones and the number of copies that cluster.toml has now."""
+        return
+
+    def place_of(self, node: str) -> tuple[str | None, str | None]:
+        """The node's URL and its zone, as this client has them."""
+        return None, None
+
     def reconnect(self) -> None:
         """Give up the connections that are open, since a host's name may now mean another machine."""
         return

@@ -5,7 +5,6 @@ four system calls, and the threads of one process would spend longer on passing 
 """
 
 import os
-import signal
 import socket
 import ssl
 import threading
@@ -17,6 +16,7 @@ from typing import NoReturn
 
 from prometheus_client import REGISTRY
 
+from graphquilt import children
 from graphquilt.cores import usable_cores
 from graphquilt.paths import close_to_others
 from graphquilt.storage.blobs.disk import Disk, Fill
@@ -94,16 +94,8 @@ def _fork_together(processes: int) -> int:
     for number in range(1, processes):
         if os.fork() == 0:
             os.close(held_by_parent)
-            _die_after(lambda: os.read(parent_alive, 1))
+            children.end_after(lambda: os.read(parent_alive, 1))
             return number
     if processes > 1:
-        _die_after(os.wait)
+        children.end_after(os.wait)
     return 0
-
-
-def _die_after(waiting: Callable[[], object]) -> None:
-    def watch() -> None:
-        waiting()
-        os.kill(os.getpid(), signal.SIGKILL)
-
-    threading.Thread(target=watch, daemon=True).start()

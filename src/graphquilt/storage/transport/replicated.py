@@ -129,17 +129,14 @@ class ReplicatedBlobs(Blobs):
 
     def follow(self, directions: str) -> None:
         if directions not in ("", self._directions):
-            self._include_latest()
+            self.refresh()
 
-    def _include_latest(self) -> None:
+    def refresh(self) -> None:
         if self._latest:
             self.include(*self._latest())
 
-    def url_of(self, node: str) -> str | None:
-        return self._urls.get(node)
-
-    def zone_of(self, node: str) -> str | None:
-        return self._ring.zones.get(node)
+    def place_of(self, node: str) -> tuple[str | None, str | None]:
+        return self._urls.get(node), self._ring.zones.get(node)
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -190,7 +187,7 @@ class ReplicatedBlobs(Blobs):
         except (BlobLostError, UnavailableError):
             self._stores.renew()
             self._entrance.doubts_addresses = True
-            self._include_latest()
+            self.refresh()
             if self._ring is ring:
                 raise
             attempt()
@@ -328,7 +325,7 @@ class ReplicatedBlobs(Blobs):
         return super().secure(refs, deep=deep)
 
     def _hopeless(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
-        self._include_latest()
+        self.refresh()
 
         def is_lost(findings: Findings) -> bool:
             answers = (
@@ -366,7 +363,7 @@ class ReplicatedBlobs(Blobs):
             raise UnavailableError(f"{', '.join(sorted(deaf))} could not record the write-off, so repeat it")
 
     def disks(self) -> dict[str, str]:
-        self._include_latest()
+        self.refresh()
         found = dict.fromkeys(self.nodes, "")
 
         def note(node: str, part: memoryview) -> None:

@@ -2,7 +2,6 @@
 
 import multiprocessing
 import os
-import threading
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from functools import lru_cache, partial
@@ -13,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from graphquilt import children
 from graphquilt.cores import usable_cores
 from graphquilt.errors import UsageError
 from graphquilt.inputs.files import FileKind, SourceFile
@@ -129,13 +129,8 @@ def worker_pool(workers: int) -> Executor:
 
 def _end_with_parent() -> None:
     """A pool's processes would wait for ever for a parent that was killed."""
-
-    def watch() -> None:
-        if parent := multiprocessing.parent_process():
-            parent.join()
-            os._exit(1)
-
-    threading.Thread(target=watch, daemon=True).start()
+    if parent := multiprocessing.parent_process():
+        children.end_after(parent.join)
 
 
 _market = lru_cache(maxsize=1)(Market)

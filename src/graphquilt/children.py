@@ -1,0 +1,45 @@
+"""How we start a module of ours as a child process, and how that knows when its parent has gone."""
+
+import os
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Mapping, Sequence
+
+from graphquilt.paths import PYTHON
+
+
+def start(
+    module: str,
+    *arguments: object,
+    env: Mapping[str, str] | None = None,
+    cwd: str | None = None,
+    pass_fds: Sequence[int] = (),
+    process_group: int | None = None,
+) -> tuple["subprocess.Popen[bytes]", socket.socket]:
+    """Returns the child, and our end of the socket that is its standard input. The options are `Popen`'s."""
+    command = [*PYTHON, "-m", module, *map(str, arguments)]
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        child = subprocess.Popen(
+            command, stdin=theirs.fileno(), env=env, cwd=cwd, pass_fds=pass_fds, process_group=process_group
+        )
+        return child, socket.socket(fileno=ours.detach())
+
+
+def parent() -> socket.socket:
+    """In the child: the other end of that socket. It closes when the parent ends, however that does."""
+    return socket.socket(fileno=sys.stdin.fileno())
+
+
+def end_after(waiting: Callable[[], object]) -> None:
+    """Call this in a thread of its own, and then end the process, whatever its other threads are doing."""
+
+    def watch() -> None:
+        try:
+            waiting()
+        finally:
+            os._exit(1)
+
+    threading.Thread(target=watch, daemon=True).start()

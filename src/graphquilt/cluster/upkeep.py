@@ -1,0 +1,154 @@
+"""The leader's care of the stores: it counts, repairs, scrubs and trims the copies, and lists the disks."""
+
+import logging
+import time
+from collections.abc import Callable
+from contextlib import closing
+from typing import TYPE_CHECKING, Final
+
+from prometheus_client import Gauge
+
+from graphquilt.cluster import reports
+from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
+from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.loop import Jobs
+from graphquilt.driver.ordered_key import OrderedKey
+from graphquilt.home import Home, Port
+from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.runs.copies import Inventory, short_of_copies
+from graphquilt.runs.ledger import COUNTED, LEADER, SCRUB, SHORT
+from graphquilt.storage.blobs import BlobRef, is_scratch
+from graphquilt.storage.catalog import disk_list, value_of
+from graphquilt.storage.transport.surplus import WARRANT_SECONDS
+
+if TYPE_CHECKING:
+    pass
+
+log = logging.getLogger(__name__)
+
+RECONCILE_SECONDS: Final = 5.0
+REPORT_SECONDS: Final = 0.5
+SCRUB_SECONDS: Final = 30.0
+SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
+SCRUB_BYTES_PER_SECOND: Final = 4e6
+"""Scrubs are so far apart that each store reads about this much, on average."""
+
+BLOBS_LOST = Gauge("graphquilt_blobs_lost", "Blobs of which the last repair found no copy.")
+BLOBS_SHORT = Gauge("graphquilt_blobs_short", "Precious blobs that the last repair left short of a copy.")
+
+
+class Upkeep:
+    def __init__(
+        self,
+        home: Home,
+        fleet: Fleet,
+        *,
+        of_the_run: Callable[[], list[BlobRef]],
+        is_busy: Callable[[], bool],
+    ) -> None:
+        """`of_the_run` lists the blobs of the run under way. While the cluster `is_busy`, scrubs wait."""
+        self._home = home
+        self._fleet = fleet
+        self._ledger = fleet.ledger
+        self._fenced = {LEADER: fleet.term.fence}
+        self._is_busy = is_busy
+        self._repairer = Repairer(
+            fleet, lasting=Inventory(fleet.ledger, fleet.blobs).refs, passing=of_the_run
+        )
+        self._copies: dict[str, bytes] | None = None
+        """What the catalog was last told about the copies of blobs."""
+        self._uses_former_stores = False
+        self._short_key = OrderedKey(SHORT)
+        self._elected_at = time.monotonic()
+        self._scrub_counted_until = time.monotonic()
+
+    def start(self, jobs: Jobs) -> None:
+        jobs.repeat(self._repairer.repair, REPAIR_SECONDS, share=0.5)
+        jobs.repeat(self._note_store_starts, REPAIR_SECONDS, share=0.1)
+        jobs.repeat(self._replace_stores_taken_out, REPAIR_SECONDS, share=0.2)
+        jobs.repeat(self._reconcile_disks, RECONCILE_SECONDS, share=0.1)
+        jobs.repeat(self._scrub, SCRUB_SECONDS)
+        jobs.repeat(self._confirm_graphs, SCRUB_SECONDS, share=0.02)
+        jobs.repeat(self._report, REPORT_SECONDS)
+
+    def _report(self) -> None:
+        """For Prometheus and `cluster status`."""
+        BLOBS_LOST.set(self._repairer.lost)
+        counted = self._repairer.counted  # It is read first, so that `short` is no older.
+        BLOBS_SHORT.set(short := self._repairer.short)
+        marks = [*counted.values(), *[reports.FORMER_STORES] * self._uses_former_stores]
+        copies = {SHORT: b"%d" % short, COUNTED: " ".join(marks).encode()}
+        if copies != self._copies:
+            term = self._fleet.term
+            self._short_key.commit(self._ledger, term.fence, copies, lease=term.lease.id)
+            self._copies = copies
+
+    def _stores_taken_out(self) -> set[str]:
+        """Those that we still use, and that cluster.toml no longer names."""
+        named = {node.name for node in self._home.latest_cluster().having("store")}
+        return set(self._fleet.blobs.nodes) - named
+
+    def _note_store_starts(self) -> None:
+        self._uses_former_stores = bool(self._stores_taken_out())
+        described = self._home.latest_cluster().having("store")
+        # If one has moved since we learnt of it, we would count the copies on its old machine.
+        stores = [s for s in described if self._fleet.blobs.place_of(s.name) == (s.url(Port.STORE), s.zone)]
+        starts = reports.store_starts(reports.ask(self._home, stores), stores, self._fleet.blobs.copies)
+        if starts.items() - self._repairer.store_starts.items():
+            self._fleet.blobs.reconnect()  # The copies must be counted on the machine that has just answered.
+            self._fleet.note_stores()
+        self._repairer.store_starts = self._repairer.store_starts | starts
+
+    def _replace_stores_taken_out(self) -> None:
+        """We use them until we are restarted, but readers do not. So make the copies that a reader lacks."""
+        if self._stores_taken_out():
+            precious = [ref for ref in self._repairer.wanted() if not is_scratch(ref.space)]
+            with closing(Home(self._home.location).blobs()) as blobs:
+                blobs.repair(precious, deep=False)
+
+    def _reconcile_disks(self) -> None:
+        blobs = self._fleet.blobs
+
+        def has_all_copies() -> bool:
+            precious = [ref for ref in self._repairer.wanted() if not is_scratch(ref.space)]
+            return not short_of_copies(blobs, precious)
+
+        disk_list.reconcile(self._ledger.catalog, blobs.disks, has_all_copies)
+
+    def _confirm_graphs(self) -> None:
+        StoredGraphs(self._ledger.catalog, self._fleet.blobs).confirm()
+
+    def _scrub(self) -> None:
+        """Read every copy, repair the corrupt ones, and remove those that are too many.
+
+        This waits for a gap between runs, which need the disks, unless it has already waited for hours.
+        It is paced by the bytes that it reads, since its own time may have gone on waiting for a store.
+        """
+        counted = float(value_of(self._ledger.catalog, SCRUB, b"0"))
+        unscrubbed = counted + time.monotonic() - self._scrub_counted_until
+        self._note_unscrubbed(unscrubbed)
+        if unscrubbed < SCRUB_OVERDUE_SECONDS and self._is_busy():
+            return
+        blobs = self._fleet.blobs
+        wanted = self._repairer.wanted()
+        size = sum(ref.size for ref in wanted)
+        seconds_to_rest = size and size * blobs.copies / max(len(blobs.nodes), 1) / SCRUB_BYTES_PER_SECOND
+        if unscrubbed < min(seconds_to_rest, SCRUB_OVERDUE_SECONDS):
+            return
+        lost = set(blobs.repair(wanted, deep=True))
+        self._note_unscrubbed(0)
+        blobs.trim(wanted, self._may_trim)
+        if lost and (lost := lost.intersection(self._repairer.wanted())):
+            log.error("the scrub found blobs with no sound copy", extra={"blobs": len(lost)})
+
+    def _may_trim(self) -> bool:
+        """The last leader's warrants have expired. So have those of our last scrub, which is longer ago."""
+        if self._stores_taken_out():
+            return False  # Their copies would be counted, and those that replace them removed.
+        is_settled = time.monotonic() > self._elected_at + 2 * WARRANT_SECONDS
+        return is_settled and self._ledger.is_leader(self._fleet.term.fence)
+
+    def _note_unscrubbed(self, seconds: float) -> None:
+        """The count is in the catalog, or leaders that each lasted an hour would never find a scrub due."""
+        self._ledger.catalog.commit(expect=self._fenced, put={SCRUB: b"%f" % seconds})
+        self._scrub_counted_until = time.monotonic()
