@@ -464,14 +464,13 @@ def test_a_standby_takes_over_from_a_leader_that_reaches_one_worker_of_three(ail
     eventually(lambda: idle_cluster.leader() not in (sick, None), 500)
 
 
+@pytest.mark.parametrize("work", [Heartbeat.turn, Heartbeat.advance])
 @pytest.mark.parametrize(("cut_off", "leaders"), [("a", "ab"), ("ab", "ac"), ("abc", "a")])
-def test_a_leader_without_stores_goes_soon_after_its_run_stops_if_a_standby_has_them(
-    coordinators, cut_off, leaders
-):
+def test_a_leader_without_stores_goes_soon_if_a_standby_has_them(coordinators, cut_off, leaders, work):
     coordinators.cut_off = set(cut_off)
-    coordinators.wait(100, Heartbeat.beat)
+    coordinators.wait(4, Heartbeat.beat)
     assert coordinators.leaders == ["a"]
-    coordinators.wait(int(failover.CUT_OFF_SECONDS) + 4)
+    coordinators.wait(int(failover.CUT_OFF_SECONDS), work)
     assert coordinators.leaders == list(leaders)
 
 

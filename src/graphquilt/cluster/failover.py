@@ -35,7 +35,7 @@ RELIEVE_SECONDS: Final = 45.0
 STUCK_SECONDS: Final = 20.0
 """A leader that knows what it lacks asks for failover sooner. No task is running, so none is lost."""
 CUT_OFF_SECONDS: Final = 10.0
-"""How long a standby that reaches the stores waits for the heartbeat of a leader that says that it cannot."""
+"""How long a standby that reaches the stores bears with a leader that says that it cannot."""
 RELIEVE_AGAIN_SECONDS: Final = 300.0
 """How long it waits if it has itself been relieved since the last advance. Each second try doubles this."""
 LONGEST_LOOK_SECONDS: Final = 2.0
@@ -123,7 +123,9 @@ class Standby:
         self._looked = now
         seen = (leader.fence, entry.revision if entry else ABSENT)
         # An idle leader that reaches fewer stores than we do would leave their blobs unrepaired.
-        is_well = not beat.is_stuck and beat.unreachable <= unreachable
+        # One that is cut off from them can finish no run, though its tasks may go on for a while.
+        is_alone_cut_off = beat.is_cut_off and not is_cut_off
+        is_well = not (beat.is_stuck or is_alone_cut_off) and beat.unreachable <= unreachable
         if seen[0] != self._seen[0]:
             self._seconds = 0
             self._handicaps.note_new_leader()
@@ -141,7 +143,7 @@ class Standby:
         is_overdue = self._seconds > 2 * HEARTBEAT_SECONDS or beat.error or beat.is_stuck
         if not (is_overdue and self._can_commit()):
             return False
-        first_patience = CUT_OFF_SECONDS if beat.is_cut_off and not is_cut_off else RELIEVE_SECONDS
+        first_patience = CUT_OFF_SECONDS if is_alone_cut_off else RELIEVE_SECONDS
         if self._seconds < first_patience and not (beat.error or beat.is_stuck):
             return False
         failovers = Failovers.read(self._catalog)

@@ -19,7 +19,7 @@ import zlib
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import Final
+from typing import Final, NoReturn
 
 import psutil
 from pydantic import Field
@@ -130,7 +130,8 @@ class WorkerStore:
     def close(self, *, remove: bool) -> None:
         self._closing.set()
         self._keeper.join()
-        self._child.kill()
+        with suppress(ProcessLookupError):
+            os.killpg(self._child.pid, signal.SIGKILL)
         self._child.wait()
         self._line.close()
         with suppress(OSError):  # The store's forks outlive it by a moment, and must not keep the port.
@@ -226,22 +227,35 @@ def _listen(name: str, host: str, ports: range) -> socket.socket:
     )
 
 
+def _await_end_of_worker() -> None:
+    os.read(sys.stdin.fileno(), 1)
+
+
+def _clear_up_after_worker(invitation: Invitation, folder: Path) -> NoReturn:
+    """A worker that was paused as the run ended has had no chance to.
+
+    Only a driver that is at work, or that was killed and may be repeated, has directions in the home.
+    """
+    try:
+        _await_end_of_worker()
+        signal.alarm(_CLEARING_SECONDS)
+        if not any(space.startswith(DIRECTIONS) for space in invitation.open_home().storage.blobs().spaces()):
+            _remove_if_unused(folder)
+    finally:
+        os._exit(0)
+
+
 def _serve() -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # Slurm and systemd send it to all, and a drain needs us.
     _, name, folder, listener = sys.argv
 
-    def outlive_parent() -> None:
-        """If it was paused as the run ended, it had no chance to clear up. Only a driver that is at work, or
-        was killed and may be repeated, has directions in the home."""
-        os.read(sys.stdin.fileno(), 1)
-        signal.alarm(_CLEARING_SECONDS)
-        if not any(space.startswith(DIRECTIONS) for space in home.spaces()):
-            _remove_if_unused(Path(folder))
-
     invitation = Invitation.model_validate_json(sys.stdin.readline())
+    if os.fork() == 0:  # Ray kills the children of an actor that ends, but not theirs.
+        os.close(int(listener))
+        _clear_up_after_worker(invitation, Path(folder))
+    children.end_after(_await_end_of_worker)
     logs.configure(node=name, role="store")
     home = invitation.open_home().storage.blobs(lambda: invitation.catalog)
-    children.end_after(outlive_parent)
     serve(
         name,
         Path(folder),
