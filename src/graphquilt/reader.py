@@ -15,6 +15,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
+from graphquilt.analysis.methods import Analyses
 from graphquilt.errors import (
     BlobLostError,
     NodesLostError,
@@ -79,7 +80,7 @@ def _naming_lost_nodes(method: Lookup) -> Lookup:
     return cast("Lookup", look_up)
 
 
-class Run:
+class Run(Analyses):
     """A reader of one run. It stays on that run while newer ones are published, and threads may share it.
 
     Wherever a method takes a `relation`, biases and degrees are for that relation, and otherwise for all.

@@ -33,6 +33,7 @@ from graphquilt.published import lookup
 from graphquilt.published.export import places
 from graphquilt.published.export.options import (
     ExportOptions,
+    Screen,
     TableInputs,
     TableOptions,
     TableReport,
@@ -66,6 +67,7 @@ class Wanted(NamedTuple):
     relation: str | None = None
     exclude_edges: Graph | None = None
     only: Source | Ids | None = None
+    screen: Screen | None = None
 
 
 class How(TypedDict, total=False):
@@ -135,6 +137,7 @@ def tabulate(
             with_bias=wanted.with_bias,
             excluded_edges=of_edges.content if of_edges else "",
             only=of_stock.content if of_stock else "",
+            screen=wanted.screen,
             code_version=str(load_pipeline().CODE_VERSION),
         )
         options = ExportOptions(place=place, relation=wanted.relation, table=table)

@@ -107,7 +107,7 @@ def recommend(
             return _print_report(report, place_named(out, run.id), as_json=as_json)
         targets = run.kind(among)
         sources = _sources(run, type, ids, ids_file, reading)
-        excluded = {source: _parsed(targets, exclude or []) for source in sources}
+        excluded = {source: parsed_ids(targets, exclude or []) for source in sources}
         if exclude_edges is not None:
             from graphquilt.published.filters import given_edges
 
@@ -119,7 +119,7 @@ def recommend(
             for source, target in edges:
                 excluded[source].append(target)
         for name in exclude or []:
-            if Path(name).is_file() and not run.find(among, _parsed(targets, [name])).known.any():
+            if Path(name).is_file() and not run.find(among, parsed_ids(targets, [name])).known.any():
                 raise UsageError(f"--exclude takes an id; for a file, say --exclude-edges {name}")
         rankings = run.recommend(
             type,
@@ -193,7 +193,7 @@ def _sources(
             f"warning: run {run.id} lacks {len(unknown):,} of the ids in {file}, such as {unknown[0]!r}",
             err=True,
         )
-    return _parsed(run.kind(type), ids or []) + known
+    return parsed_ids(run.kind(type), ids or []) + known
 
 
 def _known_ids(run: "Run", type: str, file: str, reading: InputSettings) -> "tuple[list[Id], list[Id]]":
@@ -226,7 +226,7 @@ def _edges_from(edges: "Given", sources: "Sequence[Id]", home: Home) -> "Iterato
             )
 
 
-def _parsed(kind: "NodeType", texts: Sequence[str]) -> "list[Id]":
+def parsed_ids(kind: "NodeType", texts: Sequence[str]) -> "list[Id]":
     if kind.textual:
         return list(texts)
     return [int(text) if re.fullmatch(r"-?[0-9]{1,19}", text) else text for text in texts if text]

@@ -105,11 +105,11 @@ def ids_in(rows: CheckedRows, kinds: Sequence[NodeType]) -> list[pa.Array]:
     for label, kind in zip(ends.values(), kinds, strict=True):
         types = table[label].combine_chunks()
         table = table.filter(pc.equal(types.dictionary, kind.name).take(types.indices))
-    usable = {ids: _as_ids_of(kind, table[ids]) for ids, kind in zip(ends, kinds, strict=True)}
+    usable = {ids: as_ids_of(kind, table[ids]) for ids, kind in zip(ends, kinds, strict=True)}
     return [column.combine_chunks() for column in pa.table(usable).drop_null().columns]
 
 
-def _as_ids_of(kind: NodeType, ids: pa.ChunkedArray) -> pa.ChunkedArray:
+def as_ids_of(kind: NodeType, ids: pa.ChunkedArray) -> pa.ChunkedArray:
     """An integer may have been written 007, or 7.0 as pandas does beside a gap."""
     if kind.textual:
         return ids.cast(pa.large_string())

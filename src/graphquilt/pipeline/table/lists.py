@@ -15,7 +15,7 @@ from graphquilt.dataflow import Lookup, Shuffle, Task, step
 from graphquilt.kernels.columns import F32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, renumber
 from graphquilt.kernels.top_k import NOBODY, Targets, TopK
-from graphquilt.method import routing
+from graphquilt.method import isolation, routing
 from graphquilt.pipeline.table.cells import Askers, Cells, read_offers
 from graphquilt.pipeline.table.nodes import Counts, Ids, Offers, Text, ids_of
 from graphquilt.published.export.options import TableReport
@@ -123,6 +123,9 @@ def write_lists(
 
     if not job.options.with_bias:
         scores[~sources.has_edges] = 0
+    if screen := job.options.screen:
+        suspects = np.flatnonzero(isolation.may_be_members(scores, screen.min_score))
+        sources, names, scores = sources.take(suspects), names[suspects, :2], scores[suspects, :2]
     offered, positions = renumber(np.array([NOBODY]), names.reshape(-1))
     lists = Lists(
         sources=ids_of(sources.names, job.source, ids, text),

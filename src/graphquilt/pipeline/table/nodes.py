@@ -151,6 +151,8 @@ def name_nodes(task: Task, job: TableJob, ends: Shuffle[Keys], stock: Shuffle[Ke
     )
     is_source = keys.types == job.types.index(job.source)
     is_allowed = (keys.types == job.types.index(job.target)) & nodes.has_edges
+    if screen := job.options.screen:
+        is_source = is_allowed = is_allowed & (degrees.of() >= screen.min_degree)
     if job.options.only:
         is_allowed &= np.isin(np.arange(len(keys)), keys.find(stock.rows.with_hashes()))
     allowed = np.flatnonzero(is_allowed)

@@ -29,6 +29,13 @@ ChangedSince: TypeAlias = Annotated[Baseline | None, Field(exclude_if=lambda bas
 """It is left out of a whole export's JSON, from whose hash the names of its files are made."""
 
 
+class Screen(Frozen):
+    """Keeps only the two nearest of those nodes that may be in a group: see `analysis.groups`."""
+
+    min_score: float = Field(gt=0, le=1)
+    min_degree: int = Field(ge=1)
+
+
 class TableOptions(Frozen):
     """Asks for the k best targets of every node of a type, in place of the vectors."""
 
@@ -40,6 +47,7 @@ class TableOptions(Frozen):
     excluded_edges: str = ""
     only: str = ""
     """These two are the `Snapshot.content` of what was given."""
+    screen: Screen | None = None
     code_version: str
 
 
@@ -92,6 +100,8 @@ class ExportOptions(Frozen):
     """The relation that biases and degrees are for. By default they are for all relations together."""
     changed_since: ChangedSince = None
     table: OfATable[TableOptions] = None
+    groups: OfATable[str] = None
+    """A hash of what was asked, if the place is for groups."""
 
 
 def place_named(given: str | os.PathLike[str], run_id: str) -> str:

@@ -89,6 +89,7 @@ class Claim(Frozen):
     relation: str | None
     changed_since: ChangedSince = None
     table: OfATable[TableOptions] = None
+    groups: OfATable[str] = None
 
     @classmethod
     def of(cls, options: ExportOptions, *, run_id: str, digest: str) -> Self:

@@ -1,0 +1,177 @@
+"""The methods that a `Run` has for these analyses. Each imports its work when it is called."""
+
+import os
+import tempfile
+from abc import abstractmethod
+from collections.abc import Callable
+from datetime import UTC, date, datetime
+from typing import TYPE_CHECKING, Self, Unpack
+
+import xxhash
+
+from graphquilt.analysis.reading import Reader
+from graphquilt.errors import UsageError
+from graphquilt.inputs.tables import Graph, Source
+from graphquilt.pin import Pin
+from graphquilt.published.export.options import ExportOptions, Screen, place_named
+from graphquilt.published.format import Manifest
+from graphquilt.published.ids import Id, Ids, plain_ids
+from graphquilt.settings import InputSettings, validated
+
+if TYPE_CHECKING:
+    from graphquilt.analysis.compare import Comparison
+    from graphquilt.analysis.explain import Explanation
+    from graphquilt.analysis.groups import Groups
+    from graphquilt.tabulating import How
+
+
+class Analyses(Reader):
+    digest: str
+    manifest: Manifest
+
+    @abstractmethod
+    def __init__(self, home: str, run_id: str) -> None: ...
+
+    @abstractmethod
+    def _open_pin(self) -> Pin: ...
+
+    def groups(
+        self,
+        type: str,
+        seeds: Source | Ids | None = None,
+        *,
+        out: str | os.PathLike[str] | None = None,
+        min_score: float | None = None,
+        min_degree: int = 4,
+        work: str | os.PathLike[str] | None = None,
+        **how: Unpack["How"],
+    ) -> "Groups":
+        """The tight, isolated groups of three or more nodes of a type, such as fraud rings.
+
+        >>> run.groups("shopper").to_pandas()
+        >>> run.groups("shopper", seeds=[17])[0].ids
+
+        Args:
+            type: The type of the nodes.
+            seeds: Find only the groups of these nodes, which is much faster and allows 1,000 members in
+                place of about 120. Give a list of ids, a file with one on each line, or a table of nodes.
+            out: A new folder or URL, to which the members are also written as Parquet.
+            min_score: Leave out the groups that score less. By default 0.2, or 0.12 with seeds.
+            min_degree: A node with fewer edges is in no group, unless it is a seed.
+            work: A new place for a table of suspects. By default it is a temporary folder of this machine,
+                so give one that the workers can reach if they are elsewhere.
+            how: `scheduler`, `workers` and `progress`, as `embed` takes them.
+        """
+        from graphquilt.analysis import groups
+        from graphquilt.published.export import places
+        from graphquilt.tabulating import Wanted, tabulate
+
+        if min_score is None:
+            min_score = groups.USUAL_SCORE if seeds is None else groups.USUAL_SCORE_FROM_SEEDS
+        screen = validated(Screen, {"min_score": min_score, "min_degree": min_degree})
+        pin, kind = self._open_pin(), self.kind(type)
+        search = groups.Search(self, kind, min_score, min_degree, _saying(progress=how.get("progress", True)))
+        if seeds is not None:
+            seeds = search.read_seeds(seeds, how.get("reading") or pin.home.config.input)
+        options = None
+        if out is not None:
+            asked = xxhash.xxh3_64_hexdigest(ascii([screen, seeds]).encode())
+            options = ExportOptions(place=place_named(out, self.id), types=(type,), groups=asked)
+            places.prepare(options, self.id)
+        if seeds is not None:
+            found = search.around(seeds)
+        else:
+            with tempfile.TemporaryDirectory() as folder:
+                wanted = Wanted(kind, kind, groups.NEAREST, with_bias=False, screen=screen)
+                tabulate(pin, self.manifest, wanted, work or folder, **how)
+                suspects = groups.read_suspects(places.open_place(place_named(work or folder, self.id)))
+            found = search.among(suspects)
+        if options:
+            claim = places.Claim.of(options, run_id=self.id, digest=self.digest)
+            found.write(places.open_place(options.place), claim)
+        return found
+
+    def explain(
+        self,
+        type: str,
+        a: Id,
+        b: Id,
+        edges: Graph,
+        k: int = 10,
+        *,
+        progress: bool = True,
+        reading: InputSettings | None = None,
+    ) -> "Explanation":
+        """The k rarest neighbours that two nodes share, and k other paths of up to four edges between them.
+
+        A run keeps no edges, so give them as `embed` takes them. This process reads them twice.
+
+        >>> run.explain("shopper", 17, 42, "graph").shared
+        """
+        from graphquilt.analysis.edges import Edges
+        from graphquilt.analysis.explain import Node, explain
+
+        self.degrees(type, [a, b])  # This refuses an unknown id.
+        first, second = (Node(type, id) for id in plain_ids(self.kind(type), [a, b]))
+        given = Edges.of(edges, reading, self._open_pin().home, self)
+        return explain(self, given, first, second, k, _saying(progress=progress))
+
+    def compare(
+        self,
+        other: Self | str,
+        on: Graph,
+        since: str | date,
+        *,
+        until: str | date | None = None,
+        k: int = 20,
+        sources: int = 20_000,
+        progress: bool = True,
+        reading: InputSettings | None = None,
+    ) -> "Comparison":
+        """Score this run and a second on the same later edges, by Recall@k, with a paired standard error.
+
+        >>> run.compare("more-effort", on="lake", since="2027-01-05").overall
+
+        Args:
+            other: The second run, or its ID in this home.
+            on: Edges with times, as `embed` takes them. This process reads them twice.
+            since: The edges from this time on are to be foreseen, so neither run may have had any.
+                A target that a source had before, in the same relation, is neither offered nor counted.
+            until: Edges at this time or later are left out.
+            k: How long each list is.
+            sources: How many of each type's sources that have later edges are drawn.
+            progress: Whether to say how it is going.
+        """
+        from graphquilt.analysis.compare import compare
+        from graphquilt.analysis.edges import Edges
+
+        home = self._open_pin().home
+        if isinstance(other, str):
+            other = self.__class__(home.location, other)
+        window = validated(InputSettings, {"since": str(since), "until": until})
+        assert window.since
+        if min(k, sources) < 1:
+            raise UsageError(f"k and sources must be at least 1, found {k} and {sources}")
+        for run in self, other:
+            if (
+                latest := max(run.manifest.latest, run._open_pin().record.newest_edge or run.manifest.latest)
+            ) >= window.since.timestamp():
+                raise UsageError(
+                    f"run {run.id} has had edges up to {datetime.fromtimestamp(latest, UTC).isoformat()}, "
+                    "which would flatter it. Give a later time, or make the runs with --until"
+                )
+        edges = Edges.of(on, reading, home, self, until=window.until)
+        edges = edges._replace(
+            types={
+                name: kind
+                for name, kind in self.types.items()
+                if name in other.types and other.types[name].textual == kind.textual
+            }
+        )
+        return compare((self, other), edges, window.since, k, sources, _saying(progress=progress))
+
+
+def _saying(*, progress: bool) -> Callable[[str], None]:
+    from graphquilt.progress import say
+
+    return say if progress else lambda _: None

@@ -1,0 +1,87 @@
+"""Two runs are scored on the same later edges, as a plain scorer would."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import graphquilt
+from graphquilt.errors import BadInputError, UsageError
+
+SINCE = "2027-01-09"
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    """Each shopper keeps to one of twenty aisles. The bad run was given the products in a random order."""
+    home = tmp_path_factory.mktemp("home")
+    rng = np.random.default_rng(0)
+    who = rng.integers(600, size=9000)
+    days = pd.to_timedelta(np.where(who < 10, 9, rng.integers(10, size=len(who))), unit="D")
+    orders = pd.DataFrame(
+        {
+            "src": who,
+            "dst": who % 20 * 30 + rng.integers(30, size=len(who)),
+            "time": pd.Timestamp("2027-01-01") + days,
+        }
+    ).assign(src_type="shopper", relation="bought", dst_type="product")
+    past = orders[orders.time < SINCE]
+    for name, edges in ("bad", past.assign(dst=rng.permutation(past.dst))), ("good", past):
+        graphquilt.embed(edges, home, run_id=name, fresh=True, workers=1, progress=False).close()
+    return home, orders
+
+
+def test_the_figures_are_those_of_a_plain_scorer(shop):
+    home, orders = shop
+    had = orders[orders.time < SINCE].groupby("src").dst.agg(set)
+    new = (orders[orders.time >= SINCE].groupby("src").dst.agg(set) - had).dropna()
+    new = new[new.map(len) > 0]
+    recalls = []
+    for run in graphquilt.open(home, "bad"), graphquilt.open(home, "good"):
+        lists = run.recommend("shopper", new.index, "product", 20, exclude=had.to_dict(), relation="bought")
+        recalls.append(
+            [
+                len({it.id for it in some} & wanted) / len(wanted)
+                for some, wanted in zip(lists, new, strict=True)
+            ]
+        )
+    gains = np.subtract(*recalls[::-1])
+    found = graphquilt.open(home, "bad").compare("good", orders, SINCE)
+    expected = len(new), *np.mean(recalls, axis=1), gains.mean(), gains.std(ddof=1) / len(new) ** 0.5
+    assert found.overall == pytest.approx(expected)
+    assert found.by_relation == {"bought": found.overall}
+    assert found.unknown_sources == 10
+    assert found.overall.gain > 0.5
+
+
+def test_the_sources_that_are_drawn_do_not_depend_on_the_order_of_the_rows(shop):
+    home, orders = shop
+    run = graphquilt.open(home, "bad")
+    found = run.compare("good", orders, SINCE, sources=50)
+    assert 25 < found.overall.lists <= 50
+    assert run.compare("good", [orders[5000:], orders[4999::-1]], SINCE, sources=50) == found
+
+
+def test_a_run_that_has_seen_the_later_edges_is_refused_and_so_is_a_time_without_any(shop):
+    home, orders = shop
+    run = graphquilt.open(home)
+    with pytest.raises(UsageError, match="has had edges up to 2027-01-08"):
+        run.compare("bad", orders, "2027-01-08")
+    with pytest.raises(BadInputError, match="has a time from 2027-02-01"):
+        run.compare("bad", orders, "2027-02-01")
+    with pytest.raises(UsageError, match="expected a time such as"):
+        run.compare("bad", orders, "Monday")
+
+
+def test_the_command_says_whether_the_runs_differ(shop, command, tmp_path):
+    home, orders = shop
+    orders.to_csv(tmp_path / "orders.csv", index=False)
+    on = ["--on", tmp_path / "orders.csv", "--since", SINCE, "--home", home]
+    assert "good is better" in command("compare", "good", "bad", *on).stdout
+    assert "do not show that either is better" in command("compare", "good", "good", *on).stdout
+    whole, day = (
+        json.loads(command("compare", "bad", "good", *on, "--json", *more).stdout)["overall"]
+        for more in ([], ["--until", "2027-01-10"])
+    )
+    assert 0 < day["lists"] < whole["lists"]

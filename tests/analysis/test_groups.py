@@ -1,0 +1,87 @@
+"""Rings are found with the defaults, and each ends where it should."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import graphquilt
+from graphquilt.errors import UsageError
+from graphquilt.tools.synth import Recipe, write_graph
+from tests.published_runs import publish, unit
+
+
+@pytest.fixture(scope="module")
+def market(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("market")
+    write_graph(str(folder / "graph"), Recipe(edges=4e5, seed=21, rings=10), 2)
+    truth = pd.read_parquet(folder / "graph/truth/rings.parquet").query("type == 'shopper'")
+    with graphquilt.embed(folder / "graph", folder / "home", partitions=4, workers=2, progress=False) as run:
+        yield folder, run, truth
+
+
+def test_the_rings_of_a_market_are_found_unaided(market):
+    _, run, truth = market
+    found = run.groups("shopper", workers=2).to_pandas()
+    hits = found.merge(truth)
+    assert len(hits) >= 0.9 * max(len(found), len(truth))
+    assert (hits.groupby("group").ring.nunique() == 1).all()
+    assert found.id.is_unique
+    assert found.score.is_monotonic_decreasing
+    assert not run.groups("shopper", min_score=0.9, workers=2)
+    assert not run.groups("shopper", min_degree=10**6, workers=2)
+
+
+def test_a_cluster_writes_the_same_groups(market, cluster, command, tmp_path):
+    folder, run, _ = market
+    command("run", folder / "graph", "--home", cluster.home, "--partitions", 4)
+    for _ in range(2):
+        command("groups", "shopper", "--home", cluster.home, "--out", tmp_path / "out")
+    assert (tmp_path / "out/_SUCCESS").exists()
+    assert pd.read_parquet(tmp_path / "out").equals(run.groups("shopper", workers=2).to_pandas())
+    refused = command("groups", "product", "--home", cluster.home, "--out", tmp_path / "out", exit_code=2)
+    assert "replaces nothing" in refused.stderr
+
+
+def test_seeds_come_from_a_file_as_windows_saves_it(market, command, tmp_path):
+    folder, _, truth = market
+    seeds = tmp_path / "seeds.txt"
+    seeds.write_bytes(f"\ufeff{truth.id.iloc[0]}\r\n-5\r\n\r\n".encode())
+    done = command("groups", "shopper", "--home", folder / "home", "--seeds", seeds, "--json")
+    [group] = json.loads(done.stdout)
+    assert set(truth.id[truth.ring == 0]) <= {member["id"] for member in group["members"]}
+    assert "1 seed(s) are in no group, such as: -5" in done.stderr
+    seeds.write_text("-5\n")
+    done = command("groups", "shopper", "--home", folder / "home", "--seeds", seeds, exit_code=2)
+    assert "no line is the id of a shopper" in done.stderr
+
+
+def test_a_seed_gives_exactly_its_group_of_any_size_and_a_stranger_gives_none(tmp_path):
+    rng = np.random.default_rng(0)
+    ring = np.repeat([0, 1, 2, 3], [6, 40, 600, 3000])
+    vectors = unit(rng.standard_normal((len(ring), 128)))
+    vectors = unit(vectors + 2 * unit(rng.standard_normal((4, 128)))[ring] * (ring < 3)[:, None])
+    ids = np.array([f"a{number}" for number in range(len(ring))])
+    publish(tmp_path, {"account": (ids.tolist(), vectors)})
+    with graphquilt.open(tmp_path) as run:
+        rings = [ids[(ring == each) & (run.degrees("account", ids) >= 4)] for each in range(4)]
+        found = run.groups("account", [id for some in rings for id in some[:2]])
+        assert sorted(map(set, (group.ids for group in found)), key=len) == list(map(set, rings[:3]))
+        assert set(found.alone) == set(rings[3][:2])
+        for group in found:
+            members = run.vectors("account", group.ids)
+            cosines = ((members @ members.T).sum(axis=1) - 1) / (len(members) - 1)
+            assert [member.cosine for member in group.members] == pytest.approx(cosines, abs=1e-4)
+            assert group.first_outsider.id not in group.ids
+            assert group.first_outsider.cosine < 0.4 < group.members[-1].cosine
+
+
+def test_a_type_of_three_nodes_has_no_group_and_bad_limits_are_refused(tmp_path):
+    publish(tmp_path, {"account": ([1, 2, 3], unit(np.ones((3, 128))))})
+    with graphquilt.open(tmp_path) as run:
+        assert not run.groups("account", min_degree=1, workers=1)
+        assert run.groups("account", [2]).alone == [2]
+        assert run.groups("account", []).to_arrow().num_rows == 0
+        with pytest.raises(UsageError, match="min_score"):
+            run.groups("account", min_score=0)
