@@ -1,6 +1,7 @@
 """Runs of the toy pipeline on someone else's Dask cluster, with a bucket as the home."""
 
 import os
+import re
 import signal
 import time
 from contextlib import closing, suppress
@@ -12,6 +13,7 @@ import pytest
 
 import graphquilt
 from graphquilt.home import DATA_DIR_VARIABLE, Home
+from graphquilt.storage.grouping import grouped
 from graphquilt.storage.object_stores import locate
 from tests.engines.stock_dask import StockDask
 from tests.local_cluster import eventually
@@ -127,6 +129,26 @@ def test_every_worker_may_be_replaced_during_a_run(cli, dask, gate):
     cli.finish(driver)
     assert cli.status()["digest"] == DIGEST
     assert train_starts(cli) == starts
+
+
+def test_workers_state_their_zones_and_no_scratch_is_in_one_alone(cli, dask, gate):
+    dask.kill(*WORKERS)
+    names = ["x1", "x2", "y1", "y2"]
+    for name in names:
+        dask.start_worker(name, GRAPHQUILT_ZONE=name[0])
+    driver = run_until_saved(cli, dask)
+
+    def zones_of_each_blob():
+        files = dask.folder.glob("**/graphquilt-*-[xy][12]/run-*.scratch/*")
+        fetched = re.compile(r"run-\w+-cached.scratch")  # The snapshot is fetched from the home just once.
+        zones = grouped((f.name, f.parents[1].name[-2]) for f in files if not fetched.match(f.parent.name))
+        return {"".join(sorted(set(some))) for some in zones.values()}
+
+    eventually(lambda: zones_of_each_blob() == {"xy"})
+    dask.kill("x1", "x2")
+    gate.touch()
+    cli.finish(driver)
+    assert cli.status()["digest"] == DIGEST
 
 
 def test_a_paused_worker_holds_nothing_up_and_trains_nothing_when_it_wakes(cli, dask, gate):
