@@ -35,12 +35,14 @@ def test_the_rings_of_a_market_are_found_unaided(market):
 
 def test_a_cluster_writes_the_same_groups(market, cluster, command, tmp_path):
     folder, run, _ = market
-    command("run", folder / "graph", "--home", cluster.home, "--partitions", 4)
+    command("run", folder / "graph", "--home", cluster.home.location, "--partitions", 4)
     for _ in range(2):
-        command("groups", "shopper", "--home", cluster.home, "--out", tmp_path / "out")
+        command("groups", "shopper", "--home", cluster.home.location, "--out", tmp_path / "out")
     assert (tmp_path / "out/_SUCCESS").exists()
     assert pd.read_parquet(tmp_path / "out").equals(run.groups("shopper", workers=2).to_pandas())
-    refused = command("groups", "product", "--home", cluster.home, "--out", tmp_path / "out", exit_code=2)
+    refused = command(
+        "groups", "product", "--home", cluster.home.location, "--out", tmp_path / "out", exit_code=2
+    )
     assert "replaces nothing" in refused.stderr
 
 
