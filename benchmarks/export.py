@@ -1,50 +1,62 @@
-"""How much CPU time and memory does it take to export a gigabyte, in each precision?
+"""How long does an export take, and is that the time of the processors or of the disk?
 
-    python -m benchmarks export --home DIR --to FOLDER_OR_URL [--partitions N]
+    python -m benchmarks export --home DIR --to FOLDER...
 
-One thread writes the first partitions of the current run, as a worker would, and leaves the files there.
+It exports the current run into each folder, and then has as many threads write and sync as many bytes there.
+A folder in /dev/shm shows what the export would take on a disk without limits.
 """
 
-import resource
+import os
+import shutil
+import tempfile
 import time
-from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import graphquilt
 from benchmarks.common import make_parser, print_table
-from graphquilt.published.export import places, tasks
-from graphquilt.published.export.options import ExportOptions, Precision, place_named
+from graphquilt.cores import usable_cores
 from graphquilt.reader import Run
 
+BLOCK = os.urandom(1 << 20)
 
-def measure(run: Run, to: str, precision: Precision, partitions: int) -> dict[str, object]:
-    options = ExportOptions(place=place_named(f"{to}/{precision}", run.id), precision=precision)
-    places.prepare(options, run.id)
-    contents = run.manifest.model_copy(
-        update={"parts": run.manifest.parts[:partitions], "partition_count": partitions}
-    )
-    nodes = sum(part.vectors.count for part in contents.parts)
-    next(run.scan())  # This loads the kernels.
 
-    def in_turn(some: Sequence[tasks.ExportTask]) -> list[tasks.Written]:
-        return [tasks.perform(run.blobs, task) for task in some]
+def write_plainly(path: Path, size: int) -> None:
+    with path.open("wb") as file:
+        file.writelines([BLOCK] * round(size / len(BLOCK)))
+        os.fsync(file.fileno())
 
-    began = time.process_time()
-    size = tasks.write_export(contents, options, in_turn, run_id=run.id, digest=run.digest).bytes
-    cpu = time.process_time() - began
+
+def measure(run: Run, folder: Path, precision: str) -> dict[str, object]:
+    began = os.times()
+    vectors = run.export(folder / "export", precision=precision, here=True)
+    user, system, _, _, seconds = (after - before for before, after in zip(began, os.times(), strict=True))
+    sizes = {folder / file.name: file.stat().st_size for file in (folder / "export").iterdir()}
+    shutil.rmtree(folder / "export")
+    began = time.perf_counter()
+    with ThreadPoolExecutor(usable_cores()) as pool:
+        list(pool.map(write_plainly, sizes, sizes.values()))
     return {
         "precision": precision,
-        "bytes a node": round(size / nodes),
-        "CPU s a GB": round(cpu / size * 1e9, 2),
-        "CPU us a node": round(cpu / nodes * 1e6, 2),
-        "peak MB": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000,
+        "bytes a node": round(sum(sizes.values()) / vectors),
+        "seconds": round(seconds, 2),
+        "plain writes": round(time.perf_counter() - began, 2),
+        "user s": round(user, 1),
+        "system s": round(system, 1),
     }
 
 
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--home", required=True)
-    parser.add_argument("--to", required=True, help="an empty folder or S3 prefix")
-    parser.add_argument("--partitions", type=int, default=2)
+    parser.add_argument("--to", required=True, nargs="+", metavar="FOLDER")
+    parser.add_argument("--precision", nargs="+", default=["float32"])
     options = parser.parse_args()
+    rows = []
     with graphquilt.open(options.home) as run:
-        print_table([measure(run, options.to, each, options.partitions) for each in ("float32", "float16")])
+        next(run.scan())  # This loads the kernels.
+        for parent in options.to:
+            for precision in options.precision:
+                with tempfile.TemporaryDirectory(dir=parent) as folder:
+                    rows.append({"to": parent, **measure(run, Path(folder), precision)})
+    print_table(rows)
