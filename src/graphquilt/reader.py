@@ -28,6 +28,7 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pin import Pin
 from graphquilt.published import index, lookup
+from graphquilt.published.axes import Axes
 from graphquilt.published.export.options import (
     Baseline,
     ExportOptions,
@@ -94,6 +95,7 @@ class Run(Analyses):
         self.id = record.id
         self.digest = record.facts.digest
         self.manifest = Manifest.read(self.blobs, record.manifest)
+        self._manifest_ref = record.manifest
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
         self._indexes: dict[tuple[str, str | None], index.TypeIndex] = {}
@@ -182,6 +184,7 @@ class Run(Analyses):
         relation: str | None = None,
         format: Format = "parquet",
         precision: Precision = "float32",
+        dimensions: int = DIMENSION,
         changed_since: str | None = None,
         # Gives the fleet no work, and waits for no worker; the gain was not measured. Off, because one client
         # scanned 226,000 vectors a second, which is 2.6 hours for 2.1 B. Turn it on for a folder or
@@ -193,6 +196,9 @@ class Run(Analyses):
 
         On a cluster the fleet writes Parquet, unless `here` is set. `say` is given messages about progress.
 
+        With the `precision` "int8", a vector is its integers times its scale, and nothing is lost. With fewer
+        `dimensions` than 128, it is multiplied by `projection`, and scaled to length 1.
+
         With `changed_since`, which is the ID of another run, only the nodes whose row differs from that run's
         are written. Those that are gone have a row too, in which the column `removed` is true.
         """
@@ -202,6 +208,7 @@ class Run(Analyses):
             place=place_named(out, self.id),
             format=format,
             precision=precision,
+            dimensions=_valid_dimensions(dimensions),
             types=tuple(name for name in self.types if name in chosen),
             relation=relation,
         )
@@ -218,11 +225,25 @@ class Run(Analyses):
                         f"the ids of type {name!r} have changed between integers and strings since run "
                         f"{other.id}, so load a whole export of it"
                     )
+            if not np.array_equal(self.projection(dimensions), other.projection(dimensions)):
+                raise UsageError(f"run {other.id} is in another space, so load a whole export of this one")
             record = other._pin.record
             assert record.manifest
             since = Baseline(run_id=record.id, space=record.space, manifest=record.manifest)
             options = options.model_copy(update={"changed_since": since})
             return self._export(options, other.manifest, here=here, say=say)
+
+    def projection(self, dimensions: int) -> F32:
+        """The matrix of shape (128, dimensions) by which an export in so many dimensions multiplies vectors.
+
+        It is the same for every run that continues this one. A fresh run has another.
+
+        >>> reduced = run.fold_in([("product", 17)]) @ run.projection(64)
+        >>> reduced /= np.linalg.norm(reduced)
+        """
+        if _valid_dimensions(dimensions) == DIMENSION:
+            return np.eye(DIMENSION, dtype=np.float32)
+        return Axes.read(self.blobs, self._manifest_ref).directions[:dimensions].T
 
     def _export(
         self, options: ExportOptions, baseline: Manifest | None, *, here: bool, say: Callable[[str], None]
@@ -238,7 +259,13 @@ class Run(Analyses):
         places.prepare(options, self.id)
         threads = tasks.in_threads(pin.blobs)
         return tasks.write_export(
-            self.manifest, options, threads, run_id=self.id, digest=self.digest, baseline=baseline
+            self.manifest,
+            options,
+            threads,
+            run_id=self.id,
+            digest=self.digest,
+            manifest=self._manifest_ref,
+            baseline=baseline,
         ).vectors
 
     def recommend(
@@ -543,6 +570,12 @@ class Run(Analyses):
     def __repr__(self) -> str:
         counts = ", ".join(f"{kind.nodes:,} {name}" for name, kind in self.types.items())
         return f"<run {self.id}: {counts}>"
+
+
+def _valid_dimensions(dimensions: int) -> int:
+    if dimensions not in range(1, DIMENSION + 1):
+        raise UsageError(f"expected 1 to {DIMENSION} dimensions, found {dimensions!r}")
+    return dimensions
 
 
 def _near_one(rows: NDArray[np.float64]) -> NDArray[np.float64]:

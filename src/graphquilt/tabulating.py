@@ -145,7 +145,13 @@ def tabulate(
         if caller is None:
             return ExportClient(ledger, blobs, say, has_fleet=True).tabulate(run, options, inputs)
         write = partial(
-            write_export, contents, options, run_id=run.id, digest=run.facts.digest, inputs=inputs
+            write_export,
+            contents,
+            options,
+            run_id=run.id,
+            digest=run.facts.digest,
+            manifest=inputs.manifest,
+            inputs=inputs,
         )
 
         def lead(fleet: Fleet) -> TableReport:

@@ -35,6 +35,8 @@ def check_changes(home, out, old, new, **options):
         count = run.export(out / "changes", changed_since=old, **options)
         assert run.export(out / "changes", changed_since=old, **options) == count
     before, after, changes = (rows_of(out / name) for name in (old, new, "changes"))
+    for rows, run_id in (before, old), (after, new), (changes, new):
+        assert all(row.pop("run_id") == run_id for row in rows.values())
     removed = {key for key, row in changes.items() if row.pop("removed")}
     changed = {key: row for key, row in changes.items() if key not in removed}
     assert removed == before.keys() - after.keys()

@@ -69,7 +69,15 @@ def test_the_columns_are_the_documented_ones(opened, out):
     opened(NODES).export(out, types=["seller"])
     table = pq.read_table(out)
     vector = pa.list_(pa.float32(), 128)
-    assert table.schema.types == [pa.string(), pa.int64(), vector, pa.int32(), pa.float32(), pa.int64()]
+    assert table.schema.types == [
+        pa.string(),
+        pa.int64(),
+        vector,
+        pa.int32(),
+        pa.float32(),
+        pa.int64(),
+        pa.string(),
+    ]
     assert table.drop_columns("vector").to_pylist() == [
         {
             "type": "seller",
@@ -77,6 +85,7 @@ def test_the_columns_are_the_documented_ones(opened, out):
             "partition": 2,
             "bias": pytest.approx(bias_of(602)),
             "degree": degree_of(602),
+            "run_id": "night-0",
         }
     ]
     assert {name[:4] for name in contents(out)} == {"_EXP", "_SUC", "int-"}

@@ -9,7 +9,7 @@ from typer import Option
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
 from graphquilt.published.export.options import Precision
-from graphquilt.settings import InputSettings, validated
+from graphquilt.settings import DIMENSION, InputSettings, validated
 
 if TYPE_CHECKING:
     from graphquilt.runs.ledger import Ledger
@@ -23,6 +23,11 @@ OptionalHome = Annotated[Home | None, _HOME]
 # people read tables more easily. Give it in scripts.
 JsonOption = Annotated[bool, Option("--json", help="Print JSON.")]
 PrecisionOption = Annotated[Precision, Option(help="Of the exported vectors.")]
+# 64 halves an export. Off, because it costs recall, where int8 costs none. Turn it on for a store that keeps
+# only floats, or with int8 if that is still too large. See journal/smaller-exports.md.
+DimensionsOption = Annotated[
+    int, Option(min=1, max=DIMENSION, help="Reduce the exported vectors to so many.")
+]
 RunOption = Annotated[str | None, Option("--run", "--run-id", help="By default, the current run.")]
 RelationOption = Annotated[str | None, Option(help="Export biases and degrees for this relation only.")]
 SchedulerOption = Annotated[

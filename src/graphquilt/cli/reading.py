@@ -5,8 +5,9 @@ from typing import Annotated
 from typer import Argument, Option, echo
 
 import graphquilt
-from graphquilt.cli.options import HomeOption, PrecisionOption, RelationOption, RunOption
+from graphquilt.cli.options import DimensionsOption, HomeOption, PrecisionOption, RelationOption, RunOption
 from graphquilt.published.export.options import Format, place_named
+from graphquilt.settings import DIMENSION
 
 
 def export(
@@ -21,6 +22,7 @@ def export(
     relation: RelationOption = None,
     format: Annotated[Format, Option(help="The kind of files to write.")] = "parquet",
     precision: PrecisionOption = "float32",
+    dimensions: DimensionsOption = DIMENSION,
     changed_since: Annotated[
         str | None,
         Option(metavar="RUN", help="Write only the nodes that differ from that run's, or are gone."),
@@ -38,6 +40,7 @@ def export(
             relation=relation,
             format=format,
             precision=precision,
+            dimensions=dimensions,
             changed_since=changed_since,
             here=here,
             say=say,

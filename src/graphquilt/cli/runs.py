@@ -12,6 +12,7 @@ from typer import Argument, Exit, Option, echo
 from graphquilt.cli import options
 from graphquilt.cli.cluster import warn_of_weak_zones
 from graphquilt.cli.options import (
+    DimensionsOption,
     HomeOption,
     JsonOption,
     PrecisionOption,
@@ -22,6 +23,7 @@ from graphquilt.cli.options import (
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.published.export.options import ExportOptions, Precision, place_named
+from graphquilt.settings import DIMENSION
 
 if TYPE_CHECKING:
     from graphquilt.runs.exporting.records import ExportStatus
@@ -67,6 +69,7 @@ def run(
         str | None, Option(help="Also write Parquet to this new folder or URL. {run} is the run's ID.")
     ] = None,
     precision: PrecisionOption = "float32",
+    dimensions: DimensionsOption = DIMENSION,
     relation: RelationOption = None,
     scheduler: options.SchedulerOption = None,
     workers: options.WorkersOption = None,
@@ -117,7 +120,9 @@ def run(
         backfill=backfill,
         deadline=home.config.deadline_seconds(deadline),
     )
-    exporting = _export_options(export, request.run_id, precision=precision, relation=relation)
+    exporting = _export_options(
+        export, request.run_id, precision=precision, dimensions=dimensions, relation=relation
+    )
     with carried_out(request, home, scheduler=scheduler, workers=workers, export=exporting) as outcome:
         _announce(outcome.record, outcome.current, home)
         if exported := outcome.wait_for_export():
@@ -342,16 +347,20 @@ def adopt(
 
 
 def _export_options(
-    out: str | None, run_id: str, *, precision: Precision, relation: str | None
+    out: str | None, run_id: str, *, precision: Precision, dimensions: int, relation: str | None
 ) -> ExportOptions | None:
     """The options of a run's own export. A place that cannot take it is refused now, before any work."""
     if out is None:
-        if precision != "float32" or relation is not None:
-            raise UsageError("--precision and --relation are those of an export, so they need --export")
+        if precision != "float32" or dimensions != DIMENSION or relation is not None:
+            raise UsageError(
+                "--precision, --dimensions and --relation are an export's, so they need --export"
+            )
         return None
     from graphquilt.published.export import places
 
-    options = ExportOptions(place=place_named(out, run_id), precision=precision, relation=relation)
+    options = ExportOptions(
+        place=place_named(out, run_id), precision=precision, dimensions=dimensions, relation=relation
+    )
     try:
         places.prepare(options, run_id)
     except UnavailableError as error:

@@ -16,7 +16,7 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.published import scan
 from graphquilt.published.directory import read_shard
 from graphquilt.published.format import BiasFormula, Manifest, NodeType, Part, Shard
-from graphquilt.settings import DIMENSION, Frozen
+from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 
@@ -83,8 +83,8 @@ class Removals(Frozen):
             types=_codes_in(contents.types, other.types),
         )
 
-    def batches(self, blobs: Blobs, types: Mapping[int, NodeType]) -> Iterator[dict[str, pa.Array]]:
-        """The columns of the nodes that are gone. `types` are by their number in the other run."""
+    def batches(self, blobs: Blobs, types: Mapping[int, NodeType]) -> Iterator[tuple[NodeType, pa.Array]]:
+        """The ids of the nodes that are gone. `types` are by their number in the other run."""
         keys = read_shard(blobs, self.shard, number=0).keys
         present = Keys.joined([read_shard(blobs, shard, number=0).keys for shard in self.ours])
         is_gone = present.find(_recoded(keys, self.types)) < 0
@@ -92,17 +92,7 @@ class Removals(Frozen):
             gone = np.flatnonzero(is_gone & (keys.types == number))
             for start in range(0, len(gone), scan.BATCH_ROWS):
                 some = keys.take(gone[start : start + scan.BATCH_ROWS])
-                zeros = pa.FixedSizeListArray.from_arrays(np.zeros(len(some) * DIMENSION, "f4"), DIMENSION)
-                yield {
-                    "type": pa.repeat(kind.name, len(some)),
-                    "id": some.ids(textual=kind.textual),
-                    "vector": zeros,
-                    "partition": pa.repeat(-1, len(some)),
-                    "bias": pa.repeat(0.0, len(some)),
-                    "degree": pa.repeat(0, len(some)),
-                    "query": zeros,
-                    "removed": pa.repeat(True, len(some)),
-                }
+                yield kind, some.ids(textual=kind.textual)
 
 
 def _codes_in(ours: Sequence[NodeType], theirs: Sequence[NodeType]) -> tuple[int, ...]:

@@ -85,6 +85,8 @@ class Outline(Frozen):
     spare_unseen: tuple[int, ...] = ()
     latest: int = UNDATED
     ranking: Ranking = Ranking(temperature=TEMPERATURE)
+    has_axes: bool = False
+    """Whether the manifest's last section but one has them: see `published.axes`."""
 
 
 class Manifest(Frozen):
@@ -168,10 +170,13 @@ class Manifest(Frozen):
         shared = {name: value for name, value in self if name in Outline.model_fields}
         return Outline(**shared, shard_count=len(self.shards), part_count=len(self.parts))
 
-    def write(self, blobs: Blobs, space: str) -> BlobRef:
+    def write(self, blobs: Blobs, space: str, axes: F32 | None = None) -> BlobRef:
         """After the whole document come pieces of it, for the tasks that need only those."""
-        documents = [self, self.outline, *self.shards, *self.parts]
+        outline = self.outline.model_copy(update={"has_axes": axes is not None})
+        documents = [self, outline, *self.shards, *self.parts]
         sections = [each.model_dump_json().encode() for each in documents]
+        if axes is not None:
+            sections.append(axes.tobytes())
         return blobs.put_sections(space, [*sections, _TABLES.dump_json(self.vector_tables)])
 
     @cached_property

@@ -18,6 +18,7 @@ from graphquilt.pipeline.index.holdout import Period
 from graphquilt.pipeline.index.origins import Origin, Origins, matching
 from graphquilt.pipeline.index.reserve import Reserve
 from graphquilt.pipeline.index.stray_times import Marks
+from graphquilt.published.axes import NO_AXES, Axes
 from graphquilt.settings import Frozen
 
 MOST_TYPES = 1024
@@ -119,6 +120,7 @@ class Listed(Outputs):
     codes: LabelCodes
     fingerprints: Fingerprints
     night: Night
+    last_axes: Axes
     kept: Cached[KeptLabels]
     origins: Cached[Origins]
 
@@ -173,6 +175,9 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         ),
         fingerprints=Fingerprints.merged(split.fingerprints for split in new),
         night=Night.of(task),
+        last_axes=Axes.read(task.blobs, task.spec.previous, task.spec.lost)
+        if task.spec.previous
+        else NO_AXES,
         kept=KeptLabels(splits=splits, types=list(labels.types), relations=labels.relations_with_edges),
         origins=Origins(by_split=[split.origin for split in splits], types=list(labels.types)),
     )

@@ -15,6 +15,7 @@ from graphquilt.pipeline.publish.drift import Likeness
 from graphquilt.pipeline.publish.inspection import ProbeCounts
 from graphquilt.pipeline.publish.sharing import BasePart, shared_parts
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
+from graphquilt.published.axes import Axes
 from graphquilt.published.format import Manifest, NodeType, Part, Shard
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
@@ -52,6 +53,7 @@ def write_manifest(
     inspected: ProbeCounts,
     proposals: Proposals | None,
     night: Night,
+    last_axes: Axes | None,
 ) -> Concluded | Refused | Replan:
     """Write the one blob that names all the others. To publish the run is then to point at that blob."""
     total = sum(census.nodes.values())
@@ -122,4 +124,6 @@ def write_manifest(
         census=census,
         holdout=holdout,
     )
-    return Concluded(manifest=manifest.write(task.blobs, task.space), facts=facts)
+    # A graph that has none of last night's nodes is in a space of its own.
+    axes = last_axes if last_axes and likeness.returning else Axes.fit(task.blobs, manifest.vector_tables)
+    return Concluded(manifest=manifest.write(task.blobs, task.space, axes.directions), facts=facts)

@@ -1,6 +1,7 @@
 """Writing a run's vectors as files, in a folder or a bucket.
 
 options    what the user asks for
+encoding   how each vector is written: its dimensions and its precision
 formats    which files an export has, and the bytes of each
 places     folders and buckets, and the claim that gives one to a single export
 tasks      the three phases of an export: claim the place, write the files, and mark it complete

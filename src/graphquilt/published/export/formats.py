@@ -8,6 +8,7 @@ import hashlib
 import io
 import re
 from collections.abc import Iterator
+from functools import partial
 from typing import Any, Final, Literal
 from urllib.parse import quote
 
@@ -18,16 +19,29 @@ import pyarrow.parquet as pq
 from graphquilt.errors import UsageError
 from graphquilt.published import scan
 from graphquilt.published.changes import Earlier, Removals
-from graphquilt.published.export.options import Precision
+from graphquilt.published.export.encoding import Encoding, scales_of
 from graphquilt.published.export.places import Claim
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
-from graphquilt.settings import DIMENSION, Frozen
-from graphquilt.storage.blobs import Blobs
+from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef, Blobs
 
-Content = Literal["table", "vector", "query", "id", "bias", "degree", "words", "biases of words"]
+Content = Literal[
+    "table",
+    "vector",
+    "query",
+    "vector_scale",
+    "query_scale",
+    "id",
+    "bias",
+    "degree",
+    "words",
+    "biases of words",
+]
 _ARRAYS: Final[dict[Content, str]] = {
     "vector": "vectors",
     "query": "queries",
+    "vector_scale": "vector_scales",
+    "query_scale": "query_scales",
     "id": "ids",
     "bias": "biases",
     "degree": "degrees",
@@ -46,7 +60,8 @@ class File(Frozen):
     types: dict[int, NodeType]
     """The types that it holds, by their number in the run."""
     formula: BiasFormula
-    precision: Precision
+    encoding: Encoding
+    run_id: str | None
     has_queries: bool
     earlier: Earlier | None = None
     removals: Removals | None = None
@@ -60,10 +75,31 @@ class File(Frozen):
     def most_bytes(self) -> int:
         return self.nodes * _MOST_BYTES_OF_A_NODE
 
+    @property
+    def scaled(self) -> list[str]:
+        """The columns that are written with a scale."""
+        vectors = ["vector", "query"] if self.has_queries else ["vector"]
+        return vectors if self.encoding.precision == "int8" else []
+
+    @property
+    def columns(self) -> pa.Schema:
+        textual = any(kind.textual for kind in self.types.values())
+        plain = scan.schema(textual=textual, has_queries=self.has_queries, vector=self.encoding.type)
+        more = {f"{name}_scale": pa.float32() for name in self.scaled}
+        if self.earlier or self.removals:
+            more["removed"] = pa.bool_()
+        if self.run_id:
+            more["run_id"] = pa.string()
+        return pa.schema([*plain, *(pa.field(name, kind, nullable=False) for name, kind in more.items())])
+
     def batches(self, blobs: Blobs) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
         choose = self.earlier.changed if self.earlier else None
+        encode = partial(self.encoding.encode, blobs)
         for source in self.sources:
-            yield from scan.batches(blobs, source, self.types, self.formula, choose)
+            for kind, batch in scan.batches(blobs, source, self.types, self.formula, choose, encode):
+                for name in self.scaled:
+                    batch = batch.append_column(f"{name}_scale", scales_of(batch[name]))
+                yield kind, batch
 
     def count_changed(self, blobs: Blobs) -> int:
         return sum(len(batch) for _, batch in self.batches(blobs)) if self.earlier else 0
@@ -85,14 +121,17 @@ def chosen_types(contents: Manifest, claim: Claim) -> dict[int, NodeType]:
     return {number: kind for number, kind in numbered if not claim.types or kind.name in claim.types}
 
 
-def list_files(contents: Manifest, claim: Claim, baseline: Manifest | None = None) -> list[File]:
+def list_files(
+    contents: Manifest, manifest: BlobRef, claim: Claim, baseline: Manifest | None = None
+) -> list[File]:
     whole = File(
         name="",
         content="table",
         sources=contents.parts or contents.shards,
         types=chosen_types(contents, claim),
         formula=BiasFormula.of(contents, claim.relation),
-        precision=claim.precision,
+        encoding=Encoding(precision=claim.precision, dimensions=claim.dimensions, manifest=manifest),
+        run_id=claim.run_id,
         has_queries=contents.has_queries,
     )
     match claim.format:
@@ -157,29 +196,34 @@ class _Pieces(io.RawIOBase):
 
 def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
     """A row group holds one type, so that a reader can skip the others."""
-    textual = any(kind.textual for kind in file.types.values())
-    schema = scan.schema(textual=textual, has_queries=file.has_queries, precision=file.precision)
-    batches = (batch for _, batch in file.batches(blobs))
-    if file.earlier or file.removals:
-        schema = schema.append(pa.field("removed", pa.bool_(), nullable=False))
-        batches = (batch.append_column("removed", pa.repeat(False, len(batch))) for batch in batches)
-    if file.removals:
-        batches = (
-            pa.record_batch(some).select(schema.names) for some in file.removals.batches(blobs, file.types)
-        )
+    schema = file.columns
+    # Parquet would store an int8 in four bytes, but its position in a dictionary takes one.
+    bytes_of_vectors = [f"{name}.list.element" for name in file.scaled]
     sink = _Pieces()
     with pq.ParquetWriter(
         sink,
         schema,
         compression="none",  # Vectors neither repeat nor compress, and trying would take most of the time.
-        use_dictionary=["type"],
-        write_statistics=["type", "id", "partition", "bias", "degree"],
+        use_dictionary=["type", "run_id", *bytes_of_vectors],
+        write_statistics=["type", "id", "partition", "bias", "degree", "run_id"],
         write_batch_size=1 << 13,
     ) as writer:
-        for batch in batches:
-            writer.write_batch(batch.cast(schema))
+        for batch in _rows(blobs, file):
+            batch = batch.append_column("run_id", pa.repeat(file.run_id, len(batch)))
+            writer.write_batch(batch.select(schema.names).cast(schema))
             yield from sink.take()
     yield from sink.take()
+
+
+def _rows(blobs: Blobs, file: File) -> Iterator[pa.RecordBatch]:
+    for _, batch in file.batches(blobs):
+        yield batch.append_column("removed", pa.repeat(False, len(batch)))
+    zeros = [0] * file.encoding.dimensions
+    blank = {"vector": zeros, "query": zeros, "partition": -1, "removed": True}
+    blank |= dict.fromkeys(("bias", "degree", "vector_scale", "query_scale"), 0)
+    for kind, ids in file.removals.batches(blobs, file.types) if file.removals else ():
+        row = {"type": kind.name, **blank}
+        yield pa.record_batch({"id": ids} | {name: pa.repeat(value, len(ids)) for name, value in row.items()})
 
 
 def same_table(found: Iterator[bytes], wanted: Iterator[bytes]) -> bool:
@@ -195,7 +239,7 @@ def same_table(found: Iterator[bytes], wanted: Iterator[bytes]) -> bool:
 def _numpy_files(whole: File) -> Iterator[File]:
     for number, kind in whole.types.items():
         for column, stem in _ARRAYS.items():
-            if column == "query" and not whole.has_queries:
+            if column not in whole.columns.names:
                 continue
             name = f"{_folder_name(kind.name)}/{stem}.npy"
             yield whole.model_copy(update={"name": name, "content": column, "types": {number: kind}})
@@ -210,13 +254,13 @@ def _folder_name(type_name: str) -> str:
 
 
 def _vector_array(blobs: Blobs, file: File) -> Iterator[bytes]:
-    dtype = np.dtype(file.precision)
+    dtype = np.dtype(file.encoding.precision)
     header = io.BytesIO()
-    layout = {"descr": dtype.str, "fortran_order": False, "shape": (file.nodes, DIMENSION)}
+    layout = {"descr": dtype.str, "fortran_order": False, "shape": (file.nodes, file.encoding.dimensions)}
     np.lib.format.write_array_header_1_0(header, layout)
     yield header.getvalue()
     for _, batch in file.batches(blobs):
-        yield scan.vectors_of(batch, file.content).astype(dtype, copy=False).tobytes()
+        yield scan.vectors_of(batch, file.content).tobytes()
 
 
 def _column_array(blobs: Blobs, file: File) -> Iterator[bytes]:
@@ -232,8 +276,8 @@ def _column_array(blobs: Blobs, file: File) -> Iterator[bytes]:
 
 
 def _word_vectors(blobs: Blobs, file: File) -> Iterator[bytes]:
-    yield f"{file.nodes} {DIMENSION}\n".encode()
-    line = "%s" + " %.6f" * DIMENSION + "\n"
+    yield f"{file.nodes} {file.encoding.dimensions}\n".encode()
+    line = "%s" + " %.6f" * file.encoding.dimensions + "\n"
     for kind, batch in file.batches(blobs):
         rows = zip(_words(kind, batch), scan.vectors_of(batch), strict=True)
         yield "".join(line % (word, *vector.tolist()) for word, vector in rows).encode()

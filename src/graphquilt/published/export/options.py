@@ -9,12 +9,13 @@ from graphquilt.dataflow.tasks import Facts
 from graphquilt.errors import UsageError
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.paths import local_path, refuse_secrets
-from graphquilt.settings import Frozen
+from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.formats import BlobRef
 from graphquilt.storage.object_stores import is_object_url, tidy_url
 
 Format: TypeAlias = Literal["parquet", "npy", "word2vec"]
-Precision: TypeAlias = Literal["float32", "float16"]
+Precision: TypeAlias = Literal["float32", "float16", "int8"]
+Dimensions: TypeAlias = Annotated[int, Field(ge=1, le=DIMENSION, exclude_if=lambda count: count == DIMENSION)]
 
 
 class Baseline(Frozen):
@@ -94,6 +95,7 @@ class ExportOptions(Frozen):
     """An absolute path or a URL, as `place_named` returns it."""
     format: Format = "parquet"
     precision: Precision = "float32"
+    dimensions: Dimensions = DIMENSION
     types: tuple[str, ...] = ()
     """The types to export. If there are none, all are exported."""
     relation: str | None = None

@@ -28,13 +28,14 @@ from pydantic import ValidationError
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export.options import (
     ChangedSince,
+    Dimensions,
     ExportOptions,
     Format,
     OfATable,
     Precision,
     TableOptions,
 )
-from graphquilt.settings import Frozen
+from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.object_stores import (
     is_object_url,
@@ -90,15 +91,18 @@ class Claim(Frozen):
     changed_since: ChangedSince = None
     table: OfATable[TableOptions] = None
     groups: OfATable[str] = None
+    dimensions: Dimensions = DIMENSION
+    has_run_column: bool = False
+    """An export that version 0.4 or an earlier one began is finished without that column."""
 
     @classmethod
     def of(cls, options: ExportOptions, *, run_id: str, digest: str) -> Self:
-        return cls(run_id=run_id, digest=digest, **options.model_dump(exclude={"place"}))
+        return cls(run_id=run_id, digest=digest, has_run_column=True, **options.model_dump(exclude={"place"}))
 
     @property
     def tag(self) -> str:
         """Part of each file's name. If a place is emptied and used again, no late file of ours will pass."""
-        return hashlib.sha256(self.model_dump_json().encode()).hexdigest()[:12]
+        return hashlib.sha256(self.model_dump_json(exclude={"has_run_column"}).encode()).hexdigest()[:12]
 
 
 class Folder:
@@ -417,12 +421,13 @@ def refuse_nesting(place: Place) -> None:
             raise UsageError(f"{place.name} is inside the export {parent}: choose a place outside it")
 
 
-def require_claim(place: Place, claim: Claim) -> None:
+def require_claim(place: Place, claim: Claim) -> Claim:
     """A machine that does not see the claim has some other folder under the same path."""
     found = read_claim(place)
     if found is None:
         raise OutOfReachError(f"this machine does not see the file {CLAIM} in {place.name}")
     require_same(place, found, claim)
+    return found
 
 
 def find_claim(place: Place) -> Claim | None:
@@ -452,7 +457,7 @@ def require_same(place: Place, found: Claim, wanted: Claim) -> None:
     if found.run_id != wanted.run_id:
         raise _taken(place, f"the export of run {found.run_id}")
     for field in Claim.model_fields:
-        if (value := getattr(found, field)) != getattr(wanted, field):
+        if (value := getattr(found, field)) != getattr(wanted, field) and field != "has_run_column":
             raise _taken(place, f"an export of run {found.run_id} with {field}={value!r}")
 
 

@@ -23,7 +23,7 @@ from graphquilt.published.export.places import CLAIM, SUCCESS, Claim, OutOfReach
 from graphquilt.published.export.table import TableJob
 from graphquilt.published.format import Manifest
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs
 
 _DRAFTS: Final = 3
 
@@ -74,6 +74,7 @@ def write_export(
     *,
     run_id: str,
     digest: str,
+    manifest: BlobRef,
     may_claim: bool = True,
     baseline: Manifest | None = None,
     inputs: TableInputs | None = None,
@@ -84,7 +85,7 @@ def write_export(
     """
     claim = Claim.of(options, run_id=run_id, digest=digest)
     table = TableJob.of(contents, options.place, claim, inputs) if inputs else None
-    files = [] if table else formats.list_files(contents, claim, baseline)
+    files = [] if table else formats.list_files(contents, manifest, claim, baseline)
     task = partial(ExportTask, place=options.place, claim=claim)
     if may_claim:
         perform_all([task(action="claim")])
@@ -123,6 +124,8 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
         case "claim":
             places.take(place, task.claim)
         case File() as file:
+            if not places.require_claim(place, task.claim).has_run_column:
+                file = file.model_copy(update={"run_id": None})
             write_file(place, task.claim, file.name, partial(file.chunks, blobs), file.most_bytes)
             return Written(changed=file.count_changed(blobs))
         case "draft":

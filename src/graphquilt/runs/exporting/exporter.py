@@ -103,6 +103,7 @@ def write(
         perform_all,
         run_id=run.id,
         digest=run.facts.digest,
+        manifest=run.manifest,
         may_claim=may_claim,
         baseline=baseline,
         inputs=export.inputs,
