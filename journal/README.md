@@ -69,6 +69,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Puts in the background](puts-in-the-background.md) | A task worked on while its blobs were sent. Since removed |
 | [One connection for each pair of machines](one-connection-for-each-pair.md) | The roofline of an exchange, the multiplexer, and puts in the background |
 | [The catalog's load](the-catalogs-load.md) | Why etcd used two cores, and what made that independent of the fleet |
+| [Group commit](group-commit.md) | How hundreds of uploads share the chain of commits |
 | [A bucket as the home](a-bucket-as-the-home.md) | A catalog on conditional writes, the workers' cache, rosters, and the count of requests |
 | [From 36 machines to 1,000](scaling.md) | What stops scaling |
 | [Keeping the links and the cores busy](links-and-cores.md) | Slow links, more slots, two-bit gathers, and 600 machines of one core |
@@ -107,6 +108,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [A quorum of marks](a-quorum-of-marks.md) | Four members, a chained head and the model. It replaces the rules for bringing a member back |
 | [Epochs](epochs.md) | One way to back up and restore a cluster's catalog, in place of telling moves from copies |
 | [The list of disks](the-list-of-disks.md) | A late volume is not a new store |
+| [Zones](zones.md) | Where the second copy goes, which catalogs outlast a zone, and when a loss is sure |
 | [Restoring under new names](restoring-under-new-names.md) | Late requests to a restored folder or bucket |
 | [Checking epochs and dates](checking-epochs-and-dates.md) | The promises of restores and backfills, and the histories that were recorded against them |
 | [Checking a lake](checking-a-lake.md) | The promises of the cache, the histories that were recorded against them, and why all scratch has two copies again |

@@ -1,11 +1,17 @@
 """Commits that wait together share a link of the chain, and each still has its own outcome."""
 
+import json
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import pytest
+
+from graphquilt.cluster.chain import Chain
+from graphquilt.cluster.gateway import Gateway
 from graphquilt.storage.catalog import ABSENT, value_of
+from graphquilt.storage.catalog.etcd import as_text
 from graphquilt.storage.catalog.head import HEAD_KEY, Head
 from support.crowds import upload_at_once
 from tests.local_cluster import LocalCluster
@@ -45,6 +51,36 @@ def test_commits_that_share_a_link_keep_their_own_outcomes(cluster: LocalCluster
         won = list(map(bool, at_once(each_pair_excludes_one)))
         assert all(won[n] != won[n ^ 1] for n in range(WRITERS))
         assert len(catalog.scan("d/")) == WRITERS / 2
+
+
+def test_a_readers_hold_that_hangs_keeps_no_election_waiting() -> None:
+    def leased(key: str, lease: int) -> dict:
+        return {"compare": [{"key": key}], "success": [{"request_put": {"key": key, "lease": lease}}]}
+
+    def read(request: dict) -> dict:
+        if {"key": "hold"} in request["compare"]:
+            hangs.set()
+            ends.wait()
+        return {"succeeded": False, "header": {}}
+
+    hangs, ends = threading.Event(), threading.Event()
+    chain = Chain(read, transact=dict)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(chain.commit, leased("hold", 7))
+        hangs.wait()
+        try:
+            assert chain.commit(leased("leader", 2**60)) == {"header": {}}
+        finally:
+            ends.set()
+
+
+@pytest.mark.parametrize(("key", "revision"), [("", 1), ("YQ==", 2**70), ("YQ==", 1)])
+def test_a_readers_comparison_is_refused_if_etcd_could_not_judge_it(key: str, revision: int) -> None:
+    hold = {"request_put": {"key": as_text(b"holds/run/7"), "value": "", "lease": 7}}
+    compare = {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+    body = json.dumps({"compare": [compare], "success": [hold]}).encode()
+    status, _ = Gateway(lambda *_: {}).forward("/v3/kv/txn", body)
+    assert status == (200 if key and revision == 1 else 403)
 
 
 def test_hundreds_of_uploads_at_once_are_all_stored(cluster: LocalCluster) -> None:

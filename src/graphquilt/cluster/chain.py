@@ -12,6 +12,7 @@ from functools import partial
 from typing import Final, NamedTuple
 
 from graphquilt.cluster.commit_groups import Commit, CommitGroups
+from graphquilt.cluster.gateway import LAST_READER_LEASE
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.catalog.etcd import as_text
@@ -47,13 +48,15 @@ class Chain:
         self._transact = transact
         self._linked = CommitGroups(partial(self._settle, self._try_link))
         self._aside = CommitGroups(partial(self._settle, self._try_aside))
+        self._of_readers = CommitGroups(partial(self._settle, self._try_aside))
 
     def commit(self, request: Json) -> Json:
         """Takes and returns what etcd's transaction does."""
-        operations = request["success"]
-        # Readers could hold up the chain, and what is put under a lease does not last anyway.
-        is_leased = operations and all(each.get("request_put", {}).get("lease") for each in operations)
-        return (self._aside if is_leased else self._linked).commit(request)
+        leases = [int(each.get("request_put", {}).get("lease", 0)) for each in request["success"]]
+        if not (leases and all(leases)):
+            return self._linked.commit(request)
+        # What is put under a lease does not last. Readers must hold up neither the chain nor an election.
+        return (self._of_readers if leases[0] <= LAST_READER_LEASE else self._aside).commit(request)
 
     def _settle(self, attempt: Callable[[Json, Link], int | None], group: list[Commit]) -> None:
         while verdict := self._judge(group):

@@ -23,7 +23,7 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.catalog.etcd import key_span
 from graphquilt.storage.catalog.etcd_members import UNKNOWN, Json, LeaseEndedError, Members
 
-_LAST_READER_LEASE: Final = 2**32
+LAST_READER_LEASE: Final = 2**32
 """The IDs that etcd picks for nodes' leases are far larger, so a reader cannot name one of those."""
 _PATIENCE_SECONDS: Final = 3
 _LONGEST_LEASE_SECONDS: Final = 600
@@ -47,7 +47,7 @@ def _require_prefix(key: bytes, info: ValidationInfo) -> bytes:
 
 
 _Key = Annotated[Base64Bytes, AfterValidator(_require_prefix)]
-_Lease = Annotated[int, Field(ge=1, le=_LAST_READER_LEASE)]
+_Lease = Annotated[int, Field(ge=1, le=LAST_READER_LEASE)]
 
 
 class _Range(Frozen):
@@ -59,7 +59,7 @@ class _Range(Frozen):
 
 class _Grant(Frozen):
     TTL: Annotated[int, Field(ge=1), AfterValidator(lambda asked: min(asked, _LONGEST_LEASE_SECONDS))]
-    ID: _Lease = Field(default_factory=lambda: 1 + secrets.randbelow(_LAST_READER_LEASE))
+    ID: _Lease = Field(default_factory=lambda: 1 + secrets.randbelow(LAST_READER_LEASE))
 
 
 class _OwnLease(Frozen):
@@ -67,10 +67,12 @@ class _OwnLease(Frozen):
 
 
 class _Comparison(Frozen):
-    key: _Key
+    """One that etcd could not judge would fail the other readers' holds in its group."""
+
+    key: _Key = Field(min_length=1)
     target: Literal["MOD"]
     result: Literal["EQUAL"]
-    mod_revision: int
+    mod_revision: int = Field(ge=0, lt=2**63)
 
 
 class _Hold(Frozen):
