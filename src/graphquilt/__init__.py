@@ -25,10 +25,12 @@ from graphquilt.inputs.tables import Graph, Table
 
 if TYPE_CHECKING:
     import datetime
+    from collections.abc import Mapping, Sequence
 
     from distributed import Client
 
     from graphquilt.reader import Run
+    from graphquilt.serving.server import Server
 
 __all__ = [
     "BadInputError",
@@ -42,6 +44,7 @@ __all__ = [
     "UsageError",
     "embed",
     "open",
+    "serve",
 ]
 
 _HOME_VARIABLE = "GRAPHQUILT_HOME"
@@ -144,3 +147,51 @@ def open(home: str | os.PathLike[str] | None = None, run: str | None = None) -> 
     from graphquilt.reader import Run
 
     return Run(home or os.environ.get(_HOME_VARIABLE) or _DEFAULT_HOME, run)
+
+
+def serve(
+    home: str | os.PathLike[str] | None = None,
+    *,
+    port: int = 8000,
+    host: str = "127.0.0.1",
+    workers: int = 1,
+    only: "Mapping[str, str | os.PathLike[str]] | None" = None,
+    preload: "Sequence[str]" = (),
+    token: str | None = None,
+    tls_certificate: str | os.PathLike[str] | None = None,
+    tls_key: str | os.PathLike[str] | None = None,
+) -> "Server":
+    """Start answering lookups and searches over HTTP, from whichever run is current.
+
+    It returns once the server answers, which it does in processes of its own until it is closed.
+
+    >>> with graphquilt.serve("home", only={"product": "stock.txt"}) as server:
+    ...     server.wait()
+
+    Args:
+        home: Where runs are kept. The default is that of `embed`. It need not have a run yet.
+        port: 0 takes any free port, which the server's `url` then names.
+        host: The address to bind. Any but loopback needs a token.
+        workers: How many processes answer. Each can use about a core, and has its own copy of what it reads.
+        only: For some types, a file of the ids that searches may offer. It is read again when it changes.
+        preload: Types to keep in memory, although they have more than 4 million nodes.
+        token: What clients must send as `Authorization: Bearer TOKEN`. By default, `$GRAPHQUILT_TOKEN`.
+        tls_certificate: A PEM file, with which to serve HTTPS.
+        tls_key: Its key, unless that is in the same file.
+    """
+    from graphquilt.serving.options import TOKEN_VARIABLE, ServerOptions
+    from graphquilt.serving.server import Server
+    from graphquilt.settings import validated
+
+    options = {
+        "home": home or os.environ.get(_HOME_VARIABLE) or _DEFAULT_HOME,
+        "host": host,
+        "port": port,
+        "workers": workers,
+        "only": only or {},
+        "preload": preload,
+        "token": os.environ.get(TOKEN_VARIABLE) if token is None else token,
+        "tls_certificate": tls_certificate,
+        "tls_key": tls_key,
+    }
+    return Server(validated(ServerOptions, options))

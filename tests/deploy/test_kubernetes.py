@@ -28,6 +28,8 @@ def test_the_manifests_fit_the_schemas_of_kubernetes_and_of_the_operator(tmp_pat
     cluster, policy = yaml.safe_load_all((FOLDER / "cluster.yaml").read_text())
     validate(policy)
     validate(yaml.safe_load((FOLDER / "nightly.yaml").read_text()))
+    for resource in yaml.safe_load_all((FOLDER / "server.yaml").read_text()):
+        validate(resource)
 
     # Only its schema is wanted, and not the dozens of packages that it needs.
     install = [sys.executable, "-m", "pip", "install", "--no-deps", "--target", tmp_path, OPERATOR]

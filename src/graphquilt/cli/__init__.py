@@ -15,7 +15,7 @@ import typer
 # Otherwise importing NumPy starts a thread for each core, and each spins for a tenth of a second.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from graphquilt.cli import analysis, backups, cluster, graphs, reading, runs, searching, tools
+from graphquilt.cli import analysis, backups, cluster, graphs, reading, runs, searching, serving, tools
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 
 _BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
@@ -45,7 +45,7 @@ def _options(
 
 _COMMANDS: dict[str, list[Callable[..., None]]] = {
     "Runs": [runs.run, runs.status, runs.runs, runs.cancel, runs.promote, runs.rollback, runs.verify],
-    "Reading": [reading.export, searching.recommend, searching.similar],
+    "Reading": [reading.export, searching.recommend, searching.similar, serving.serve],
     "Analysis": [analysis.groups, analysis.explain, analysis.compare],
     "Graphs": [graphs.synth, graphs.upload, graphs.graphs],
     "Tools": [tools.demo, tools.plan, tools.evaluate, tools.report],

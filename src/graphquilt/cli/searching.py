@@ -1,7 +1,6 @@
 """The commands `recommend` and `similar`, which print a few nodes' lists or write everyone's."""
 
 import json
-import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -227,9 +226,9 @@ def _edges_from(edges: "Given", sources: "Sequence[Id]", home: Home) -> "Iterato
 
 
 def parsed_ids(kind: "NodeType", texts: Sequence[str]) -> "list[Id]":
-    if kind.textual:
-        return list(texts)
-    return [int(text) if re.fullmatch(r"-?[0-9]{1,19}", text) else text for text in texts if text]
+    from graphquilt.published.ids import id_from_text
+
+    return [id_from_text(kind, text) for text in texts if text or kind.textual]
 
 
 def _print(rankings: "Rankings", *, as_json: bool) -> None:

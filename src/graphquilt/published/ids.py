@@ -1,5 +1,6 @@
 """Checking the ids that callers pass. Text is not coerced: 17 never matches "17"."""
 
+import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
@@ -56,6 +57,12 @@ def id_column(kind: NodeType, ids: Ids) -> pa.Array:
     if isinstance(ids, pa.Array | pa.ChunkedArray) and ids.type in usual:
         return pa.chunked_array(ids).cast(usual[0]).drop_null().combine_chunks()
     return id_array(kind, plain_ids(kind, ids))
+
+
+def id_from_text(kind: NodeType, text: str) -> Id:
+    """Text that spells no id of this type stays text, and matches nothing."""
+    is_integer = not kind.textual and re.fullmatch(r"-?[0-9]{1,19}", text) and _integer(int(text)) is not None
+    return int(text) if is_integer else text
 
 
 def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:

@@ -1,0 +1,62 @@
+"""The command `serve`."""
+
+import signal
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+from typer import Option, echo
+
+import graphquilt
+from graphquilt import logs
+from graphquilt.cli.options import HomeOption
+from graphquilt.errors import UsageError
+
+
+def serve(
+    home: HomeOption,
+    port: Annotated[int, Option(help="0 takes any free port.")] = 8000,
+    host: Annotated[str, Option(help="The address to bind. Any but loopback needs a token.")] = "127.0.0.1",
+    workers: Annotated[int, Option(help="Processes that answer. Each can use about a core.")] = 1,
+    only: Annotated[
+        list[str] | None,
+        Option(metavar="TYPE=FILE", help="Searches offer only these ids. It is read again when it changes."),
+    ] = None,
+    preload: Annotated[
+        list[str] | None, Option(metavar="TYPE", help="Keep this type in memory, however large it is.")
+    ] = None,
+    token_file: Annotated[
+        Path | None, Option(help="Holds the token that clients must send. By default, $GRAPHQUILT_TOKEN.")
+    ] = None,
+    tls_certificate: Annotated[Path | None, Option(help="A PEM file, with which to serve HTTPS.")] = None,
+    tls_key: Annotated[Path | None, Option(help="Its key, unless that is in the same file.")] = None,
+) -> None:
+    """Answer lookups and searches over HTTP, from whichever run is current."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    logs.configure()
+    with (
+        suppress(KeyboardInterrupt),
+        graphquilt.serve(
+            home.location,
+            port=port,
+            host=host,
+            workers=workers,
+            only=_stock_files(only or []),
+            preload=preload or (),
+            token=token_file.read_text("utf-8-sig", errors="replace").strip() if token_file else None,
+            tls_certificate=tls_certificate,
+            tls_key=tls_key,
+        ) as server,
+    ):
+        echo(f"serving {home.location} at {server.url}")
+        server.wait()
+
+
+def _stock_files(assignments: list[str]) -> dict[str, str]:
+    files = {}
+    for assignment in assignments:
+        type, _, file = assignment.partition("=")
+        if not file or type in files:
+            raise UsageError(f"--only {assignment}: expected TYPE=FILE, at most once for each type")
+        files[type] = file
+    return files

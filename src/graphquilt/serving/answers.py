@@ -1,0 +1,149 @@
+"""The answers of one edition, from the reader's calls. Ids come and go as text."""
+
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
+from itertools import compress
+from typing import Final, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from graphquilt.errors import UnknownNodeError
+from graphquilt.published.ids import Id, id_from_text
+from graphquilt.published.search import Neighbour
+from graphquilt.published.stock import Stock
+from graphquilt.reader import Run
+from graphquilt.serving import api
+from graphquilt.serving.stock import as_ids
+from graphquilt.settings import DIMENSION
+
+_ALWAYS_PRELOADED: Final = 4_000_000
+"""A reader would keep so many nodes in memory in any case, once it had searched enough."""
+
+
+class Searched(NamedTuple):
+    among: str
+    relation: str | None = None
+    in_stock: bool = True
+
+
+class Answers:
+    """Threads may share it."""
+
+    def __init__(self, run: Run, stock: Mapping[str, pa.Array]) -> None:
+        self.run = run
+        self.searched: set[Searched] = set()
+        self._stock = {
+            type: run.stock(type, as_ids(run.kind(type), ids))
+            for type, ids in stock.items()
+            if type in run.types
+        }
+        self.description = api.Description(
+            run=run.id,
+            digest=run.digest,
+            nodes={type: kind.nodes for type, kind in run.types.items()},
+            relations=list(run.relations),
+            stock={type: len(ids) for type, ids in stock.items()},
+        )
+
+    def warm(self, preload: Collection[str], searched: Set[Searched]) -> None:
+        """Read what the first requests would wait for, and load the kernels that they need."""
+        smallest = min(self.run.types.values(), key=lambda kind: kind.nodes)
+        expected = {*searched, *map(Searched, [*preload, *self._stock])}
+        if not expected and smallest.nodes <= _ALWAYS_PRELOADED:
+            expected = {Searched(smallest.name)}
+        possible = [each for each in expected if self._has(each.among, each.relation)]
+        nodes = 0
+        for among, relation, in_stock in sorted(possible, key=lambda each: self.run.kind(each.among).nodes):
+            nodes += self.run.kind(among).nodes
+            only = self._only(among, relation, in_stock)
+            if among in preload or nodes <= _ALWAYS_PRELOADED:
+                self.run.preload(among, relation, only=only)
+            [found] = self.run.nearest(np.ones(DIMENSION), among, relation=relation)
+            self.run.recommend(among, [each.id for each in found[:1]], among, relation=relation, only=only)
+
+    def lookup(self, ids: Sequence[str], type: str, relation: str | None) -> list[api.Node]:
+        found = self.run.find(type, self._parsed(type, ids), relation)
+        rows = zip(found.vectors.tolist(), found.biases.tolist(), found.degrees.tolist(), strict=True)
+        nodes = []
+        for id, known in zip(ids, found.known.tolist(), strict=True):
+            vector, bias, degree = next(rows) if known else (None, None, None)
+            nodes.append(api.Node(id=id, known=known, vector=vector, bias=bias, degree=degree))
+        return nodes
+
+    def recommend(
+        self,
+        sources: Sequence[tuple[str, Sequence[str]]],
+        type: str,
+        among: str,
+        k: int,
+        relation: str | None,
+        in_stock: bool,
+    ) -> list[api.Ranking]:
+        """Each source is an id, and those to exclude for it."""
+        only = self._only(among, relation, in_stock)
+        excluded = [self._possible(among, ids) for _, ids in sources]
+
+        def search(ids: list[Id], known: Sequence[bool]) -> Iterable[list[Neighbour]]:
+            exclude = list(compress(excluded, known))
+            return self.run.recommend(type, ids, among, k, exclude=exclude, only=only, relation=relation)
+
+        return self._rankings(type, [id for id, _ in sources], search)
+
+    def similar(self, ids: Sequence[str], type: str, among: str, k: int, in_stock: bool) -> list[api.Ranking]:
+        only = self._only(among, None, in_stock)
+        return self._rankings(type, ids, lambda some, _: self.run.similar(type, some, among, k, only=only))
+
+    def nearest(self, asked: api.Nearest) -> list[api.Ranking]:
+        only = self._only(asked.among, asked.relation, asked.in_stock)
+        rankings = self.run.nearest(
+            asked.vectors, asked.among, asked.k, with_bias=asked.with_bias, relation=asked.relation, only=only
+        )
+        return [api.Ranking(id=str(at), known=True, items=_items(found)) for at, found in enumerate(rankings)]
+
+    def fold_in(self, edges: Sequence[api.Edge]) -> list[float]:
+        ends = [(edge.type, id_from_text(self.run.kind(edge.type), edge.id), edge.weight) for edge in edges]
+        return list(self.run.fold_in(ends).tolist())
+
+    def _rankings(
+        self,
+        type: str,
+        texts: Sequence[str],
+        search: Callable[[list[Id], Sequence[bool]], Iterable[list[Neighbour]]],
+    ) -> list[api.Ranking]:
+        """`search` is given the known ids, and which of all those are. Usually that takes no lookup."""
+        ids = self._parsed(type, texts)
+        known = [True] * len(ids)
+        try:
+            found = iter(search(ids, known))
+        except UnknownNodeError:
+            known = self.run.find(type, ids).known.tolist()
+            found = iter(search(list(compress(ids, known)), known))
+        return [
+            api.Ranking(id=text, known=is_known, items=_items(next(found)) if is_known else [])
+            for text, is_known in zip(texts, known, strict=True)
+        ]
+
+    def _only(self, among: str, relation: str | None, in_stock: bool) -> Stock | None:
+        """The stock list for a search, whose kind is noted so that the next edition is warmed for it."""
+        if self._has(among, relation):
+            self.searched.add(Searched(among, relation, in_stock))
+        return self._stock.get(among) if in_stock else None
+
+    def _has(self, type: str, relation: str | None) -> bool:
+        return type in self.run.types and relation in (None, *self.run.relations)
+
+    def _parsed(self, type: str, texts: Iterable[str]) -> list[Id]:
+        kind = self.run.kind(type)
+        return [id_from_text(kind, text) for text in texts]
+
+    def _possible(self, type: str, texts: Iterable[str]) -> list[Id]:
+        """Without those that no node of the type could have."""
+        is_textual = self.run.kind(type).textual
+        return [id for id in self._parsed(type, texts) if is_textual or isinstance(id, int)]
+
+
+def _items(found: Iterable[Neighbour]) -> list[api.Item]:
+    return [
+        {"id": str(id), "score": score, "cosine": cosine, "bias": bias, "degree": degree}
+        for _, id, score, cosine, bias, degree in found
+    ]

@@ -1,0 +1,159 @@
+"""The routes, and how errors are answered."""
+
+import asyncio
+import logging
+from collections.abc import Iterator
+from importlib.metadata import version
+
+from fastapi import FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from fastapi.responses import RedirectResponse
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, Metric, generate_latest
+from prometheus_client.core import GaugeMetricFamily, InfoMetricFamily
+from prometheus_client.multiprocess import MultiProcessCollector
+from prometheus_client.registry import Collector
+from starlette.exceptions import HTTPException
+
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnknownNodeError, UsageError, describe
+from graphquilt.serving import api
+from graphquilt.serving.batching import Batcher
+from graphquilt.serving.editions import Editions
+from graphquilt.serving.guard import as_json, failure
+
+log = logging.getLogger(__name__)
+
+_MISTAKES_NAMED = 3
+
+
+def make_app(editions: Editions) -> FastAPI:
+    app = FastAPI(
+        title="graphquilt",
+        version=version("graphquilt"),
+        description="Each answer comes from one run, which it names. Ids in answers are always strings.",
+        responses={"4XX": {"model": api.Failure}, "5XX": {"model": api.Failure}},
+        redoc_url=None,
+        redirect_slashes=False,
+        generate_unique_id_function=lambda route: route.name,
+    )
+    _add_questions(app, editions)
+    _add_monitoring(app, editions)
+
+    async def answer_error(_: Request, error: Exception) -> Response:
+        return failure(*_status_and_message(error), run_id=editions.run_id)
+
+    for kind in GraphquiltError, OSError, HTTPException, RequestValidationError:
+        app.add_exception_handler(kind, answer_error)
+    # The guard checks the token before a body is read. This only lets the OpenAPI page send it.
+    app.openapi()["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
+    app.openapi()["security"] = [{"token": []}, {}]
+    return app
+
+
+def _add_questions(app: FastAPI, editions: Editions) -> None:
+    batcher = Batcher()
+
+    @app.post("/v1/lookup", response_model=api.Nodes)
+    async def lookup(asked: api.Lookup) -> Response:
+        """Each node's unit vector, bias and degree. The vector of a node without edges is random."""
+        edition = editions.served()
+        results = await batcher.call(edition.lookup, asked.ids, asked.type, asked.relation)
+        return as_json(api.Nodes(run=edition.run.id, results=results))
+
+    @app.post("/v1/recommend", response_model=api.Rankings)
+    async def recommend(asked: api.Recommend) -> Response:
+        """For each source, the targets that it is most likely to have an edge to next."""
+        edition = editions.served()
+        sources = list(zip(asked.ids, asked.exclude or [[]] * len(asked.ids), strict=True))
+        results = await batcher.call(
+            edition.recommend, sources, asked.type, asked.among, asked.k, asked.relation, asked.in_stock
+        )
+        return as_json(api.Rankings(run=edition.run.id, results=results))
+
+    @app.post("/v1/similar", response_model=api.Rankings)
+    async def similar(asked: api.Similar) -> Response:
+        """For each node, the others with the highest cosine, however popular they are."""
+        edition = editions.served()
+        among = asked.type if asked.among is None else asked.among
+        results = await batcher.call(edition.similar, asked.ids, asked.type, among, asked.k, asked.in_stock)
+        return as_json(api.Rankings(run=edition.run.id, results=results))
+
+    @app.post("/v1/nearest", response_model=api.Rankings)
+    async def nearest(asked: api.Nearest) -> Response:
+        """For each of any vectors, the nodes with the highest cosine. A result's `id` is its position."""
+        edition = editions.served()
+        results = await asyncio.to_thread(edition.nearest, asked)
+        return as_json(api.Rankings(run=edition.run.id, results=results))
+
+    @app.post("/v1/fold-in", response_model=api.FoldedIn)
+    async def fold_in(asked: api.FoldIn) -> Response:
+        """A vector for a node that is newer than the run, from its edges. Unknown neighbours are ignored."""
+        edition = editions.served()
+        vector = await asyncio.to_thread(edition.fold_in, asked.edges)
+        return as_json(api.FoldedIn(run=edition.run.id, vector=vector))
+
+    @app.get("/v1/run", response_model=api.Description)
+    async def run() -> Response:
+        """What is being served."""
+        return as_json(editions.served().description)
+
+
+def _add_monitoring(app: FastAPI, editions: Editions) -> None:
+    registry = CollectorRegistry()
+    MultiProcessCollector(registry)  # type: ignore[no-untyped-call]
+    registry.register(_EditionMetrics(editions))
+
+    @app.get("/healthz")
+    async def health() -> Response:
+        """Succeeds whenever a worker is alive. It needs no token."""
+        return as_json({"alive": True})
+
+    @app.get("/readyz")
+    async def readiness() -> Response:
+        """Succeeds once a run is loaded. It needs no token."""
+        editions.served()
+        return as_json({"ready": True})
+
+    @app.get("/metrics")
+    def metrics() -> Response:
+        """For Prometheus, over all the workers."""
+        return Response(generate_latest(registry), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+
+    @app.get("/", include_in_schema=False)
+    async def front_page() -> Response:
+        return RedirectResponse("docs")
+
+
+class _EditionMetrics(Collector):
+    def __init__(self, editions: Editions) -> None:
+        self._editions = editions
+
+    def collect(self) -> Iterator[Metric]:
+        yield GaugeMetricFamily(
+            "graphquilt_serve_up_to_date_timestamp_seconds",
+            "When the server last knew that it had the current run and stock lists.",
+            self._editions.shared.up_to_date_at,
+        )
+        if self._editions.run_id is None:
+            return
+        served = self._editions.served().description
+        yield InfoMetricFamily("graphquilt_serve_run", "The run that is served.", {"run": served["run"]})
+        stock = GaugeMetricFamily("graphquilt_serve_stock_ids", "The size of a stock list.", labels=["type"])
+        for type, size in served["stock"].items():
+            stock.add_metric([type], size)
+        yield stock
+
+
+def _status_and_message(error: Exception) -> tuple[int, str]:
+    match error:
+        case HTTPException():
+            return error.status_code, error.detail
+        case RequestValidationError():
+            mistakes = error.errors()[:_MISTAKES_NAMED]
+            named = (f"{'.'.join(map(str, each['loc']))}: {each['msg']}" for each in mistakes)
+            return 400, "; ".join(named).replace("Value error, ", "")
+        case UnknownNodeError():
+            return 404, str(error)
+        case UsageError() if not isinstance(error, AccessDeniedError):
+            return 400, str(error)
+    log.warning("cannot answer: %s", describe(error))
+    return 503, describe(error)
