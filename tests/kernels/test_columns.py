@@ -54,7 +54,8 @@ def test_any_runs_of_a_column_unpack_alone(data, table):
         places = st.integers(0, len(array))
         edges = np.sort(np.array(data.draw(st.lists(st.tuples(places, places))), np.int64).ravel())
         expected = [value for first, stop in edges.reshape(-1, 2) for value in array[first:stop]]
-        assert stored.next_runs(array.dtype.type, edges).tolist() == expected
+        assert next(stored.runs([array.dtype.type], edges)).tolist() == expected
+        stored.next(array.dtype.type)
 
 
 def test_repeats_take_a_bit_each_and_a_small_least_value_takes_no_word():

@@ -32,6 +32,7 @@ def test_giants_that_come_and_go_and_cuts_of_other_sizes_change_no_bit(tmp_path,
     monkeypatch.setattr(held, "_SMALLEST_GIANT", 1000)
     monkeypatch.setattr(held, "_DEGREE_OF_A_LODGER", 100)
     monkeypatch.setattr("graphquilt.inputs.splits.split_rows", lambda _: 5000)
+    monkeypatch.setattr("graphquilt.pipeline.index.kept._ARCS_AT_ONCE", 700)
     random = np.random.default_rng(1)
     folder = tmp_path / "graph/edges"
     folder.mkdir(parents=True)

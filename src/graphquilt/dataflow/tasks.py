@@ -35,6 +35,8 @@ class CacheUse(Frozen):
     """Only so many of the snapshot's splits are read."""
     parts: int
     """The other splits' edges are kept in so many parts."""
+    by_partition: bool = False
+    """Whether those were a run's partitions, and not its shards."""
 
 
 class RunSpec(Frozen):

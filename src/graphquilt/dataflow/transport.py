@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Any, Generic, TypeVar
 
 import numpy as np
@@ -129,13 +130,29 @@ def read_columns(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef]) -> T:
     return read_shuffle(blobs, kind, refs, receiver=0).rows
 
 
-def read_runs(blobs: Blobs, kind: type[T], ref: BlobRef, chosen: Mask) -> T:
-    """The first column has the lengths of the runs of all the others. Only the chosen runs are unpacked."""
-    packed = bitpack.Unpacker(blobs.read_sections([(ref, 0)]))
-    lengths = packed.next(np.int64)
-    edges = bounds_of(lengths)[np.flatnonzero(np.diff(chosen, prepend=False, append=False))]
-    columns = [packed.next_runs(column.dtype.type, edges) for column in schema(kind)[1:]]
-    return kind(*(lengths * chosen, *columns))
+class Runs(Generic[T]):
+    """Stored columns, of which the first has the lengths of the runs of all the others."""
+
+    def __init__(self, blobs: Blobs, kind: type[T], ref: BlobRef) -> None:
+        self._kind = kind
+        self._packed = bitpack.Unpacker(blobs.read_sections([(ref, 0)]))
+        self._lengths = self._packed.next(np.int64)
+        self._bounds = bounds_of(self._lengths)
+
+    def only(self, chosen: Mask) -> T:
+        """The other runs are not unpacked, and have the length zero."""
+        edges = np.flatnonzero(np.diff(chosen, prepend=False, append=False))
+        return self._unpack(self._lengths * chosen, edges)
+
+    def in_blocks(self, size: int) -> Iterator[tuple[int, T]]:
+        """Whole runs with about so many values, after the number of the first."""
+        firsts = np.unique(self._bounds[:-1].searchsorted(np.arange(0, self._bounds[-1] + 1, size)))
+        for first, stop in pairwise([*firsts.tolist(), len(self._lengths)]):
+            yield first, self._unpack(self._lengths[first:stop], np.array([first, stop]))
+
+    def _unpack(self, lengths: I64, edges: I64) -> T:
+        dtypes = [column.dtype.type for column in schema(self._kind)[1:]]
+        return self._kind(*(lengths, *self._packed.runs(dtypes, self._bounds[edges])))
 
 
 def write_shuffle(task: Task, shuffle: Shuffle[Any]) -> BlobRef:

@@ -12,7 +12,7 @@ words:
 Published runs hold such groups, so every group that was ever valid must stay so.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import Any, TypeAlias
 
@@ -100,7 +100,10 @@ def _leave_out_repeats(values: Integers, marks: I64, kept: Integers) -> int:
     for word in range(_words(len(values))):
         some = values[64 * word : 64 * (word + 1)]
         bits = 0
+        any_differs = count == 0
         for bit in range(len(some)):
+            any_differs |= some[bit] != last
+        for bit in range(len(some) if any_differs else 0):
             differs = count == 0 or some[bit] != last
             kept[count] = last = some[bit]
             count += differs
@@ -211,9 +214,16 @@ def _read_group(words: I64, at: int, edges: I64, column: Integers) -> int:
         done += len(values)
         if header & _WITHOUT_REPEATS:
             passed += _ones_between(marks, edges[run - 1] if run else 0, first)
-            for i in range(len(values)):
-                passed += (marks[np.uint64((first + i) >> 6)] >> ((first + i) & 63)) & 1
-                values[i] = least + _bits_at(words, 64 * at + (passed - 1) * width, mask)
+            start = 0
+            while start < len(values):
+                some = values[start : start + 64 - ((first + start) & 63)]
+                bits = marks[(first + start) >> 6] >> ((first + start) & 63)
+                start += len(some)
+                if not bits:
+                    some[:] = least + _bits_at(words, 64 * at + (passed - 1) * width, mask)
+                for i in range(len(some) if bits else 0):
+                    passed += (bits >> i) & 1
+                    some[i] = least + _bits_at(words, 64 * at + (passed - 1) * width, mask)
         elif width == 8:
             source = words[at:].view(np.uint8)[first:]
             for i in range(len(values)):
@@ -281,8 +291,13 @@ class Unpacker:
         _read(self._words, self._cursors, column)
         return column
 
-    def next_runs(self, dtype: type[np.integer], edges: I64) -> Integers:
-        """Only some of a single section's next column. `edges` has each run's start and end, in order."""
-        column = np.empty((edges[1::2] - edges[::2]).sum(), dtype)
-        self._cursors[0] = _read_runs(self._words, self._cursors.item(), edges, column)
-        return column
+    def runs(self, dtypes: Sequence[type[np.integer]], edges: I64) -> Iterator[Integers]:
+        """Some of each of a single section's next columns, which stay next.
+
+        `edges` has each run's start and end, in order.
+        """
+        at = self._cursors.item()
+        for dtype in dtypes:
+            column = np.empty((edges[1::2] - edges[::2]).sum(), dtype)
+            at = _read_runs(self._words, at, edges, column)
+            yield column

@@ -105,6 +105,11 @@ class Columns(Deferrable):
         """The given rows of every column. A record with a ragged column must override this."""
         return type(self)(*(getattr(self, column.name).take(rows, axis=0) for column in schema(type(self))))
 
+    def pop(self, column: str) -> NDArray[Any]:
+        """Take a column out of a record that is being used up, so that its memory can go."""
+        getattr(self, column)
+        return np.asarray(vars(self).pop(column))
+
     def where(self, chosen: Mask) -> Self:
         return self.take(np.flatnonzero(chosen))
 

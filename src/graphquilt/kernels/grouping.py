@@ -66,14 +66,18 @@ def spread(labels: I32, groups: int) -> tuple[I32, I64]:
 @kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))
 def _take(values: NDArray[Any], rows: I32, taken: NDArray[Any]) -> None:
     unsigned = rows.view(np.uint32)
-    ahead = rows[_AHEAD:].view(np.uint32)
+    highest = np.uint32(0)
+    for at in range(len(unsigned)):
+        highest = max(highest, unsigned[at])
+    if len(rows) and highest >= len(values):
+        raise IndexError("a row is out of range")
+    ahead = unsigned[_AHEAD:]
     prefetched = len(ahead) if values.nbytes > _CACHED_BYTES else 0
-    for at, row in enumerate(unsigned):
-        if at < prefetched:
-            prefetch_item(values, ahead[at])
-        if row >= len(values):
-            raise IndexError("a row is out of range")
-        taken[at] = values[row]
+    for at in range(prefetched):
+        prefetch_item(values, ahead[at])
+        taken[at] = values[unsigned[at]]
+    for last in range(np.uint64(prefetched), np.uint64(len(rows))):
+        taken[last] = values[unsigned[last]]
 
 
 @kernel(*(f"void({size}[::1], i4[::1], {size}[::1])" for size in _SIZES))

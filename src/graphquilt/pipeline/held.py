@@ -52,6 +52,12 @@ def count_holders(spec: RunSpec) -> int:
     return layout(spec).partitions if spec.keeps_cut else layout(spec).shards
 
 
+def keeps_holders(spec: RunSpec) -> bool:
+    """Whether each holder has a part of the cache, most of whose arcs stay with it."""
+    cache = spec.cache
+    return cache is not None and (cache.by_partition, cache.parts) == (spec.keeps_cut, count_holders(spec))
+
+
 def are_giants(spec: RunSpec, degrees: I64) -> Mask:
     return degrees >= max(_SMALLEST_GIANT, spec.snapshot.edge_rows / count_holders(spec) / 4)
 

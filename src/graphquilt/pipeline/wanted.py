@@ -42,7 +42,7 @@ class ShardNodes(Columns):
         """From the list that `number_rows` returns."""
         wanted = ask(nodes[owned:], shards)
         traits = nodes[owned:].astype(np.int32) & (TYPE_BITS | GRADE_BITS)
-        return cls(nodes[:owned], wanted.bounds, wanted.rows.gaps, traits)
+        return cls(nodes[:owned].copy(), wanted.bounds, wanted.rows.gaps, traits)
 
     @property
     def wanted(self) -> Shuffle[Wanted]:

@@ -38,9 +38,10 @@ class Fingerprints(Frozen):
         """The ends are hashes of keys, and the relations are positions among the names."""
         fingerprints = hashes(derive("fingerprint"), 3 * sources + targets)
         rows = np.flatnonzero(fingerprints <= int(_sampled_share(spec) * (1 << 63)) - 1)
-        fingerprints, relations = fingerprints[rows], relations[rows]
-        sampled = {names[code]: np.unique(fingerprints[relations == code]) for code in np.unique(relations)}
-        return cls(by_relation={name: some.tolist() for name, some in sampled.items()})
+        sampled = defaultdict[str, set[int]](set)
+        for code, fingerprint in zip(relations[rows].tolist(), fingerprints[rows].tolist(), strict=True):
+            sampled[names[code]].add(fingerprint)
+        return cls(by_relation={name: sorted(some) for name, some in sampled.items()})
 
     @classmethod
     def merged(cls, samples: Iterable[Self]) -> Self:

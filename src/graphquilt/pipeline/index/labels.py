@@ -179,7 +179,11 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         if task.spec.previous
         else NO_AXES,
         kept=KeptLabels(splits=splits, types=list(labels.types), relations=labels.relations_with_edges),
-        origins=Origins(by_split=[split.origin for split in splits], types=list(labels.types)),
+        origins=Origins(
+            by_split=[split.origin for split in splits],
+            types=list(labels.types),
+            by_partition=task.spec.keeps_cut,
+        ),
     )
 
 

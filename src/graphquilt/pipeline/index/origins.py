@@ -34,6 +34,8 @@ class Origins(Frozen):
     by_split: list[Origin]
     types: list[str]
     """What the codes of the kept keys stand for."""
+    by_partition: bool
+    """As in `CacheUse`."""
 
     @classmethod
     def read(cls, blobs: Blobs, index: BlobRef) -> Self:
@@ -53,21 +55,21 @@ class Matching(NamedTuple):
 def cache_use(spec: RunSpec, blobs: Blobs, index: BlobRef) -> CacheUse | None:
     """How a run would use this cache, if that is worthwhile."""
     parts = cache.contents(blobs, index).get(KEPT_ARCS)
-    found = _match(blobs, spec.snapshot, index)
+    last = Origins.read(blobs, index)
+    found = _match(blobs, spec.snapshot, last.by_split)
     if not parts or len(found.kept) < _LEAST_KEPT_SHARE * found.last_night:
         return None
-    return CacheUse(index=index, new_splits=len(found.new), parts=len(parts))
+    return CacheUse(index=index, new_splits=len(found.new), parts=len(parts), by_partition=last.by_partition)
 
 
 def matching(task: Task) -> Matching:
     snapshot = task.spec.snapshot
     if task.spec.cache:
-        return _match(task.blobs, snapshot, task.spec.cache.index)
+        return _match(task.blobs, snapshot, Origins.read(task.blobs, task.spec.cache.index).by_split)
     return Matching(kept={}, new=[(split, split) for split in range(snapshot.splits)], last_night=0)
 
 
-def _match(blobs: Blobs, snapshot: Snapshot, index: BlobRef) -> Matching:
-    origins = Origins.read(blobs, index).by_split
+def _match(blobs: Blobs, snapshot: Snapshot, origins: list[Origin]) -> Matching:
     place_of = {origin.identity: place for place, origin in enumerate(origins) if origin.identity}
     kept = {
         split: place_of[identity]

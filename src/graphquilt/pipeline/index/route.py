@@ -24,6 +24,19 @@ class RoutedArcs(ArcValues):
     head_handles: I64
     head_marks: I32
 
+    @classmethod
+    def of(cls, task: Task, nodes: Marked, tails: I32, heads: I32, values: ArcValues) -> "RoutedArcs":
+        """The ends are rows of `nodes`."""
+        numbers = handles.numbers(nodes.handles[: tails.max(initial=0) + 1])
+        shards, ranks = locate(numbers, layout(task.spec).shards)
+        return cls(
+            **vars(values),
+            tail_shards=take(shards, tails),
+            tail_ranks=take(ranks, tails),
+            head_handles=take(nodes.handles, heads),
+            head_marks=take(nodes.marks, heads),
+        )
+
 
 class Routed(Outputs):
     arcs: Shuffle[RoutedArcs]
@@ -64,17 +77,8 @@ def to_holders(task: Task, nodes: Marked, tails: I32, heads: I32, values: ArcVal
     places, bounds = spread(
         holders_of_arcs(task, nodes, tails, heads, values.times), count_holders(task.spec)
     )
-    tails = scatter(tails, places)
-    heads = scatter(heads, places)
-    shards, ranks = locate(handles.numbers(nodes.handles), layout(task.spec).shards)
-    arcs = RoutedArcs(
-        **{name: scatter(column, places) for name, column in vars(values).items()},
-        tail_shards=take(shards, tails),
-        tail_ranks=take(ranks, tails),
-        head_handles=take(nodes.handles, heads),
-        head_marks=take(nodes.marks, heads),
-    )
-    return Shuffle(arcs, bounds)
+    values = ArcValues(*(scatter(column, places) for column in vars(values).values()))
+    return Shuffle(RoutedArcs.of(task, nodes, scatter(tails, places), scatter(heads, places), values), bounds)
 
 
 def _count_repeats_among_giants(nodes: Marked, ends: I32, values: ArcValues) -> tuple[I32, ArcValues]:

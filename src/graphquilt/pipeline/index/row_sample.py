@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.dataflow.transport import pack_sections, unpack_sections
 from graphquilt.inputs.splits import Snapshot
-from graphquilt.kernels.columns import I32, I64, Columns, Mask
+from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.randomness import derive, hashes, mix
@@ -77,9 +77,14 @@ class Rows(Columns):
     def extremes(self, newest: int) -> Mask:
         """Each table's oldest row of each relation, and so many of its newest, counting their repeats."""
         pairs = np.where(self.times == UNDATED, np.int32(-1), self.tables * _MOST_RELATIONS + self.relations)
+        heaps, oldest = _no_extremes(pairs.max(initial=0) + 1, newest)
         return _extremes(
-            pairs, self.times, self.hashes, self.counts.clip(max=newest).astype(np.int32), newest
+            pairs, self.times, self.hashes, self.counts.clip(max=newest).astype(np.int32), heaps, oldest
         )
+
+
+def _no_extremes(pairs: int, newest: int) -> tuple[I64, I64]:
+    return np.zeros((pairs, newest), np.int64), np.full(pairs, _HIGHEST)
 
 
 @inline
@@ -95,12 +100,9 @@ def _replace_lowest(heap: I64, value: int) -> None:
     heap[at] = value
 
 
-@kernel("b1[::1](i4[::1], i8[::1], i8[::1], i4[::1], i8)")
-def _extremes(pairs: I32, times: I64, row_hashes: I64, counts: I32, newest: int) -> Mask:
+@kernel("b1[::1](i4[::1], i8[::1], i8[::1], i4[::1], i8[:, ::1], i8[::1])")
+def _extremes(pairs: I32, times: I64, row_hashes: I64, counts: I32, heaps: I64, oldest: I64) -> Mask:
     """Each pair keeps its highest ranks in a heap. Logs are mostly in order, so we start at the end."""
-    size = max(pairs.max(), 0) + 1 if len(pairs) else 0
-    heaps = np.zeros((size, newest), np.int64)
-    oldest = np.full(size, _HIGHEST)
     ranks = times << _TIE_BITS | row_hashes >> (63 - _TIE_BITS)
     for row in range(len(pairs) - 1, -1, -1):
         pair = pairs[row]
@@ -263,7 +265,7 @@ class SampledRows(Outputs):
 
 @dataclass(frozen=True)
 class SomeEdges:
-    """A new split, or a part of the kept graph. The ends are rows of `keys`, which are hashes."""
+    """A new split, or a block of the kept graph. The ends are rows of `keys`, which are hashes."""
 
     sources: I32
     targets: I32
@@ -295,41 +297,85 @@ def sample_rows(task: Task, edges: SplitEdges, own: SplitLabels, labels: Labels)
         types=take(type_codes, edges.types),
         relation_names=list(own.relations),
     )
-    return sample_of(task, some, labels)
+    sampler = Sampler(task, labels)
+    sampler.sift(some)
+    return sampler.sample()
 
 
-def sample_of(task: Task, edges: SomeEdges, labels: Labels) -> SampledRows:
-    scope = Scope.of(task.spec.snapshot, labels)
-    code_of = {name: code for code, name in enumerate(scope.relations)}
-    # The relations that are not sampled share one more code, whose limit no hash is under.
-    codes = np.array([code_of.get(name, len(code_of)) for name in edges.relation_names], np.int32)
-    all_limits = np.append(scope.limits, -1)
-    all_seeds = np.array([*map(derive, scope.relations), 0], np.int64)
-    is_log = ~np.isin(np.arange(len(scope.tables)), scope.states)
-    sought = _sought(task)
-    may_be_sought = np.zeros(1 << _FILTER_BITS, np.bool_)
-    may_be_sought[sought % len(may_be_sought)] = True
-    relations = take(codes, edges.relations)
-    row_hashes, least = _hash_rows(*edges.hashes_of_ends, take(all_seeds, relations), edges.times)
-    pairs, is_wanted = _sift(
-        row_hashes, least, relations, edges.times, edges.tables, all_limits, is_log, scope.end, may_be_sought
-    )
-    is_extreme = _extremes(pairs, edges.times, row_hashes, edges.counts, scope.newest)
+class _Sifted(Rows):
+    source_types: I32
+    target_types: I32
 
-    few = np.flatnonzero(is_wanted | is_extreme)
-    relations, is_dated = relations[few], pairs[few] >= 0
-    limits, seeds = all_limits[relations], all_seeds[relations]
-    sources, targets = (each[few] for each in edges.hashes_of_ends)
-    rows = Rows(
-        hashes=row_hashes[few],
-        relations=relations,
-        tables=edges.tables[few],
-        sources=sources,
-        targets=targets,
-        times=np.where(is_dated, edges.times[few], UNDATED),
-        counts=edges.counts[few].astype(np.int64),
-    )
-    share = min(1.5 * len(edges.times) / max(task.spec.snapshot.edge_rows, 1), 1)
+
+class Sampler:
+    """Takes one task's part of the sample, from edges that may come in several blocks."""
+
+    def __init__(self, task: Task, labels: Labels) -> None:
+        self._task = task
+        self._scope = scope = Scope.of(task.spec.snapshot, labels)
+        self._sought = _sought(task)
+        may_be_sought = np.zeros(1 << _FILTER_BITS, np.bool_)
+        may_be_sought[self._sought % len(may_be_sought)] = True
+        self._may_be_sought = np.packbits(may_be_sought, bitorder="little")
+        self._extremes = _no_extremes(len(scope.tables) * len(scope.relations), scope.newest)
+        self._sifted: list[_Sifted] = []
+        self._edges = 0
+
+    def sift(self, edges: SomeEdges) -> None:
+        """Keep the few edges that the sample may want."""
+        scope = self._scope
+        code_of = {name: code for code, name in enumerate(scope.relations)}
+        # The relations that are not sampled share one more code, whose limit no hash is under.
+        codes = np.array([code_of.get(name, len(code_of)) for name in edges.relation_names], np.int32)
+        is_log = ~np.isin(np.arange(len(scope.tables)), scope.states)
+        limits, seeds = _limits_and_seeds(scope)
+        relations = take(codes, edges.relations)
+        row_hashes, least = _hash_rows(*edges.hashes_of_ends, take(seeds, relations), edges.times)
+        pairs, is_wanted = _sift(
+            row_hashes,
+            least,
+            relations,
+            edges.times,
+            edges.tables,
+            limits,
+            is_log,
+            scope.end,
+            self._may_be_sought,
+        )
+        few = np.flatnonzero(
+            is_wanted | _extremes(pairs, edges.times, row_hashes, edges.counts, *self._extremes)
+        )
+        sources, targets = edges.sources[few], edges.targets[few]
+        sifted = _Sifted(
+            hashes=row_hashes[few],
+            relations=relations[few],
+            tables=edges.tables[few],
+            sources=edges.keys[sources],
+            targets=edges.keys[targets],
+            times=np.where(pairs[few] >= 0, edges.times[few], UNDATED),
+            counts=edges.counts[few].astype(np.int64),
+            source_types=edges.types[sources],
+            target_types=edges.types[targets],
+        )
+        self._sifted.append(sifted)
+        self._edges += len(edges.times)
+
+    def sample(self) -> SampledRows:
+        share = min(1.5 * self._edges / max(self._task.spec.snapshot.edge_rows, 1), 1)
+        return _sample(self._task, _Sifted.concatenated(self._sifted), self._scope, self._sought, share)
+
+
+def _limits_and_seeds(scope: Scope) -> tuple[I64, I64]:
+    return np.append(scope.limits, -1), np.array([*map(derive, scope.relations), 0], np.int64)
+
+
+def _sample(task: Task, sifted: _Sifted, scope: Scope, sought: I64, share: float) -> SampledRows:
+    """The task expects to have at most that share of the newest rows."""
+    rows = Rows.concatenated([sifted])
+    relations, sources, targets = rows.relations, rows.sources, rows.targets
+    limits, seeds = (each[relations] for each in _limits_and_seeds(scope))
+    is_dated = rows.times != UNDATED
+    is_extreme = rows.extremes(scope.newest)
     is_first = rows.extremes(max(int(share * scope.newest), FEWEST_NEWEST))
     is_sent = is_first | (rows.hashes <= limits) | np.isin(rows.hashes, sought)
 
@@ -347,13 +393,13 @@ def sample_of(task: Task, edges: SomeEdges, labels: Labels) -> SampledRows:
     nodes = LastSeen(
         hashes=ends.of(sources, targets) ^ ends.of(seeds, seeds),
         relations=ends.of(relations, relations),
-        types=edges.types[ends.of(edges.sources[few], edges.targets[few])],
+        types=ends.of(sifted.source_types, sifted.target_types),
         times=np.where(times == UNDATED, _HIGHEST, times),
     )
-    is_sent |= (is_next := rows.newest_of(is_extreme[few] & ~is_sent))
+    is_sent |= (is_next := rows.newest_of(is_extreme & ~is_sent))
     sent = Candidates(**vars(rows), more_in=np.where(is_next, np.int32(task.index), np.int32(-1)))
     return SampledRows(
-        sent.where(is_sent), rows.where(is_extreme[few] & ~is_sent), events.merged(), nodes.merged()
+        sent.where(is_sent), rows.where(is_extreme & ~is_sent), events.merged(), nodes.merged()
     )
 
 
@@ -372,7 +418,7 @@ def _hash_rows(sources: I64, targets: I64, seeds: I64, times: I64) -> tuple[I64,
 
 
 @kernel(
-    "Tuple((i4[::1], b1[::1]))(i8[::1], i8[::1], i4[::1], i8[::1], i4[::1], i8[::1], b1[::1], i8, b1[::1])"
+    "Tuple((i4[::1], b1[::1]))(i8[::1], i8[::1], i4[::1], i8[::1], i4[::1], i8[::1], b1[::1], i8, u1[::1])"
 )
 def _sift(
     row_hashes: I64,
@@ -383,16 +429,17 @@ def _sift(
     limits: I64,
     is_log: Mask,
     end: int,
-    may_be_sought: Mask,
+    may_be_sought: U8,
 ) -> tuple[I32, Mask]:
     """Each row's table and relation if it is dated, and whether a sample may want it."""
     pairs = np.empty(len(times), np.int32)
     is_wanted = np.empty(len(times), np.bool_)
     for row in range(len(times)):
         limit = limits[np.uint32(relations[row])]
-        is_wanted[row] = (least[row] <= limit) | may_be_sought[row_hashes[row] & ((1 << _FILTER_BITS) - 1)]
+        bit = row_hashes[row] & ((1 << _FILTER_BITS) - 1)
+        is_wanted[row] = (least[row] <= limit) | (may_be_sought[bit >> 3] >> (bit & 7) & 1)
         is_dated = (times[row] > 0) & (times[row] <= end) & (limit >= 0) & is_log[np.uint32(tables[row])]
-        pairs[row] = tables[row] * _MOST_RELATIONS + relations[row] if is_dated else -1
+        pairs[row] = tables[row] * (len(limits) - 1) + relations[row] if is_dated else -1
     return pairs, is_wanted
 
 

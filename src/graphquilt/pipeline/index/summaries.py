@@ -46,6 +46,8 @@ class ArcsByTail(NamedTuple):
     times: I64
     repeats: I32
     """These two may be empty. An arc that stands for no row is left out."""
+    first_tail: int = 0
+    """The row of node 0, as the heads count them."""
 
 
 class Summaries(Columns):
@@ -128,7 +130,8 @@ def _insert_in_order(values: I32, count: int, value: int) -> None:
 
 
 @kernel(
-    "UniTuple(i8, 2)(i8[::1], i4[::1], i4[::1], i4[::1], i8[::1], i4[::1], i8[::1], i8[:, ::1], i8[::1], "
+    "UniTuple(i8, 2)(i8[::1], i4[::1], i4[::1], i4[::1], i8[::1], i4[::1], i8, "
+    "i8[::1], i8[:, ::1], i8[::1], "
     "i4[::1], i4[::1], i8[::1], i4[::1], i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1], i4[::1])"
 )
 def _summarize(
@@ -138,6 +141,7 @@ def _summarize(
     logarithms: I32,
     times: I64,
     repeats: I32,
+    first_tail: int,
     key_hashes: I64,
     seeds: I64,
     limits: I64,
@@ -169,7 +173,16 @@ def _summarize(
             at = arc % np.uint64(_BLOCK)
             if at == 0:
                 block = slice(done, done + _BLOCK)
-                _gather(bounds[node:], key_hashes[node:], heads, kinds, done, key_hashes, seeds, given)
+                _gather(
+                    bounds[node:],
+                    key_hashes[first_tail + node :],
+                    heads,
+                    kinds,
+                    done,
+                    key_hashes,
+                    seeds,
+                    given,
+                )
                 _hash_block(given, kinds[block], logarithms[block], hashed)
                 done += _BLOCK
             if not (rows := repeats[arc] if len(repeats) else 1):
