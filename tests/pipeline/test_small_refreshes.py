@@ -71,6 +71,7 @@ class Log:
 @pytest.fixture(autouse=True)
 def small_splits_and_giants(monkeypatch):
     monkeypatch.setattr("graphquilt.inputs.splits.split_rows", lambda _: 1500)
+    monkeypatch.setattr("graphquilt.pipeline.index.kept._ARCS_AT_ONCE", 3000)
     monkeypatch.setattr(held, "_SMALLEST_GIANT", SMALLEST_GIANT)
 
 

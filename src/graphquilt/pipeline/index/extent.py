@@ -17,7 +17,7 @@ from graphquilt.settings import Frozen
 
 _HALF_LIVES_OF_A_BASE = 0.25
 """In that time an edge would have lost 16% of its weight."""
-_MOST_TOUCHED_UNSCORED = 0.05
+_MOST_ALTERED_UNSCORED = 0.05
 """That share of the nodes is half of the share of its recall that a run may lose by default."""
 
 
@@ -85,7 +85,7 @@ def measure_changes(task: Task, counts: NodeCounts, labels: Labels) -> Measured:
     changes = counts.changes
     gone = sum(kind.nodes for kind in last.types) - (changes.nodes - changes.new) + changes.lost_all_edges
     holdout = None
-    if changes.touched <= _MOST_TOUCHED_UNSCORED * changes.with_edges and "holdout" in last.statistics:
+    if changes.altered <= _MOST_ALTERED_UNSCORED * changes.with_edges and "holdout" in last.statistics:
         holdout = Holdout.model_validate(last.statistics["holdout"]).model_copy(update={"inherited": True})
     extent = Extent(base=base, shares_parts=not gone, is_scored=not holdout)
     return Measured(extent, LastScore(holdout=holdout))
