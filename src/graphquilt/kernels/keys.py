@@ -1,6 +1,7 @@
 """A node's key is its (type, id). Keys are compared exactly, and their hashes only say where to look."""
 
 from collections.abc import Sequence
+from functools import cache
 from typing import Self
 
 import numpy as np
@@ -15,6 +16,7 @@ from graphquilt.kernels.simd import load_word, prefetch_item, store_word
 _TOGETHER = 128
 """A hash must wait for each byte before the next, so this many strings are hashed in SIMD lanes."""
 _AHEAD = 24
+_seed_of = cache(derive)
 
 
 @kernel("i8[::1](u1[::1], i8[::1])")
@@ -96,6 +98,35 @@ def _differ(text: U8, lengths: I32, other_starts: I64, other_lengths: I32) -> Ma
             differs[row] |= text[np.uint64(start + at)] != text[np.uint64(other + at)]
         start += lengths[row]
     return differs  # type: ignore[no-any-return]
+
+
+_KEYS = "Tuple((i4[::1], i8[::1], i4[::1], u1[::1]))"
+
+
+@kernel(f"i4[::1]({_KEYS}, i8[::1], {_KEYS}, i8[::1])")
+def _find_in_groups(
+    keys: tuple[I32, I64, I32, U8], bounds: I64, wanted: tuple[I32, I64, I32, U8], groups: I64
+) -> I32:
+    types, words, lengths, text = keys
+    wanted_types, wanted_words, wanted_lengths, wanted_text = wanted
+    ends = np.cumsum(lengths.astype(np.int64))
+    found = np.full(len(groups), -1, np.int32)
+    end = 0
+    for i, group in enumerate(groups):
+        length = wanted_lengths[i]
+        end += length
+        if not 0 <= group < len(bounds) - 1:
+            continue
+        for row in range(bounds[group], bounds[group + 1]):
+            is_alike = (
+                words[row] == wanted_words[i] and types[row] == wanted_types[i] and lengths[row] == length
+            )
+            if is_alike and np.array_equal(
+                text[ends[row] - length : ends[row]], wanted_text[end - length : end]
+            ):
+                found[i] = row
+                break
+    return found
 
 
 def _bytes_of(strings: pa.Array) -> tuple[I64, U8]:
@@ -209,9 +240,14 @@ class Keys(Columns):
         codes = codes[len(self) :]
         return np.where(codes < len(self), codes, np.int32(-1))
 
+    def find_in_groups(self, bounds: I64, wanted: "Keys", groups: I64) -> I32:
+        """`find`, where each key can only be in one small group of rows. One that `bounds` lacks is empty."""
+        mine, theirs = ((keys.types, keys.words, keys.lengths, keys.text) for keys in (self, wanted))
+        return _find_in_groups(mine, bounds, theirs, groups)
+
     def hashes(self, type_names: Sequence[str]) -> I64:
         """63 bits that depend only on the type's name and the id, and so are the same on every night."""
-        return _hash_keys(np.array([derive(name) for name in type_names], np.int64), self.types, self.words)
+        return _hash_keys(np.array([_seed_of(name) for name in type_names], np.int64), self.types, self.words)
 
     def hash_ranges(self, type_names: Sequence[str], count: int) -> I32:
         """Assign each key to one of `count` equal ranges of its hash.

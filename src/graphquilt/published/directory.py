@@ -79,40 +79,74 @@ class Buckets(NamedTuple):
         return pack_sections(Shuffle(rows, self.bounds))
 
 
-def read_buckets(blobs: Blobs, wanted: Sequence[tuple[Shard, int]], shard_numbers: I64) -> Entries:
-    """The entries in these buckets of one run. `shard_numbers` says which shard each is of."""
-    sections = [(shard.keys, 2 * bucket + half) for shard, bucket in wanted for half in (0, 1)]
-    parts = blobs.read_sections(sections)
-    text = np.frombuffer(bytearray().join(parts[1::2]), np.uint8)
-    packed = bitpack.Unpacker(parts[::2])
-    rows = packed.next(np.int64)
-    sizes = packed.counts()
-    words = packed.next(np.int64)
-    types = packed.next(np.int32)
-    keys = Keys(types, words, packed.next(np.int32), text)
-    partitions = packed.next(np.int32)
-    if wanted[0][0].vectors:  # Such a shard gives only the first row of each bucket.
-        return Entries(keys, partitions, shard_numbers.astype(np.int32).repeat(sizes), ranges(rows, sizes))
-    return Entries(keys, partitions, packed.next(np.int32), rows.astype(np.int32))
+def read_buckets(blobs: Blobs, wanted: Sequence[tuple[Shard, int]], *, with_degrees: bool) -> "StoredBuckets":
+    """These buckets of one run, in one round trip."""
+    keys = [(shard.keys, 2 * bucket + half) for shard, bucket in wanted for half in (0, 1)]
+    found = blobs.read_sections(keys + _sections_of_degrees(wanted if with_degrees else ()))
+    return StoredBuckets(
+        keys=found[: len(keys)], degrees=found[len(keys) :], is_old=bool(wanted[0][0].vectors)
+    )
+
+
+class StoredBuckets(NamedTuple):
+    keys: list[memoryview]
+    degrees: list[memoryview]
+    is_old: bool
+    """Up to version 0.4 the vectors were in the shard, and a bucket gave only its first row."""
+
+    def entries(self, shard_numbers: I64) -> tuple[Entries, I64]:
+        """Their entries, and how many each bucket has. `shard_numbers` says which shard each is of."""
+        text = np.frombuffer(bytearray().join(self.keys[1::2]), np.uint8)
+        packed = bitpack.Unpacker(self.keys[::2])
+        rows = packed.next(np.int64)
+        sizes = packed.counts()
+        words = packed.next(np.int64)
+        types = packed.next(np.int32)
+        keys = Keys(types, words, packed.next(np.int32), text)
+        partitions = packed.next(np.int32)
+        if self.is_old:
+            return Entries(
+                keys, partitions, shard_numbers.astype(np.int32).repeat(sizes), ranges(rows, sizes)
+            ), sizes
+        return Entries(keys, partitions, packed.next(np.int32), rows.astype(np.int32)), sizes
+
+    def biases(self, formula: BiasFormula) -> tuple[F32, Degrees]:
+        return _biases(self.degrees, len(self.keys) // 2, formula)
 
 
 def read_shard(blobs: Blobs, shard: Shard, number: int) -> Entries:
-    return read_buckets(blobs, shard.buckets, np.full(shard.degrees.count, number))
+    entries, _ = read_buckets(blobs, shard.buckets, with_degrees=False).entries(
+        np.full(shard.degrees.count, number)
+    )
+    return entries
 
 
 def read_degrees(blobs: Blobs, wanted: Sequence[tuple[BlobRef, int]]) -> tuple[F32, Degrees]:
-    """The base biases and the degrees of the nodes in these buckets, in the order of `read_buckets`."""
-    rows = unpack_sections(_BiasedDegrees, blobs.read_sections(wanted)).rows
-    return rows.base_bias, Degrees(rows.relation_counts, rows.relations, rows.edge_counts)
+    """The base biases and the degrees of the nodes in these buckets, in the order of their entries."""
+    return _degrees(blobs.read_sections(wanted))
 
 
 def read_biases(
     blobs: Blobs, wanted: Sequence[tuple[Shard, int]], formula: BiasFormula
 ) -> tuple[F32, Degrees]:
     """Likewise, their biases and their degrees."""
-    base_bias, degrees = read_degrees(blobs, [(shard.degrees, bucket) for shard, bucket in wanted])
-    if recent := [(shard.popularity, bucket) for shard, bucket in wanted if shard.popularity]:
-        _, popularity = read_degrees(blobs, recent)
+    return _biases(blobs.read_sections(_sections_of_degrees(wanted)), len(wanted), formula)
+
+
+def _sections_of_degrees(wanted: Sequence[tuple[Shard, int]]) -> list[tuple[BlobRef, int]]:
+    recent = [(shard.popularity, bucket) for shard, bucket in wanted if shard.popularity]
+    return [(shard.degrees, bucket) for shard, bucket in wanted] + recent
+
+
+def _degrees(sections: Sequence[memoryview]) -> tuple[F32, Degrees]:
+    rows = unpack_sections(_BiasedDegrees, sections).rows
+    return rows.base_bias, Degrees(rows.relation_counts, rows.relations, rows.edge_counts)
+
+
+def _biases(sections: Sequence[memoryview], buckets: int, formula: BiasFormula) -> tuple[F32, Degrees]:
+    base_bias, degrees = _degrees(sections[:buckets])
+    if sections[buckets:]:
+        _, popularity = _degrees(sections[buckets:])
     else:
         popularity = replace(degrees, edge_counts=POPULARITY_SCALE * degrees.edge_counts)
     return formula.biases(base_bias, degrees, popularity), degrees

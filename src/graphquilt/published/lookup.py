@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
-from graphquilt.kernels.grouping import distinct, paired
+from graphquilt.kernels.grouping import bounds_of, distinct, paired
 from graphquilt.kernels.keys import Keys
-from graphquilt.published.directory import read_biases, read_buckets
+from graphquilt.published.directory import read_buckets
 from graphquilt.published.format import BiasFormula, Manifest, gather_codes, published_vectors
 from graphquilt.storage.blobs import BlobRef, Blobs
 
@@ -42,7 +42,7 @@ class Located(NamedTuple):
 
 
 def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | None = None) -> Located:
-    """Read only the buckets that these keys hash to. That takes one round trip, or two with a formula."""
+    """Read only the buckets that these keys hash to. That takes one round trip."""
     shards, buckets = manifest.locate(keys)
     _, firsts, bucket_of = np.unique(paired(shards, buckets), return_index=True, return_inverse=True)
     wanted = [(manifest.shards[shards[at]], int(buckets[at])) for at in firsts]
@@ -56,16 +56,16 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
     )
     for start in range(0, len(wanted), _BUCKETS_AT_ONCE):
         some = wanted[start : start + _BUCKETS_AT_ONCE]
-        entries = read_buckets(blobs, some, shards[firsts[start : start + _BUCKETS_AT_ONCE]])
-        asked = np.flatnonzero(bucket_of // _BUCKETS_AT_ONCE == start // _BUCKETS_AT_ONCE)
-        hits = entries.keys.find(keys.take(asked))
-        asked = asked[hits >= 0]
-        hits = hits[hits >= 0]
+        stored = read_buckets(blobs, some, with_degrees=formula is not None)
+        entries, sizes = stored.entries(shards[firsts[start : start + _BUCKETS_AT_ONCE]])
+        hits = entries.keys.find_in_groups(bounds_of(sizes), keys, groups=bucket_of - start)
+        asked = np.flatnonzero(hits >= 0)
+        hits = hits[asked]
         located.tables[asked] = entries.tables[hits]
         located.rows[asked] = entries.rows[hits]
         located.partitions[asked] = entries.partitions[hits]
         if formula:
-            biases, degrees = read_biases(blobs, some, formula)
+            biases, degrees = stored.biases(formula)
             located.biases[asked] = biases[hits]
             located.degrees[asked] = degrees.of(formula.relation)[hits]
             located.has_edges[asked] = degrees.relation_counts[hits] > 0
