@@ -1,9 +1,9 @@
 """How fast is a single search on the current run of a home, and how much of the exact top 50 does it find?
 
-    python -m benchmarks search GRAPH --home DIR [--source shopper] [--among product] [--faiss]
+    python -m benchmarks search GRAPH --home DIR [--source shopper] [--among product] [--recall] [--faiss]
 
-GRAPH is what the run was made from. It gives the targets that each source has already, which are excluded,
-and its truth/heldout.parquet, if there is one, gives Recall@20 as a share of an exact search's.
+GRAPH is what the run was made from. It gives the targets that each source has already, which are excluded.
+With `--recall`, its truth/heldout.parquet gives Recall@20 as a share of an exact search's.
 Each row has a new reader, which asks every query once with what it has cached so far ("cold"), then once
 more ("warm"), and then all in one call. Times include looking the source up, except for `nearest` and FAISS.
 It fails if any overlap is under 0.95. `--faiss` needs the package faiss-cpu.
@@ -26,6 +26,7 @@ from graphquilt.published.scan import vectors_of
 from graphquilt.reader import Run
 
 K, RECALL_K = 50, 20
+SOURCES_FOR_RECALL = 10_000
 FLOOR = 0.95
 STOCKS = (0.8, 0.25, 0.1, 0.001)
 
@@ -71,12 +72,29 @@ def overlap(scores: Sequence[Sequence[float]], exact: Sequence[list]) -> float:
 
 def recall(rankings: Sequence[list], later: Sequence[set]) -> float:
     pairs = zip(rankings, later, strict=True)
-    return np.mean([len({one.id for one in found[:RECALL_K]} & some) / len(some) for found, some in pairs])
+    return np.mean([len({one.id for one in found} & some) / len(some) for found, some in pairs])
 
 
-def measure(
-    home: str, name: str, ask: Callable[..., list], count: int, later: list[set] | None = None
-) -> dict:
+def recalls(run: Run, graph: Path, source: str, among: str, relation: str | None) -> str:
+    """Recall is noisier than overlap, so it takes many more sources."""
+    held_out = edges_between(graph / "truth/heldout.parquet", source, among)
+    askers = ids_with_edges(run, source)
+    askers = askers.filter(pc.is_in(askers, held_out.to_table(["src"])["src"].cast(askers.type)))
+    sources = drawn(askers, SOURCES_FOR_RECALL).to_pylist()
+    seen, later = (
+        targets_of(each, sources) for each in (edges_between(graph / "edges", source, among), held_out)
+    )
+    found, best = (
+        recall(
+            run.recommend(source, sources, among, RECALL_K, exclude=seen, relation=relation, exact=exact),
+            later,
+        )
+        for exact in (False, True)
+    )
+    return f"Recall@{RECALL_K} of {len(sources):,} sources is {found:.4f}, which is {found / best:.3f} of the exact."
+
+
+def measure(home: str, name: str, ask: Callable[..., list], count: int) -> dict:
     """`ask` takes a reader, a slice of the queries, and options."""
     with graphquilt.open(home) as run:
         cold = milliseconds(lambda some: ask(run, some), count)
@@ -88,7 +106,6 @@ def measure(
     return {
         "search": name,
         "overlap": round(overlap([[one.score for one in some] for some in found], exact), 4),
-        "recall share": round(recall(found, later) / recall(exact, later), 3) if later else "",
         "first ms": round(cold[0]),
         "next 20": f"{np.median(cold[1:21]):.1f}",
         "cold p50 / p99": spread(cold[1:]),
@@ -139,20 +156,16 @@ def main() -> None:
     parser.add_argument(
         "--stocks", type=float, nargs="*", default=STOCKS, help="The shares that are in stock."
     )
+    parser.add_argument("--recall", action="store_true")
     parser.add_argument("--faiss", action="store_true")
     options = parser.parse_args()
     home, source, among, relation = options.home, options.source, options.among, options.relation
 
     run = graphquilt.open(home)
-    targets, askers, later = ids_with_edges(run, among), ids_with_edges(run, source), None
-    if has_truth := (options.graph / "truth/heldout.parquet").exists():
-        held_out = edges_between(options.graph / "truth/heldout.parquet", source, among)
-        askers = askers.filter(pc.is_in(askers, held_out.to_table(["src"])["src"].cast(askers.type)))
+    targets, askers = ids_with_edges(run, among), ids_with_edges(run, source)
     sources = drawn(askers, options.queries).to_pylist()
     others = drawn(targets, options.queries).to_pylist()
     seen = targets_of(edges_between(options.graph / "edges", source, among), sources)
-    if has_truth:
-        later = targets_of(held_out, sources)
     queries = run.queries(source, sources)
 
     def recommend(only: object = None) -> Callable[..., list]:
@@ -164,7 +177,7 @@ def main() -> None:
         return run.nearest(queries[some], among, K, with_bias=True, relation=relation, **how)
 
     rows = [
-        measure(home, "recommend", recommend(), len(sources), later),
+        measure(home, "recommend", recommend(), len(sources)),
         measure(home, "nearest", nearest, len(sources)),
         measure(
             home,
@@ -178,6 +191,8 @@ def main() -> None:
         rows.append(measure(home, f"{share:.1%} in stock", recommend(stock), len(sources)))
     print(f"{len(targets):,} {among}; times are in milliseconds")
     print_table(rows)
+    if options.recall:
+        print(recalls(run, options.graph, source, among, relation))
     if options.faiss:
         print_table(with_faiss(run, among, relation, queries))
 

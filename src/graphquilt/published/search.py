@@ -26,7 +26,7 @@ _FEWEST_WATCHED: Final = 150
 _WATCHED_PER_RESULT: Final = 2
 """The results alone are too few to show that further cells still have some. The next best show it too."""
 _LATE_SHARE: Final = 0.01
-"""So many of those may lie in the later half of the cells. Most queries have a stray or two."""
+"""So many of those may lie in the later half of the cells. It doubles with each further round."""
 _NODES_AT_ONCE: Final = 262_144
 _ENTRIES_AT_ONCE: Final = 262_144
 """In the lists of the queries that share a scan. Their heaps then stay in the processor's cache."""
@@ -124,14 +124,15 @@ class Search(NamedTuple):
 
         def settle(rows: I64, places: I64, scores: F32) -> None:
             is_open[rows] = False
-            for row, found in zip(
-                rows.tolist(), self._described(cells, places, scores, spare[rows]), strict=True
-            ):
-                kept = islice((each for each in found if each.id not in excluded[row]), self.k)
-                rankings[row] = sorted(kept, key=lambda each: (-each.score, each.id))
+            # A watched list is longer than it need be, even if it has all that is excluded.
+            wanted = (places != NOBODY) & (np.arange(places.shape[1]) < self.k + spare[rows, None])
+            found = self._described(cells, places[wanted], scores[wanted])
+            for row, length in zip(rows.tolist(), wanted.sum(axis=1).tolist(), strict=True):
+                kept = [each for each in islice(found, length) if each[1] not in excluded[row]][: self.k]
+                rankings[row] = [Neighbour(self.type, id, -minus, *rest) for minus, id, *rest in sorted(kept)]
 
         watched = max(_FEWEST_WATCHED, _WATCHED_PER_RESULT * self.k)
-        count = FIRST_CELLS
+        count, most_late = FIRST_CELLS, _LATE_SHARE * watched
         cell_count = len(cells.bounds) - 1
         while cells.router and not self.exact and is_open.any() and count * _GROWTH <= cell_count:
             is_last = min(count * _GROWTH**2 / cell_count, 1) * size > _MOST_NODES
@@ -140,9 +141,10 @@ class Search(NamedTuple):
                 places, scores = self._scan(cells, queries[rows], watched + spare[rows], chosen)
                 is_full = (places != NOBODY).sum(axis=1) == watched + spare[rows]
                 late = _count_among(cells.holding(places), chosen[:, count // 2 :])
-                done = is_full & (is_last | (late <= _LATE_SHARE * watched))
+                done = is_full & (is_last | (late <= most_late))
                 settle(rows[done], places[done], scores[done])
             count *= _GROWTH
+            most_late *= 2
         for rows in _blocks(np.flatnonzero(is_open), np.minimum(self.k + spare, size)):
             settle(rows, *self._scan(cells, queries[rows], self.k + spare[rows], None))
         return rankings
@@ -163,10 +165,8 @@ class Search(NamedTuple):
                 )
         return lists.ranked()
 
-    def _described(self, cells: Cells, places: I64, scores: F32, spare: I64) -> Iterator[list[Neighbour]]:
-        """The first nodes of each row: k, and so many to spare."""
-        wanted = (places != NOBODY) & (np.arange(places.shape[1]) < self.k + spare[:, None])
-        places, scores = places[wanted], scores[wanted]
+    def _described(self, cells: Cells, places: I64, scores: F32) -> Iterator[tuple[Any, ...]]:
+        """Each node's negated score, id, cosine, bias and degree, which sort as results do."""
         holders = cells.holding(places)
         offsets = places - cells.bounds[holders]
         ids, biases, degrees = np.empty(len(places), object), np.empty_like(scores), np.empty_like(places)
@@ -177,9 +177,8 @@ class Search(NamedTuple):
             biases[at], degrees[at] = cached.targets.biases[rows], cached.degrees[rows]
             pairs = zip(holders[at].tolist(), offsets[at].tolist(), strict=True)
             ids[at] = np.fromiter((cached.ids[cell][offset].as_py() for cell, offset in pairs), object)
-        columns = ids, scores, scores - biases if self.with_bias else scores, biases, degrees
-        found = map(Neighbour._make, zip(repeat(self.type), *(column.tolist() for column in columns)))
-        return (list(islice(found, length)) for length in wanted.sum(axis=1).tolist())
+        columns = -scores, ids, scores - biases if self.with_bias else scores, biases, degrees
+        return zip(*(column.tolist() for column in columns), strict=True)
 
 
 def _blocks(rows: I64, lengths: I64) -> Iterator[I64]:
