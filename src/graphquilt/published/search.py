@@ -5,7 +5,7 @@ tell little, and it begins again with four times as many. In the end it may scan
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
-from itertools import islice, repeat
+from itertools import islice, pairwise
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -20,8 +20,8 @@ from graphquilt.published.router import Router
 
 FIRST_CELLS: Final = 128
 _GROWTH: Final = 4
-_MOST_NODES: Final = 4_000_000
-"""A query scans no more than so many, unless its list is still short."""
+_MOST_NODES: Final = 16_000_000
+"""No round scans more, unless a list is still short. Reading them takes seconds."""
 _FEWEST_WATCHED: Final = 150
 _WATCHED_PER_RESULT: Final = 2
 """The results alone are too few to show that further cells still have some. The next best show it too."""
@@ -132,10 +132,12 @@ class Search(NamedTuple):
                 rankings[row] = [Neighbour(self.type, id, -minus, *rest) for minus, id, *rest in sorted(kept)]
 
         watched = max(_FEWEST_WATCHED, _WATCHED_PER_RESULT * self.k)
-        count, most_late = FIRST_CELLS, _LATE_SHARE * watched
+        most_late = _LATE_SHARE * watched
         cell_count = len(cells.bounds) - 1
-        while cells.router and not self.exact and is_open.any() and count * _GROWTH <= cell_count:
-            is_last = min(count * _GROWTH**2 / cell_count, 1) * size > _MOST_NODES
+        for count, following in pairwise(_rounds(cell_count)):
+            if self.exact or not cells.router or not is_open.any():
+                break
+            is_last = following / cell_count * size > _MOST_NODES
             for rows in _blocks(np.flatnonzero(is_open), np.maximum(watched + spare, count)):
                 chosen = cells.router.route(queries[rows], count, with_bias=self.with_bias)
                 places, scores = self._scan(cells, queries[rows], watched + spare[rows], chosen)
@@ -143,7 +145,6 @@ class Search(NamedTuple):
                 late = _count_among(cells.holding(places), chosen[:, count // 2 :])
                 done = is_full & (is_last | (late <= most_late))
                 settle(rows[done], places[done], scores[done])
-            count *= _GROWTH
             most_late *= 2
         for rows in _blocks(np.flatnonzero(is_open), np.minimum(self.k + spare, size)):
             settle(rows, *self._scan(cells, queries[rows], self.k + spare[rows], None))
@@ -179,6 +180,15 @@ class Search(NamedTuple):
             ids[at] = np.fromiter((cached.ids[cell][offset].as_py() for cell, offset in pairs), object)
         columns = -scores, ids, scores - biases if self.with_bias else scores, biases, degrees
         return zip(*(column.tolist() for column in columns), strict=True)
+
+
+def _rounds(cell_count: int) -> Iterator[int]:
+    """How many cells each round scans. The last has them all."""
+    count = FIRST_CELLS
+    while count * _GROWTH <= cell_count:
+        yield count
+        count *= _GROWTH
+    yield cell_count
 
 
 def _blocks(rows: I64, lengths: I64) -> Iterator[I64]:
