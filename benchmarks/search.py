@@ -91,7 +91,7 @@ def recalls(run: Run, graph: Path, source: str, among: str, relation: str | None
         )
         for exact in (False, True)
     )
-    return f"Recall@{RECALL_K} of {len(sources):,} sources is {found:.4f}, which is {found / best:.3f} of the exact."
+    return f"Recall@{RECALL_K} of {len(sources):,} sources is {found:.4f}, or {found / best:.3f} of exact."
 
 
 def measure(home: str, name: str, ask: Callable[..., list], count: int) -> dict:

@@ -72,9 +72,7 @@ def main() -> None:
     centres = np.vstack([turned(listed.centres, copy) for copy in range(copies)])
     started = time.perf_counter()
     router = Router(centres, np.minimum.outer(ceilings, listed.top_bias(None)).ravel())
-    print(
-        f"{bounds[-1]:,} targets. Grouping {len(centres):,} centres took {time.perf_counter() - started:.1f} s."
-    )
+    print(f"Grouping {len(centres):,} centres took {time.perf_counter() - started:.1f} s.")
     del centres
     cells = Cells(bounds, router, lambda some: cache.fetch("copies", bounds, some, read))
 

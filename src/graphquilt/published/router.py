@@ -12,7 +12,7 @@ _GROUP_SIZE = 12
 """With 32, a catalogue of 400 M would lose 5% of its answers. See journal/one-search-index.md."""
 _GROUPED_TOGETHER = 1024
 """Cells that are listed together are of one partition or of its neighbours, and so are the most alike."""
-_GROUPS_FOR_A_CELL = 8
+_GROUPS_FOR_A_CELL = 4
 
 
 class Router:
