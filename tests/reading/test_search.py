@@ -159,6 +159,12 @@ def test_the_command_recommends_with_filters(run, tmp_path):
     ]
 
 
+def test_the_command_finds_similar_nodes_among_those_in_stock(run, tmp_path):
+    (tmp_path / "stock.txt").write_text("5\n6\n7\n")
+    command = ["similar", "product", "6", f"--only={tmp_path}/stock.txt", f"--home={tmp_path}", "--json"]
+    assert {row["id"] for row in json.loads(CliRunner().invoke(app, command).stdout)} == {5, 7}
+
+
 @pytest.mark.parametrize("name", ["orders.csv", "orders.csv.gz", "orders.parquet"])
 def test_the_command_leaves_out_each_sources_own_edges(run, tmp_path, name):
     orders = pd.DataFrame({"who": ["1", "1", "2", "02", None, "2"], "sku": [5, 6, 7, 5, 6, None]})

@@ -154,7 +154,7 @@ def similar(
     _check_mode(
         everyone=everyone,
         for_some={"an id": ids, "--ids": ids_file, "--exact": exact},
-        for_all={"--only": only, "--out": out, "--scheduler": scheduler, "--workers": workers},
+        for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
     )
     reading = input_settings(home.config.input, column, None)
     with graphquilt.open(home.location, run_id) as run:
@@ -164,7 +164,8 @@ def similar(
             )
             return _print_report(report, place_named(out, run.id), as_json=as_json)
         sources = _sources(run, type, ids, ids_file, reading)
-        rankings = run.similar(type, sources, among=among, k=k, exact=exact)
+        allowed = None if only is None else _known_ids(run, among or type, only, reading)[0]
+        rankings = run.similar(type, sources, among=among, k=k, only=allowed, exact=exact)
         for source, degree in zip(sources, run.degrees(type, sources), strict=True):
             if not degree:
                 echo(f"warning: {type} {source} has no edges, so no node is like it", err=True)
