@@ -9,11 +9,9 @@ import pyarrow as pa
 import pytest
 
 import graphquilt
-from graphquilt.kernels.quantization import encode
 from graphquilt.published import index, router, search, stock
 from graphquilt.published.scan import vectors_of
 from graphquilt.storage.blobs.folder import FolderBlobs
-from tests.published_runs import unit
 
 SHOPPERS, AISLES, PRODUCTS_IN_AN_AISLE, EDGES = 6000, 40, 500, 200_000
 PRODUCTS = np.array([f"p{product}" for product in range(AISLES * PRODUCTS_IN_AN_AISLE)])
@@ -124,23 +122,12 @@ def ids_of(rankings):
 
 def test_groups_of_centres_lead_to_nearly_all_of_the_exact_answer(run, monkeypatch):
     monkeypatch.setattr(router, "_FEW_CENTRES", 0)
-    monkeypatch.setattr(router, "_HEAD", 2)
     monkeypatch.setattr(router, "_GROUP_SIZE", 3)
     monkeypatch.setattr(router, "_GROUPED_TOGETHER", 50)
     monkeypatch.setattr(router, "_GROUPS_FOR_A_CELL", 1)
     monkeypatch.setattr(search, "_MOST_NODES", 0)
     found, exact = (run.similar("shopper", range(100), "product", 20, exact=exact) for exact in (False, True))
     assert len(ids_of(found) & ids_of(exact)) >= 0.95 * 100 * 20
-
-
-def test_with_groups_every_query_gets_the_best_sellers_cells_and_no_cell_twice(monkeypatch):
-    monkeypatch.setattr(router, "_FEW_CENTRES", 0)
-    centres = unit(np.random.default_rng(0).normal(size=(3000, 128)))
-    top_biases = np.linspace(0.1, 0, 3000, dtype=np.float32)
-    routed = router.Router(encode(centres), top_biases).route(centres[::50], 16, with_bias=True)
-    for own, cells in zip(range(0, 3000, 50), routed.tolist(), strict=True):
-        assert {own, *range(router._HEAD)} <= {*cells}
-        assert len({*cells}) == len(cells) == router._HEAD + 16
 
 
 def test_a_search_of_a_vast_type_gives_up_on_a_query_that_is_near_nothing(run, monkeypatch):

@@ -13,8 +13,6 @@ _GROUP_SIZE = 12
 _GROUPED_TOGETHER = 1024
 """Cells that are listed together are of one partition or of its neighbours, and so are the most alike."""
 _GROUPS_FOR_A_CELL = 4
-_HEAD = 128
-"""With groups, every query gets the cells with the highest biases, as a best seller is near no centre."""
 
 
 class Router:
@@ -22,13 +20,11 @@ class Router:
         self._centres = Targets(centres, np.ascontiguousarray(top_biases), np.arange(len(centres)))
         self._groups = None
         if len(centres) > _FEW_CENTRES:
-            self._head = np.argsort(-top_biases, kind="stable")[:_HEAD].copy()
-            others = np.delete(self._centres.names, self._head)
-            one_type = np.zeros(len(centres), np.int32)
             orders, ends = [], [np.zeros(1, np.int64)]
-            for first in range(0, len(others), _GROUPED_TOGETHER):
-                some = others[first : first + _GROUPED_TOGETHER]
-                order, bounds = cells.divide(some, one_type, centres, top_biases, _GROUP_SIZE)
+            alike = np.zeros(len(centres), np.int32)
+            for first in range(0, len(centres), _GROUPED_TOGETHER):
+                some = self._centres.names[first : first + _GROUPED_TOGETHER]
+                order, bounds = cells.divide(some, alike, centres, top_biases, _GROUP_SIZE)
                 orders.append(order)
                 ends.append(first + bounds[1:])
             self._centres = self._centres.take(np.concatenate(orders))
@@ -40,15 +36,15 @@ class Router:
             )
 
     def route(self, queries: F32, count: int, *, with_bias: bool) -> I64:
-        """A row of cells for each query: any head, and then so many more, with the most promising first."""
-        chosen = TopK(queries, count, with_bias=with_bias)
+        """So many cells for each query, or as many as there are, with the most promising first."""
+        chosen = TopK(queries, min(count, len(self._centres.names)), with_bias=with_bias)
         if self._groups is None:
             chosen.scan(self._centres)
-            return chosen.ranked()[0]
-        each = min(_GROUPS_FOR_A_CELL * count, len(self._groups.names))
-        near = TopK(queries, each, with_bias=with_bias)
-        near.scan(self._groups)
-        groups, spans = np.unique(near.ranked()[0].ravel(), return_inverse=True)
-        askers = np.arange(len(queries)).repeat(each)
-        chosen.scan_spans(self._centres, self._bounds[groups], self._bounds[groups + 1], askers, spans)
-        return np.hstack([np.tile(self._head, (len(queries), 1)), chosen.ranked()[0]])
+        else:
+            each = min(_GROUPS_FOR_A_CELL * count, len(self._groups.names))
+            near = TopK(queries, each, with_bias=with_bias)
+            near.scan(self._groups)
+            groups, spans = np.unique(near.ranked()[0].ravel(), return_inverse=True)
+            askers = np.arange(len(queries)).repeat(each)
+            chosen.scan_spans(self._centres, self._bounds[groups], self._bounds[groups + 1], askers, spans)
+        return chosen.ranked()[0]

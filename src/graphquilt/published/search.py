@@ -142,7 +142,7 @@ class Search(NamedTuple):
                 chosen = cells.router.route(queries[rows], count, with_bias=self.with_bias)
                 places, scores = self._scan(cells, queries[rows], watched + spare[rows], chosen)
                 is_full = (places != NOBODY).sum(axis=1) == watched + spare[rows]
-                late = _count_among(cells.holding(places), chosen[:, -count // 2 :])
+                late = _count_among(cells.holding(places), chosen[:, count // 2 :])
                 done = is_full & (is_last | (late <= most_late))
                 settle(rows[done], places[done], scores[done])
             most_late *= 2
