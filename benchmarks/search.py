@@ -118,16 +118,16 @@ def with_faiss(run: Run, among: str, relation: str | None, queries: np.ndarray) 
     """An inverted file of floats in memory, with the bias as a further coordinate, at several depths."""
     import faiss
 
-    faiss.omp_set_num_threads(1)
     points = np.vstack(
         [np.c_[vectors_of(batch), batch["bias"].to_numpy()] for batch in run.scan(among, relation)]
     )
     points = points[np.concatenate([batch["degree"].to_numpy() > 0 for batch in run.scan(among)])]
-    started = time.perf_counter()
+    started = time.process_time()
     index = faiss.index_factory(points.shape[1], f"IVF{len(points) // 256},Flat", faiss.METRIC_INNER_PRODUCT)
     index.train(points[::6])
     index.add(points)
-    built = time.perf_counter() - started
+    built = time.process_time() - started
+    faiss.omp_set_num_threads(1)
     exact = run.nearest(queries, among, K, with_bias=True, relation=relation, exact=True)
     asked = np.c_[queries, np.ones(len(queries), np.float32)]
     rows = []
@@ -139,7 +139,7 @@ def with_faiss(run: Run, among: str, relation: str | None, queries: np.ndarray) 
                 "FAISS cells": index.nprobe,
                 "overlap": found,
                 "p50 / p99": spread(times),
-                "build s": round(built),
+                "build CPU s": round(built),
             }
         )
     return rows

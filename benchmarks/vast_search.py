@@ -24,7 +24,7 @@ from graphquilt.published.router import Router
 from graphquilt.published.search import Cells, Search
 from graphquilt.settings import DIMENSION
 
-CHECKED = 100
+CHECKED = 300
 WORDS = DIMENSION // 4
 
 
