@@ -32,7 +32,7 @@ class Bench:
         self.blobs.lost = lambda refs: [ref for ref in refs if ref in self.lost]
         fleet = toy_fleet(self.engine, self.blobs, self.health)
         self.schedule = Schedule(toy_run(self.blobs, 1), plan, fleet, self.loop)
-        self.schedule._recovery._overdue_seconds = PATIENCE
+        self.schedule.recovery._overdue_seconds = PATIENCE
         self.schedule.resume(receipts, disputed)
         for worker in workers:
             self.engine.join(*worker)

@@ -215,7 +215,7 @@ def test_a_blob_that_no_worker_can_read_fails_the_run_when_patience_ends():
 @pytest.mark.parametrize("machines", ["a", "abcdef"])
 def test_a_lost_snapshot_fails_the_run_at_once_where_there_is_no_storage_node_to_wait_for(machines):
     bench = Bench(step("x", 1), workers=fleet(machines))
-    bench.schedule._recovery._overdue_seconds = 0
+    bench.schedule.recovery._overdue_seconds = 0
     readings = itertools.count()
     bench.loop.now = lambda: bench.now + 1e-9 * next(readings)  # A real clock never reads the same twice.
     play_missing(bench, lambda start: True, 1)

@@ -17,17 +17,17 @@ RESULTS = [
 
 def test_a_long_step_index_comes_back_in_order_with_the_outputs_that_were_asked_for(tmp_path):
     blobs = FolderBlobs(tmp_path)
-    step_index = write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS)
+    step_index, *_ = write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS)
     assert read_step_index(blobs, step_index, OUTPUTS) == RESULTS
     assert read_step_index(blobs, step_index, ["b"]) == [Result(blobs={"b": r.blobs["b"]}) for r in RESULTS]
 
 
 def test_a_lost_page_is_reported_as_the_step_index_and_is_restored_with_it(tmp_path):
     blobs = FolderBlobs(tmp_path)
-    step_index = write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS)
+    step_index, *_ = write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS)
     blobs.sweep("step_indexes", keep=[step_index])
     with pytest.raises(BlobLostError) as lost:
         read_step_index(blobs, step_index, OUTPUTS)
     assert list(lost.value.digests) == [step_index.digest]
-    assert write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS) == step_index
+    assert write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS)[0] == step_index
     assert read_step_index(blobs, step_index, OUTPUTS) == RESULTS

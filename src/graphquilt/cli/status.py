@@ -31,6 +31,9 @@ def print_status(status: RunStatus) -> None:
         echo(f"{status.nodes:,} nodes, {status.edges:,} edges, digest {status.digest}")
     if status.splits_read < status.splits:
         echo(f"the cache had {status.splits - status.splits_read:,} of the input's {status.splits:,} splits")
+    if status.redone:
+        cost = f"{status.redone_cpu_seconds:,.1f} CPU s"
+        echo(f"{status.redone:,} finished task(s) were redone, since their blobs were lost: {cost} more")
     for line in status.census.skipped if status.census else ():
         echo(line)
     if holdout := status.holdout:

@@ -1,6 +1,6 @@
 """Turning what a step returns into a `Result`, and results back into what a step takes."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
 from typing import (
     Annotated,
@@ -20,7 +20,7 @@ from graphquilt.dataflow.transport import Lookup, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.formats import FOR_NEXT_RUN, step_space
+from graphquilt.storage.formats import CHECKPOINT, FOR_NEXT_RUN, SCRATCH, step_space
 
 T = TypeVar("T")
 
@@ -79,7 +79,7 @@ def fields_of(result: Any) -> list[Field]:
     return fields
 
 
-def store(task: Task, returned: object) -> Result:
+def store(task: Task, returned: object, checkpointed: Collection[str] = ()) -> Result:
     """Write the blobs of whatever a step returned."""
     if isinstance(returned, Replan):
         revised = returned.spec
@@ -99,7 +99,7 @@ def store(task: Task, returned: object) -> Result:
         for field in fields_of(type(returned))
     }
     blobs = {
-        name: _write(writers[name], value)
+        name: _write(writers[name], value, is_checkpointed=name in checkpointed)
         for name, value in values.items()
         if not isinstance(value, Facts | None)
     }
@@ -107,7 +107,9 @@ def store(task: Task, returned: object) -> Result:
     return Result(blobs=blobs, facts=next(facts, {}))
 
 
-def _write(task: Task, value: object) -> BlobRef:
+def _write(task: Task, value: object, *, is_checkpointed: bool) -> BlobRef:
+    if task.space.endswith(CHECKPOINT) and not is_checkpointed:
+        task = replace(task, space=step_space(task.space) + SCRATCH)
     match value:
         case BlobRef():
             return value

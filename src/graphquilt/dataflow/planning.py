@@ -7,6 +7,7 @@ never asks for "its own" part of an output that is divided in another way.
 
 import inspect
 import itertools
+import os
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import copy
@@ -96,6 +97,7 @@ class StepCall:
     """By name, in the order of the step's parameters."""
     name: str
     order: int = field(default_factory=itertools.count().__next__)
+    checkpointed: dict[str, str] = field(default_factory=dict)
 
     def inputs(self) -> Iterator[Placeholder]:
         for value in self.arguments.values():
@@ -113,7 +115,7 @@ class StepCall:
 
     def store(self, task: Task, returned: Any) -> Result:
         if not self.step.stashed:
-            return outputs.store(task, returned)
+            return outputs.store(task, returned, self.checkpointed)
         ref = transport.stash_columns(task, returned, step_space(task.space) + STASHED)
         return Result(blobs={self.step.fields[0].name: ref})
 
@@ -130,6 +132,7 @@ class StepFunction(Generic[P, R]):
         threaded: bool,
         saved: bool,
         stashed: bool,
+        checkpoint: bool,
     ) -> None:
         self.function = function
         self.stage = stage
@@ -137,6 +140,7 @@ class StepFunction(Generic[P, R]):
         self.threaded = threaded
         self.saved = saved
         self.stashed = stashed
+        self.checkpoint = checkpoint
         self.__doc__ = function.__doc__
         self._signature = inspect.signature(partial(function, None))  # The task is not the plan's to pass.
         hint = get_type_hints(function, include_extras=True)["return"]
@@ -174,17 +178,24 @@ class StepFunction(Generic[P, R]):
 
 
 def step(
-    stage: Stage, *, per: Per, threaded: bool = False, saved: bool = False, stashed: bool = False
+    stage: Stage,
+    *,
+    per: Per,
+    threaded: bool = False,
+    saved: bool = False,
+    stashed: bool = False,
+    checkpoint: bool = False,
 ) -> Callable[[Callable[Concatenate[Task, P], R | Refused | Replan]], StepFunction[P, R]]:
     """Declare a step, which is named after its function. `threaded` says that it can use several cores.
 
     `saved` marks the one step whose tasks, once they have a receipt, are never repeated.
     The output of a `stashed` step stays on its own machine, and only if that has room. A reader that does not
     find it there makes it again, so the step's inputs are kept for as long as it has readers.
+    Once a `checkpoint` and the steps before it have ended, no loss of workers makes any of them run again.
     The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.
     """
     return lambda function: StepFunction(
-        function, stage, per, threaded=threaded, saved=saved, stashed=stashed
+        function, stage, per, threaded=threaded, saved=saved, stashed=stashed, checkpoint=checkpoint
     )
 
 
@@ -228,11 +239,29 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
             call.name += f"-{seen[call.name]}"
         if call.step.saved != (call.name == PARTITION_STEP):
             raise PlanError(f"{call.name}: the saved step, and no other, must be named {PARTITION_STEP}")
+    _mark_checkpointed(calls)
     steps = [_as_step(call, 1 if call.step.per == "run" else tasks[call.step.per]) for call in calls]
     for position, call in enumerate(calls):
         if call.step.may_replan:
             steps[position + 1 :] = _waiting_for(call.name, steps[position + 1 :])
     return steps
+
+
+def _mark_checkpointed(calls: Sequence[StepCall]) -> None:
+    """The checkpoints divide the plan into stretches. What one stretch takes from another is checkpointed."""
+    policy = os.environ.get("GRAPHQUILT_CHECKPOINTS")
+    end_of_stretch: dict[StepCall, StepCall] = {}
+    end = calls[-1]
+    for call in reversed(calls):
+        is_checkpoint = call.step.checkpoint
+        if policy:
+            is_checkpoint = policy == "all" or call.name.partition("-")[0] in policy.split(",")
+        end = end_of_stretch[call] = call if is_checkpoint else end
+    for call in calls:
+        for given in call.inputs():
+            is_from_earlier = end_of_stretch[given.call] is not end_of_stretch[call]
+            if is_from_earlier and given.field.blob and not given.call.step.stashed:
+                given.call.checkpointed[given.field.blob] = end_of_stretch[call].name
 
 
 def _waiting_for(first: str, later: Sequence[Step]) -> Iterator[Step]:
@@ -259,6 +288,7 @@ def _as_step(call: StepCall, tasks: int) -> Step:
         caches=tuple(output.name for output in call.step.fields if output.cached),
         threaded=call.step.threaded,
         saved=call.step.saved,
+        checkpointed=call.checkpointed,
     )
 
 

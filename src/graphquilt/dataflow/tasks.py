@@ -6,7 +6,7 @@ blobs. Their types are handled by `planning`, which builds these steps from ordi
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated, Any, Final, Literal, NamedTuple, TypeAlias
 
 from pydantic import BeforeValidator, Field
@@ -182,3 +182,5 @@ class Step:
     """Whether a task gains from more than one core."""
     saved: bool = False
     """Whether its tasks are the saved partitions, which keep all their blobs and are never repeated."""
+    checkpointed: Mapping[str, str] = field(default_factory=dict)
+    """The blobs that are read beyond a checkpoint, each with the step until whose end it must be kept."""

@@ -7,6 +7,7 @@ Dependencies are recorded between steps and not between tasks, because a shuffle
 for every pair of tasks.
 """
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Collection, Sequence
@@ -15,7 +16,7 @@ from typing import Final
 from graphquilt.dataflow.tasks import Result, Step
 from graphquilt.driver.tally import Tally
 from graphquilt.runs.records import Receipt, RunRecord, TaskId
-from graphquilt.storage.formats import SCRATCH, STASHED, BlobRef
+from graphquilt.storage.formats import CHECKPOINT, SCRATCH, STASHED, BlobRef
 
 _BLOBS_PER_RESULT: Final = 100
 """Freeing looks at every stored blob. So it waits until there is a new result for each so many."""
@@ -28,7 +29,8 @@ class StepState:
         self.step = step
         self.position = position
         is_precious = step.keeps or step.saved
-        self.space = run.space_of(step.name) + ("" if is_precious else SCRATCH)
+        scratch = CHECKPOINT if step.checkpointed else SCRATCH
+        self.space = run.space_of(step.name) + ("" if is_precious else scratch)
         """A task writes all its outputs here, so they are all precious if one of them is."""
         self.results: dict[int, Result] = {}
         self.receipts: dict[int, Receipt] = {}
@@ -159,11 +161,13 @@ class Backlog:
             return []
         self._unfreed = 0
         unneeded: list[BlobRef] = []
+        unfinished = set(itertools.dropwhile(lambda name: not self.steps[name].due, self.steps))
         for state in reversed(self.steps.values()):
             if state.due:  # One of its tasks may be writing the same bytes at this moment.
                 continue
             for output, stored in state.stored.items():
-                if stored and not (self._leaves_cache and output in state.step.caches):
+                is_cached = self._leaves_cache and output in state.step.caches
+                if stored and not is_cached and state.step.checkpointed.get(output) not in unfinished:
                     unneeded += map(stored.pop, sorted(stored.keys() - state.needed(output, stored)))
         return [ref for ref in unneeded if self._drop_claim(ref)]
 

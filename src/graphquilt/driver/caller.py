@@ -34,7 +34,7 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
-from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
+from graphquilt.storage.blobs import BlobRef, Blobs
 
 if TYPE_CHECKING:
     from distributed import Client
@@ -362,7 +362,7 @@ class Caller:
 
     def _scratch(self) -> list[BlobRef]:
         driver = self._driver
-        return [ref for ref in driver.stored() if is_scratch(ref.space)] if driver else []
+        return driver.stored() if driver else []
 
     def _name_unfit_workers(self, fleet: Fleet) -> None:
         """On someone else's cluster, the user has no `cluster status` to ask."""

@@ -37,8 +37,8 @@ class Dealer:
         self._loop = loop
         self.rosters: dict[str, Sequence[str] | None] = {}
         """The machines that hold each step's blobs, in order, or None while they are being chosen."""
-        self.step_indexes: dict[str, BlobRef | None] = {}
-        """The step index of each large step that has finished, or None while it is being written."""
+        self._step_indexes: dict[str, list[BlobRef]] = {}
+        """The pages of the step index of each large step that has finished, or none while it is written."""
 
     def deal(self, held_back: Collection[TaskId]) -> None:
         """Start every task that is ready and is not under way. Call the dispatcher's `submit` afterwards."""
@@ -46,25 +46,43 @@ class Dealer:
             if state.due and state.candidates and self._dispatcher.machines.fit and self._prepare(state):
                 self._start_ready_tasks(state, held_back)
 
+    def index_pages(self) -> list[BlobRef]:
+        """This may be called from any thread."""
+        return [page for pages in list(self._step_indexes.values()) for page in pages]
+
+    @property
+    def is_writing_an_index(self) -> bool:
+        return not all(self._step_indexes.values())
+
+    def renew_step_indexes(self) -> None:
+        """What took one may have taken all. Those that no task is using are written when they are needed."""
+        steps = self._backlog.steps
+        under_way = {task.step for task in self._dispatcher.assignments}
+        for name in [name for name, pages in self._step_indexes.items() if pages]:
+            if any(name in steps[reader].reads_all for reader in under_way):
+                self._write_step_index(steps[name])
+            else:
+                del self._step_indexes[name]
+
     def _prepare(self, state: StepState) -> bool:
         """Ask for the roster and the step indexes that a step needs, and return whether it has them all."""
         large = {name: source for name, source in state.reads_all.items() if source.step.tasks > INLINE_TASKS}
         for name, source in large.items():
-            if not source.due and name not in self.step_indexes:
-                self.write_step_index(source)
+            if not source.due and name not in self._step_indexes:
+                self._write_step_index(source)
         if not state.has_shared_inputs:
             return False
         if state.space not in self.rosters:
             self.rosters[state.space] = None
             choose = partial(self._fleet.roster_of, state.space)
             self._loop.later(choose, lambda roster: self.rosters.update({state.space: roster}))
-        return all(map(self.step_indexes.get, large)) and self.rosters.get(state.space) is not None
+        return all(map(self._step_indexes.get, large)) and self.rosters.get(state.space) is not None
 
-    def write_step_index(self, source: StepState) -> None:
+    def _write_step_index(self, source: StepState) -> None:
         name = source.step.name
         space = self._run.space_of(f"index_of_{name}") + SCRATCH
 
-        def write() -> BlobRef:
+        def write() -> list[BlobRef]:
             self._fleet.roster_of(space)
             blobs = self._fleet.blobs
             blobs.avoid(self._dispatcher.machines.avoided)
@@ -73,15 +91,15 @@ class Dealer:
             finally:
                 blobs.avoid(())  # Repairs must reach every store.
 
-        self.step_indexes[name] = None
-        self._loop.wait_for(write, lambda ref: self.step_indexes.update({name: ref}))
+        self._step_indexes[name] = []
+        self._loop.wait_for(write, lambda pages: self._step_indexes.update({name: pages}))
 
     def _start_ready_tasks(self, state: StepState, held_back: Collection[TaskId]) -> None:
         """Task number p goes to the machine that holds the first copy of its blobs."""
         step = state.step
         machines = self._dispatcher.machines
         roster = (self.rosters[state.space] or ()) if step.tasks > 1 else ()
-        indexes = {name: ref for name in state.reads_all if (ref := self.step_indexes.get(name))}
+        indexes = {name: pages[0] for name in state.reads_all if (pages := self._step_indexes.get(name))}
         request = StepRequest(
             run_id=self._run.id,
             spec=self._run.spec,

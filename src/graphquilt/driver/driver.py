@@ -55,8 +55,8 @@ class Driver:
         return self._schedule.progress() if self._schedule else Progress()
 
     def stored(self) -> list[BlobRef]:
-        """The blobs that the run still needs. This and `progress` may be used from any thread."""
-        return self._schedule.backlog.stored() if self._schedule else []
+        """What the run needs of our machines' disks. This and `progress` may be used from any thread."""
+        return self._schedule.recovery.at_risk() if self._schedule else []
 
     def drive(self, *, as_stand_in: bool = False) -> State:
         """Returns the state in which the run ended. Raises `DeposedError` if the term ends first.
@@ -178,7 +178,7 @@ class Driver:
         spec = self._with_cache(spec)
         self._run = self._patiently(partial(self._recorder().restart, spec, self._fleet.code_version, why))
         log.warning("restarted", extra={"reason": self._run.restarted})
-        abandoned = self.stored()
+        abandoned = self._schedule.backlog.stored() if self._schedule else []
         self._schedule = None
         self._patiently(partial(self._fleet.blobs.delete, abandoned))
 
@@ -241,7 +241,8 @@ class Driver:
         latest = max(self._fleet.ledger.latest_in_history(run), run.snapshot_cost.ended, *ends)
         schedule = Schedule(run, load_pipeline().plan(run.spec), self._fleet, loop)
         schedule.timeline_offset = latest - loop.now()
-        schedule.resume(receipts, self._fleet.ledger.progress(run).disputed)
+        progress = self._fleet.ledger.progress(run)
+        schedule.resume(receipts, progress.disputed, progress.steps)
         schedule.dispatcher.history.append(HistoryEntry(loop.now(), "coordinator", self._fleet.term.name))
         return schedule
 

@@ -74,6 +74,11 @@ class Recovery:
         self._is_proving_loss = False
         self._is_looking_again = False
 
+    def at_risk(self) -> list[BlobRef]:
+        """The blobs that the run needs, and that only our machines' disks have. Any thread may ask."""
+        refs = self._backlog.stored() + self._dealer.index_pages()
+        return [ref for ref in refs if not self._fleet.blobs.is_in_home(ref.space)]
+
     def on_success(self, task: TaskId) -> None:
         self._found(self._missed_by_task.pop(task, ()))
 
@@ -85,14 +90,13 @@ class Recovery:
         self._dispatcher.machines.note_unreached(workers.intersection(failure.unreached), self._loop.now())
         for digest in digests:
             self._note_absent(digest).machines.add(machine)
-        for name, ref in self._dealer.step_indexes.items():
-            if ref and ref.digest in digests:
-                self._dealer.write_step_index(self._backlog.steps[name])
+        if any(page.digest in digests for page in self._dealer.index_pages()):
+            self._dealer.renew_step_indexes()
         if self._is_auditing:
             return  # If that does not help, the task will fail again.
         if suspects := {ref for digest in digests for ref in self._backlog.stored_with(digest)}:
             self._audit(suspects)
-        elif None not in self._dealer.step_indexes.values():
+        elif not self._dealer.is_writing_an_index:
             self._audit_previous(digests, f"task {task}: {failure.message}")
 
     def _audit(self, suspects: set[BlobRef]) -> None:
@@ -100,7 +104,7 @@ class Recovery:
 
         def audit() -> tuple[list[BlobRef], bool]:
             self._fleet.note_stores()
-            lost = find_lost(blobs, sorted(suspects), self._backlog.stored)
+            lost = find_lost(blobs, sorted(suspects), self.at_risk)
             return lost, bool(lost and blobs.unreachable(SHORT_PING_SECONDS))
 
         def on_audited(lost: list[BlobRef], misses_stores: bool) -> None:
@@ -185,6 +189,8 @@ class Recovery:
             if not state.is_ready(task.number):
                 self._dispatcher.withdraw(task)
                 state.candidates.add(task.number)
+        if lost.intersection(self._dealer.index_pages()):
+            self._dealer.renew_step_indexes()
 
     def _look_again(self) -> None:
         """Machines that were only away may return long before their blobs have been made again."""

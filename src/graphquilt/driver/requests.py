@@ -158,8 +158,8 @@ class _Contents(Frozen):
 
 def write_step_index(
     blobs: Blobs, space: str, results: Sequence[Result], outputs: Sequence[str | None]
-) -> BlobRef:
-    """Store these outputs of a step's results, and return the blob of the first page."""
+) -> list[BlobRef]:
+    """Store these outputs of a step's results, and return the pages. The first stands for them all."""
 
     def sections(page: int) -> list[bytes]:
         some = results[page * RESULTS_PER_PAGE : (page + 1) * RESULTS_PER_PAGE]
@@ -170,7 +170,7 @@ def write_step_index(
     with ThreadPoolExecutor(_PAGES_AT_ONCE) as pool:
         others = list(pool.map(lambda page: blobs.put_sections(space, sections(page), page), pages))
     contents = _Contents(outputs=outputs, other_pages=others)
-    return blobs.put_sections(space, [*sections(0), contents.model_dump_json().encode()])
+    return [blobs.put_sections(space, [*sections(0), contents.model_dump_json().encode()]), *others]
 
 
 def read_step_index(blobs: Blobs, step_index: BlobRef, outputs: Sequence[str | None]) -> list[Result]:

@@ -24,7 +24,7 @@ from graphquilt.driver.requests import Outcome, TaskSuccess
 from graphquilt.errors import GraphquiltError, RefusedError, brief
 from graphquilt.runs.copies import SHORT_PING_SECONDS, short_of_copies
 from graphquilt.runs.patience import GIVE_UP_SECONDS
-from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, TaskId
+from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, StepProgress, TaskId
 from graphquilt.storage.blobs import BlobRef
 
 HISTORY_ENTRIES_PER_BATCH: Final = 5000
@@ -70,7 +70,7 @@ class Schedule:
         self.backlog = Backlog(run, plan)
         self.dispatcher = Dispatcher(fleet, loop, fleet.health, self._on_outcome)
         self._dealer = Dealer(run, self.backlog, self.dispatcher, fleet, loop)
-        self._recovery = Recovery(run, self.backlog, self.dispatcher, self._dealer, fleet, loop)
+        self.recovery = Recovery(run, self.backlog, self.dispatcher, self._dealer, fleet, loop)
         self.end: End | Replan | Retraction | None = None
         self.waiting_for: str | None = None
         """What is holding the run up, in words for `status`."""
@@ -91,12 +91,20 @@ class Schedule:
         self._count_due = -math.inf
         """When the next count begins, unless the last one ends first."""
 
-    def resume(self, receipts: Iterable[Receipt], disputed: Collection[TaskId] = ()) -> None:
+    def resume(
+        self,
+        receipts: Iterable[Receipt],
+        disputed: Collection[TaskId] = (),
+        earlier: Iterable[StepProgress] = (),
+    ) -> None:
         """Take in what earlier drivers recorded. Scratch that they failed to free is left to retention."""
         for receipt in sorted(receipts, key=lambda receipt: self.backlog.steps[receipt.task.step].position):
             self._accept(receipt)
             self._count(receipt)
             self._fleet.heartbeat.beat()  # A large run has so many that this takes a while.
+        for step in earlier:
+            if state := self.backlog.steps.get(step.name):
+                state.tally.add_redone(step.redone, step.redone_cpu_seconds)
         self.backlog.free(at_once=True)
         self.dispatcher.disputed.update(disputed)
         for task in disputed:
@@ -106,7 +114,7 @@ class Schedule:
                 self.backlog.reopen(task)
 
     def advance(self) -> None:
-        self.end = self.end or self._recovery.replan
+        self.end = self.end or self.recovery.replan
         if self.end:
             return
         self.dispatcher.advance()
@@ -158,7 +166,7 @@ class Schedule:
     @property
     def is_held_up(self) -> bool:
         """Whether the run stands still for a reason that may lie with the driver's own machine."""
-        lacks_copies = self._recovery.short_of_copies or any(self._uncounted.values())
+        lacks_copies = self.recovery.short_of_copies or any(self._uncounted.values())
         if self._loop.waiting_for or (
             self._fleet.heartbeat.is_cut_off and (self._loop.awaited or lacks_copies)
         ):
@@ -174,7 +182,7 @@ class Schedule:
         for_tasks = None if self.backlog.is_empty() else self.dispatcher.obstacle()
         unsaved = sum(self._uncounted.values())
         for_copies = f"waiting for storage nodes: {unsaved} partition(s) lack a copy" if unsaved else None
-        obstacle = self._loop.waiting_for or self._recovery.short_of_copies or for_copies or for_tasks
+        obstacle = self._loop.waiting_for or self.recovery.short_of_copies or for_copies or for_tasks
         self.waiting_for = obstacle or self.dispatcher.long_task()
         self._fleet.heartbeat.is_stuck = bool(obstacle) and not self.dispatcher.is_working
         self._fleet.heartbeat.has_long_task = self.dispatcher.oldest_seconds > MUCH_WORK_SECONDS
@@ -196,7 +204,7 @@ class Schedule:
         is_to_be_saved = state.step.saved and task.number not in state.receipts
         if not isinstance(outcome, TaskSuccess):
             if outcome.kind == "lost":
-                self._recovery.on_missed(task, machine, outcome)
+                self.recovery.on_missed(task, machine, outcome)
         elif is_to_be_saved and self._fleet.blobs.nodes:
             self._uncounted[task] = False
             self._to_count[task] = Opinion(machine, outcome)
@@ -248,7 +256,7 @@ class Schedule:
             cost=success.cost.model_copy(update={"started": started}),
             keeps=tuple(output for output in state.step.keeps if output in result.blobs),
         )
-        self._recovery.on_success(task)
+        self.recovery.on_success(task)
         self._accept(receipt)
         if known is None:
             self.receipts.append(receipt)
@@ -256,6 +264,7 @@ class Schedule:
             self._remakes.clear()
         else:
             self._remakes[task] += 1
+            state.tally.add_redone(1, success.cost.cpu_seconds)
         if self._remakes[task] <= MOST_REMAKES:
             self._well_at = now
 
@@ -306,8 +315,8 @@ class Schedule:
     def _on_copies_checked(self, lost: list[BlobRef], short: list[BlobRef]) -> None:
         self._is_checking_copies = False
         if lost or short:
-            self._recovery.short_of_copies = f"waiting for storage nodes: {len(short)} blob(s) lack a copy"
-            self._recovery.remake(lost)
+            self.recovery.short_of_copies = f"waiting for storage nodes: {len(short)} blob(s) lack a copy"
+            self.recovery.remake(lost)
             if self.backlog.is_empty():
                 self._is_checking_copies = True
                 self._loop.after(CHECK_COPIES_SECONDS, self._check_copies)

@@ -28,6 +28,13 @@ class Tally:
         self._bytes_written += sum(ref.size for ref in receipt.result.blobs.values())
         bisect.insort(self._durations, cost.seconds)
 
+    def add_redone(self, tasks: int, cpu_seconds: float) -> None:
+        sums = {
+            "redone": self._blank.redone + tasks,
+            "redone_cpu_seconds": self._blank.redone_cpu_seconds + cpu_seconds,
+        }
+        self._blank = self._blank.model_copy(update=sums)
+
     def progress(self) -> StepProgress:
         if not self._durations:
             return self._blank

@@ -407,6 +407,9 @@ class StepProgress(Frozen):
     max_task_seconds: float = 0
     peak_rss: int = 0
     bytes_written: int = 0
+    redone: int = 0
+    """How often a finished task ran again, because its blobs were lost. The sums above leave that out."""
+    redone_cpu_seconds: float = 0
 
 
 class Progress(Frozen):

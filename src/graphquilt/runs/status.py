@@ -75,6 +75,9 @@ class RunStatus(Frozen):
     ended: float | None
     """This and `started` are dates, which come from the wall clocks of different machines."""
     seconds: float
+    redone: int
+    """How often a finished task ran again, because its blobs were lost."""
+    redone_cpu_seconds: float
     stages: list[StageStatus]
     steps: tuple[StepProgress, ...]
     partitions: list[PartitionStatus]
@@ -126,6 +129,8 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         started=run.snapshot_cost.started,
         ended=run.ended,
         seconds=elapsed(run, progress),
+        redone=sum(step.redone for step in progress.steps),
+        redone_cpu_seconds=sum(step.redone_cpu_seconds for step in progress.steps),
         stages=stages(run, progress),
         steps=progress.steps,
         partitions=_partitions(ledger, run),

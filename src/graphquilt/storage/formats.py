@@ -28,6 +28,8 @@ CACHED = f"-cached{SCRATCH}"
 """Added to the name of a precious space, this names the scratch space that holds copies of its blobs."""
 STASHED = f"-stashed{SCRATCH}"
 """The end of the name of a space whose blobs nobody misses: see `Blobs.stash`."""
+CHECKPOINT = f"-checkpoint{SCRATCH}"
+"""The end of the name of a space whose scratch must outlast the loss of all the workers."""
 FOR_NEXT_RUN = ".cache"
 """The end of the name of a precious space whose blobs only spare the next run some work."""
 
@@ -43,7 +45,9 @@ def copies_wanted(space: str, usual: int) -> int:
 
 def step_space(space: str) -> str:
     """The name that a step's precious, cached and scratch spaces have in common."""
-    return space.removesuffix(CACHED).removesuffix(STASHED).removesuffix(SCRATCH).removesuffix(FOR_NEXT_RUN)
+    for suffix in (CACHED, STASHED, CHECKPOINT, SCRATCH, FOR_NEXT_RUN):
+        space = space.removesuffix(suffix)
+    return space
 
 
 class BlobRef(NamedTuple):

@@ -82,7 +82,7 @@ class Collected(Outputs):
     arcs: Cached[RawArcs]
 
 
-@step("index", per="shard")
+@step("index", per="shard", checkpoint=True)
 def collect(
     task: Task,
     announced: Shuffle[Marked],

@@ -65,7 +65,7 @@ class Packed(Outputs):
     size: PartitionSize
 
 
-@step("pack", per="partition")
+@step("pack", per="partition", checkpoint=True)
 def pack(
     task: Task,
     sent: Shuffle[Members],

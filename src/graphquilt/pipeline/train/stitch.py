@@ -98,7 +98,7 @@ def stitch(
     )
 
 
-@step("stitch", per="partition", threaded=True)
+@step("stitch", per="partition", threaded=True, checkpoint=True)
 def last_stitch(
     task: Task,
     graph: Graph,

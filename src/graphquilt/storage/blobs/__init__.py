@@ -201,6 +201,10 @@ class Blobs(Protocol):
         """
         return
 
+    def is_in_home(self, space: str) -> bool:
+        """Whether a bucket or a shared folder keeps this space, so that our machines only cache it."""
+        return False
+
     def note_stores(self, urls: Mapping[str, str], zones: Mapping[str, str] | None = None) -> None:
         """On the driver: these are now the workers' stores, by name. A fixed cluster already knows."""
         return

@@ -12,7 +12,7 @@ from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, Fill
 from graphquilt.storage.blobs.readings import Reading
 from graphquilt.storage.catalog.decisions import Decision
-from graphquilt.storage.formats import CACHED
+from graphquilt.storage.formats import CACHED, CHECKPOINT
 from graphquilt.storage.grouping import grouped
 
 
@@ -37,7 +37,9 @@ class SplitBlobs(Blobs):
     A blob that is in the home counts as having all its copies.
     """
 
-    def __init__(self, *, home: Blobs, scratch: Blobs, fill: Fill | None) -> None:
+    def __init__(self, *, home: Blobs, scratch: Blobs, fill: Fill | None, checkpoints: bool = False) -> None:
+        """With `checkpoints`, the home takes those too, since the other disks may all be lost."""
+        self._checkpoints = checkpoints
         self._home = home
         self._scratch = scratch
         self._fill = fill
@@ -47,21 +49,24 @@ class SplitBlobs(Blobs):
     def copies(self) -> int:
         return self._scratch.copies
 
+    def is_in_home(self, space: str) -> bool:
+        return not is_scratch(space) or (self._checkpoints and space.endswith(CHECKPOINT))
+
     def put(self, blob: Sealed) -> BlobRef:
         self._store_of(blob.ref.space).put(blob)
-        if self._fill and not is_scratch(blob.ref.space):
+        if self._fill and self.is_in_home(blob.ref.space):
             with suppress(UnavailableError):
-                self._scratch.put(blob._replace(ref=_cached(blob.ref)))
+                self._scratch.put(blob._replace(ref=self._cached(blob.ref)))
         return blob.ref
 
     def read(self, reading: Reading) -> None:
         originals = reading.refs
-        precious = {item for item, ref in enumerate(originals) if not is_scratch(ref.space)}
+        precious = {item for item, ref in enumerate(originals) if self.is_in_home(ref.space)}
         if not precious:
             self._scratch.read(reading)
             return
         if self._fill:
-            reading.refs = [_cached(ref) for ref in originals]
+            reading.refs = [self._cached(ref) for ref in originals]
             self._read_cached(reading, precious, self._fill)
             reading.refs = originals
         self._home.read(reading)
@@ -73,13 +78,13 @@ class SplitBlobs(Blobs):
         self._scratch.unstash(reading)
 
     def delete(self, refs: Sequence[BlobRef]) -> None:
-        self._home.delete([ref for ref in refs if not is_scratch(ref.space)])
-        self._scratch.delete([_cached(ref) for ref in refs])
+        self._scratch.delete([self._cached(ref) for ref in refs])
+        self._home.delete([ref for ref in refs if self.is_in_home(ref.space)])
 
     def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
         if is_scratch(space):
             self._scratch.sweep(space, keep)
-        else:
+        if not is_scratch(space) or space.endswith(CHECKPOINT):  # Another driver may have put it there.
             self._home.sweep(space, keep, decided_by=decided_by)
             self._scratch.sweep(space + CACHED)
 
@@ -136,14 +141,16 @@ class SplitBlobs(Blobs):
         self._home.close()
 
     def _store_of(self, space: str) -> Blobs:
-        return self._scratch if is_scratch(space) else self._home
+        return self._home if self.is_in_home(space) else self._scratch
 
     def _shares(self, refs: Sequence[BlobRef]) -> dict[Blobs, list[BlobRef]]:
         return grouped((self._store_of(ref.space), ref) for ref in refs)
 
     def _read_cached(self, reading: Reading, precious: set[int], fill: Fill) -> None:
         """Read all the scratch, and as many of the `precious` items as can be cached."""
-        unfilled = {reading.refs[item] for item in precious} - self._filled
+        refs = {reading.refs[item] for item in precious} - self._filled
+        # A checkpoint was cached by its writer a moment ago.
+        unfilled = {ref for ref in refs if not ref.space.endswith(CHECKPOINT + CACHED)}
         for deep in (False, True):
             try:
                 fill(list(unfilled), deep=deep)
@@ -159,6 +166,5 @@ class SplitBlobs(Blobs):
                     raise UnavailableError(f"waiting for the workers' disks: {error}") from error
             return
 
-
-def _cached(ref: BlobRef) -> BlobRef:
-    return ref if is_scratch(ref.space) else ref._replace(space=ref.space + CACHED)
+    def _cached(self, ref: BlobRef) -> BlobRef:
+        return ref._replace(space=ref.space + CACHED) if self.is_in_home(ref.space) else ref

@@ -70,7 +70,7 @@ class GuestBlobs(SplitBlobs):
         fence: Mapping[str, int],
     ) -> None:
         """`here` is None on the driver, which alone opens the `catalog`, and commits if its `fence` holds."""
-        super().__init__(home=home, scratch=stores, fill=stores.fill if here else None)
+        super().__init__(home=home, scratch=stores, fill=stores.fill if here else None, checkpoints=True)
         self._stores = stores
         self._open_catalog = catalog
         self._fence = fence

@@ -1,0 +1,111 @@
+"""What do checkpoints cost a calm night on Dask, and what does the loss of many workers cost?
+
+    python -m benchmarks spot calm calm calm
+    python -m benchmarks spot calm lose:0.25:rank_targets lose:1:stitch-1 drain:0.5:pack power-cut:0.25:stitch-1
+
+Each night is `calm`, or a fault with its share of the workers and its step. The workers that are lost or drained
+are replaced. After a power cut they are silent for 10 s, and then start again with their disks. A first night,
+which is not shown, warms the machine up.
+"""
+
+import os
+import random
+import shutil
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from pathlib import Path
+
+from benchmarks.common import make_parser, print_table
+from benchmarks.referee.reclaim import Fleet, family, graphquilt, kill, night, reclaim
+
+POWER_CUT_SECONDS = 10
+NOTICE_SECONDS = 30
+SAMPLE_SECONDS = 0.5
+
+
+def power_cut(fleet: Fleet, run_id: str, share: float, step: str) -> Iterator[None]:
+    while not fleet.has_begun(run_id, step):
+        yield
+    names = random.Random(0).sample(sorted(fleet.workers), round(share * len(fleet.workers)))
+    commands = {name: fleet.workers[name].cmdline() for name in names}
+    environments = {name: fleet.workers[name].environ() for name in names}
+    processes = [each for name in names for each in family(fleet.workers[name])]
+    for process in processes:
+        process.suspend()
+    until = time.monotonic() + POWER_CUT_SECONDS
+    try:
+        while time.monotonic() < until:
+            yield
+    finally:
+        kill(processes)
+        for name in names:
+            fleet.workers[name].wait()
+            with (fleet.folder / "logs" / name / "output").open("a") as log:
+                start = type(fleet.workers[name])
+                fleet.workers[name] = start(commands[name], env=environments[name], stdout=log, stderr=log)
+
+
+def sizes(folder: Path, ending: str) -> dict[str, int]:
+    found = {}
+    for parent, _, names in os.walk(folder):
+        for name in names if parent.endswith(ending) else ():
+            with suppress(OSError):
+                found[f"{parent}/{name}"] = Path(parent, name).stat().st_size
+    return found
+
+
+def measure(fleet: Fleet, graph: Path, run_id: str, scene: str, settings: str) -> dict[str, object]:
+    kind, _, where = scene.partition(":")
+    share, _, step = where.partition(":")
+    trouble: Iterator[None] = iter(())
+    if kind == "power-cut":
+        settings += f'[scratch]\nfolder = "{fleet.folder / "disks"}"\n'
+        trouble = power_cut(fleet, run_id, float(share), step)
+    elif kind != "calm":
+        notice = {"lose": 0, "drain": NOTICE_SECONDS}[kind]
+        trouble = reclaim(fleet, run_id, share=float(share), step=step, replace=True, notice=notice)
+    checkpointed: dict[str, int] = {}
+    on_disks = [0]
+
+    def watch() -> Iterator[None]:
+        while True:
+            checkpointed.update(sizes(fleet.folder / "homes" / run_id / "blobs", ".scratch"))
+            on_disks.append(sum(sizes(fleet.folder / "disks", ".scratch").values()))
+            until = time.monotonic() + SAMPLE_SECONDS
+            while time.monotonic() < until:
+                yield next(trouble, None)
+
+    result = night(fleet, graph, run_id, settings, timeout=900, trouble=watch())
+    shutil.rmtree(fleet.folder / "homes" / run_id / "blobs")
+    return {
+        "night": scene,
+        "tasks": result["tasks"],
+        "seconds": result["wall_seconds"],
+        "CPU s": result["cpu_seconds"],
+        "checkpoint MB": round(sum(checkpointed.values()) / 1e6),
+        "blobs": len(checkpointed),
+        "peak disk MB": round(max(on_disks) / 1e6),
+        "digest": (result["digest"] or "none")[:8],
+    }
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    parser.add_argument("nights", nargs="+")
+    parser.add_argument("--workers", type=int, default=12)
+    parser.add_argument("--edges", type=float, default=3e6)
+    parser.add_argument("--partitions", type=int, default=32)
+    options = parser.parse_args()
+
+    memory = 1.5 * 200 * options.edges / options.partitions / 2**30  # As the referee has it.
+    settings = f"[run]\npartitions = {options.partitions}\ntask_memory_gib = {memory}\n"
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+        graph = Path(folder, "graph")
+        graphquilt("synth", graph, "--edges", options.edges)
+        with closing(Fleet(Path(folder, "fleet"))) as fleet:
+            fleet.add(options.workers)
+            scenes = enumerate(["calm", *options.nights])
+            _, *rows = (measure(fleet, graph, f"night{n}", scene, settings) for n, scene in scenes)
+    print_table(rows)
