@@ -3,9 +3,9 @@
     python -m benchmarks spot calm calm calm
     python -m benchmarks spot calm lose:0.25:rank_targets lose:1:stitch-1 drain:0.5:pack power-cut:0.25:stitch-1
 
-Each night is `calm`, or a fault with its share of the workers and its step. The workers that are lost or drained
-are replaced. After a power cut they are silent for 10 s, and then start again with their disks. A first night,
-which is not shown, warms the machine up.
+Each night is `calm`, or a fault with its share of the workers and its step. The workers that are lost or
+drained are replaced. After a power cut they are silent for 10 s, and then start again with their disks.
+A first night, which is not shown, warms the machine up.
 """
 
 import os

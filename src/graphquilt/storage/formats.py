@@ -40,6 +40,8 @@ def is_scratch(space: str) -> bool:
 
 def copies_wanted(space: str, usual: int) -> int:
     """What can be made again never has more than two."""
+    if space.endswith(CHECKPOINT + CACHED):
+        return 1  # The home has the other.
     return min(usual, 2) if space.endswith((SCRATCH, FOR_NEXT_RUN)) else usual
 
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs.readings import Reading, TableRows
-from graphquilt.storage.formats import BlobRef
+from graphquilt.storage.formats import CACHED, BlobRef, copies_wanted
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import Calls, StoreCall, StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
@@ -47,12 +47,15 @@ def fetch(
     slowness = cache(stores.paces.draw)
     seconds: dict[str, float] = {}
 
+    def has_second_copy(item: int) -> bool:
+        return copies_wanted(reading.refs[item].space, len(ring.names)) > 1
+
     def next_nodes(item: int) -> Sequence[str]:
         ref = reading.refs[item]
         tried = tries[item]
         tries[item] += 1
         likely = ring.likely_holders(ref)
-        if len(likely) > 1 and slowness(likely[0]) > favour * slowness(likely[1]):
+        if has_second_copy(item) and slowness(likely[0]) > favour * slowness(likely[1]):
             likely = (likely[1], likely[0], *likely[2:])
         if suspects:
             likely = tuple(node for node in likely if node not in suspects)
@@ -90,7 +93,7 @@ def fetch(
     for call in group:
         node = call.node
         if call.only_lags:
-            move_on(item for item in unsettled[call] if tries[item] == 1)
+            move_on(item for item in unsettled[call] if tries[item] == 1 and has_second_copy(item))
             ask()
             continue
         seconds.setdefault(node, call.seconds)
@@ -107,8 +110,9 @@ def fetch(
         move_on(items)
         ask()
         # A prompt reply is read to its very end, so that its connection can be kept.
-        # But a suspect may never answer.
-        if not reading.missing and all(other.lags or other.node in suspects for other in unsettled):
+        # But a suspect may never answer, and what it only caches can be had from the home.
+        is_over = all(other.node in suspects or (other.lags and not reading.missing) for other in unsettled)
+        if is_over and all(reading.refs[item].space.endswith(CACHED) for item in reading.missing):
             break
     stores.paces.note(seconds | {call.node: _UNFINISHED * call.seconds for call in unsettled if call.lags})
     if reading.missing and not anyone_answered:
