@@ -1,7 +1,7 @@
 """What do checkpoints cost a calm night on Dask, and what does the loss of many workers cost?
 
     python -m benchmarks spot calm calm calm
-    python -m benchmarks spot calm lose:0.25:rank_targets lose:1:stitch-1 drain:0.5:pack power-cut:0.25:stitch-1
+    python -m benchmarks spot calm lose:0.25:rank_targets lose:1:stitch-1 drain:0.5:pack power-cut:0.25:train
 
 Each night is `calm`, or a fault with its share of the workers and its step. The workers that are lost or
 drained are replaced. After a power cut they are silent for 10 s, and then start again with their disks.
