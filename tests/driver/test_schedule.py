@@ -192,6 +192,50 @@ def test_lost_scratch_is_remade_back_through_freed_inputs():
     assert len(bench.receipts) == 2
 
 
+def test_the_work_that_was_redone_is_counted_apart_and_outlasts_its_driver():
+    bench = Bench(*CHAIN)
+    bench.finish(bench.latest("x"))
+    bench.lost = {ref("x")}
+    bench.fail(bench.latest("y"), "lost", ref("x"))
+    bench.finish(bench.latest("x"))
+    x, y = steps = bench.schedule.progress().steps
+    assert (x.done, x.cpu_seconds, x.redone, x.redone_cpu_seconds, y.redone) == (1, 1, 1, 1, 0)
+
+    successor = Bench(*CHAIN, workers=[]).schedule
+    successor.resume(bench.receipts, earlier=steps)
+    assert successor.progress().steps == steps
+
+
+def test_a_checkpoint_is_kept_until_the_next_one_though_nothing_reads_it():
+    plan = [dataclasses.replace(CHAIN[0], checkpointed={"out": "z"}), CHAIN[1]]
+    bench = Bench(*plan, step("z", 1, reads_own=(Output("y", "out"),)))
+    bench.finish(bench.latest("x"))
+    bench.finish(bench.latest("y"))
+    bench.lost = {ref("y")}
+    bench.fail(bench.latest("z"), "lost", ref("y"))
+    for name in "yz":
+        assert ref("x") not in bench.schedule.unneeded
+        bench.wait(1)
+        bench.finish(bench.latest(name))
+    assert bench.started()[3:] == ["y/0", "z/0"]
+    assert ref("x") in bench.schedule.unneeded
+
+
+def test_step_indexes_are_repaired_and_one_miss_has_them_all_written_again():
+    reads = (Output("w", "out"), Output("x", "out"))
+    bench = Bench(step("w", 9), step("x", 9), step("y", 1, reads_all=reads), workers=[("a", 18)])
+    for start in bench.running():
+        bench.finish(start)
+    indexes = list(bench.latest("y").request.step_indexes.values())
+    assert len(indexes) == 2
+    assert set(indexes) <= set(bench.schedule.recovery.at_risk())
+
+    for index in indexes:
+        del bench.blobs.data[index]
+    bench.fail(bench.latest("y"), "lost", indexes[0])
+    assert set(indexes) <= bench.blobs.data.keys()
+
+
 def test_a_stashed_blob_is_freed_but_never_looked_for():
     bench = Bench(*CHAIN)
     stashed = ref("x")._replace(space=step_space(ref("x").space) + STASHED)

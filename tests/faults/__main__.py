@@ -47,6 +47,7 @@ def record(
     zones: Annotated[
         int, typer.Option(help="Give the cluster zones, and fail one as every other fault.")
     ] = 0,
+    spot: Annotated[bool, typer.Option("--spot", help="Only take workers back, with notice or not.")] = False,
     with_nemesis: Annotated[bool, typer.Option("--nemesis/--no-nemesis")] = True,
     home: Annotated[Path | None, typer.Option(help="With --no-nemesis: a cluster that is running.")] = None,
 ) -> None:
@@ -71,6 +72,8 @@ def record(
     if mode != "cluster":
         decks = [driver_nemesis.draw(seed, mode, nemesis.NIGHTLY_STAGES if nightly else nemesis.STAGES)]
         when_idle = []
+    if spot:
+        decks = [nemesis.draw_spot(seed)]
     drawn = itertools.chain.from_iterable(zip(*decks, strict=True))
     faults = itertools.takewhile(lambda _: time.time() < deadline, drawn)
     havoc = recorder.Havoc(faults, when_idle)

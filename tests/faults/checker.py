@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import groupby, permutations
 
-from tests.faults import delivery_rules, mishap_rules, operator_rules
+from tests.faults import delivery_rules, mishap_rules, operator_rules, spot
 from tests.faults.history import Event
 from tests.faults.knowledge import Findings, History
 
@@ -272,6 +272,8 @@ PROMISES: tuple[Callable[[History], Findings], ...] = (
     mishap_rules.sick_machines_stop_no_run,
     mishap_rules.strange_catalogs_delete_nothing,
     mishap_rules.times_are_sane,
+    spot.drains_lose_nothing,
+    spot.checkpoints_hold,
     enough_evidence,
 )
 

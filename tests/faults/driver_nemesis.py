@@ -11,7 +11,7 @@ from pathlib import Path
 import psutil
 
 from tests.bucket_proxy import BAD_WEATHER, Trouble
-from tests.faults import mishaps, readers
+from tests.faults import mishaps, readers, spot
 from tests.faults.commands import Commands
 from tests.faults.history import TASK_STARTS, Json, Recording, task_starts
 from tests.faults.modes import UNNEEDED, JobSystem, Mode
@@ -77,6 +77,9 @@ class DriverNemesis(Nemesis):
             with self._recording.call(op, role=fault.role, kind=fault.kind, nodes=names) as got:
                 if fault.kind in ("sick", "hang"):
                     got.update(self._mishaps.strike(fault.kind, victims))
+                elif fault.kind in spot.KINDS and self._jobs.machines:
+                    self._jobs.machines.replaced.update(names)
+                    got.update(self._take_back(fault, victims))
                 else:
                     self._strike(fault, victims)
                 self._jobs.up()

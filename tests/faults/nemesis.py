@@ -12,7 +12,7 @@ from pathlib import Path
 import graphquilt
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
-from tests.faults import mishaps, readers
+from tests.faults import mishaps, readers, spot
 from tests.faults.commands import Commands
 from tests.faults.deliveries import PLACE
 from tests.faults.history import TASK_COSTS, TASK_STARTS, Json, Recording, local_attempts, local_task_starts
@@ -31,6 +31,7 @@ KINDS = {
 ZONES = ("zone", "leader's zone")
 """To `lose` one is to empty its disks, and to keep it away until a whole run has got through."""
 STAGES = (None, None, "index", "frame", "train", "train", "stitch", "stitch", "publish")
+SPOT_STAGES = ("index", "cut", "pack", "train", "stitch", "publish")
 NIGHTLY_KINDS = {
     "worker": ("kill", "pause", "empty", "old", "corrupt", "wipe", "rot"),
     "store": ("kill", "empty"),
@@ -85,6 +86,16 @@ def draw_zones(seed: int) -> Iterator[Fault]:
             yield Fault(role, kind, chance.choice(STAGES), chance.choice([0.2, 1, 3, 8, 15]))
 
 
+def draw_spot(seed: int) -> Iterator[Fault]:
+    """Workers that are taken back, with notice or without."""
+    chance = random.Random(f"spot {seed}")
+    deck = [(role, kind) for role in ("worker", "two workers") for kind in spot.KINDS]
+    deck.append(("all workers", "reclaim"))
+    while True:
+        for role, kind in chance.sample(deck, len(deck)):
+            yield Fault(role, kind, chance.choice(SPOT_STAGES), chance.choice([0.2, 1, 3]))
+
+
 def draw_mishaps(seed: int) -> Iterator[Fault]:
     """A deck of its own, so that a seed still gives the crashes that it always gave."""
     chance = random.Random(f"mishaps {seed}")
@@ -121,6 +132,8 @@ class Nemesis:
                     got["outlasted"] = self._mishaps.await_a_whole_run()
                 elif fault.kind in mishaps.KINDS.get(fault.role, ()):
                     got.update(self._mishaps.strike(fault.kind, victims))
+                elif fault.kind in spot.KINDS:
+                    got.update(self._take_back(fault, victims))
                 elif fault.kind == "dead-links":
                     got.update(self._mishaps.cut_links(victims, self._chance))
                 else:
@@ -185,6 +198,17 @@ class Nemesis:
             return any(not path.with_name("_SUCCESS").exists() for path in found)
 
         wait(has_come, 30, pause=0.001)
+
+    def _take_back(self, fault: Fault, victims: list[Json]) -> Json:
+        seen = spot.give_notice(victims) if fault.kind == "drain" else {}
+        with suppress(ProcessLookupError):
+            kill(victims)
+        for victim in victims:
+            self._spoil(victim, "empty")
+        for run in list(self._recording.clients)[-1:]:  # The rules need to know how far it had got.
+            readers.status(self._commands, self._recording, run)
+        time.sleep(fault.seconds)
+        return seen
 
     def _strike(self, fault: Fault, victims: list[Json]) -> None:
         if fault.kind == "kill-mid-task":

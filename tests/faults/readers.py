@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from itertools import takewhile
 from pathlib import Path
 
 import graphquilt
@@ -31,6 +32,8 @@ def status(commands: Commands, recording: Recording, run: str | None) -> Json:
             )
             got.update(run=reply["run_id"], progress=fingerprint(json.dumps(reply["steps"]).encode()))
             got["partitions"] = [{key: part[key] for key in PARTITION_FIELDS} for part in reply["partitions"]]
+            finished = takewhile(lambda step: step["done"] == step["tasks"], reply["steps"])
+            got.update(finished=[step["name"] for step in finished], redone=reply["redone"])
             got["durations"] = {stage["name"]: stage["seconds"] for stage in reply["stages"]}
             got["exports"] = any(export["with_run"] for export in reply["exports"])
     return got

@@ -113,5 +113,23 @@ def test_only_a_reader_without_a_hold_may_lose_its_run_and_only_to_retention() -
     assert not is_served(350, has_hold=False)
 
 
+@pytest.mark.parametrize(
+    ("kind", "step", "broken"),
+    [
+        ("drain", "address", {"drains_lose_nothing"}),
+        ("reclaim", "address", set()),
+        ("reclaim", "parse", {"checkpoints_hold"}),
+        ("pause", "parse", set()),
+    ],
+)
+def test_what_may_start_again_depends_on_the_notice_and_the_checkpoint(kind, step, broken) -> None:
+    more = [
+        Event("fault", 22, 24, {"role": "worker", "kind": kind}),
+        status(22, "b", "running", finished=["parse", "pack", "address"]),
+        Event("start", 25, 25, {"run": "b", "step": step, "number": 0}),
+    ]
+    assert {violation.promise for violation in check(SOUND + more)} == broken
+
+
 def test_a_history_that_shows_nothing_does_not_pass() -> None:
     assert {violation.promise for violation in check([])} == {"enough_evidence"}

@@ -23,7 +23,7 @@ from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import WorkerStore, guest_blobs, invite
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.storage.blobs.disk import Disk
-from graphquilt.storage.formats import CACHED
+from graphquilt.storage.formats import CACHED, CHECKPOINT
 from graphquilt.storage.transport import replicated
 from graphquilt.storage.transport.connections import Timing
 from graphquilt.storage.transport.links import Links
@@ -111,6 +111,36 @@ def test_scratch_has_two_copies_of_which_one_is_on_its_tasks_worker(fleet):
         assert len(disks) == 2
         assert any(disk.endswith(homes[ref.affinity % 3]) for disk in disks)
     assert fleet.home.storage.blobs().spaces().isdisjoint({STEP, SCRATCH})
+
+
+def test_a_checkpoint_has_one_copy_on_the_workers_and_outlasts_them_all(fleet):
+    fleet.join("a", "b", "c")
+    fleet.driver.roster_of(STEP + CHECKPOINT)
+    refs = put_some(fleet.task_on("a"), STEP + CHECKPOINT)
+    assert {len(fleet.files(ref)) for ref in refs} == {1}
+    fleet.leave("a", "b", "c")
+    fleet.join("d")
+    assert reads_back(fleet.task_on("d"), refs)
+
+    fleet.driver.delete(refs[:1])
+    assert (fleet.driver.audit(refs[:1], deep=False), fleet.files(refs[0])) == ([0], [])
+    fleet.driver.sweep(STEP + CHECKPOINT)
+    assert STEP + CHECKPOINT not in fleet.driver.spaces()
+
+
+def test_a_checkpoint_is_read_without_waiting_for_its_silent_worker(fleet, monkeypatch):
+    monkeypatch.setattr(replicated, "Timing", lambda: Timing(late=0.5, patience=3600))
+    monkeypatch.setattr(guest, "STOPPED_LOOKS", 3600)
+    fleet.join("a", "b", "c")
+    fleet.driver.roster_of(STEP + CHECKPOINT)
+    refs = put_some(task := fleet.task_on("a"), STEP + CHECKPOINT)
+    group = fleet.stores["b"]._child.pid
+    with ThreadPoolExecutor(1) as pool:
+        os.killpg(group, signal.SIGSTOP)
+        try:
+            assert pool.submit(reads_back, task, refs).result(60)
+        finally:
+            os.killpg(group, signal.SIGCONT)
 
 
 def test_scratch_and_cached_copies_on_someone_elses_workers_outlast_a_zone(fleet):
