@@ -8,7 +8,8 @@ from functools import partial
 from typing import Final, NamedTuple, TypeVar
 
 from graphquilt import logs
-from graphquilt.driver.caller import Caller, Scheduler, check_scheduler
+from graphquilt.driver.caller import Caller, check_scheduler
+from graphquilt.driver.guest import Scheduler
 from graphquilt.errors import (
     BadInputError,
     GraphquiltError,

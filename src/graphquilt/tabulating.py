@@ -17,8 +17,9 @@ import numpy as np
 from graphquilt import logs
 from graphquilt.cores import usable_cores
 from graphquilt.driver import exports
-from graphquilt.driver.caller import Caller, Scheduler, check_scheduler
+from graphquilt.driver.caller import Caller, check_scheduler
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.guest import Scheduler
 from graphquilt.errors import BadInputError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs.rows import read_split

@@ -124,7 +124,7 @@ class Nemesis:
             names = [node["name"] for node in victims]
             seen = {"only_there": self._published_only_on(names)} if fault.role in ZONES else {}
             self._await_stage(fault.stage)
-            op = "outage" if fault.role == "everything" else "fault"
+            op = "outage" if fault.role in ("everything", "two stores") else "fault"
             with self._recording.call(op, role=fault.role, kind=fault.kind, nodes=names) as got:
                 got.update(seen)
                 if fault.kind == "lose":
@@ -167,8 +167,8 @@ class Nemesis:
             return []
         if role == "all workers":
             return [node for node in nodes if "worker" in node["roles"]]
-        if role == "two workers":
-            return self._chance.sample([node for node in nodes if "worker" in node["roles"]], 2)
+        if wanted := {"two workers": "worker", "two stores": "store"}.get(role):
+            return self._chance.sample([node for node in nodes if wanted in node["roles"]], 2)
         if role == "leader":
             return [
                 max((node for node in nodes if "coordinator" in node["roles"]), key=lambda n: n["leader"])

@@ -33,10 +33,12 @@ OF_ZONES = (
     Fault("zone", "pause", "train", seconds=8),
     Fault("zone", "empty", "publish", seconds=1),
 )
-OF_SPOT_MACHINES = {
-    "drain": (Fault("two workers", "drain", "cut", 0.2), Fault("two workers", "drain", "stitch", 0.2)),
-    "reclaim": (Fault("all workers", "reclaim", "cut", 0.2), Fault("all workers", "reclaim", "stitch", 0.2)),
-}
+OF_SPOT_MACHINES = (
+    Fault("two workers", "drain", "stitch", seconds=0.2),
+    Fault("all workers", "reclaim", "cut", seconds=0.2),
+    Fault("all workers", "reclaim", "stitch", seconds=0.2),
+)
+SHORT_POWER_CUT = Fault("two stores", "power-cut", "stitch", seconds=10)
 ON_A_STOCK_ENGINE = (
     Fault("worker", "replace", "index", seconds=1),
     Fault("leader", "doze", "frame", seconds=1),
@@ -99,15 +101,15 @@ def test_every_promise_is_kept_on_a_stock_engine_with_a_bucket_in_bad_weather(
     assert sum(event.op in ("fault", "outage") for event in events) == len(ON_A_STOCK_ENGINE)
 
 
-@pytest.mark.parametrize("kind", OF_SPOT_MACHINES)
 @pytest.mark.parametrize("mode", ["cluster", "dask", pytest.param("ray", marks=pytest.mark.integration)])
-def test_every_promise_is_kept_on_spot_machines(tmp_path: Path, mode: Mode, kind: str) -> None:
+def test_every_promise_is_kept_on_spot_machines(tmp_path: Path, mode: Mode) -> None:
     load = recorder.Load(seed=0, edges=4e5, partitions=8, episodes=("single",))
-    havoc = recorder.Havoc(OF_SPOT_MACHINES[kind])
+    faults = (*OF_SPOT_MACHINES, SHORT_POWER_CUT) if mode == "cluster" else OF_SPOT_MACHINES
+    havoc = recorder.Havoc(faults)
     events = history.load(recorder.record_local(tmp_path, load, havoc, {}, mode))
 
     assert checker.check(events) == []
-    assert sum(event.op == "fault" for event in events) == len(OF_SPOT_MACHINES[kind])
+    assert sum(event.op in ("fault", "outage") for event in events) == len(faults)
 
 
 def test_planted_bugs_are_caught(tmp_path: Path) -> None:

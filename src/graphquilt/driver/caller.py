@@ -3,44 +3,36 @@
 import math
 import os
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import cache, partial
-from typing import TYPE_CHECKING, Final, TypeAlias, TypeVar
+from typing import Final, TypeVar
 
 from graphquilt.cores import usable_cores
 from graphquilt.driver import election
-from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
-from graphquilt.driver.dead_link import WithoutDeadLink
-from graphquilt.driver.drains import Drains
 from graphquilt.driver.driver import WATCH_SECONDS, Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.exports import export_while_due
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.guest import Scheduler, join, look_after
 from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.recorder import deadline_reason
 from graphquilt.driver.turns import Turns, pid_namespace, start_of
-from graphquilt.engines import LEAVING, Engine, Machine
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
-from graphquilt.home.guest import Invitation, guest_blobs, invite
 from graphquilt.runs import retention
 from graphquilt.runs.exporting.exporter import end_due, in_this_process
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
-from graphquilt.storage.blobs import BlobRef, Blobs
-
-if TYPE_CHECKING:
-    from distributed import Client
+from graphquilt.storage.blobs import Blobs
 
 T = TypeVar("T")
-Scheduler: TypeAlias = "str | Client"
 
 LEASE_SECONDS: Final = 15
 READS_PER_LEASE: Final = 24
@@ -49,10 +41,6 @@ LONGEST_LEASE_SECONDS: Final = 600
 POLL_SECONDS: Final = 0.25
 ROWS_PER_WORKER: Final = 50_000
 """With fewer rows than this for each, starting another task process costs more time than it saves."""
-GATHER_SECONDS: Final = 10.0
-"""Once one worker is ready, the others get this long. Latecomers keep no scratch of the early steps."""
-PING_SECONDS: Final = 5.0
-CONNECT_SECONDS: Final = 30.0
 
 
 class Caller:
@@ -86,9 +74,7 @@ class Caller:
         self._turn = ExitStack()
         """Undoes all that belongs to this process's term."""
         self._fleet: Fleet | None = None
-        self._driver: Driver | None = None
         self._has_led = False
-        self._rested: set[str] = set()
         self._clock = (0, 0.0)
         """A revision of our run's record, and when the run's time would have begun had it never stopped."""
         self._deadline = math.inf
@@ -275,31 +261,14 @@ class Caller:
 
     def _begin_turn(self, term: Term) -> Fleet:
         self._turn.callback(term.lease.release)
-        blobs = self._blobs
-        engine: Engine
-        if self._processes:
-            engine = LocalEngine(self._processes, self._workers)
-        else:
-            patiently(partial(retention.free_old_directions, self._ledger, self._blobs, term.fence))
-            invitation = patiently(partial(invite, self._home))
-            blobs = guest_blobs(
-                invitation,
-                here=None,
-                catalog_identity=self._home.catalog_identity,
-                fence={LEADER: term.fence},
-            )
-            self._turn.callback(blobs.close)
-            engine = WithoutDeadLink(_connect(self._scheduler, invitation, term))
-        self._turn.callback(engine.close)
-        return Fleet(engine, self._ledger, blobs, Permits(self._home), term, Health())
+        if not self._processes:
+            return join(self._scheduler, self._home, self._ledger, self._blobs, term, self._turn)
+        engine = self._turn.enter_context(closing(LocalEngine(self._processes, self._workers)))
+        return Fleet(engine, self._ledger, self._blobs, Permits(self._home), term, Health())
 
     def _gather(self, fleet: Fleet) -> None:
         if self._scheduler:
-            jobs = self._turn.enter_context(closing(Jobs()))
-            jobs.repeat(lambda: self._name_unfit_workers(fleet), PING_SECONDS / 5)
-            jobs.repeat(fleet.note_stores, POLL_SECONDS)
-            Drains(fleet, self._scratch).start(jobs)
-            _wait_for_workers(fleet)
+            look_after(fleet, self._turn.enter_context(closing(Jobs())), self._say_once)
 
     def _lead(self, run: RunRecord, fleet: Fleet) -> None:
         ledger = self._ledger
@@ -343,8 +312,6 @@ class Caller:
             self._say(f"the next run will finish the cleaning up: {error}")
 
     def _drive(self, run: RunRecord, fleet: Fleet) -> None:
-        self._driver = Driver(run, fleet)
-
         def stop_if_ours_has_ended() -> None:
             if not self._is_running():
                 fleet.is_leaving = True
@@ -352,38 +319,7 @@ class Caller:
         with closing(Jobs()) as jobs:
             if run.id != self._run_id:  # Ours may be cancelled meanwhile, or pass its deadline.
                 jobs.repeat(stop_if_ours_has_ended, WATCH_SECONDS)
-            if self._scheduler:
-                repairer = Repairer(fleet, lasting=lambda: [], passing=self._scratch)
-                jobs.repeat(repairer.repair, REPAIR_SECONDS, share=0.5)
-            try:
-                self._driver.drive(as_stand_in=run.id != self._run_id)
-            finally:
-                self._driver = None
-
-    def _scratch(self) -> list[BlobRef]:
-        driver = self._driver
-        return driver.stored() if driver else []
-
-    def _name_unfit_workers(self, fleet: Fleet) -> None:
-        """On someone else's cluster, the user has no `cluster status` to ask."""
-        machines = fleet.engine.machines()
-        for name, machine in machines.items():
-            problem = machine.problem
-            if not problem and machine.code_version != fleet.code_version:
-                problem = f"its code version is {machine.code_version}, and ours is {fleet.code_version}"
-            if problem not in ("", LEAVING) and not machine.is_starting:
-                self._say_once(f"warning: {name} cannot take part: {problem}")
-        for name in fleet.blobs.unreachable(PING_SECONDS):
-            there = fleet.engine.machines().get(name)
-            if there and there.store_url and there == machines.get(name):
-                self._say_once(
-                    f"warning: {name} serves scratch at {there.store_url}, which cannot be reached. "
-                    "Open that port to the other workers and the driver, or see `ports` under [scratch]"
-                )
-        for name, reason in fleet.health.failing().items():
-            if name not in self._rested:
-                self._rested.add(name)
-                self._say(f"warning: {name} keeps failing, and is rested: {reason}")
+            Driver(run, fleet).drive(as_stand_in=run.id != self._run_id)
 
 
 def check_scheduler(home: Home, scheduler: "Scheduler | None") -> None:
@@ -391,43 +327,6 @@ def check_scheduler(home: Home, scheduler: "Scheduler | None") -> None:
         raise UsageError("the scheduler's address is empty")
     if scheduler and home.cluster:
         raise UsageError(f"{home.location} is a cluster with a scheduler of its own, so it takes no other")
-
-
-def _wait_for_workers(fleet: Fleet) -> None:
-    """Give those that are loading a little time. If there are none, the driver waits, and says so."""
-
-    def wait_until(condition: Callable[[Collection[Machine]], bool]) -> None:
-        give_up = time.monotonic() + GATHER_SECONDS
-        while time.monotonic() < give_up and not condition(fleet.engine.machines().values()):
-            fleet.check_term()
-            time.sleep(POLL_SECONDS / 5)
-
-    wait_until(lambda machines: any(machine.code_version for machine in machines))
-    wait_until(lambda machines: not any(machine.is_starting for machine in machines))
-
-
-def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) -> Engine:
-    assert scheduler
-    setup = partial(TaskProcesses.as_guest, invitation.model_dump_json())
-    if isinstance(scheduler, str) and scheduler.startswith("ray://"):
-        try:
-            import ray
-
-            from graphquilt.engines.ray import RayEngine
-            from graphquilt.engines.ray_process import RayProcess
-        except ModuleNotFoundError as error:
-            raise UsageError(f"{scheduler} needs Ray: pip install 'graphquilt[ray]'") from error
-        # A connection that the calling program has made is its own to keep up.
-        kind = RayEngine if ray.is_initialized() else RayProcess
-        return kind(scheduler, setup, name=invitation.name, term=term)
-    from graphquilt.engines.dask import DaskEngine
-
-    engine = DaskEngine(scheduler, setup, name=invitation.name, term=term)
-    if not engine.has_connected.wait(CONNECT_SECONDS):
-        problems = "".join(f": {machine.problem}" for machine in engine.machines().values())
-        engine.close()
-        raise UnavailableError(f"no Dask scheduler answers at {scheduler}{problems}")
-    return engine
 
 
 def _has_exited(leader: election.Leader) -> bool:

@@ -58,7 +58,10 @@ class Drains:
         working = {name for name, machine in listed.items() if machine.code_version}
         leaving = self._fleet.blobs.leaving(known.keys() - working)
         self._known = known | {name: known[name]._replace(heard_at=now) for name in leaving}
-        self._fleet.stores = {name: known[name].machine for name in working | leaving}
+        stores = self._fleet.stores
+        stores.update({name: known[name].machine for name in working | leaving})
+        for name in stores.keys() - working - leaving:
+            del stores[name]
         self._leaving = {name: self._leaving.get(name, now) for name in leaving}
 
     def hand_over(self) -> None:

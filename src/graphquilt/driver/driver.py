@@ -63,7 +63,7 @@ class Driver:
 
         A stand-in may lack the memory, or the input's keys. So if it fails, the run's own command goes on.
         """
-        with logs.context(run=self._run.id):
+        with logs.context(run=self._run.id), self._fleet.keeping(self.stored):
             log.info("driving")
             try:
                 end = self._find_end_despite_errors()

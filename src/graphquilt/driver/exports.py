@@ -84,6 +84,7 @@ def _tabulate(fleet: Fleet, job: "TableJob", show: Callable[[str], None]) -> Tab
     schedule = Schedule(work, load_pipeline().plan(work.spec), apart, loop)
     with closing(loop), closing(schedule.dispatcher), ExitStack() as stack:
         stack.callback(fleet.running_chores.discard, schedule)
+        stack.enter_context(fleet.keeping(schedule.recovery.at_risk))
         loop.repeat(apart.note_stores, PROGRESS_SECONDS)
         loop.repeat(lambda: show(_in_words(schedule.progress())), PROGRESS_SECONDS)
         while schedule.end is None:

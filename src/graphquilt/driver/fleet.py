@@ -1,7 +1,8 @@
 """All that a driver works with while it leads: the engine's machines, the blobs and the catalog."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -12,7 +13,7 @@ from graphquilt.driver.permits import Permits
 from graphquilt.engines import Engine, Machine
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog.ownership import catalog_identity
 
 
@@ -29,6 +30,8 @@ class Fleet:
     """What a task needs in order to find the workers' stores, as of the last `note_stores`."""
     stores: dict[str, Machine] = field(default_factory=dict)
     """The workers whose stores are used even if the engine has dropped them, since they may be draining."""
+    needs: list[Callable[[], list[BlobRef]]] = field(default_factory=list)
+    """What lists the blobs of each run or table that is under way."""
     running_chores: set[object] = field(default_factory=set)
     """A token for each export or repair that has a task running. These go before a run's tasks."""
     is_leaving: bool = False
@@ -47,6 +50,18 @@ class Fleet:
     def check_term(self) -> None:
         if self.is_leaving or not self.term.alive:
             raise DeposedError
+
+    @contextmanager
+    def keeping(self, needed: Callable[[], list[BlobRef]]) -> Iterator[None]:
+        """Meanwhile the blobs that it lists are repaired, and are moved off the workers that leave."""
+        self.needs.append(needed)
+        try:
+            yield
+        finally:
+            self.needs.remove(needed)
+
+    def at_risk(self) -> list[BlobRef]:
+        return [ref for needed in self.needs.copy() for ref in needed()]
 
     def note_chore(self, token: object, *, is_running: bool) -> None:
         if is_running:

@@ -1,0 +1,128 @@
+"""What a driver does on someone else's Dask or Ray cluster, besides driving."""
+
+import time
+from collections.abc import Callable, Collection
+from contextlib import ExitStack
+from functools import partial
+from typing import TYPE_CHECKING, Final, TypeAlias
+
+from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
+from graphquilt.driver.dead_link import WithoutDeadLink
+from graphquilt.driver.drains import Drains
+from graphquilt.driver.election import Term
+from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.health import Health
+from graphquilt.driver.loop import Jobs
+from graphquilt.driver.permits import Permits
+from graphquilt.engines import LEAVING, Engine, Machine
+from graphquilt.engines.task_processes import TaskProcesses
+from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.home import Home
+from graphquilt.home.guest import Invitation, guest_blobs, invite
+from graphquilt.runs import retention
+from graphquilt.runs.ledger import LEADER, Ledger
+from graphquilt.runs.patience import patiently
+from graphquilt.storage.blobs import Blobs
+
+if TYPE_CHECKING:
+    from distributed import Client
+
+Scheduler: TypeAlias = "str | Client"
+
+POLL_SECONDS: Final = 0.25
+GATHER_SECONDS: Final = 10.0
+"""Once one worker is ready, the others get this long. Latecomers keep no scratch of the early steps."""
+PING_SECONDS: Final = 5.0
+CONNECT_SECONDS: Final = 30.0
+
+
+def join(
+    scheduler: "Scheduler | None", home: Home, ledger: Ledger, own_blobs: Blobs, term: Term, turn: ExitStack
+) -> Fleet:
+    """Invite the workers. All that is ours leaves them when the `turn` is closed."""
+    patiently(partial(retention.free_old_directions, ledger, own_blobs, term.fence))
+    invitation = patiently(partial(invite, home))
+    fence = {LEADER: term.fence}
+    blobs = guest_blobs(invitation, here=None, catalog_identity=home.catalog_identity, fence=fence)
+    turn.callback(blobs.close)
+    engine = WithoutDeadLink(_connect(scheduler, invitation, term))
+    turn.callback(engine.close)
+    return Fleet(engine, ledger, blobs, Permits(home), term, Health())
+
+
+def look_after(fleet: Fleet, jobs: Jobs, say_once: Callable[[str], None]) -> None:
+    """Follow the workers as they come and go, until the jobs are closed. Returns once they have gathered."""
+    repairer = Repairer(fleet, lasting=list, passing=fleet.at_risk)
+
+    def note_stores() -> None:
+        """The next worker may go within seconds, so the repair does not wait for its turn."""
+        starts = {name: machine.address for name, machine in fleet.stores.copy().items()}
+        fleet.note_stores()
+        if starts != repairer.store_starts:
+            repairer.store_starts = starts
+            jobs.hasten(repairer.repair)
+
+    jobs.repeat(repairer.repair, REPAIR_SECONDS, share=0.5)
+    jobs.repeat(note_stores, POLL_SECONDS)
+    jobs.repeat(partial(_name_unfit_workers, fleet, say_once, set()), PING_SECONDS / 5)
+    Drains(fleet, fleet.at_risk).start(jobs)
+    _wait_for_workers(fleet)
+
+
+def _name_unfit_workers(fleet: Fleet, say_once: Callable[[str], None], rested: set[str]) -> None:
+    """On someone else's cluster, the user has no `cluster status` to ask."""
+    machines = fleet.engine.machines()
+    for name, machine in machines.items():
+        problem = machine.problem
+        if not problem and machine.code_version != fleet.code_version:
+            problem = f"its code version is {machine.code_version}, and ours is {fleet.code_version}"
+        if problem not in ("", LEAVING) and not machine.is_starting:
+            say_once(f"warning: {name} cannot take part: {problem}")
+    for name in fleet.blobs.unreachable(PING_SECONDS):
+        there = fleet.engine.machines().get(name)
+        if there and there.store_url and there == machines.get(name):
+            say_once(
+                f"warning: {name} serves scratch at {there.store_url}, which cannot be reached. "
+                "Open that port to the other workers and the driver, or see `ports` under [scratch]"
+            )
+    for name, reason in fleet.health.failing().items():
+        if name not in rested:
+            rested.add(name)
+            say_once(f"warning: {name} keeps failing, and is rested: {reason}")
+
+
+def _wait_for_workers(fleet: Fleet) -> None:
+    """Give those that are loading a little time. If there are none, the driver waits, and says so."""
+
+    def wait_until(condition: Callable[[Collection[Machine]], bool]) -> None:
+        give_up = time.monotonic() + GATHER_SECONDS
+        while time.monotonic() < give_up and not condition(fleet.engine.machines().values()):
+            fleet.check_term()
+            time.sleep(POLL_SECONDS / 5)
+
+    wait_until(lambda machines: any(machine.code_version for machine in machines))
+    wait_until(lambda machines: not any(machine.is_starting for machine in machines))
+
+
+def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) -> Engine:
+    assert scheduler
+    setup = partial(TaskProcesses.as_guest, invitation.model_dump_json())
+    if isinstance(scheduler, str) and scheduler.startswith("ray://"):
+        try:
+            import ray
+
+            from graphquilt.engines.ray import RayEngine
+            from graphquilt.engines.ray_process import RayProcess
+        except ModuleNotFoundError as error:
+            raise UsageError(f"{scheduler} needs Ray: pip install 'graphquilt[ray]'") from error
+        # A connection that the calling program has made is its own to keep up.
+        kind = RayEngine if ray.is_initialized() else RayProcess
+        return kind(scheduler, setup, name=invitation.name, term=term)
+    from graphquilt.engines.dask import DaskEngine
+
+    engine = DaskEngine(scheduler, setup, name=invitation.name, term=term)
+    if not engine.has_connected.wait(CONNECT_SECONDS):
+        problems = "".join(f": {machine.problem}" for machine in engine.machines().values())
+        engine.close()
+        raise UnavailableError(f"no Dask scheduler answers at {scheduler}{problems}")
+    return engine
