@@ -1,11 +1,11 @@
 """What do checkpoints cost a calm night on Dask, and what does the loss of many workers cost?
 
-    python -m benchmarks spot calm calm calm
+    python -m benchmarks spot calm unprotected calm unprotected
     python -m benchmarks spot calm lose:0.25:rank_targets lose:1:stitch-1 drain:0.5:pack power-cut:0.25:train
 
 Each night is `calm`, or a fault with its share of the workers and its step. The workers that are lost or
 drained are replaced. After a power cut they are silent for 10 s, and then start again with their disks.
-A first night, which is not shown, warms the machine up.
+An `unprotected` night is calm, and has no checkpoints. A first night, which is not shown, warms up.
 """
 
 import os
@@ -63,6 +63,8 @@ def measure(fleet: Fleet, graph: Path, run_id: str, scene: str, settings: str) -
     if kind == "power-cut":
         settings += f'[scratch]\nfolder = "{fleet.folder / "disks"}"\n'
         trouble = power_cut(fleet, run_id, float(share), step)
+    elif kind == "unprotected":
+        settings += "[scratch]\ncheckpoints = false\n"
     elif kind != "calm":
         notice = {"lose": 0, "drain": NOTICE_SECONDS}[kind]
         trouble = reclaim(fleet, run_id, share=float(share), step=step, replace=True, notice=notice)

@@ -18,6 +18,7 @@ class ScratchSettings(Frozen):
 
     folder: Path | None = Field(default=None, description="On each worker's own disk.")
     ports: _Port | tuple[_Port, _Port] = Field(default=0, description="One, or the first and last. 0 is any.")
+    checkpoints: bool = Field(default=True, description="Whether the home keeps the checkpoints.")
 
     @field_validator("ports")
     @classmethod

@@ -192,6 +192,7 @@ def guest_blobs(
         here=here,
         catalog=home.catalog,
         fence=fence or {},
+        checkpoints=invitation.scratch.checkpoints,
     )
 
 

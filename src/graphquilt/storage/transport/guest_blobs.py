@@ -68,9 +68,12 @@ class GuestBlobs(SplitBlobs):
         here: Disk | None,
         catalog: Callable[[], Catalog],
         fence: Mapping[str, int],
+        checkpoints: bool,
     ) -> None:
         """`here` is None on the driver, which alone opens the `catalog`, and commits if its `fence` holds."""
-        super().__init__(home=home, scratch=stores, fill=stores.fill if here else None, checkpoints=True)
+        super().__init__(
+            home=home, scratch=stores, fill=stores.fill if here else None, checkpoints=checkpoints
+        )
         self._stores = stores
         self._open_catalog = catalog
         self._fence = fence
