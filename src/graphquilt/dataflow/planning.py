@@ -7,7 +7,6 @@ never asks for "its own" part of an output that is divided in another way.
 
 import inspect
 import itertools
-import os
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import copy
@@ -249,14 +248,10 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
 
 def _mark_checkpointed(calls: Sequence[StepCall]) -> None:
     """The checkpoints divide the plan into stretches. What one stretch takes from another is checkpointed."""
-    policy = os.environ.get("GRAPHQUILT_CHECKPOINTS")
     end_of_stretch: dict[StepCall, StepCall] = {}
     end = calls[-1]
     for call in reversed(calls):
-        is_checkpoint = call.step.checkpoint
-        if policy:
-            is_checkpoint = policy == "all" or call.name.partition("-")[0] in policy.split(",")
-        end = end_of_stretch[call] = call if is_checkpoint else end
+        end = end_of_stretch[call] = call if call.step.checkpoint else end
     for call in calls:
         for given in call.inputs():
             is_from_earlier = end_of_stretch[given.call] is not end_of_stretch[call]
