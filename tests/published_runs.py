@@ -76,9 +76,17 @@ def _parts(blobs, space, keys, vectors, type_count):
     parts, rows = [], np.empty(len(keys), np.int32)
     for at in range(4):
         part = write_part(
-            blobs, space, at, nodes.take(places[at::4]), codes[at::4].copy(), ranking, RELATIONS, type_count
+            blobs,
+            space,
+            at,
+            nodes.take(places[at::4]),
+            codes[at::4].copy(),
+            ranking,
+            RELATIONS,
+            type_count,
+            places[at::4] < 0,
         )
-        parts.append(Part(partition=at, nodes=part.nodes, cell_lists=type_count, vectors=part.vectors))
+        parts.append(Part(partition=at, nodes=part.nodes, cell_lists=2 * type_count, vectors=part.vectors))
         rows[at::4] = np.argsort(part.order)
     return parts, rows
 

@@ -1,10 +1,11 @@
 """Exact degrees by relation. They are sparse, since a node has only a few of the graph's relations."""
 
+from collections.abc import Sequence
 from typing import Annotated, Self
 
 import numpy as np
 
-from graphquilt.kernels.columns import I32, I64, Columns, RaggedBy
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, RaggedBy
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of, ranges, scatter, spread, take
 
@@ -34,6 +35,12 @@ class Degrees(Columns):
         """Each node's degree in the relation with this code, or in all relations together."""
         counts = self.edge_counts if relation is None else self.edge_counts * (self.relations == relation)
         return np.diff(bounds_of(counts).take(bounds_of(self.relation_counts)))
+
+    def have_only_others(self, relations: Sequence[int]) -> Mask:
+        """Whether each node has edges, but none in these relations."""
+        entries = bounds_of(np.isin(self.relations, relations).astype(np.int64))
+        counts = np.diff(entries.take(bounds_of(self.relation_counts)))
+        return np.asarray((self.relation_counts > 0) & (counts == 0))
 
     def take(self, rows: I32 | I64) -> Self:
         rows = rows.astype(np.int32, copy=False)

@@ -110,8 +110,8 @@ class StoredBuckets(NamedTuple):
             ), sizes
         return Entries(keys, partitions, packed.next(np.int32), rows.astype(np.int32)), sizes
 
-    def biases(self, formula: BiasFormula) -> tuple[F32, Degrees]:
-        return _biases(self.degrees, len(self.keys) // 2, formula)
+    def biases(self, types: I32, formula: BiasFormula) -> tuple[F32, Degrees]:
+        return _biases(self.degrees, len(self.keys) // 2, types, formula)
 
 
 def read_shard(blobs: Blobs, shard: Shard, number: int) -> Entries:
@@ -127,10 +127,10 @@ def read_degrees(blobs: Blobs, wanted: Sequence[tuple[BlobRef, int]]) -> tuple[F
 
 
 def read_biases(
-    blobs: Blobs, wanted: Sequence[tuple[Shard, int]], formula: BiasFormula
+    blobs: Blobs, wanted: Sequence[tuple[Shard, int]], types: I32, formula: BiasFormula
 ) -> tuple[F32, Degrees]:
     """Likewise, their biases and their degrees."""
-    return _biases(blobs.read_sections(_sections_of_degrees(wanted)), len(wanted), formula)
+    return _biases(blobs.read_sections(_sections_of_degrees(wanted)), len(wanted), types, formula)
 
 
 def _sections_of_degrees(wanted: Sequence[tuple[Shard, int]]) -> list[tuple[BlobRef, int]]:
@@ -143,10 +143,12 @@ def _degrees(sections: Sequence[memoryview]) -> tuple[F32, Degrees]:
     return rows.base_bias, Degrees(rows.relation_counts, rows.relations, rows.edge_counts)
 
 
-def _biases(sections: Sequence[memoryview], buckets: int, formula: BiasFormula) -> tuple[F32, Degrees]:
+def _biases(
+    sections: Sequence[memoryview], buckets: int, types: I32, formula: BiasFormula
+) -> tuple[F32, Degrees]:
     base_bias, degrees = _degrees(sections[:buckets])
     if sections[buckets:]:
         _, popularity = _degrees(sections[buckets:])
     else:
         popularity = replace(degrees, edge_counts=POPULARITY_SCALE * degrees.edge_counts)
-    return formula.biases(base_bias, degrees, popularity), degrees
+    return formula.biases(types, base_bias, degrees, popularity), degrees

@@ -67,6 +67,16 @@ class Shard(Frozen):
         return [(self, bucket) for bucket in range(self.degrees.count)]
 
 
+class Lift(Frozen):
+    """What is added to the bias of a type's unsold nodes: see `pipeline.publish.unsold`."""
+
+    type: int
+    sales: tuple[int, ...]
+    """The relations in which such a node has no edges. These and the type are positions in the manifest."""
+    relation: str | None
+    amount: float
+
+
 class Outline(Frozen):
     """What the next night needs of a `Manifest`, besides its shards."""
 
@@ -97,6 +107,7 @@ class Manifest(Frozen):
     relations: tuple[str, ...]
     """`Degrees.relations` are positions in this list."""
     ranking: Ranking
+    lifts: tuple[Lift, ...] = ()
     shards: tuple[Shard, ...]
     parts: tuple[Part, ...] = ()
     """One for each partition. If those are an earlier run's, each has a second, with what has changed."""
@@ -262,6 +273,7 @@ class BiasFormula(NamedTuple):
     name: str | None
     relation: int | None
     """The name's position in the manifest's list of relations. Both are None for all relations together."""
+    lifts: tuple[Lift, ...] = ()
 
     @classmethod
     def of(cls, contents: Manifest, relation: str | None) -> Self:
@@ -269,12 +281,16 @@ class BiasFormula(NamedTuple):
             names = brief(", ".join(map(repr, contents.relations))) or "none"
             raise UsageError(f"the run has no edges of the relation {relation!r}; it has {names}")
         code = None if relation is None else contents.relations.index(relation)
-        return cls(contents.ranking, relation, code)
+        lifts = tuple(lift for lift in contents.lifts if lift.relation == relation)
+        return cls(contents.ranking, relation, code, lifts)
 
-    def biases(self, base_bias: F32, degrees: Degrees, popularity: Degrees) -> F32:
-        return self.ranking.biases(
+    def biases(self, types: I32, base_bias: F32, degrees: Degrees, popularity: Degrees) -> F32:
+        biases = self.ranking.biases(
             self.name,
             popularity=popularity.of(self.relation),
             degrees=degrees.of(self.relation),
             base_bias=base_bias,
         )
+        for lift in self.lifts:
+            biases[(types == lift.type) & degrees.have_only_others(lift.sales)] += np.float32(lift.amount)
+        return biases

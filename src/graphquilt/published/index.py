@@ -112,7 +112,7 @@ class TypeIndex:
             return _Listing(
                 bounds_of([len(self._ids_of_shard(shard)) for shard in shards.tolist()]), shards, shards, None
             )
-        listed = read_cell_lists(self.blobs, self._manifest, self._type)
+        listed = read_cell_lists(self.blobs, self._manifest, self._type, self._formula)
         bounds = bounds_of(listed.sizes)
         router = None
         if bounds[-1] > SMALL_TYPE:

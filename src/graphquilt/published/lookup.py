@@ -65,7 +65,7 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
         located.rows[asked] = entries.rows[hits]
         located.partitions[asked] = entries.partitions[hits]
         if formula:
-            biases, degrees = stored.biases(formula)
+            biases, degrees = stored.biases(entries.keys.types, formula)
             located.biases[asked] = biases[hits]
             located.degrees[asked] = degrees.of(formula.relation)[hits]
             located.has_edges[asked] = degrees.relation_counts[hits] > 0

@@ -2,7 +2,8 @@
 
 A part lists its nodes cell after cell (see `method.cells`), so a search reads only those that are like its
 query. The nodes without edges come last, and are in no cell. After them, a *cell list* for each type
-describes the part's cells.
+describes the part's cells. Unsold nodes, whose lift is not known yet, have cells of their own, in a second
+such list for each type.
 """
 
 from collections.abc import Sequence
@@ -22,6 +23,7 @@ from graphquilt.method.degrees import Degrees
 from graphquilt.published.format import BiasFormula, Manifest, Part, gather_codes
 from graphquilt.storage.blobs import BlobRef, Blobs
 
+LISTS_OF_A_TYPE: Final = 2
 _RANKINGS: Final = 16
 """The cell list has each cell's highest bias overall, and for as many relations as fit in so many columns."""
 
@@ -69,7 +71,7 @@ class PartNodes(Columns):
         return Degrees(self.relation_counts, self.relations, self.popularity_counts)
 
     def biases(self, formula: BiasFormula) -> F32:
-        return formula.biases(self.base_bias, self.degrees, self.popularity)
+        return formula.biases(self.types, self.base_bias, self.degrees, self.popularity)
 
     def take(self, rows: I32 | I64) -> Self:
         some = self.of(
@@ -117,6 +119,7 @@ def write_part(
     ranking: Ranking,
     relations: Sequence[str],
     type_count: int,
+    unsold: Mask,
     earlier_parts: int = 0,
 ) -> WrittenPart:
     """Divide a partition's nodes into cells, and write them in that order."""
@@ -124,7 +127,8 @@ def write_part(
     formulas += [BiasFormula(ranking, name, code) for code, name in enumerate(relations[: _RANKINGS - 1])]
     biases = [nodes.biases(formula) for formula in formulas]
     has_edges = nodes.relation_counts > 0
-    in_cells, bounds = cells.divide(np.flatnonzero(has_edges), nodes.types, codes, biases[0])
+    lists = nodes.types + np.int32(type_count) * unsold
+    in_cells, bounds = cells.divide(np.flatnonzero(has_edges), lists, codes, biases[0])
     firsts = bounds[:-1]
     top_biases = np.zeros((len(firsts), _RANKINGS), np.float32)
     for column, some in enumerate(biases):
@@ -142,7 +146,7 @@ def write_part(
         top_biases=top_biases,
     )
     sections = pack_sections(Shuffle(nodes, np.append(bounds, len(order))))
-    sections += pack_sections(Shuffle.by(listed, listed.types, type_count))
+    sections += pack_sections(Shuffle.by(listed, lists[order[firsts]], LISTS_OF_A_TYPE * type_count))
     return WrittenPart(
         nodes=blobs.put_sections(space, sections, partition),
         vectors=blobs.put_table(space, codes, partition),
@@ -160,12 +164,18 @@ def read_part(blobs: Blobs, part: Part) -> PartNodes:
     return nodes.where(~_are_superseded(blobs, [part], np.zeros_like(nodes.rows), nodes.rows))
 
 
-def read_cell_lists(blobs: Blobs, manifest: Manifest, type: int) -> CellList:
-    """Those of one type, in all the parts."""
-    wanted = [(ref, type) for ref in manifest.cell_lists] or [
-        (part.nodes, part.nodes.count - part.cell_lists + type) for part in manifest.parts
-    ]
-    return unpack_sections(CellList, blobs.read_sections(wanted)).rows
+def read_cell_lists(blobs: Blobs, manifest: Manifest, type: int, formula: BiasFormula) -> CellList:
+    """Those of one type, in all the parts. Its unsold nodes' top biases get the formula's lift."""
+    wanted = [(ref, type) for ref in manifest.cell_lists]
+    are_unsold = [False] * len(wanted)
+    for part in manifest.parts:
+        for at in range(type, part.cell_lists, len(manifest.types)):
+            wanted.append((part.nodes, part.nodes.count - part.cell_lists + at))
+            are_unsold.append(at != type)
+    read = unpack_sections(CellList, blobs.read_sections(wanted))
+    lift = sum(lift.amount for lift in formula.lifts if lift.type == type)
+    lifts = np.float32(lift) * np.repeat(are_unsold, np.diff(read.bounds))
+    return replace(read.rows, top_biases=read.rows.top_biases + lifts[:, None])
 
 
 def _are_superseded(blobs: Blobs, parts: Sequence[Part], numbers: I32, rows: I32) -> Mask:

@@ -41,7 +41,7 @@ class Listing(NamedTuple):
 def list_nodes(blobs: Blobs, source: Source, formula: BiasFormula) -> Listing:
     if isinstance(source, Shard):
         entries = read_shard(blobs, source, number=0)
-        biases, degrees = read_biases(blobs, source.buckets, formula)
+        biases, degrees = read_biases(blobs, source.buckets, entries.keys.types, formula)
         return Listing(entries.keys, entries.rows, entries.partitions, biases, degrees.of(formula.relation))
     nodes = read_part(blobs, source)
     partitions = np.full_like(nodes.rows, source.partition)

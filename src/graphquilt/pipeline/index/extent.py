@@ -12,7 +12,7 @@ from graphquilt.pipeline.facts import Holdout
 from graphquilt.pipeline.held import Mark, Marked
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.numbering import NodeCounts
-from graphquilt.published.format import Manifest
+from graphquilt.published.format import Lift, Manifest
 from graphquilt.settings import Frozen
 
 _HALF_LIVES_OF_A_BASE = 0.25
@@ -25,6 +25,7 @@ class Base(Frozen):
     """What a refresh keeps of the last run that reckoned every bias, so that an unchanged node's stays."""
 
     ranking: Ranking
+    lifts: tuple[Lift, ...]
     popular_as_of: int | None
     """Later edges all count as new."""
 
@@ -41,7 +42,7 @@ class Base(Frozen):
         longest = _HALF_LIVES_OF_A_BASE * last.ranking.half_life_days * DAY
         if then is not None and abs(labels.period.now - then) > longest:
             return None
-        return cls(ranking=last.ranking, popular_as_of=then)
+        return cls(ranking=last.ranking, lifts=last.lifts, popular_as_of=then)
 
 
 class Extent(Frozen):

@@ -48,6 +48,7 @@ class SplitFacts(Frozen):
     types: list[TypeUse]
     relations: dict[str, Moments]
     dated_relations: list[str]
+    leads_to: list[tuple[str, str]]
     sum_of_rows: int
     marks: Marks
 
@@ -69,6 +70,8 @@ class Labels(Frozen):
     tables: list[Tally]
     dated_relations: list[str]
     """Those that have edges with times."""
+    leads_to: list[tuple[str, str]]
+    """Each relation, with each type to which it leads from another."""
     reserve: Reserve
     period: Period
     table_of_origin: list[int]
@@ -81,6 +84,15 @@ class Labels(Frozen):
     def relations_with_edges(self) -> list[str]:
         """The relations by which degrees are counted. A name that no edge uses must not change a digest."""
         return [name for name, edges in self.relations.items() if edges.count]
+
+    @property
+    def sales(self) -> dict[int, tuple[int, ...]]:
+        """The same by codes: for each such type, its relations."""
+        types, relations = list(self.types), self.relations_with_edges
+        sales = defaultdict[int, tuple[int, ...]](tuple)
+        for relation, type in self.leads_to:
+            sales[types.index(type)] += (relations.index(relation),)
+        return sales
 
     @property
     def kept_types(self) -> I32:
@@ -155,6 +167,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         checksum=f"{sum(split.sum_of_rows for split in splits) % 2**64:016x}",
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
+        leads_to=sorted({pair for split in splits for pair in split.leads_to}),
         reserve=reserve,
         period=Period.of(
             task,

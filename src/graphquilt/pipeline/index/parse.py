@@ -20,6 +20,7 @@ from graphquilt.method.weights import lifted, logarithms, moments
 from graphquilt.pipeline.index.distinct import Fingerprints, sum_rows
 from graphquilt.pipeline.index.labels import (
     MOST_RELATIONS,
+    MOST_TYPES,
     SplitFacts,
     SplitLabels,
     TypeUse,
@@ -128,6 +129,10 @@ def _read(task: Task, index: int, origin: int) -> _Read:
         types=types,
         relations=dict(zip(relation_names, sums, strict=True)),
         dated_relations=_relation_names(each for each in columns if "time" in each),
+        leads_to=[
+            (relation_names[relation], type_names[type])
+            for relation, type in _leads(relations, take(keys.types, sources), take(keys.types, targets))
+        ],
         sum_of_rows=sum_of_rows,
         marks=Marks.of(times),
     )
@@ -135,6 +140,13 @@ def _read(task: Task, index: int, origin: int) -> _Read:
         sources, targets, relations, logarithms(weights, lifts), times, keys.hashes(type_names), keys.types
     )
     return _Read(facts, Shuffle(keys.without_hashes(), bounds), edges)
+
+
+def _leads(relations: I32, source_types: I32, target_types: I32) -> list[tuple[int, int]]:
+    """Each relation and type such that an edge of the one leads to the other from another type."""
+    pairs = (relations * MOST_TYPES + target_types)[source_types != target_types]
+    last_of_runs = pairs[np.diff(pairs, append=np.int32(-1)) != 0]
+    return [divmod(pair, MOST_TYPES) for pair in np.flatnonzero(np.bincount(last_of_runs)).tolist()]
 
 
 def _take_out_keys(split: list[CheckedRows], type_names: list[str]) -> Keys:

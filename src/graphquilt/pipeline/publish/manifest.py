@@ -14,9 +14,11 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import Likeness
 from graphquilt.pipeline.publish.inspection import ProbeCounts
 from graphquilt.pipeline.publish.sharing import BasePart, shared_parts
+from graphquilt.pipeline.publish.unsold import BestScores, Judges
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.axes import Axes
 from graphquilt.published.format import Manifest, NodeType, Part, Shard
+from graphquilt.published.parts import LISTS_OF_A_TYPE
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -41,6 +43,8 @@ def write_manifest(
     popularity: Sequence[BlobRef | None],
     bases: Sequence[BasePart],
     ranking: Ranking,
+    judges: Judges,
+    tried: BestScores,
     likeness: Likeness,
     trained: PartitionFacts,
     census: Census,
@@ -63,7 +67,7 @@ def write_manifest(
             Part(
                 partition=number,
                 nodes=nodes[number],
-                cell_lists=len(labels.types),
+                cell_lists=LISTS_OF_A_TYPE * len(labels.types),
                 vectors=vectors[number],
                 queries=queries[number],
             )
@@ -83,6 +87,7 @@ def write_manifest(
         ),
         relations=tuple(labels.relations_with_edges),
         ranking=ranking,
+        lifts=(extent.base.lifts if extent.base else ()) or tried.lifts(judges, labels),
         shards=tuple(
             Shard(
                 keys=keys[shard],
@@ -106,7 +111,13 @@ def write_manifest(
             "worst_published_error": max(inspected.errors().values(), default=None),
         },
     )
-    content = [*labels.types.items(), manifest.relations, ranking.model_dump(), manifest.digests]
+    content = [
+        *labels.types.items(),
+        manifest.relations,
+        ranking.model_dump(),
+        manifest.digests,
+        *(lift.model_dump() for lift in manifest.lifts),
+    ]
     facts = RunFacts(
         nodes=total,
         edges=sum(tally.edges for tally in census.tables),

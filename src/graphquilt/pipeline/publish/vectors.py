@@ -33,6 +33,7 @@ from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
 from graphquilt.pipeline.publish.sharing import BasePart, Unchanged
 from graphquilt.pipeline.publish.turning import Turn
+from graphquilt.pipeline.publish.unsold import BestScores, Judges, are_unsold
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.parts import PartNodes, write_part
 from graphquilt.storage.blobs import BlobRef
@@ -60,6 +61,7 @@ class Published(Outputs):
     places: Lookup[Addresses]
     """Each member's part, and its row there."""
     likeness: Likeness
+    tried: BestScores
 
 
 @step("publish", per="partition")
@@ -78,6 +80,7 @@ def publish(
     unchanged: Unchanged | None,
     base: BasePart | None,
     spare: BlobRef | None,
+    judges: Judges,
     ranking: Ranking,
     labels: Labels,
 ) -> Published:
@@ -89,12 +92,14 @@ def publish(
         raise BrokenPromiseError(
             f"partition {task.index} has {len(codes)} vectors for {len(own.numbers)} nodes"
         )
-    if turn:
-        turn.apply(codes, has_edges=own.relation_counts > 0)
     popularity = _popularity(own, dated, ranking)
     if unchanged:
         popularity = unchanged.among(popularity)
     nodes = PartNodes.of(keys.rows, embedding.base_bias, own.degrees, popularity)
+    unsold = are_unsold(own.types, own.degrees, labels)
+    tried = BestScores.of(task, judges, nodes, codes, unsold, ranking, labels)
+    if turn:
+        turn.apply(codes, has_edges=own.relation_counts > 0)
     likeness = drift.compare(codes, labels.types) if drift else Likeness()
 
     shared = base.part if base else None
@@ -114,7 +119,16 @@ def publish(
         shared = shared.model_copy(update={**restored, "superseded": superseded})
     relations = labels.relations_with_edges
     part = write_part(
-        task.blobs, task.space, task.index, nodes, codes, ranking, relations, len(labels.types), earlier_parts
+        task.blobs,
+        task.space,
+        task.index,
+        nodes,
+        codes,
+        ranking,
+        relations,
+        len(labels.types),
+        unsold[nodes.rows],
+        earlier_parts,
     )
     rows[nodes.rows] = inverse(part.order)
 
@@ -143,6 +157,7 @@ def publish(
         listings=Shuffle(listings, members.bounds),
         places=Lookup.write(task, Addresses(tables, rows)),
         likeness=likeness,
+        tried=tried,
     )
 
 

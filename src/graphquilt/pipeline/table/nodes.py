@@ -141,7 +141,7 @@ def name_nodes(task: Task, job: TableJob, ends: Shuffle[Keys], stock: Shuffle[Ke
     [shard] = read_shards(task.blobs, job.inputs.manifest, [task.index])
     entries = read_shard(task.blobs, shard, task.index)
     keys = entries.keys
-    biases, degrees = read_biases(task.blobs, shard.buckets, job.formula)
+    biases, degrees = read_biases(task.blobs, shard.buckets, keys.types, job.formula)
     nodes = Nodes(
         names=paired(np.full(len(keys), task.index), np.arange(len(keys))),
         tables=entries.tables,
