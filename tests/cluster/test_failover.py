@@ -605,3 +605,13 @@ def test_a_store_that_loses_packets_is_used_last_though_it_is_no_worker(monkeypa
     health = Health(2)
     coordinator._rest_lossy_machines(home, Mock(metric=lambda _: {"a": 0, "b": 0}), health)
     assert Bench(step("x", 1), health=health).starts[0].request.avoid == ("s",)
+
+
+@pytest.mark.parametrize(("silent", "avoided"), [(200, 200), (400, 0)])
+def test_tasks_use_last_a_whole_zone_that_went_before_the_leader_came(silent, avoided):
+    """Unless most stores are silent, and so the fault is probably the leader's."""
+    names = [f"s{number}" for number in range(600)]
+    state, health = coordinator.RoleState(), Health(2)
+    coordinator._ping_stores(Mock(nodes=names, copies=2, unreachable=lambda _: names[:silent]), state)
+    coordinator._shun_silent_stores(state, health)
+    assert Bench(step("x", 1), health=health).starts[0].request.avoid == tuple(names[:avoided])

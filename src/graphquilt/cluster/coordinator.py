@@ -94,6 +94,7 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
         leader = Leader(home, fleet)
         with closing(Jobs()) as jobs:
             jobs.repeat(partial(_rest_lossy_machines, home, engine, health), METER_SECONDS)
+            jobs.repeat(partial(_shun_silent_stores, state, health), POLL_SECONDS)
             _take_term(leader, fleet, failovers, scheduler, state, handicaps.own_loss)
         gc.collect()
         time.sleep(STAND_ASIDE_SECONDS if leader.stood_aside else 0)
@@ -144,6 +145,10 @@ def _ping_stores(blobs: Blobs, state: RoleState) -> None:
     UNREACHABLE.clear()
     for store, seconds in state.seconds_unreachable().items():
         UNREACHABLE.labels(store).set(seconds)
+
+
+def _shun_silent_stores(state: RoleState, health: Health) -> None:
+    health.silent_stores = [] if state.is_cut_off else list(state.seconds_unreachable())
 
 
 def _rest_lossy_machines(home: Home, engine: "DaskEngine", health: Health) -> None:

@@ -84,6 +84,8 @@ class Health:
         """The machines that have given a wrong result, with the latest. Success does not clear this."""
         self.lossy: dict[str, float] = {}
         """The machines that rest because their links lose packets, and until when."""
+        self.silent_stores: list[str] = []
+        """Those that the leader cannot reach. Every task's process would have to wait for each of them."""
         self._lagging: list[str] = []
         self._paces: defaultdict[str, _Pace] = defaultdict(_Pace)
 

@@ -16,8 +16,8 @@ CALLS_PER_SLOT: Final = 2
 """With so many, a machine has the next call at hand when one ends."""
 GONE_SECONDS: Final = 300.0
 """For how long tasks are told to avoid the store of a machine that has gone."""
-MOST_AVOIDED: Final = 20
-"""Every request names the machines to avoid, so the list must stay short."""
+MOST_AVOIDED: Final = 300
+"""Every share of a step names the machines to avoid. A whole zone of a large fleet must fit."""
 GOING_WELL_SECONDS: Final = 5.0
 """An attempt has probably read its inputs once it has run this much longer than two failures."""
 SLOWEST_FAILURE_SECONDS: Final = 120.0
@@ -78,8 +78,8 @@ class Machines:
         resting = [name for name in self._health.resting(now) if name in fit][: len(fit) // 2]
         self.usable = dict.fromkeys(name for name in fit if name not in resting)
         self.slots = sum(fit[name].slots for name in self.usable)
-        stores = [name for name in self._health.lossy if name not in fit]
-        self.avoided = (*resting, *self._gone, *stores)[:MOST_AVOIDED]
+        stores = [name for name in (*self._health.lossy, *self._health.silent_stores) if name not in fit]
+        self.avoided = tuple(dict.fromkeys([*resting, *self._gone, *stores]))[:MOST_AVOIDED]
 
     def note_unreached(self, stores: Iterable[str], now: float) -> None:
         """A machine that went before this driver came is known only by its silent store."""
