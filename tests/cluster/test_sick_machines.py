@@ -142,6 +142,26 @@ def test_a_task_process_that_wakes_to_an_old_request_does_not_start_the_partitio
     assert not (tmp_path / "task-starts.jsonl").exists()
 
 
+def test_one_member_permits_a_partition_only_while_it_has_a_majority(cluster, monkeypatch):
+    monkeypatch.setattr("graphquilt.driver.permits.LARGE_FLEET", 1)
+    cluster.kill(*cluster.names("coordinator"))
+    tasks = [Permits(cluster.home) for _ in range(8)]
+    with closing(cluster.home.catalog()) as catalog:
+        term = campaign(catalog, "ours", "", seconds=600, is_dead=lambda _: True)
+        for unsaved in ([0, 1], [1], [0]):
+            Permits(cluster.home).post(Ledger(catalog), term.fence, "run-0", unsaved)
+            assert {task.allow("run-0", 0) for task in tasks} == {0 in unsaved}
+        term.lease.release()
+    monkeypatch.setattr(Permits, "_read", Mock(side_effect=AssertionError("it asked a quorum")))
+    assert tasks[0].allow("run-0", 0)
+    cluster.kill(*cluster.names("catalog")[1:])
+    with pytest.raises(UnavailableError):
+        tasks[0].allow("run-0", 0)
+    for task in tasks:
+        task._one_member.close()
+        task._catalog.close()
+
+
 @pytest.mark.parametrize("fact", ["\udcff", "t" * 9_000_000], ids=["surrogate", "huge"])
 def test_a_result_that_the_catalog_could_not_hold_is_a_failure_of_its_task(tmp_path, fact):
     step = toy.Step("x", "index", 1, lambda task: toy.Result(facts={"type": fact}))
