@@ -2,7 +2,7 @@
 
 from contextlib import closing
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -41,7 +41,7 @@ def unanswered(ledger, write):
 
 @pytest.mark.parametrize("arrives", ["at once", "late"])
 def test_a_late_list_does_not_permit_a_saved_partition_again(ledger, fence, arrives):
-    permits = Permits(Mock(catalog=lambda: ledger.catalog))
+    permits = Permits(MagicMock(catalog=lambda: ledger.catalog))
     permits.post(ledger, fence, "run-0", [0, 1, 2])
     deliver = unanswered(ledger, partial(permits.post, ledger, fence, "run-0", [0, 1]))
     if arrives == "at once":

@@ -7,7 +7,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from graphquilt.storage.transport import connections, paces
+from graphquilt.storage.transport import paces
 from graphquilt.storage.transport.connections import Timing
 from support.services import Authority, Store, Stores, eventually
 from tests.storage.test_replicated_faults import FOREVER, put_some, read_back
@@ -47,16 +47,3 @@ def test_a_slow_store_is_forgiven(monkeypatch):
     assert known.draw("slow") > 3 * known.draw("a")
     monkeypatch.setattr(paces, "_HALF_LIFE_SECONDS", 1e-9)
     assert {known.draw("slow") > known.draw("a") for _ in range(100)} == {False, True}
-
-
-@pytest.mark.parametrize("address", ["127.0.0.1", "127.0.0.2"])
-def test_connections_to_many_stores_last_longer_unless_one_has_moved(fleet, monkeypatch, address):
-    blobs = fleet.client(timing=Timing(FOREVER, FOREVER, FOREVER))
-    assert not blobs.unreachable(60)
-    before = ports_connected_to(fleet.nodes[0])
-    monkeypatch.setattr(connections, "_LIFETIME_SECONDS", 1e-9)
-    monkeypatch.setattr(connections, "_NODES_PER_LIFETIME", 1e-15)
-    monkeypatch.setattr(connections, "_LOOKUP_SECONDS", FOREVER)
-    monkeypatch.setattr(connections, "_look_up", lambda _: {address})
-    assert not blobs.unreachable(60)
-    assert (ports_connected_to(fleet.nodes[0]) == before) == (address == "127.0.0.1")

@@ -150,6 +150,7 @@ def _load() -> Pipeline:
     sys.meta_path.insert(0, _UnwantedImports())
     gc.disable()  # Nearly all that is made here lasts, and would be visited again and again.
     from graphquilt.kernels.compiling import load_kernels
+    from graphquilt.storage import row_checksums  # noqa: F401  Storage itself loads it as late as it can.
 
     pipeline = load_pipeline()
     load_kernels()

@@ -17,6 +17,8 @@ from graphquilt.runs.records import HistoryEntry
 RACE_RATIO: Final = 2.0
 RACE_QUANTILE: Final = 0.9
 """A task is raced once it has run for twice this quantile of its step. Many sound ones take two medians."""
+IDLE_MACHINES_AT_THE_END: Final = 8
+"""With so many for each task that a step has left, and for four at least, the quantile itself is enough."""
 RACE_AT_LEAST_SECONDS: Final = 1.0
 RACE_BLIND_SECONDS: Final = 30.0
 """When to race a task whose step has too few finished tasks to tell by."""
@@ -27,8 +29,6 @@ THIRD_ATTEMPT_SECONDS: Final = 60.0
 """How long a second attempt must run before it is raced too. There is never a fourth attempt."""
 MOVE_SECONDS: Final = 0.5
 """A call that is still queued when another machine has been idle for this long is moved there."""
-BUSYNESS_TO_MOVE: Final = 1.5
-"""Below this, one of a machine's slots will soon be free, so a queued call is better off at home."""
 FIRST_STUCK_SECONDS: Final = 2.0
 """A call that has been queued for this long behind someone else's work is moved too."""
 LONG_TASK_MINUTES: Final = 60
@@ -105,11 +105,8 @@ class Racer:
                 move_at += FIRST_STUCK_SECONDS * 2**assignment.moves
             else:
                 has_surplus |= assignment.task not in self._board.troubles
-                half = _quantile(self._seconds[assignment.task.step], 0.5) / 2
-                if busyness < BUSYNESS_TO_MOVE:
-                    move_at += max(MOVE_SECONDS, half)
-                elif busyness <= CALLS_PER_SLOT and half < MOVE_SECONDS:
-                    move_at += MOVE_SECONDS
+                if busyness <= CALLS_PER_SLOT:  # It is next in line, and is better off at home.
+                    move_at += max(MOVE_SECONDS, _quantile(self._seconds[assignment.task.step], 0.5) / 2)
             if now > move_at and (machine := self._place_duplicate(attempt, idle)):
                 assignment.moves += 1
                 assignment.moved_from[attempt.machine] = now
@@ -141,7 +138,8 @@ class Racer:
     def _race_after(self, assignment: Assignment, races: int, idle_machines: int) -> float:
         """The seconds after which to race this task, when so many of its step are being raced already."""
         seconds = self._seconds[assignment.task.step]
-        limit = RACE_RATIO * _quantile(seconds, RACE_QUANTILE)
+        is_last = idle_machines >= IDLE_MACHINES_AT_THE_END * max(assignment.step_size - len(seconds), 4)
+        limit = (1 if is_last else RACE_RATIO) * _quantile(seconds, RACE_QUANTILE)
         if 2 * len(seconds) < assignment.step_size:
             if races >= max(RACE_BLIND_AT_LEAST, RACE_BLIND_SHARE * assignment.step_size):
                 return math.inf

@@ -50,8 +50,6 @@ _UNUSED_SECONDS = 30.0
 _PENALTY_SECONDS = 15.0
 _LIFETIME_SECONDS = 300
 """Or a busy connection would go on for good to a machine whose name has been given to another."""
-_NODES_PER_LIFETIME = 16
-"""Connections to more nodes last longer, unless DNS shows a move. Making 240 anew takes a task seconds."""
 _LOOKUP_SECONDS = 1.0
 _DNS_PATIENCE_SECONDS = 60.0
 _RELAYS_TRIED = 2
@@ -101,7 +99,7 @@ class StoreConnections:
         """Those in use that were borrowed since the last `reconnect`."""
         self.peers: set[tuple[str, str]] = set()
         """The URLs that have answered since then, each with the IP address that it led to."""
-        self._renewed_at = self._connected_at = time.monotonic()
+        self._renewed_at = time.monotonic()
         self._renewal = threading.Thread()
         self._silent: set[str] = set()
         self._penalised_until: dict[str, float] = {}
@@ -189,8 +187,7 @@ class StoreConnections:
 
     def borrow(self) -> Links:
         if time.monotonic() - self._renewed_at > _LIFETIME_SECONDS:
-            lifetime = _LIFETIME_SECONDS * len(self.urls) / _NODES_PER_LIFETIME
-            self.renew(only_if_moved=time.monotonic() - self._connected_at < lifetime)
+            self.renew()
         with self._lock:
             links = self._idle.pop() if self._idle else Links(self.keys)
             links.keep(self.most_idle)
@@ -208,7 +205,6 @@ class StoreConnections:
     def reconnect(self) -> None:
         """Later requests look up the hosts' names afresh, and make new connections."""
         with self._lock:
-            self._connected_at = time.monotonic()
             self._to_keep.clear()
             self.peers.clear()
             while self._idle:
@@ -221,23 +217,21 @@ class StoreConnections:
         while not all(map(_look_up, urls)) and time.monotonic() < give_up_at:
             time.sleep(1)
 
-    def renew(self, *, only_if_moved: bool = False) -> None:
+    def renew(self) -> None:
         """Reconnect, unless DNS is down. If that is slow to find out, it goes on in the background."""
         with self._lock:
             self._renewed_at = time.monotonic()
             if not self._renewal.is_alive():
-                self._renewal = threading.Thread(
-                    target=self._renew, args=[only_if_moved], name="look-up-stores", daemon=True
-                )
+                self._renewal = threading.Thread(target=self._renew, name="look-up-stores", daemon=True)
                 self._renewal.start()
             renewal = self._renewal
         renewal.join(_LOOKUP_SECONDS)
 
-    def _renew(self, only_if_moved: bool) -> None:
+    def _renew(self) -> None:
         """A name that has been deleted for good must not keep us from following another that has moved."""
         found = [(peer, _look_up(url)) for url, peer in self.peers.copy()]
         has_moved = any(addresses and peer not in addresses for peer, addresses in found)
-        if has_moved or (not only_if_moved and all(addresses for _, addresses in found)):
+        if has_moved or all(addresses for _, addresses in found):
             self.reconnect()
 
     def close(self) -> None:
