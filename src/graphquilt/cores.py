@@ -1,8 +1,7 @@
-"""How many cores this process can keep busy, and threads that do so."""
+"""How many cores this process can keep busy."""
 
 import math
 import os
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -22,19 +21,3 @@ def usable_cores() -> int:
             if quota.isdigit():  # With no quota it is "max" or "-1".
                 cores = min(cores, math.ceil(int(quota) / int(period)))
     return cores
-
-
-def threads_apart(tasks: int) -> ThreadPoolExecutor:
-    """A pool for so many tasks, in which no two threads may run on the same core.
-
-    Linux otherwise crowds threads that often wake each other, as Python's do, onto about two cores.
-    """
-    cores = sorted(os.sched_getaffinity(0))
-    threads = max(min(tasks, usable_cores()), 1)
-    shares = [cores[first::threads] for first in range(threads)]
-
-    def take_a_share() -> None:
-        with suppress(OSError):  # A sandbox may forbid it.
-            os.sched_setaffinity(0, shares.pop())
-
-    return ThreadPoolExecutor(threads, initializer=take_a_share)

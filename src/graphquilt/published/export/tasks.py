@@ -5,6 +5,7 @@ or run late without harm, so to resume an export is to start it again.
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -12,7 +13,7 @@ from typing import Final, Literal, NamedTuple, TypeAlias
 
 import xxhash
 
-from graphquilt.cores import threads_apart
+from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import formats, places
@@ -106,7 +107,7 @@ def in_threads(blobs: Blobs) -> PerformAll:
     """Performs tasks in this process, with a thread for each core."""
 
     def perform_all(tasks: Sequence[ExportTask]) -> list[Written]:
-        with threads_apart(len(tasks)) as pool:
+        with ThreadPoolExecutor(usable_cores()) as pool:
             return list(pool.map(partial(perform, blobs), tasks))
 
     return perform_all
