@@ -6,10 +6,12 @@ partition, so they suit only small runs.
 
 import hashlib
 import io
+import os
 import re
 from collections.abc import Iterator
+from contextlib import closing
 from functools import partial
-from typing import Any, Final, Literal
+from typing import Final, Literal
 from urllib.parse import quote
 
 import numpy as np
@@ -46,6 +48,7 @@ _ARRAYS: Final[dict[Content, str]] = {
     "bias": "biases",
     "degree": "degrees",
 }
+_PIECE_BYTES: Final = 8 << 20
 _MOST_BYTES_OF_A_NODE: Final = 2560
 """The longest form is a vector as text. That leaves room for an id of 500 characters, in any format."""
 
@@ -176,22 +179,27 @@ def _parquet_files(
         yield next(iter(pieces.values())).model_copy(update=empty)
 
 
-class _Pieces(io.RawIOBase):
-    """Keeps what is written as it comes. `BytesIO` would copy it twice, while no other thread could run."""
+class _Spool:
+    """A file in memory, from which what has been written can be taken.
+
+    To write to a Python object, PyArrow takes the GIL for each page, and keeps it while it copies.
+    """
 
     def __init__(self) -> None:
-        self._written: list[bytes] = []
+        self._descriptor = os.memfd_create("export")
+        self.sink = pa.OSFile(self._descriptor, "wb")
+        self._taken = 0
 
-    def writable(self) -> bool:
-        return True
+    def take(self) -> Iterator[bytes]:
+        end = self.sink.tell()
+        while self._taken < end:
+            piece = os.pread(self._descriptor, min(end - self._taken, _PIECE_BYTES), self._taken)
+            self._taken += len(piece)
+            yield piece
+        os.ftruncate(self._descriptor, 0)  # This frees the memory, and the next write leaves a hole.
 
-    def write(self, piece: Any) -> int:
-        self._written.append(bytes(piece))
-        return len(piece)
-
-    def take(self) -> list[bytes]:
-        taken, self._written = self._written, []
-        return taken
+    def close(self) -> None:
+        self.sink.close()
 
 
 def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
@@ -199,20 +207,23 @@ def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
     schema = file.columns
     # Parquet would store an int8 in four bytes, but its position in a dictionary takes one.
     bytes_of_vectors = [f"{name}.list.element" for name in file.scaled]
-    sink = _Pieces()
-    with pq.ParquetWriter(
-        sink,
-        schema,
-        compression="none",  # Vectors neither repeat nor compress, and trying would take most of the time.
-        use_dictionary=["type", "run_id", *bytes_of_vectors],
-        write_statistics=["type", "id", "partition", "bias", "degree", "run_id"],
-        write_batch_size=1 << 13,
-    ) as writer:
+    with (
+        closing(_Spool()) as spool,
+        pq.ParquetWriter(
+            spool.sink,
+            schema,
+            compression="none",  # Vectors neither repeat nor compress, and trying would take most of the time.
+            use_dictionary=["type", "run_id", *bytes_of_vectors],
+            write_statistics=["type", "id", "partition", "bias", "degree", "run_id"],
+            write_batch_size=1 << 13,
+        ) as writer,
+    ):
         for batch in _rows(blobs, file):
             batch = batch.append_column("run_id", pa.repeat(file.run_id, len(batch)))
             writer.write_batch(batch.select(schema.names).cast(schema))
-            yield from sink.take()
-    yield from sink.take()
+            yield from spool.take()
+        writer.close()
+        yield from spool.take()
 
 
 def _rows(blobs: Blobs, file: File) -> Iterator[pa.RecordBatch]:
