@@ -1,5 +1,6 @@
 """The answers of one edition, from the reader's calls. Ids come and go as text."""
 
+from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
 from itertools import compress
 from typing import Final, NamedTuple
@@ -18,6 +19,8 @@ from graphquilt.settings import DIMENSION
 
 _ALWAYS_PRELOADED: Final = 4_000_000
 """A reader would keep so many nodes in memory in any case, once it had searched enough."""
+_RECENT_NODES: Final = 20_000
+"""They take about 100 MB."""
 
 
 class Searched(NamedTuple):
@@ -26,11 +29,32 @@ class Searched(NamedTuple):
     in_stock: bool = True
 
 
+class RecentNodes:
+    """Those that were looked up last, which need neither a thread nor a store. For the event loop alone."""
+
+    def __init__(self) -> None:
+        self._nodes: OrderedDict[tuple[str, str | None, str], api.Node] = OrderedDict()
+
+    def get(self, asked: api.Lookup) -> list[api.Node] | None:
+        keys = [(asked.type, asked.relation, id) for id in asked.ids]
+        if not keys or any(key not in self._nodes for key in keys):
+            return None
+        for key in keys:
+            self._nodes.move_to_end(key)
+        return [self._nodes[key] for key in keys]
+
+    def put(self, asked: api.Lookup, nodes: Iterable[api.Node]) -> None:
+        self._nodes |= {(asked.type, asked.relation, node["id"]): node for node in nodes if node["known"]}
+        while len(self._nodes) > _RECENT_NODES:
+            self._nodes.popitem(last=False)
+
+
 class Answers:
     """Threads may share it."""
 
     def __init__(self, run: Run, stock: Mapping[str, pa.Array]) -> None:
         self.run = run
+        self.recent = RecentNodes()
         self.searched: set[Searched] = set()
         self._stock = {
             type: run.stock(type, as_ids(run.kind(type), ids))
@@ -63,7 +87,8 @@ class Answers:
 
     def lookup(self, ids: Sequence[str], type: str, relation: str | None) -> list[api.Node]:
         found = self.run.find(type, self._parsed(type, ids), relation)
-        rows = zip(found.vectors.tolist(), found.biases.tolist(), found.degrees.tolist(), strict=True)
+        vectors = map(tuple, found.vectors.tolist())  # The garbage collector would go through lists.
+        rows = zip(vectors, found.biases.tolist(), found.degrees.tolist(), strict=True)
         nodes = []
         for id, known in zip(ids, found.known.tolist(), strict=True):
             vector, bias, degree = next(rows) if known else (None, None, None)

@@ -119,7 +119,7 @@ class Node(TypedDict):
 
     id: str
     known: bool
-    vector: list[float] | None
+    vector: tuple[float, ...] | None
     bias: float | None
     degree: int | None
 

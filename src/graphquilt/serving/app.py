@@ -33,6 +33,7 @@ def make_app(editions: Editions) -> FastAPI:
         responses={"4XX": {"model": api.Failure}, "5XX": {"model": api.Failure}},
         redoc_url=None,
         redirect_slashes=False,
+        telemetry={"tracing": False, "metrics": False, "logs": False},
         generate_unique_id_function=lambda route: route.name,
     )
     _add_questions(app, editions)
@@ -56,7 +57,9 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
     async def lookup(asked: api.Lookup) -> Response:
         """Each node's unit vector, bias and degree. The vector of a node without edges is random."""
         edition = editions.served()
-        results = await batcher.call(edition.lookup, asked.ids, asked.type, asked.relation)
+        if (results := edition.recent.get(asked)) is None:
+            results = await batcher.call(edition.lookup, asked.ids, asked.type, asked.relation)
+            edition.recent.put(asked, results)
         return as_json(api.Nodes(run=edition.run.id, results=results))
 
     @app.post("/v1/recommend", response_model=api.Rankings)
