@@ -9,7 +9,7 @@ from typing import Any, Final, NamedTuple, TypeVar
 Result = TypeVar("Result")
 
 _ENOUGH_ITEMS: Final = 64
-_PATIENCE_SECONDS: Final = 0.02
+_PATIENCE_SECONDS: Final = 0.1
 """A call that takes longer may be waiting for a store, so the next begins beside it."""
 
 
