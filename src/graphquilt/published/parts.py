@@ -155,8 +155,9 @@ def write_part(
 
 
 def read_part(blobs: Blobs, part: Part) -> PartNodes:
-    """In one read. One for each cell would keep the threads of an export waiting for each other."""
-    sections = blobs.read_whole(part.nodes).sections()[: part.nodes.count - part.cell_lists]
+    sections = blobs.read_sections(
+        [(part.nodes, section) for section in range(part.nodes.count - part.cell_lists)]
+    )
     nodes = unpack_sections(PartNodes, sections).rows
     if not part.superseded:
         return nodes

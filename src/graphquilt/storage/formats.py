@@ -3,7 +3,6 @@
 import hashlib
 import struct
 from collections.abc import Sequence
-from itertools import pairwise
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -75,10 +74,6 @@ class Sealed(NamedTuple):
 
     ref: BlobRef
     data: memoryview
-
-    def sections(self) -> list[memoryview]:
-        offsets = np.frombuffer(self.data, "<u8", self.ref.count + 1, HEADER.size).tolist()
-        return [self.data[start : end - SECTION_CHECKSUM.size] for start, end in pairwise(offsets)]
 
 
 def seal_sections(space: str, sections: Sequence[Bytes], affinity: int | None = None) -> Sealed:

@@ -6,12 +6,10 @@ partition, so they suit only small runs.
 
 import hashlib
 import io
-import os
 import re
 from collections.abc import Iterator
-from contextlib import closing
 from functools import partial
-from typing import Final, Literal
+from typing import Any, Final, Literal
 from urllib.parse import quote
 
 import numpy as np
@@ -48,7 +46,6 @@ _ARRAYS: Final[dict[Content, str]] = {
     "bias": "biases",
     "degree": "degrees",
 }
-_PIECE_BYTES: Final = 8 << 20
 _MOST_BYTES_OF_A_NODE: Final = 2560
 """The longest form is a vector as text. That leaves room for an id of 500 characters, in any format."""
 
@@ -179,27 +176,22 @@ def _parquet_files(
         yield next(iter(pieces.values())).model_copy(update=empty)
 
 
-class _Spool:
-    """A file in memory, from which what has been written can be taken.
-
-    To write to a Python object, PyArrow takes the GIL for each page, and keeps it while it copies.
-    """
+class _Pieces(io.RawIOBase):
+    """Keeps what is written as it comes. `BytesIO` would copy it twice, while no other thread could run."""
 
     def __init__(self) -> None:
-        self._descriptor = os.memfd_create("export")
-        self.sink = pa.OSFile(self._descriptor, "wb")
-        self._taken = 0
+        self._written: list[bytes] = []
 
-    def take(self) -> Iterator[bytes]:
-        end = self.sink.tell()
-        while self._taken < end:
-            piece = os.pread(self._descriptor, min(end - self._taken, _PIECE_BYTES), self._taken)
-            self._taken += len(piece)
-            yield piece
-        os.ftruncate(self._descriptor, 0)  # This frees the memory, and the next write leaves a hole.
+    def writable(self) -> bool:
+        return True
 
-    def close(self) -> None:
-        self.sink.close()
+    def write(self, piece: Any) -> int:
+        self._written.append(bytes(piece))
+        return len(piece)
+
+    def take(self) -> list[bytes]:
+        taken, self._written = self._written, []
+        return taken
 
 
 def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
@@ -207,23 +199,20 @@ def _table(blobs: Blobs, file: File) -> Iterator[bytes]:
     schema = file.columns
     # Parquet would store an int8 in four bytes, but its position in a dictionary takes one.
     bytes_of_vectors = [f"{name}.list.element" for name in file.scaled]
-    with (
-        closing(_Spool()) as spool,
-        pq.ParquetWriter(
-            spool.sink,
-            schema,
-            compression="none",  # Vectors neither repeat nor compress, and trying would take most of the time.
-            use_dictionary=["type", "run_id", *bytes_of_vectors],
-            write_statistics=["type", "id", "partition", "bias", "degree", "run_id"],
-            write_batch_size=1 << 13,
-        ) as writer,
-    ):
+    sink = _Pieces()
+    with pq.ParquetWriter(
+        sink,
+        schema,
+        compression="none",  # Vectors neither repeat nor compress, and trying would take most of the time.
+        use_dictionary=["type", "run_id", *bytes_of_vectors],
+        write_statistics=["type", "id", "partition", "bias", "degree", "run_id"],
+        write_batch_size=1 << 13,
+    ) as writer:
         for batch in _rows(blobs, file):
             batch = batch.append_column("run_id", pa.repeat(file.run_id, len(batch)))
             writer.write_batch(batch.select(schema.names).cast(schema))
-            yield from spool.take()
-        writer.close()
-        yield from spool.take()
+            yield from sink.take()
+    yield from sink.take()
 
 
 def _rows(blobs: Blobs, file: File) -> Iterator[pa.RecordBatch]:
