@@ -1,6 +1,7 @@
 """A worker's loaded editions, and which of them is served."""
 
 import ctypes
+import json
 import mmap
 import threading
 from pathlib import Path
@@ -29,6 +30,20 @@ class Edition(NamedTuple):
     number: int
     run: RunKey
     stock: dict[str, pa.Array]
+
+    def write(self, file: str) -> None:
+        """As an Arrow table of one row, which has a list for each type."""
+        lists = {type: pa.LargeListArray.from_arrays([0, len(ids)], ids) for type, ids in self.stock.items()}
+        table = pa.table(lists, metadata={"edition": json.dumps([self.number, *self.run])})
+        with pa.OSFile(file, "wb") as sink, pa.ipc.new_file(sink, table.schema) as writer:
+            writer.write_table(table)
+
+    @classmethod
+    def read(cls, file: str) -> Self:
+        with pa.OSFile(file) as source:
+            table = pa.ipc.open_file(source).read_all()
+        number, *run = json.loads(table.schema.metadata[b"edition"])
+        return cls(number, RunKey(*run), {type: table[type][0].values for type in table.column_names})
 
 
 class Shared(ctypes.Structure):

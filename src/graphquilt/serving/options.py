@@ -5,13 +5,23 @@ import re
 from pathlib import Path
 from typing import Annotated, Final, Self
 
-from pydantic import AfterValidator, BeforeValidator, ConfigDict, Field, SecretStr, model_validator
+from pydantic import (
+    AfterValidator,
+    BeforeValidator,
+    ConfigDict,
+    Field,
+    SecretStr,
+    field_serializer,
+    model_validator,
+)
 
 from graphquilt.home import Home
 from graphquilt.paths import local_path
 from graphquilt.settings import Frozen
 
 TOKEN_VARIABLE: Final = "GRAPHQUILT_TOKEN"
+SETTLE: Final = "settle"
+"""Any other order to a worker names the file of an edition to load, or is empty if there is none yet."""
 
 _File = Annotated[
     Path, AfterValidator(lambda path: local_path(path, "it must be a file").expanduser().absolute())
@@ -33,6 +43,10 @@ class ServerOptions(Frozen):
     token: SecretStr | None
     tls_certificate: _File | None
     tls_key: _File | None
+
+    @field_serializer("token", when_used="json-unless-none")
+    def _for_a_worker(self, token: SecretStr) -> str:
+        return token.get_secret_value()
 
     @model_validator(mode="after")
     def _is_safe(self) -> Self:

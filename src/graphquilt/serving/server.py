@@ -3,7 +3,6 @@
 import logging
 import math
 import os
-import pickle
 import socket
 import ssl
 import subprocess
@@ -21,7 +20,7 @@ from graphquilt.errors import GraphquiltError, UnavailableError, UsageError, des
 from graphquilt.paths import PYTHON
 from graphquilt.reader import Run
 from graphquilt.serving.editions import Edition, Shared
-from graphquilt.serving.options import TOKEN_VARIABLE, ServerOptions, is_loopback
+from graphquilt.serving.options import SETTLE, TOKEN_VARIABLE, ServerOptions, is_loopback
 from graphquilt.serving.watcher import Watcher
 
 log = logging.getLogger(__name__)
@@ -47,21 +46,21 @@ class _Worker:
                 pass_fds=descriptors,
                 env=environment | {"OPENBLAS_NUM_THREADS": "1", "PROMETHEUS_MULTIPROC_DIR": str(folder)},
             )
-        self.tell(options)
+        self.tell(options.model_dump_json())
 
-    def tell(self, message: ServerOptions | Path | None) -> None:
+    def tell(self, message: str) -> None:
         with suppress(ConnectionError):  # We notice its death when we read from it, or next look at it.
-            self.pipe.send(message)
+            self.pipe.send_bytes(os.fsencode(message))
 
     def settle(self) -> None:
         """Have it take requests, and drop every edition but the one that is served."""
-        self.tell(None)
+        self.tell(SETTLE)
         self.is_serving = True
 
     def outcome(self) -> str | None:
         """Why it could not load an edition, if it could not."""
         try:
-            return self.pipe.recv()  # type: ignore[no-any-return]
+            return self.pipe.recv_bytes().decode() or None
         except (EOFError, ConnectionError):
             return f"a worker ended with status {self.process.wait()}"
 
@@ -155,10 +154,10 @@ class Server:
     def _load(self, workers: Sequence[_Worker], edition: Edition | None) -> None:
         """An edition goes by a file, since a paused worker's pipe would block us."""
         with tempfile.NamedTemporaryFile(dir=self._folder) as file:
-            pickle.dump(edition, file)
-            file.flush()
+            if edition:
+                edition.write(file.name)
             for worker in workers:
-                worker.tell(Path(file.name))
+                worker.tell(file.name if edition else "")
             failures = list(filter(None, self._outcomes(workers)))
         if failures:
             raise GraphquiltError(

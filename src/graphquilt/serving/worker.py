@@ -4,7 +4,6 @@ import asyncio
 import gc
 import logging
 import os
-import pickle
 import signal
 import socket
 import sys
@@ -22,9 +21,9 @@ import uvloop
 from graphquilt import logs
 from graphquilt.errors import describe
 from graphquilt.serving.app import make_app
-from graphquilt.serving.editions import Editions, Shared
+from graphquilt.serving.editions import Edition, Editions, Shared
 from graphquilt.serving.guard import KEEP_ALIVE_SECONDS, BoundedProtocol, Guard
-from graphquilt.serving.options import ServerOptions
+from graphquilt.serving.options import SETTLE, ServerOptions
 
 log = logging.getLogger("graphquilt.serving.worker")
 
@@ -33,24 +32,24 @@ _FINISHING_SECONDS: Final = 10
 
 
 def _obey(pipe: Connection, editions: Editions, take_requests: Callable[[], None]) -> None:
-    """The file of an edition means "load this", and None means "settle". Returns when the pipe ends."""
+    """Returns when the pipe ends."""
     with suppress(EOFError, ConnectionError):
         while True:
-            if file := pipe.recv():
-                pipe.send(_load(editions, file))
-            else:
+            if (order := os.fsdecode(pipe.recv_bytes())) == SETTLE:
                 editions.drop_earlier()
                 take_requests()
+            else:
+                pipe.send_bytes(_load(editions, order).encode())
 
 
-def _load(editions: Editions, file: Path) -> str | None:
+def _load(editions: Editions, file: str) -> str:
+    """Returns what went wrong, if anything."""
     try:
-        # The server's own process has just written it, in a folder that no other user can enter.
-        if edition := pickle.loads(file.read_bytes()):
-            editions.load(edition)
+        if file:
+            editions.load(Edition.read(file))
     except Exception as error:
-        return describe(error)
-    return None
+        return describe(error) or repr(error)
+    return ""
 
 
 async def _answer(server: uvicorn.Server, listener: socket.socket) -> None:
@@ -63,7 +62,7 @@ async def _answer(server: uvicorn.Server, listener: socket.socket) -> None:
 
 
 def main(pipe: Connection, listener: socket.socket, folder: Path) -> None:
-    options: ServerOptions = pipe.recv()
+    options = ServerOptions.model_validate_json(pipe.recv_bytes())
     editions = Editions(options, Shared.in_folder(folder))
     config = uvicorn.Config(
         Guard(make_app(editions), editions, options),
