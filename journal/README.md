@@ -128,6 +128,8 @@ written, so the older ones describe code that has since changed, in words that h
 | [An export replaces nothing](an-export-replaces-nothing.md) | One claim and repeatable writes, in place of the drafts of the entry above; loading an export in other tools |
 | [Lookups, search and new nodes](lookups-and-search.md) | A paused storage node, and the index that readers once built |
 | [The search index](the-search-index.md) | Cells that the fleet builds, their recall on real graphs, and what they cost |
+| [The server](the-server.md) | Switching all workers at once, stock lists that are being written, and merging requests |
+| [An export on two cores](an-export-on-two-cores.md) | Four guesses that gained nothing |
 | [Smaller exports](smaller-exports.md) | int8, a projection that stays from night to night, and the run's ID |
 | [Publishing from the partitions](publishing-from-the-partitions.md) | Vectors written once, a directory in the shards, and exports of changes |
 | [The first minutes](the-first-minutes.md) | Compiling on several cores, and the defaults of `embed` |
