@@ -1,14 +1,10 @@
 """How many bytes, requests and CPU seconds does a cluster spend on each edge, on a fresh and a next night?
 
     python -m benchmarks traffic --edges 80e6 --partitions 128
-    python -m benchmarks traffic --edges 20e6 --lake --mbit 125 --workers 8 --cores 8
 
 It runs a local cluster in a network namespace of its own (`unshare --net`), so the counters of that loopback
 device hold this cluster's traffic and nothing else: TLS, TCP, the catalog and the scheduler included.
 Requests and the bytes stored and served come from the stores' metrics. CPU time covers all processes.
-
-With `--lake` it moves `synth --lake` on for three nights. `--mbit` holds the loopback device to that rate for
-each core. All the processes share it, so a busy link may borrow from an idle one, as it cannot on a fleet.
 
 It uses only the command line, so it can measure any version: put that version's src/ on PYTHONPATH.
 Options that are not listed here go to `graphquilt run`. The last line printed is JSON.
@@ -21,7 +17,7 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -97,18 +93,6 @@ def synthesise(work: Path, edges: float) -> list[Path]:
     return graphs
 
 
-def nights_of_a_lake(lake: Path, edges: float) -> Iterator[Path]:
-    for night in range(3):
-        command = ["synth", lake, "--lake", f"--edges={edges}", f"--night={night}"]
-        subprocess.run([*GRAPHQUILT, *command], check=True, stdout=sys.stderr)
-        yield lake
-
-
-def hold_loopback_to(mbit: int) -> None:
-    bucket = ["tbf", "rate", f"{mbit}mbit", "burst", "1mb", "latency", "100ms"]
-    subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", *bucket], check=True)
-
-
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--edges", type=float, default=80e6, help="the size of the synthetic graph")
@@ -117,15 +101,12 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=10)
     parser.add_argument("--stores", type=int, default=4)
     parser.add_argument("--cores", type=int, help="pin every process to this many cores")
-    parser.add_argument("--lake", action="store_true", help="a dated lake, in place of the synthetic graph")
-    parser.add_argument("--mbit", type=int, help="the network's megabits a second for each core")
     options, run_options = parser.parse_known_args()
     enter_namespace()
 
     options.work.mkdir(parents=True, exist_ok=True)
+    graphs = options.nights or synthesise(options.work, options.edges)
     with tempfile.TemporaryDirectory(dir=options.work) as scratch:
-        graphs = nights_of_a_lake(Path(scratch, "lake"), options.edges) if options.lake else options.nights
-        graphs = graphs or synthesise(options.work, options.edges)
         warm_up(Path(scratch, "warm-up"))
         home = Path(scratch, "home")
         meter, size = (
@@ -134,8 +115,6 @@ def main() -> None:
         )
         try:
             meter.run(*GRAPHQUILT, "cluster", "up", "--home", home, *size)
-            if options.mbit:
-                hold_loopback_to(options.mbit * len(meter.cores))
             nights = [measure_night(graph.resolve(), home, meter, run_options) for graph in graphs]
         finally:
             meter.run(*GRAPHQUILT, "cluster", "down", "--home", home)

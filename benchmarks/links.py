@@ -1,0 +1,120 @@
+"""How long do a lake's nights take when each machine's link is slow?
+
+    python -m benchmarks links --edges 20e6 --machines 8
+    python -m benchmarks links --python OLD/bin/python
+
+Each machine is a network namespace with a store and a worker, as in the runbook. `tc` holds its link to
+`--mbit` for each slot, in both directions. The catalog and the client are not held. All of it lies inside one
+more namespace, which no packet leaves. `sent` is the bytes that the machines send for each edge.
+
+It runs a fresh night of `synth --lake`, two more nights, and a refresh.
+"""
+
+import json
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import psutil
+
+from benchmarks.common import make_parser, print_table
+from benchmarks.traffic import enter_namespace
+
+CATALOG = ["c0", "c1", "c2"]
+RUNS = {"fresh": (0, 0), "first": (1, 0), "second": (2, 0), "refresh": (2, 1)}
+"""Each with its night and hour."""
+
+
+def call(*command: object) -> None:
+    subprocess.run(list(map(str, command)), check=True, stdout=sys.stderr)
+
+
+def start(stack: ExitStack, *command: object) -> subprocess.Popen[bytes]:
+    process = stack.enter_context(subprocess.Popen(list(map(str, command)), stderr=subprocess.DEVNULL))
+    stack.callback(process.terminate)
+    return process
+
+
+def plug_in(stack: ExitStack, name: str, address: str, mbit: int) -> list[str]:
+    """Make a machine, and return the prefix that runs a command on it."""
+    namespace = Path(f"/proc/{start(stack, 'unshare', '--net', 'sleep', 'infinity').pid}/ns/net")
+    while namespace.readlink() == Path("/proc/self/ns/net").readlink():
+        time.sleep(0.01)
+    on_it = ["nsenter", f"--net={namespace}"]
+    call("ip", "link", "add", name, "type", "veth", "peer", "name", "eth0", "netns", namespace)
+    call("ip", "link", "set", name, "master", "switch", "up")
+    call(*on_it, "ip", "address", "add", f"{address}/24", "dev", "eth0")
+    for device in ("lo", "eth0"):
+        call(*on_it, "ip", "link", "set", device, "up")
+    if mbit:
+        bucket = ["root", "tbf", "rate", f"{mbit}mbit", "burst", "256kb", "latency", "100ms"]
+        call("tc", "qdisc", "add", "dev", name, *bucket)
+        call(*on_it, "tc", "qdisc", "add", "dev", "eth0", *bucket)
+    return on_it
+
+
+def add_addresses(description: Path, addresses: dict[str, str]) -> None:
+    def with_hosts(line: re.Match[str]) -> str:
+        hosts = ",".join(addresses[name] for name in line[1].split(","))
+        return f'{line[0]}\nhost = "{hosts}"'
+
+    description.write_text(re.sub('name = "(.*)"', with_hosts, description.read_text()))
+
+
+def sent_by(machines: list[str]) -> int:
+    counters = psutil.net_io_counters(pernic=True)
+    return sum(counters[name].bytes_recv for name in machines)
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    parser.add_argument("--edges", default="20e6")
+    parser.add_argument("--machines", type=int, default=8)
+    parser.add_argument("--slots", type=int, default=1)
+    parser.add_argument("--mbit", type=int, default=125, help="0 leaves the links as fast as they are")
+    parser.add_argument("--python", default=sys.executable, help="has the version to measure")
+    options = parser.parse_args()
+    enter_namespace()
+    call("ip", "link", "add", "switch", "up", "type", "bridge")
+    call("ip", "address", "add", "10.77.0.1/24", "dev", "switch")
+
+    graphquilt = [options.python, "-m", "graphquilt"]
+    machines = [f"m{number}" for number in range(options.machines)]
+    addresses = {name: f"10.77.0.{number}" for number, name in enumerate(CATALOG + machines, start=2)}
+    rows = []
+    with ExitStack() as stack:
+        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        home = f"--home={scratch / 'home'}"
+        roles = {"catalog": CATALOG, "stores": machines, "workers": machines}
+        hosts = (f"--{role}={','.join(names)}" for role, names in roles.items())
+        call(*graphquilt, "cluster", "init", home, f"--slots={options.slots}", *hosts)
+        add_addresses(scratch / "home/cluster.toml", addresses)
+        for name, address in addresses.items():
+            on_it = plug_in(stack, name, address, options.mbit * options.slots * (name in machines))
+            start(stack, *on_it, *graphquilt, "node", home, "--name", name, "--data-dir", scratch / name)
+        while subprocess.run(
+            [*graphquilt, "cluster", "status", home], capture_output=True, check=False
+        ).returncode:
+            time.sleep(1)
+
+        for name, (night, hour) in RUNS.items():
+            moment = f"--edges={options.edges}", f"--night={night}", f"--hour={hour}"
+            call(sys.executable, "-m", "graphquilt", "synth", scratch / "lake", "--lake", *moment)
+            sent, began = sent_by(machines), time.perf_counter()
+            call(*graphquilt, "run", scratch / "lake", home, *["--incremental"] * bool(hour))
+            sent, seconds = sent_by(machines) - sent, time.perf_counter() - began
+            status = json.loads(subprocess.check_output([*graphquilt, "status", home, "--json"]))
+            cpu = sum(stage["cpu_seconds"] for stage in status["stages"])
+            rows.append(
+                {
+                    "run": name,
+                    "seconds": round(seconds, 1),
+                    "CPU s": round(cpu),
+                    "sent": round(sent / status["edges"]),
+                }
+            )
+    print_table(rows)
