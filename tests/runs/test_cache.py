@@ -342,16 +342,18 @@ def test_a_backup_has_no_cache_and_a_rollback_does_without(lake, tmp_path):
     assert night(lake, home).facts.digest[:16] in said.output
 
 
-def test_a_cache_that_is_lost_in_mid_run_costs_no_saved_partition(lake, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_refresh", [False, True])
+def test_a_cache_that_is_lost_in_mid_run_costs_no_saved_partition(lake, tmp_path, monkeypatch, is_refresh):
     home, calm = tmp_path / "home", tmp_path / "calm"
     night(lake, home)
     night(lake, calm)
-    lake.slide()
-    expected = night(lake, calm)
+    lake._add(lake.today, lake._rows(lake.today, 10)) if is_refresh else lake.slide()
+    expected = night(lake, calm, incremental=is_refresh)
+    assert expected.facts.holdout.inherited == expected.spec.borrows_cache == is_refresh
     monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.lost_cache")
     monkeypatch.setenv("LOSING_HOME", str(home))
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
-    found = night(lake, home)
+    found = night(lake, home, incremental=is_refresh)
     assert (tmp_path / "lost").exists() and found.spec.cache is None
     assert found.facts == expected.facts
     with closing(Home(home).catalog()) as catalog:
@@ -389,6 +391,22 @@ def test_a_cluster_repairs_its_cache_and_does_not_wait_for_a_lost_one(lake, tmp_
     for store in cluster.names("store"):
         cluster.corrupt(store, cached(home, second, "collect.arcs")[0].digest)
     assert next_night().spec.cache is None
+
+
+def test_a_cluster_repairs_what_its_refreshes_have_from_their_night(lake, tmp_path, cluster):
+    home, calm = cluster.home.path, tmp_path / "calm"
+    assert night(lake, home).facts == night(lake, calm).facts
+    for store in cluster.names("store"):
+        lake._add(lake.today, lake._rows(lake.today, 10))
+        refresh = night(lake, home, incremental=True)
+        assert refresh.spec.borrows_cache and refresh.facts.holdout.inherited
+        assert refresh.facts == night(lake, calm, incremental=True, reread=True).facts
+        cluster.kill(store)
+        cluster.wipe(store)
+        cluster.start(store)
+        with closing(cluster.home.blobs()) as blobs:
+            refs = [*cache.all_blobs(blobs, refresh.cache), *Manifest.read(blobs, refresh.manifest).refs]
+            eventually(lambda refs=refs: min(blobs.audit(refs, deep=False)) >= 2)
 
 
 def test_a_sparse_graph_is_planned_again_only_on_its_first_night(lake, tmp_path):

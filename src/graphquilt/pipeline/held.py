@@ -145,7 +145,7 @@ class ArcValues(Columns):
 
 class _Lengths(Columns):
     lengths: I64
-    """How many arcs each of the holder's own rows has. This is stored first, for `read_runs`."""
+    """How many arcs each of the holder's own rows has. This is stored first, for `Runs`."""
 
 
 class RawArcs(ArcValues, _Lengths):

@@ -14,7 +14,7 @@ turning     fits the rotation that brings the vectors back onto last night's
 rivals      counts the nodes that beat each test edge's target
 scoring     fits the bias, and measures recall
 vectors     writes each partition's part of the run, and the directory that leads to the parts
-sharing     finds the nodes that a refresh leaves in the parts of an earlier run
+sharing     takes over what an earlier run published of the nodes that a refresh leaves alone
 inspection  applies the gate to the vectors as they were written
 manifest    names all the blobs
 
