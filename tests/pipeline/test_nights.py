@@ -9,6 +9,7 @@ import pytest
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pipeline.layout import layout
+from graphquilt.published.format import Manifest
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.tools.synth.recipe import Recipe
 from graphquilt.tools.synth.writing import write_graph
@@ -192,7 +193,11 @@ def test_only_the_steps_that_training_waits_for_read_last_nights_run(tmp_path, c
     shutil.rmtree(tmp_path / "blobs/yesterday")
     done = {name: calm.results[name] for name in earlier[1:]}
     bereft = Run(calm.spec, FolderBlobs(tmp_path / "blobs"), results=done).finish()
-    assert bereft.manifest == calm.manifest
+    # A refresh names its own copies of the blobs that it would have shared.
+    ours, theirs = (Manifest.read(calm.blobs, each.manifest) for each in (bereft, calm))
+    assert ours.model_dump_json() == theirs.model_dump_json().replace('"yesterday"', f'"{calm.space}"')
+    assert all(calm.blobs.audit(ours.refs, deep=True))
+    assert (bereft.manifest == calm.manifest) == (continuation == "full")
 
 
 @pytest.mark.parametrize("was_listed", [False, True])
