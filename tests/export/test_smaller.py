@@ -177,3 +177,11 @@ def test_an_export_that_0_4_began_is_finished_with_its_own_columns(tmp_path):
         run.export(tmp_path / "new")
     assert pq.read_table(out).schema == then.schema
     assert pq.read_table(tmp_path / "new").column_names == [*then.column_names, "run_id"]
+
+
+def test_a_fleet_reduces_vectors_to_the_same_bytes(cluster, tmp_path):
+    publish(cluster.home.path, random_nodes(product=[*range(300)]))
+    with graphquilt.open(cluster.home.path) as run:
+        run.export(tmp_path / "fleet", precision="int8", dimensions=32)
+        run.export(tmp_path / "here", precision="int8", dimensions=32, here=True)
+    assert contents(tmp_path / "fleet") == contents(tmp_path / "here")

@@ -9,10 +9,13 @@ from contextlib import closing
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+import graphquilt
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
 from graphquilt.runs.ledger import Ledger
 from graphquilt.serving import server
+from support.serving import expected_answer
+from tests.export.test_smaller import orders
 from tests.local_cluster import eventually
 from tests.serving.scenes import Traffic, metric, publish_night, roll_back, serving, workers_of
 
@@ -170,3 +173,15 @@ def test_a_stock_list_may_be_parquet_behind_a_link_that_is_moved(tmp_path, caplo
         assert offered(client) == {1001}
         point_at("1002.parquet")
         eventually(lambda: offered(client) == {1002})
+
+
+def test_a_server_of_a_bucket_follows_a_night_and_a_refresh(s3_url):
+    body = {"type": "shopper", "ids": [1, 2], "among": "product"}
+    with serving(s3_url) as client:
+        for day in 1, 2:
+            options = {"partitions": 1, "workers": 1, "progress": False, "incremental": day == 2}
+            with graphquilt.embed(orders(day), s3_url, **options) as run:
+                eventually(lambda: served(client) == run.id)
+                assert client.post("/v1/recommend", json=body).json() == expected_answer(
+                    run, "recommend", body
+                )
