@@ -201,11 +201,11 @@ def store_bytes(builder, matrix, row, column, value):
 
 
 @_operation(types.void)
-def store_halved(builder, matrix, row, column, source, source_row):
-    """Copy 64 signed bytes, halved and raised by 64 so that they lie from 0 to 127."""
+def store_quartered(builder, matrix, row, column, source, source_row):
+    """Copy 64 signed bytes, quartered and raised by 32 so that they lie from 0 to 63."""
     kind = _integers(8, 4 * WIDTH)
     numbers = builder.load(builder.bitcast(source(source_row, column), kind.as_pointer()), align=1)
-    _store(builder, matrix(row, column), builder.add(builder.ashr(numbers, kind(1)), kind(64)))
+    _store(builder, matrix(row, column), builder.add(builder.ashr(numbers, kind(2)), kind(32)))
 
 
 def _eight_at(builder, matrix, row):
@@ -283,7 +283,7 @@ def prefetch_item(builder, values, index):
 @_operation(types.void)
 def multiply_tile(builder, out, a, b, row, column, inner):
     """The 8 x 32 tile at [row, column] of out = a[:, :inner] @ b[:inner]. `a` may have any strides."""
-    for offset, sums in _sums_of_products(builder, a, b, row, column, inner, _fma):
+    for offset, sums in _sums_of_products(builder, a, b, row, column, inner.type(0), inner, _fma):
         _store(builder, out(row, column, offset=offset), sums)
 
 
@@ -291,26 +291,49 @@ def multiply_tile(builder, out, a, b, row, column, inner):
 def multiply_bytes_tile(builder, out, a, b, row, column, inner):
     """The same, where each element of `a` and `b` is really four bytes, and their product is a dot product.
 
-    The bytes of `a` must be from 0 to 127, and those of `b` are signed. The sums are exact integers.
+    The bytes of `a` must be from 0 to 63, those of `b` from -32 to 32, and `inner` a multiple of eight.
+    The sums are exact integers.
     """
 
     def accumulate(builder, *operands):
         integers = (builder.bitcast(operand, _INTS) for operand in operands)
         return builder.bitcast(_add_byte_products(builder, *integers), _FLOATS)
 
-    for offset, sums in _sums_of_products(builder, a, b, row, column, inner, accumulate):
+    if _has("avx2") and not _has("avx512vnni"):
+        tile = _short_sums_of_products(builder, a, b, row, column, inner)
+    else:
+        tile = _sums_of_products(builder, a, b, row, column, inner.type(0), inner, accumulate)
+    for offset, sums in tile:
         floats = builder.sitofp(builder.bitcast(sums, _INTS), _FLOATS)
         _store(builder, out(row, column, offset=offset), floats)
 
 
-def _sums_of_products(builder, a, b, row, column, inner, accumulate):
+def _short_sums_of_products(builder, a, b, row, column, inner):
+    """Widening a sum costs AVX2 as much as multiplying. Eight steps fit in 16 bits, and are widened once."""
+
+    def accumulate(builder, left, right, sums):
+        pairs = _pairs_of_products(builder, builder.bitcast(left, _INTS), builder.bitcast(right, _INTS))
+        return builder.bitcast(builder.add(builder.bitcast(sums, pairs.type), pairs), _FLOATS)
+
+    offsets = product(range(TILE[0]), range(0, TILE[1], WIDTH))
+    totals = {offset: cgutils.alloca_once_value(builder, _INTS(0)) for offset in offsets}
+    with cgutils.for_range_slice(builder, inner.type(0), inner, inner.type(8)) as (first, _):
+        # If the length were known, LLVM would unroll these steps, and run out of registers.
+        last = _call(builder, "smin.i64", inner.type, builder.add(first, inner.type(8)), inner)
+        for offset, sums in _sums_of_products(builder, a, b, row, column, first, last, accumulate):
+            wide = _widened(builder, builder.bitcast(sums, _integers(16, 2 * WIDTH)))
+            builder.store(builder.add(builder.load(totals[offset]), wide), totals[offset])
+    return [(offset, builder.load(total)) for offset, total in totals.items()]
+
+
+def _sums_of_products(builder, a, b, row, column, first, last, accumulate):
     """Yield each vector of a tile, after its offset. As many run at once as there are registers for."""
     rows, columns = TILE if _has("avx512f") else (4, WIDTH)
     for top, left in product(range(0, TILE[0], rows), range(0, TILE[1], columns)):
         downs = range(top, top + rows)
         acrosses = range(left, left + columns, WIDTH)
         sums = {offset: cgutils.alloca_once_value(builder, _ZEROS) for offset in product(downs, acrosses)}
-        with cgutils.for_range(builder, inner) as loop:
+        with cgutils.for_range(builder, last, start=first) as loop:
             lines = {j: _load(builder, b(loop.index, column, offset=(0, j))) for j in acrosses}
             for (i, j), register in sums.items():
                 factor = _splat(builder, builder.load(a(row, loop.index, offset=(i, 0))))
@@ -319,19 +342,33 @@ def _sums_of_products(builder, a, b, row, column, inner, accumulate):
             yield offset, builder.load(register)
 
 
+def _halves(builder, value):
+    count = value.type.count
+    return [_shuffle(builder, value, value, half) for half in (range(count // 2), range(count // 2, count))]
+
+
+def _pairs_of_products(builder, a, b):
+    """With AVX2, the sums of each two products of bytes. Seven-bit factors cannot overflow their 16 bits."""
+    a, b = (_halves(builder, builder.bitcast(each, _integers(8, 4 * WIDTH))) for each in (a, b))
+    pairs = (_call(builder, "x86.avx2.pmadd.ub.sw", _integers(16), *half) for half in zip(a, b, strict=True))
+    return _shuffle(builder, *pairs, range(2 * WIDTH))
+
+
+def _widened(builder, pairs):
+    """With AVX2, the sums of each two of these, in 32 bits."""
+    ones = _integers(16)(1)
+    sums = (
+        _call(builder, "x86.avx2.pmadd.wd", _integers(32, 8), half, ones) for half in _halves(builder, pairs)
+    )
+    return _shuffle(builder, *sums, range(WIDTH))
+
+
 def _add_byte_products(builder, a, b, sums):
     """To each of the sums, add the dot product of the four bytes in the same position of `a` and of `b`."""
     if _has("avx512vnni"):
         return _call(builder, "x86.avx512.vpdpbusd.512", _INTS, sums, a, b)
     if _has("avx2"):
-        halves = []
-        ones = _integers(16)(1)
-        for half in (range(8), range(8, WIDTH)):
-            factors = (builder.bitcast(_shuffle(builder, x, x, half), _integers(8, 32)) for x in (a, b))
-            # The sums of two products have 16 bits, which seven-bit factors cannot overflow.
-            pairs = _call(builder, "x86.avx2.pmadd.ub.sw", ones.type, *factors)
-            halves.append(_call(builder, "x86.avx2.pmadd.wd", _integers(32, 8), pairs, ones))
-        return builder.add(sums, _shuffle(builder, halves[0], halves[1], range(WIDTH)))
+        return builder.add(sums, _widened(builder, _pairs_of_products(builder, a, b)))
     for shift in (24, 16, 8, 0):
         # Each byte goes to the top and back down, which extends its sign.
         factors = (builder.ashr(builder.shl(x, _INTS(shift)), _INTS(24)) for x in (a, b))

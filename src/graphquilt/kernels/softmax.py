@@ -19,8 +19,10 @@ from graphquilt.settings import DIMENSION
 
 _BLOCK, _PANEL = TILE
 _WORDS = DIMENSION // 4
-_LARGEST_BYTE = 126
-"""The left factor of a product of bytes must stay under 128, after up to 1 has been added for rounding."""
+_SCALE = SCALE / 4
+"""The factors have six bits, with which a processor that lacks VNNI multiplies much faster."""
+_LARGEST_BYTE = 62
+"""The left factor of a product of bytes must stay under 64, after up to 1 has been added for rounding."""
 _LEAST_SHARE = 1e-9
 """Keeps a square from being zero, or so small that the processor is slow with it."""
 
@@ -39,15 +41,17 @@ def _zeros(rows: int, columns: int) -> F32:
 
 @kernel("f4[:, ::1](i1[:, ::1], i4[::1], i8)")
 def _gather(table: I8, negatives: I32, columns: int) -> F32:
-    """The negatives' rows, four bytes to a word, and then rows of zeros."""
+    """The negatives' rows in six bits, four numbers to a word, and then rows of zeros."""
     for row in negatives:
         prefetch_row(table, row)
     words = scratch(columns, _WORDS)
     words[len(negatives) :] = 0
-    source = table.view(np.float32)
-    for j, row in enumerate(negatives):
-        for k in range(0, _WORDS, WIDTH):
-            store(words, j, k, load(source, row, k))
+    numbers = words.view(np.int8)
+    for j in range(len(negatives)):
+        source, target = table[negatives[j]], numbers[j]
+        half = np.int16(1 + negatives[j] % 2)  # A tie goes up in one row, and down in the next.
+        for k in range(DIMENSION):
+            target[k] = np.int16(source[k] + half) >> 2
     return words
 
 
@@ -86,20 +90,21 @@ def _logarithm_as_bits(value: np.float32) -> float:
     return bits + 0.346 * mantissa * (1 - mantissa / 2**23) + (_BITS_OF_ONE - 127 * 2**23)
 
 
-@kernel("f4[:, ::1](i1[:, ::1], i4[::1], f4[::1], i8, f8, i8)")
-def _terms(table: I8, negatives: I32, weights: F32, columns: int, slope: float, seed: int) -> F32:
+@kernel("f4[:, ::1](f4[:, ::1], i4[::1], f4[::1], f8, i8)")
+def _terms(words: F32, negatives: I32, weights: F32, slope: float, seed: int) -> F32:
     """Two numbers for each negative: what is added to its exponent, and a random fraction for its rounding.
 
-    A node's numbers are halved and raised by 64 to fit in seven bits, which adds to every score. Halving
-    rounds down by a quarter on average, so 63.75 times the negative's sum is taken off again.
+    A node's numbers are quartered and raised by 32 to fit in six bits, which adds to every score. That
+    rounds down by three eighths on average, so 31.625 times the negative's sum is taken off again.
     """
-    terms = _zeros(2, columns)
+    terms = _zeros(2, len(words))
+    numbers = words.view(np.int8)
     terms[0] = _BITS_OF_ONE / 4  # These are the bits of 2^-95, so the padding counts for nothing.
     for j, row in enumerate(negatives):
         raised = np.int32(0)
         for k in range(DIMENSION):
-            raised = np.int32(raised + table[np.uint32(row), k])
-        terms[0, j] = _logarithm_as_bits(weights[j]) - slope * 63.75 * raised
+            raised = np.int32(raised + numbers[j, k])
+        terms[0, j] = _logarithm_as_bits(weights[j]) - slope * 31.625 * raised
         terms[1, j] = fraction(mix(row, seed))  # Rounding at random keeps small terms from vanishing.
     return terms
 
@@ -122,7 +127,7 @@ def _exponentiate(scores: F32, row: int, slope: float, terms: F32) -> tuple[np.f
 @inline
 def _slope(temperature: float) -> float:
     """What one unit of a score adds to the bits of its exponential."""
-    return _BITS_PER_E / temperature / (SCALE * SCALE / 2)
+    return _BITS_PER_E / temperature / _SCALE**2
 
 
 @inline
@@ -133,14 +138,14 @@ def _score(
     x_bytes = xs.view(np.uint8)
     for b, node in enumerate(block):
         for k in range(0, DIMENSION, 4 * WIDTH):
-            simd.store_halved(x_bytes, b, k, table, node)
+            simd.store_quartered(x_bytes, b, k, table, node)
     for j in range(0, len(negatives), _PANEL):
         simd.multiply_bytes_tile(scores, xs, by_dimension, 0, j, _WORDS)
     for b, node in enumerate(block):
         while itself < len(negatives) - 1 and negatives[itself] < node:
             itself += 1
         if negatives[itself] == node:
-            scores[b, itself] -= 1.5 * SCALE * SCALE  # This takes 3 off its cosine.
+            scores[b, itself] -= 3 * _SCALE**2  # This takes 3 off its cosine.
     return itself
 
 
@@ -148,9 +153,10 @@ def _score(
 def importances(table: I8, nodes: I32, negatives: I32, weights: F32, temperature: float) -> F32:
     """For each negative, the root of the sum of its squared shares of these nodes' softmaxes."""
     columns = -(-len(negatives) // _PANEL) * _PANEL
-    by_dimension = _by_dimension(_gather(table, negatives, columns))
+    words = _gather(table, negatives, columns)
+    by_dimension = _by_dimension(words)
     slope = _slope(temperature)
-    terms = _terms(table, negatives, weights, columns, slope, 0)
+    terms = _terms(words, negatives, weights, slope, 0)
     xs = _zeros(_BLOCK, _WORDS)
     scores = _zeros(_BLOCK, columns + WIDTH)
     squares = _zeros(1, columns)
@@ -192,7 +198,7 @@ def push_away(
     words = _gather(table, negatives, columns)
     by_dimension, by_negative = _by_dimension(words), _by_negative(words)
     slope = _slope(temperature)
-    terms = _terms(table, negatives, weights, columns, slope, nodes[0])
+    terms = _terms(words, negatives, weights, slope, nodes[0])
     xs = _zeros(_BLOCK, _WORDS)
     means = scratch(_BLOCK, DIMENSION)
     scores = scratch(_BLOCK, columns + WIDTH)
@@ -214,10 +220,10 @@ def push_away(
             for j in range(0, columns, WIDTH):
                 simd.store_bytes(softmax_bytes, b, j, fma(load(scores, b, j), scale, load(terms, 1, j)))
         for k in range(0, DIMENSION, _PANEL):
-            simd.multiply_bytes_tile(means, softmax, by_negative, 0, k, (len(negatives) + 3) // 4)
+            simd.multiply_bytes_tile(means, softmax, by_negative, 0, k, columns // 4)
         for b in range(len(block)):
             i = active[first + b]
-            add_scaled(gradients, i, -shares[i] / (scales[b] * wholes[b] * np.float32(SCALE)), means, b)
+            add_scaled(gradients, i, -shares[i] / (scales[b] * wholes[b] * np.float32(_SCALE)), means, b)
             log_sums[i] += (
                 shares[i] * (np.float32(wholes[b]).view(np.int32) - _BITS_OF_ONE) * (1 / _BITS_PER_E)
             )
