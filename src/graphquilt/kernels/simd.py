@@ -10,7 +10,7 @@ calls it without that first parameter. Nothing here is annotated, since llvmlite
 """
 
 import operator
-from functools import partial, wraps
+from functools import partial, reduce, wraps
 from itertools import product
 
 import graphquilt.kernels.unconfigured  # noqa: F401
@@ -201,11 +201,11 @@ def store_bytes(builder, matrix, row, column, value):
 
 
 @_operation(types.void)
-def store_quartered(builder, matrix, row, column, source, source_row):
-    """Copy 64 signed bytes, quartered and raised by 32 so that they lie from 0 to 63."""
+def store_halved(builder, matrix, row, column, source, source_row):
+    """Copy 64 signed bytes, halved and raised by 64 so that they lie from 0 to 127."""
     kind = _integers(8, 4 * WIDTH)
     numbers = builder.load(builder.bitcast(source(source_row, column), kind.as_pointer()), align=1)
-    _store(builder, matrix(row, column), builder.add(builder.ashr(numbers, kind(2)), kind(32)))
+    _store(builder, matrix(row, column), builder.add(builder.ashr(numbers, kind(1)), kind(64)))
 
 
 def _eight_at(builder, matrix, row):
@@ -283,7 +283,11 @@ def prefetch_item(builder, values, index):
 @_operation(types.void)
 def multiply_tile(builder, out, a, b, row, column, inner):
     """The 8 x 32 tile at [row, column] of out = a[:, :inner] @ b[:inner]. `a` may have any strides."""
-    for offset, sums in _sums_of_products(builder, a, b, row, column, inner.type(0), inner, _fma):
+
+    def accumulate(factors, lines, sums):
+        return _fma(builder, *factors, *lines, sums)
+
+    for offset, sums in _sums_of_products(builder, a, b, row, column, inner, accumulate):
         _store(builder, out(row, column, offset=offset), sums)
 
 
@@ -291,53 +295,38 @@ def multiply_tile(builder, out, a, b, row, column, inner):
 def multiply_bytes_tile(builder, out, a, b, row, column, inner):
     """The same, where each element of `a` and `b` is really four bytes, and their product is a dot product.
 
-    The bytes of `a` must be from 0 to 63, those of `b` from -32 to 32, and `inner` a multiple of eight.
+    The bytes of `a` must be from 0 to 127, those of `b` from -32 to 32, and `inner` a multiple of four.
     The sums are exact integers.
     """
+    # Widening a sum costs AVX2 as much as multiplying. Four steps fit in 16 bits, and are widened once.
+    steps = 4 if _has("avx2") and not _has("avx512vnni") else 1
 
-    def accumulate(builder, *operands):
-        integers = (builder.bitcast(operand, _INTS) for operand in operands)
-        return builder.bitcast(_add_byte_products(builder, *integers), _FLOATS)
+    def accumulate(factors, lines, sums):
+        factors, lines, [sums] = ([builder.bitcast(x, _INTS) for x in xs] for xs in (factors, lines, [sums]))
+        if steps == 1:
+            return builder.bitcast(_add_byte_products(builder, *factors, *lines, sums), _FLOATS)
+        pairs = reduce(builder.add, map(partial(_pairs_of_products, builder), factors, lines))
+        return builder.bitcast(builder.add(sums, _widened(builder, pairs)), _FLOATS)
 
-    if _has("avx2") and not _has("avx512vnni"):
-        tile = _short_sums_of_products(builder, a, b, row, column, inner)
-    else:
-        tile = _sums_of_products(builder, a, b, row, column, inner.type(0), inner, accumulate)
-    for offset, sums in tile:
+    for offset, sums in _sums_of_products(builder, a, b, row, column, inner, accumulate, steps):
         floats = builder.sitofp(builder.bitcast(sums, _INTS), _FLOATS)
         _store(builder, out(row, column, offset=offset), floats)
 
 
-def _short_sums_of_products(builder, a, b, row, column, inner):
-    """Widening a sum costs AVX2 as much as multiplying. Eight steps fit in 16 bits, and are widened once."""
-
-    def accumulate(builder, left, right, sums):
-        pairs = _pairs_of_products(builder, builder.bitcast(left, _INTS), builder.bitcast(right, _INTS))
-        return builder.bitcast(builder.add(builder.bitcast(sums, pairs.type), pairs), _FLOATS)
-
-    offsets = product(range(TILE[0]), range(0, TILE[1], WIDTH))
-    totals = {offset: cgutils.alloca_once_value(builder, _INTS(0)) for offset in offsets}
-    with cgutils.for_range_slice(builder, inner.type(0), inner, inner.type(8)) as (first, _):
-        # If the length were known, LLVM would unroll these steps, and run out of registers.
-        last = _call(builder, "smin.i64", inner.type, builder.add(first, inner.type(8)), inner)
-        for offset, sums in _sums_of_products(builder, a, b, row, column, first, last, accumulate):
-            wide = _widened(builder, builder.bitcast(sums, _integers(16, 2 * WIDTH)))
-            builder.store(builder.add(builder.load(totals[offset]), wide), totals[offset])
-    return [(offset, builder.load(total)) for offset, total in totals.items()]
-
-
-def _sums_of_products(builder, a, b, row, column, first, last, accumulate):
+def _sums_of_products(builder, a, b, row, column, inner, accumulate, steps=1):
     """Yield each vector of a tile, after its offset. As many run at once as there are registers for."""
-    rows, columns = TILE if _has("avx512f") else (4, WIDTH)
+    rows, columns = (1, TILE[1]) if steps > 1 else TILE if _has("avx512f") else (4, WIDTH)
     for top, left in product(range(0, TILE[0], rows), range(0, TILE[1], columns)):
         downs = range(top, top + rows)
         acrosses = range(left, left + columns, WIDTH)
         sums = {offset: cgutils.alloca_once_value(builder, _ZEROS) for offset in product(downs, acrosses)}
-        with cgutils.for_range(builder, last, start=first) as loop:
-            lines = {j: _load(builder, b(loop.index, column, offset=(0, j))) for j in acrosses}
+        with cgutils.for_range_slice(builder, inner.type(0), inner, inner.type(steps)) as (at, _):
+            lines = {
+                j: [_load(builder, b(at, column, offset=(k, j))) for k in range(steps)] for j in acrosses
+            }
             for (i, j), register in sums.items():
-                factor = _splat(builder, builder.load(a(row, loop.index, offset=(i, 0))))
-                builder.store(accumulate(builder, factor, lines[j], builder.load(register)), register)
+                factors = [_splat(builder, builder.load(a(row, at, offset=(i, k)))) for k in range(steps)]
+                builder.store(accumulate(factors, lines[j], builder.load(register)), register)
         for offset, register in sums.items():
             yield offset, builder.load(register)
 

@@ -20,9 +20,9 @@ from graphquilt.settings import DIMENSION
 _BLOCK, _PANEL = TILE
 _WORDS = DIMENSION // 4
 _SCALE = SCALE / 4
-"""The factors have six bits, with which a processor that lacks VNNI multiplies much faster."""
-_LARGEST_BYTE = 62
-"""The left factor of a product of bytes must stay under 64, after up to 1 has been added for rounding."""
+"""The negatives have six bits, with which a processor that lacks VNNI multiplies much faster."""
+_LARGEST_BYTE = 126
+"""The left factor of a product of bytes must stay under 128, after up to 1 has been added for rounding."""
 _LEAST_SHARE = 1e-9
 """Keeps a square from being zero, or so small that the processor is slow with it."""
 
@@ -68,7 +68,7 @@ def _by_dimension(words: F32) -> F32:
 @kernel("f4[:, ::1](f4[:, ::1])")
 def _by_negative(words: F32) -> F32:
     """That of the second product, in which a word has one dimension of four negatives."""
-    by_negative = scratch(len(words) // 4, DIMENSION)
+    by_negative = scratch(len(words) // 4, DIMENSION + WIDTH)
     rows = words.view(np.uint8)
     interleaved = by_negative.view(np.uint32)
     for j in range(len(by_negative)):
@@ -94,17 +94,18 @@ def _logarithm_as_bits(value: np.float32) -> float:
 def _terms(words: F32, negatives: I32, weights: F32, slope: float, seed: int) -> F32:
     """Two numbers for each negative: what is added to its exponent, and a random fraction for its rounding.
 
-    A node's numbers are quartered and raised by 32 to fit in six bits, which adds to every score. That
-    rounds down by three eighths on average, so 31.625 times the negative's sum is taken off again.
+    A node's numbers are halved and raised by 64 to fit in seven bits, which adds to every score. Halving
+    rounds down by a quarter on average, so 63.75 times the negative's sum is taken off again.
     """
     terms = _zeros(2, len(words))
     numbers = words.view(np.int8)
     terms[0] = _BITS_OF_ONE / 4  # These are the bits of 2^-95, so the padding counts for nothing.
     for j, row in enumerate(negatives):
-        raised = np.int32(0)
-        for k in range(DIMENSION):
-            raised = np.int32(raised + numbers[j, k])
-        terms[0, j] = _logarithm_as_bits(weights[j]) - slope * 31.625 * raised
+        sums = splat(0)
+        for k in range(0, DIMENSION, WIDTH):
+            sums = sums + load(numbers, j, k)
+        raised = simd.total(sums)
+        terms[0, j] = _logarithm_as_bits(weights[j]) - slope * 63.75 * raised
         terms[1, j] = fraction(mix(row, seed))  # Rounding at random keeps small terms from vanishing.
     return terms
 
@@ -127,7 +128,7 @@ def _exponentiate(scores: F32, row: int, slope: float, terms: F32) -> tuple[np.f
 @inline
 def _slope(temperature: float) -> float:
     """What one unit of a score adds to the bits of its exponential."""
-    return _BITS_PER_E / temperature / _SCALE**2
+    return _BITS_PER_E / temperature / (_SCALE * SCALE / 2)
 
 
 @inline
@@ -138,14 +139,14 @@ def _score(
     x_bytes = xs.view(np.uint8)
     for b, node in enumerate(block):
         for k in range(0, DIMENSION, 4 * WIDTH):
-            simd.store_quartered(x_bytes, b, k, table, node)
+            simd.store_halved(x_bytes, b, k, table, node)
     for j in range(0, len(negatives), _PANEL):
         simd.multiply_bytes_tile(scores, xs, by_dimension, 0, j, _WORDS)
     for b, node in enumerate(block):
         while itself < len(negatives) - 1 and negatives[itself] < node:
             itself += 1
         if negatives[itself] == node:
-            scores[b, itself] -= 3 * _SCALE**2  # This takes 3 off its cosine.
+            scores[b, itself] -= 6 * _SCALE**2  # This takes 3 off its cosine.
     return itself
 
 
@@ -224,6 +225,4 @@ def push_away(
         for b in range(len(block)):
             i = active[first + b]
             add_scaled(gradients, i, -shares[i] / (scales[b] * wholes[b] * np.float32(_SCALE)), means, b)
-            log_sums[i] += (
-                shares[i] * (np.float32(wholes[b]).view(np.int32) - _BITS_OF_ONE) * (1 / _BITS_PER_E)
-            )
+            log_sums[i] += shares[i] * (_logarithm_as_bits(wholes[b]) - _BITS_OF_ONE) * (1 / _BITS_PER_E)
