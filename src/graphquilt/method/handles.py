@@ -22,7 +22,7 @@ GRADE_BITS = (1 << _TYPE_SHIFT) - 1
 DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
 
-_DAMPING: F32 = elementary.power(DEGREES, tuning.DAMPING_EXPONENT).astype(np.float32)
+DAMPING: F32 = elementary.power(DEGREES, tuning.DAMPING_EXPONENT).astype(np.float32)
 _WITHOUT_ECHO = np.where(DEGREES > 1, 1, tuning.MASS_OF_A_LEAF)
 MASSES = (elementary.power(DEGREES, tuning.MASS_EXPONENT) * _WITHOUT_ECHO).astype(np.float32)
 
@@ -65,7 +65,7 @@ def degrees(handles: I64) -> F32:
 
 def damping(handles: I64) -> F32:
     """The factor by which an arc to the node is weighted, which falls as the node grows popular."""
-    return _DAMPING.take(grades(handles))
+    return DAMPING.take(grades(handles))
 
 
 def confidence(handles: I64) -> F32:

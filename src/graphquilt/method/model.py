@@ -11,6 +11,7 @@ from graphquilt.kernels.linalg import add_scaled, inverse_length, scratch, set_s
 from graphquilt.method import handles, tuning
 from graphquilt.method.arcs import ARCS, Arcs
 from graphquilt.method.negatives import Population
+from graphquilt.method.trust import USUAL
 from graphquilt.settings import DIMENSION
 
 _ROWS_AT_ONCE = 512
@@ -79,13 +80,22 @@ class Objective(NamedTuple):
     population: Population
     temperature: float
     """A cosine that is higher by this much makes an edge e times as likely."""
+    trust: F32 = USUAL
+    """By grade."""
 
     @classmethod
     def of(
-        cls, nodes: I64, arcs: Arcs, population: Population, temperature: float, usable: Mask | None = None
+        cls,
+        nodes: I64,
+        arcs: Arcs,
+        population: Population,
+        temperature: float,
+        usable: Mask | None = None,
+        trust: F32 = USUAL,
     ) -> Self:
         """Arcs to hubs and to leaves count for less, and those to rows that are not `usable` for nothing."""
-        factors = handles.damping(nodes) * (1 - np.float32(tuning.ECHO) / handles.degrees(nodes))
+        by_grade = trust * handles.DAMPING * (1 - np.float32(tuning.ECHO) / handles.DEGREES)
+        factors = by_grade.take(handles.grades(nodes))
         if usable is not None:
             factors *= usable
-        return cls(nodes, arcs.normalised(factors), population, temperature)
+        return cls(nodes, arcs.normalised(factors), population, temperature, trust)

@@ -50,6 +50,16 @@ WARMEST_IF_SPARSE = 0.25
 USUAL_SHARE_OF_TEMPERATURE = 0.92
 """On most graphs the bias does best at about this share of the temperature of training."""
 
+# Popular neighbours: see `trust`, and journal/trusting-popular-neighbours.md.
+
+FEWEST_PROBES_OF_A_BAND = 1000
+SLOWEST_USUAL_FALL_OF_EVIDENCE = -0.2
+"""As a power of the degree. Real graphs scatter around `DAMPING_EXPONENT`, and lose by following that."""
+TRUST_EXPONENT = 1.5
+"""It makes up for that margin, in a graph that is well beyond it."""
+GRADE_OF_A_POPULAR_NODE = 15
+"""About 200 edges. `SMOOTHING` grows with the square of the trust in such a node."""
+
 # The negatives.
 
 BATCH_SIZE = 1024

@@ -1,9 +1,13 @@
-"""How the partitions agree on one temperature. If they differed, their cosines would not be comparable."""
+"""How the partitions agree on one temperature and one trust, so that their cosines are comparable."""
 
 from typing import Self
 
+import numpy as np
+
 from graphquilt.dataflow import Facts
-from graphquilt.method import temperature
+from graphquilt.kernels.columns import F32
+from graphquilt.method import temperature, trust
+from graphquilt.method.model import Model, Objective
 from graphquilt.pipeline.history import Night
 
 _MILLION = 1_000_000
@@ -16,13 +20,21 @@ class Proposals(Facts):
     millionths: int
     thin_arcs: int
     """Whole numbers, so that a total does not depend on the order of its terms."""
+    probes: list[int]
+    cosines: list[int]
+    """These two are those of `trust.by_band`, the second in millionths."""
 
     @classmethod
-    def of(cls, proposal: temperature.Proposal) -> Self:
+    def of(cls, model: Model, objective: Objective) -> Self:
+        probes = temperature.Probes.of(model, objective)
+        proposal = temperature.proposed(probes, objective.temperature)
+        counts, sums = trust.by_band(probes.tails, probes.heads, probes.cosines)
         return cls(
             arcs=proposal.arcs,
             millionths=proposal.arcs * round(proposal.temperature * _MILLION),
             thin_arcs=round(proposal.arcs * proposal.thin_share),
+            probes=counts.tolist(),
+            cosines=[round(each * _MILLION) for each in sums.tolist()],
         )
 
 
@@ -32,3 +44,9 @@ def agreed_temperature(night: Night, proposals: Proposals | None = None) -> floa
         mean = proposals.millionths / proposals.arcs / _MILLION
         return temperature.within_limits(mean, thin_share=proposals.thin_arcs / proposals.arcs)
     return night.first_temperature
+
+
+def agreed_trust(proposals: Proposals | None) -> F32:
+    if not proposals:
+        return trust.USUAL
+    return trust.by_grade(np.array(proposals.probes), np.array(proposals.cosines) / _MILLION)

@@ -15,7 +15,7 @@ from graphquilt.dataflow import Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I32, U8
 from graphquilt.kernels.randomness import derive
-from graphquilt.method import gate, steadying, stitching, temperature, training, tuning
+from graphquilt.method import gate, steadying, stitching, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
 from graphquilt.method.witnesses import Witnesses
@@ -26,7 +26,7 @@ from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.neighbours import Neighbours
 from graphquilt.pipeline.pack.subgraphs import NodeSample
 from graphquilt.pipeline.train.halo import gather_model
-from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
+from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature, agreed_trust
 
 
 class Attempt(NamedTuple):
@@ -83,7 +83,7 @@ def stitch(
         return fixed_point.as_coarse(model.table[: graph.arcs.nodes])
 
     gather = partial(gather_model, task, graph, vectors, halo, neighbours, handed)
-    objective = _objective(night, graph, sample, proposals)
+    objective = _objective(task, night, graph, sample, proposals)
     following = None
     if flags and halo and neighbours:
         following = np.append(np.flatnonzero(flags.rows.changed).astype(np.int32), neighbours.rows_here)
@@ -94,7 +94,7 @@ def stitch(
     model, codes = outcome
     return Stitched(
         vectors=Lookup.write(task, CoarseVectors(codes)),
-        proposals=Proposals.of(temperature.proposed(model, objective)),
+        proposals=Proposals.of(model, objective),
     )
 
 
@@ -118,10 +118,10 @@ def last_stitch(
         if task.spec.is_incremental and last_night and flags:
             touched = np.flatnonzero(flags.rows.touched).astype(np.int32)
             codes = last_night.codes.copy()
-            codes[touched] = stitching.smoothed(model, graph.handles, graph.arcs, touched)
+            codes[touched] = stitching.smoothed(model, graph.handles, graph.arcs, touched, objective.trust)
             return codes
         codes = stitching.smoothed(
-            model, graph.handles, graph.arcs, np.arange(graph.arcs.nodes, dtype=np.int32)
+            model, graph.handles, graph.arcs, np.arange(graph.arcs.nodes, dtype=np.int32), objective.trust
         )
         if last_night and flags:
             steadying.steady(
@@ -130,7 +130,7 @@ def last_stitch(
         return codes
 
     gather = partial(gather_model, task, graph, vectors, halo, neighbours, handed)
-    objective = _objective(night, graph, sample, proposals)
+    objective = _objective(task, night, graph, sample, proposals)
     this_round = _Round(tuning.STITCHES, flags.rows if flags else None)
     outcome = _train_until_passed(task, this_round, graph, gather, objective, finish)
     if isinstance(outcome, Refused):
@@ -142,9 +142,14 @@ def last_stitch(
     return Lookup.write(task, Embedding(codes, biases))
 
 
-def _objective(night: Night, graph: Graph, sample: NodeSample, proposals: Proposals | None) -> Objective:
-    agreed = agreed_temperature(night, proposals)
-    return Objective.of(graph.handles, graph.arcs, sample.population(graph), temperature=agreed)
+def _objective(
+    task: Task, night: Night, graph: Graph, sample: NodeSample, proposals: Proposals | None
+) -> Objective:
+    # The vectors of an incremental run must suit those that it keeps.
+    agreed = agreed_temperature(night, None if task.spec.is_incremental else proposals)
+    return Objective.of(
+        graph.handles, graph.arcs, sample.population(graph), agreed, trust=agreed_trust(proposals)
+    )
 
 
 def _train_until_passed(
