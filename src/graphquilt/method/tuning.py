@@ -106,6 +106,8 @@ EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_no
 LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_nodes=(2e6, 8e6))
 """Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
 sharpened the fine structure, and this one restores the coarse."""
+EARLY_CONTINUED = EARLY_STITCH._replace(learning_rates=(1.8, 1.2))
+"""A changed node has far to go, and its settled neighbours are slow to give way."""
 EARLY_REFRESH = EARLY_STITCH._replace(epochs=2)
 LAST_REFRESH = LAST_STITCH._replace(epochs=2, learning_rates=(0.5, 0.3))
 """The rounds of an incremental run. Most neighbours stand still, so longer ones gain nothing."""

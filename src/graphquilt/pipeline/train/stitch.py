@@ -194,7 +194,8 @@ def _train_until_passed(
 def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objective: Objective) -> None:
     turn, flags, following = this_round
     is_last = turn == tuning.STITCHES
-    phase = tuning.LAST_STITCH if is_last else tuning.EARLY_STITCH
+    early = tuning.EARLY_CONTINUED if flags else tuning.EARLY_STITCH
+    phase = tuning.LAST_STITCH if is_last else early
     moving = stitching.moving_rows(objective)
     if flags and task.spec.is_incremental:
         phase = tuning.LAST_REFRESH if is_last else tuning.EARLY_REFRESH
