@@ -11,6 +11,7 @@ import importlib
 import io
 import logging
 import os
+import re
 import stat
 import subprocess
 import sys
@@ -38,6 +39,10 @@ Function = TypeVar("Function", bound=Callable[..., object])
 
 log = logging.getLogger(__name__)
 
+_IMPORT: Final = re.compile(
+    r"^(?:from graphquilt[\w.]* import |import (?=graphquilt))(?:\([^)]*\)|[\w., ]+)", re.M
+)
+"""Parsing the whole of each module would add a sixth of a second to every start."""
 _LOCK_SECONDS = 180
 _MOST_HELPERS: Final = 8
 """The slowest kernel takes a tenth of the whole, so more processes would gain little."""
@@ -191,7 +196,7 @@ def _digest_of_sources(module: str) -> str:
 def _imports(module: str) -> list[str]:
     """Our modules that this one imports at its top."""
     names = []
-    for statement in ast.parse(_source(module)).body:
+    for statement in ast.parse("\n".join(_IMPORT.findall(_source(module)))).body:
         if isinstance(statement, ast.Import):
             names += [alias.name for alias in statement.names]
         elif isinstance(statement, ast.ImportFrom):
