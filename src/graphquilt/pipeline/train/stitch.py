@@ -83,7 +83,7 @@ def stitch(
         return fixed_point.as_coarse(model.table[: graph.arcs.nodes])
 
     gather = partial(gather_model, task, graph, vectors, halo, neighbours, handed)
-    objective = _objective(task, night, graph, sample, proposals)
+    objective = _objective(task, turn, night, graph, sample, proposals)
     following = None
     if flags and halo and neighbours:
         following = np.append(np.flatnonzero(flags.rows.changed).astype(np.int32), neighbours.rows_here)
@@ -130,7 +130,7 @@ def last_stitch(
         return codes
 
     gather = partial(gather_model, task, graph, vectors, halo, neighbours, handed)
-    objective = _objective(task, night, graph, sample, proposals)
+    objective = _objective(task, tuning.STITCHES, night, graph, sample, proposals)
     this_round = _Round(tuning.STITCHES, flags.rows if flags else None)
     outcome = _train_until_passed(task, this_round, graph, gather, objective, finish)
     if isinstance(outcome, Refused):
@@ -143,13 +143,13 @@ def last_stitch(
 
 
 def _objective(
-    task: Task, night: Night, graph: Graph, sample: NodeSample, proposals: Proposals | None
+    task: Task, turn: int, night: Night, graph: Graph, sample: NodeSample, proposals: Proposals | None
 ) -> Objective:
     # The vectors of an incremental run must suit those that it keeps.
     agreed = agreed_temperature(night, None if task.spec.is_incremental else proposals)
-    return Objective.of(
-        graph.handles, graph.arcs, sample.population(graph), agreed, trust=agreed_trust(proposals)
-    )
+    # The first round ends far from balance, and its cosines flatter the hubs.
+    trust = agreed_trust(proposals if turn > 2 else None)
+    return Objective.of(graph.handles, graph.arcs, sample.population(graph), agreed, trust=trust)
 
 
 def _train_until_passed(
