@@ -52,6 +52,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [What the fixes cost](what-the-fixes-cost.md) | Scores, time and CPU time before and after those changes |
 | [Sparse orders](sparse-orders.md) | A warmer softmax for sparse graphs, the half-life by likelihood, and the forecasts' margin |
 | [Rarity](rarity.md) | A try at the market's communities that lost elsewhere; accounts that are taken over |
+| [Trusting popular neighbours](trusting-popular-neighbours.md) | How a run finds whether its best sellers tell of their buyers |
 | [Reserved pairs](reserved-pairs.md) | A score that needs no record of pairs |
 
 ## Speed and size

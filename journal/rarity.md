@@ -38,7 +38,7 @@ We built 1.3 and 4, with the smoothing as strong as before (commit 3daa6af8). In
 
 **So we removed it.** It still missed Cleora's score, and paid with our best likeness of a huge real graph. The number of nodes cannot tell one large market from many small ones.
 
-**What to try next.** The cosines of the first table can tell them apart: their slope against the degree is −.04 in the market, and −.15 or steeper in gowalla, yelp and blogcatalog. Partitions could agree on it as they do on τ, and damp by twice that.
+**What to try next.** The cosines of the first table can tell them apart: their slope against the degree is −.04 in the market, and −.15 or steeper in gowalla, yelp and blogcatalog. Partitions could agree on it as they do on τ, and damp by twice that. [That was built](trusting-popular-neighbours.md).
 
 ## Accounts that are taken over
 

@@ -90,3 +90,22 @@ With seed 0 the market scores .8862, .7135 and .5963, one catalogue .1877, and g
 - **AMX.** No machine at hand had it, so it could not be tested.
 - **Keeping batches and rounded arcs from round to round.** Tasks are pure, so they would travel as a blob as large as the graph. Copying, splitting and
   bisecting are about a tenth of training, and reading and checking that blob would take a part of it back.
+
+## Six bits for AVX2
+
+Without VNNI, widening a sum of bytes costs as much as multiplying. With negatives of six bits, four sums fit in 16 bits and are widened once. On an idle Zen 3, in three pairs of
+fresh nights of 100 M rows, training and the stitch went from 417, 343 and 342 CPU seconds to 382, 309 and 322. Gowalla-14 scored .1881 and the market .8863 and .7140, as before.
+Six bits on both sides, which widens every eighth sum, had lost. It is the commit before.
+
+## Two losses that this trainer was blamed for
+
+**Words had not fallen.** The .406 was of 6,000 files and the default partitions, and the .397 of 2,000 files and 64 partitions. We found that only after trying
+every negative (.399), eleven epochs alone (.396), and the whole of the old trainer (.397 with one seed).
+
+| Seeds 0 to 2 | Before | After |
+|---|---|---|
+| 6,000 files | .4066, .4061, .4065 at 162af8d | .4064, .4068, .4027 |
+| 2,000 files, 64 partitions | .3996, .4005, .3971 at 6f955a3 | .3954, .3944, .4024 |
+
+**The takeover on the next night had**, from .471 to .457 as means of three seeds. Every negative gave .455, and eleven epochs alone .457. [Gathering only the changed neighbours](last-night-is-the-frame.md)
+had been measured to cost .010 of it. Longer steps for the changed nodes alone gave .466, and for all nodes in the early rounds .470, which takes no more time and was kept.

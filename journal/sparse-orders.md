@@ -95,4 +95,4 @@ A small graph's nights have too few test edges to change that, so it takes a fre
 ## What the floors then showed
 
 On words, made again from this machine's files (12 M edges), 162af8d scores .4066, .4061 and .4065, and 0a4c1135, with all of the above, .4061 and .4070. At 31a169ff it has fallen to .3954, .3944 and .4024. ALS scores .3895.
-The faster trainer came in between, and is the likely cause. We did not try it without its resampling of negatives. `takeover.py` on the next night went from .474 to .460 with seed 0, and its fresh run from .533 to .547.
+We blamed the faster trainer, but [those were two different tests](resampled-negatives.md#two-losses-that-this-trainer-was-blamed-for). `takeover.py` on the next night went from .474 to .460 with seed 0, and its fresh run from .533 to .547.

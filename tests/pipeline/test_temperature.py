@@ -54,6 +54,22 @@ def test_a_sparse_graph_is_trained_warmer_and_so_is_not_learnt_by_heart(tmp_path
     assert cosine_in_a_community(done) > 1.2 * cosine_in_a_community(as_if_dense)
 
 
+def test_best_sellers_that_belong_to_one_community_are_trusted_and_show_it_better(tmp_path):
+    random = np.random.default_rng(0)
+    shoppers = np.arange(6000)
+    own_best = 10_000 + shoppers.repeat(5) // 300 * 8 + random.integers(8, size=5 * len(shoppers))
+    anything = random.integers(6000, 7500, 5 * len(shoppers))
+    edges = np.tile(shoppers.repeat(5), 2), np.append(own_best, anything)
+    done = embed(tmp_path, edge_table(*edges), partitions=2)
+    with mock.patch.object(tuning, "TRUST_EXPONENT", 0):
+        wary = done.again("train")
+
+    def cosine_in_a_community(run):
+        return cosines(by_id(run)[0], shoppers, shoppers ^ 1).mean()
+
+    assert cosine_in_a_community(done) > 1.2 * cosine_in_a_community(wary)
+
+
 @pytest.mark.parametrize("continuation", ["full", "incremental"])
 def test_the_next_run_starts_at_last_nights_temperature(tmp_path, continuation):
     graph = write_graph(tmp_path / "graph", edge_table(*communities(2000, size=50, degree=10, mixing=0)))
