@@ -283,50 +283,61 @@ def prefetch_item(builder, values, index):
 @_operation(types.void)
 def multiply_tile(builder, out, a, b, row, column, inner):
     """The 8 x 32 tile at [row, column] of out = a[:, :inner] @ b[:inner]. `a` may have any strides."""
-
-    def accumulate(factors, lines, sums):
-        return _fma(builder, *factors, *lines, sums)
-
-    for offset, sums in _sums_of_products(builder, a, b, row, column, inner, accumulate):
+    for offset, sums in _sums_of_products(builder, a, b, row, column, inner, _fma):
         _store(builder, out(row, column, offset=offset), sums)
 
 
-@_operation(types.void)
-def multiply_bytes_tile(builder, out, a, b, row, column, inner):
+def _multiply_bytes_tile(builder, out, a, b, row, column, inner):
     """The same, where each element of `a` and `b` is really four bytes, and their product is a dot product.
 
-    The bytes of `a` must be from 0 to 127, those of `b` from -32 to 32, and `inner` a multiple of four.
-    The sums are exact integers.
+    The bytes of `a` must be from 0 to 127, and those of `b` are signed. The sums are exact integers.
     """
-    # Widening a sum costs AVX2 as much as multiplying. Four steps fit in 16 bits, and are widened once.
-    steps = 4 if _has("avx2") and not _has("avx512vnni") else 1
 
-    def accumulate(factors, lines, sums):
-        factors, lines, [sums] = ([builder.bitcast(x, _INTS) for x in xs] for xs in (factors, lines, [sums]))
-        if steps == 1:
-            return builder.bitcast(_add_byte_products(builder, *factors, *lines, sums), _FLOATS)
-        pairs = reduce(builder.add, map(partial(_pairs_of_products, builder), factors, lines))
-        return builder.bitcast(builder.add(sums, _widened(builder, pairs)), _FLOATS)
+    def accumulate(builder, *operands):
+        integers = (builder.bitcast(operand, _INTS) for operand in operands)
+        return builder.bitcast(_add_byte_products(builder, *integers), _FLOATS)
 
-    for offset, sums in _sums_of_products(builder, a, b, row, column, inner, accumulate, steps):
+    for offset, sums in _sums_of_products(builder, a, b, row, column, inner, accumulate):
         floats = builder.sitofp(builder.bitcast(sums, _INTS), _FLOATS)
         _store(builder, out(row, column, offset=offset), floats)
 
 
-def _sums_of_products(builder, a, b, row, column, inner, accumulate, steps=1):
+multiply_bytes_tile = _operation(types.void)(_multiply_bytes_tile)
+
+
+@_operation(types.void)
+def multiply_six_bits_tile(builder, out, a, b, row, column, inner):
+    """The same, if the bytes of `b` are from -32 to 32, and `inner` is a multiple of four.
+
+    Widening a sum costs AVX2 as much as multiplying. Here four fit in 16 bits, and are widened once.
+    """
+    if _has("avx512vnni") or not _has("avx2"):
+        _multiply_bytes_tile(builder, out, a, b, row, column, inner)
+        return
+    for i in range(TILE[0]):
+        sums = {j: cgutils.alloca_once_value(builder, _INTS(0)) for j in range(0, TILE[1], WIDTH)}
+        with cgutils.for_range_slice(builder, inner.type(0), inner, inner.type(4)) as (at, _):
+            factors = [_splat(builder, builder.load(a(row, at, offset=(i, k)))) for k in range(4)]
+            for j, register in sums.items():
+                lines = [_load(builder, b(at, column, offset=(k, j))) for k in range(4)]
+                pairs = reduce(builder.add, map(partial(_pairs_of_products, builder), factors, lines))
+                builder.store(builder.add(builder.load(register), _widened(builder, pairs)), register)
+        for j, register in sums.items():
+            _store(builder, out(row, column, offset=(i, j)), builder.sitofp(builder.load(register), _FLOATS))
+
+
+def _sums_of_products(builder, a, b, row, column, inner, accumulate):
     """Yield each vector of a tile, after its offset. As many run at once as there are registers for."""
-    rows, columns = (1, TILE[1]) if steps > 1 else TILE if _has("avx512f") else (4, WIDTH)
+    rows, columns = TILE if _has("avx512f") else (4, WIDTH)
     for top, left in product(range(0, TILE[0], rows), range(0, TILE[1], columns)):
         downs = range(top, top + rows)
         acrosses = range(left, left + columns, WIDTH)
         sums = {offset: cgutils.alloca_once_value(builder, _ZEROS) for offset in product(downs, acrosses)}
-        with cgutils.for_range_slice(builder, inner.type(0), inner, inner.type(steps)) as (at, _):
-            lines = {
-                j: [_load(builder, b(at, column, offset=(k, j))) for k in range(steps)] for j in acrosses
-            }
+        with cgutils.for_range(builder, inner) as loop:
+            lines = {j: _load(builder, b(loop.index, column, offset=(0, j))) for j in acrosses}
             for (i, j), register in sums.items():
-                factors = [_splat(builder, builder.load(a(row, at, offset=(i, k)))) for k in range(steps)]
-                builder.store(accumulate(factors, lines[j], builder.load(register)), register)
+                factor = _splat(builder, builder.load(a(row, loop.index, offset=(i, 0))))
+                builder.store(accumulate(builder, factor, lines[j], builder.load(register)), register)
         for offset, register in sums.items():
             yield offset, builder.load(register)
 
@@ -339,17 +350,19 @@ def _halves(builder, value):
 def _pairs_of_products(builder, a, b):
     """With AVX2, the sums of each two products of bytes. Seven-bit factors cannot overflow their 16 bits."""
     a, b = (_halves(builder, builder.bitcast(each, _integers(8, 4 * WIDTH))) for each in (a, b))
-    pairs = (_call(builder, "x86.avx2.pmadd.ub.sw", _integers(16), *half) for half in zip(a, b, strict=True))
-    return _shuffle(builder, *pairs, range(2 * WIDTH))
+    low, high = (
+        _call(builder, "x86.avx2.pmadd.ub.sw", _integers(16), *half) for half in zip(a, b, strict=True)
+    )
+    return _shuffle(builder, low, high, range(2 * WIDTH))
 
 
 def _widened(builder, pairs):
     """With AVX2, the sums of each two of these, in 32 bits."""
     ones = _integers(16)(1)
-    sums = (
+    low, high = (
         _call(builder, "x86.avx2.pmadd.wd", _integers(32, 8), half, ones) for half in _halves(builder, pairs)
     )
-    return _shuffle(builder, *sums, range(WIDTH))
+    return _shuffle(builder, low, high, range(WIDTH))
 
 
 def _add_byte_products(builder, a, b, sums):

@@ -141,7 +141,7 @@ def _score(
         for k in range(0, DIMENSION, 4 * WIDTH):
             simd.store_halved(x_bytes, b, k, table, node)
     for j in range(0, len(negatives), _PANEL):
-        simd.multiply_bytes_tile(scores, xs, by_dimension, 0, j, _WORDS)
+        simd.multiply_six_bits_tile(scores, xs, by_dimension, 0, j, _WORDS)
     for b, node in enumerate(block):
         while itself < len(negatives) - 1 and negatives[itself] < node:
             itself += 1
@@ -221,7 +221,7 @@ def push_away(
             for j in range(0, columns, WIDTH):
                 simd.store_bytes(softmax_bytes, b, j, fma(load(scores, b, j), scale, load(terms, 1, j)))
         for k in range(0, DIMENSION, _PANEL):
-            simd.multiply_bytes_tile(means, softmax, by_negative, 0, k, columns // 4)
+            simd.multiply_six_bits_tile(means, softmax, by_negative, 0, k, columns // 4)
         for b in range(len(block)):
             i = active[first + b]
             add_scaled(gradients, i, -shares[i] / (scales[b] * wholes[b] * np.float32(_SCALE)), means, b)
