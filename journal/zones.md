@@ -30,6 +30,18 @@ Its quorum is larger than a majority, so the usual advice for etcd is wrong here
 Three also need most of their witnesses, so those are now taken from the zones in turn. Six keep all that four promise, and are the default. The warning is not a table of layouts: it asks the members' own rule whether it would hold without each zone.
 A weak layout is warned of and not refused, since zones that are added to a cluster of four members still protect its blobs.
 
+## Under faults
+
+`python -m tests.faults record OUT --zones 3 --seed 1` ran 23 runs and 7,683 lookups through nine faults of whole zones, two of them lost with their disks until a run had got through, and eleven others. It broke no rule.
+
+Then, of 15 machines that were each a store and a worker, one zone was paused in mid-night, three times. Each night had the calm digest, no lookup took half a second, and the pause cost 6 to 40 s on a busy machine. The logs showed three things that were sized for one lost machine:
+
+- Tasks were told to avoid at most 20 stores, and none that went before their leader came. Every task's process then waited 2 s for each other one. They are now told of all that the leader cannot reach. Late requests fell from 171 to 126.
+- A worker that repaired waited 15 s for the silent stores whenever a blob had been freed meanwhile, and held its slot. Only the driver now waits, and only for blobs that are still wanted.
+- The workers had 60 s for a repair, and the driver did the rest. By arithmetic, a third of a fleet that holds 8 TB would have left it 2 TB, or five hours. Repairs now go in rounds of 64 GiB, precious blobs first.
+
+None of this has run on real machines.
+
 ## Sure losses
 
 An empty disk and a late volume look the same, so a *sure* loss takes an operator's write-off. That stays so for the previous run, since doing without it changes the vectors.

@@ -62,7 +62,7 @@ class MemoryBlobs(Blobs):
         """As if the store failed to read them, which may pass."""
         return super().on_no_disk(refs, overdue=overdue) if overdue or not self.nodes else []
 
-    def repair(self, refs, *, deep, without=()):
+    def repair(self, refs, *, deep, without=(), patient=True):
         if deep:
             self.deep_repairs.append(refs)
         return self.lost(refs)

@@ -43,9 +43,10 @@ class Workers:
 
 
 def repaired_by_leader(workers, refs):
-    blobs = Mock(repair=lambda refs, deep, without: refs)
+    blobs = Mock(repair=lambda refs, **_: refs)
     return chores.repair(
-        Mock(engine=workers, blobs=blobs, code_version="toy", catalog="", directions=""), refs
+        Mock(engine=workers, health=Health(), blobs=blobs, code_version="toy", catalog="", directions=""),
+        refs,
     )
 
 
@@ -61,6 +62,21 @@ def test_each_blob_of_a_large_repair_goes_to_one_worker_and_a_small_one_needs_no
     assert sorted(ref for share in workers.shares() for ref in share) == refs
 
 
+def test_a_lost_zone_is_repaired_by_the_workers_in_rounds_and_the_precious_blobs_first(tmp_path):
+    """No share may be so large that the driver would be left to finish it, or wait for a silent store."""
+    workers = Workers(tmp_path, "a", "b", "c")
+    precious = [each._replace(size=1 << 29) for each in large_blobs(200)]
+    scratch = [each._replace(space="run-0-pack.scratch") for each in precious]
+    freed = set(scratch[-9:])
+    fleet = toy_fleet(workers, Mock(repair=lambda *_, **__: []), Health())
+    chores.repair(fleet, scratch + precious, still_wanted=lambda refs: [r for r in refs if r not in freed])
+    repaired = [each for share in workers.shares() for each in share]
+    assert sorted(repaired) == sorted({*precious, *scratch} - freed)
+    assert set(repaired[:100]) <= set(precious)
+    assert max(map(len, workers.shares())) == 2
+    assert not any(call.kwargs["patient"] for call in workers._blobs.repair.call_args_list)
+
+
 def test_the_leader_checks_every_blob_whatever_becomes_of_the_workers(tmp_path, monkeypatch):
     monkeypatch.setattr(chores, "SHARED_REPAIR_SECONDS", 0)
     for workers in (Workers(tmp_path), Workers(tmp_path, "dies", "hangs")):
@@ -70,7 +86,7 @@ def test_the_leader_checks_every_blob_whatever_becomes_of_the_workers(tmp_path, 
 def exported_by(workers, monkeypatch):
     monkeypatch.setattr(tasks, "ExportTask", RepairRequest)
     monkeypatch.setattr(tasks, "perform", lambda blobs, task: tasks.Written(bytes=len(task.repair)))
-    fleet = Mock(engine=workers, code_version="toy", catalog="", directions="")
+    fleet = Mock(engine=workers, health=Health(), code_version="toy", catalog="", directions="")
     stand_ins = [RepairRequest(repair=large_blobs(n)) for n in range(6)]
     return [written.bytes for written in chores.export(fleet, stand_ins)]
 
@@ -89,7 +105,7 @@ def test_a_blob_is_short_only_if_no_worker_counts_all_its_copies(tmp_path):
     workers, refs = Workers(tmp_path, "a", "b"), large_blobs(3)
     workers._blobs.copies = 2
     workers._blobs.audit.side_effect = [[2, 0, 1], [0, 2, 1]]
-    fleet = Mock(engine=workers, code_version="toy", catalog="", directions="")
+    fleet = Mock(engine=workers, health=Health(), code_version="toy", catalog="", directions="")
     assert chores.short_to_the_workers(fleet, refs) == refs[2:]
 
 

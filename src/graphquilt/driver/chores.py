@@ -1,9 +1,10 @@
 """Exports and repairs. Their tasks go through a dispatcher as a run's do, but need no receipts."""
 
+import itertools
 import math
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import ExitStack, closing, suppress
 from typing import TYPE_CHECKING, Final
 
@@ -19,6 +20,8 @@ from graphquilt.runs.copies import in_need_of_repair, short_of_copies
 from graphquilt.runs.patience import PATIENCE_SECONDS
 from graphquilt.runs.records import TaskId
 from graphquilt.storage.blobs import BlobRef, is_scratch
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
+from graphquilt.storage.grouping import grouped
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, Written
@@ -27,7 +30,9 @@ BYTES_PER_REPAIR: Final = 64 << 20
 """A smaller share of a repair is not worth a task."""
 MOST_REPAIRS: Final = 64
 SHARED_REPAIR_SECONDS: Final = 60.0
-"""How long the workers get for a repair, before the driver does whatever is left."""
+"""How long the workers get for a round of repairs, before the driver does whatever is left."""
+BYTES_PER_ROUND: Final = MOST_REPAIRS << 30
+"""A link of 1 Gbit/s carries one worker's share of this in a sixth of that time."""
 WATCH_SECONDS: Final = 0.5
 _COUNTERS: Final = 2
 """How many workers are asked to count copies. One of them may be cut off too."""
@@ -48,19 +53,36 @@ def export(
     return [Written.model_validate(result.facts) for result in results]
 
 
-def repair(fleet: Fleet, refs: list[BlobRef], *, without: tuple[str, ...] = ()) -> list[BlobRef]:
+def repair(
+    fleet: Fleet,
+    refs: list[BlobRef],
+    *,
+    without: tuple[str, ...] = (),
+    still_wanted: Callable[[list[BlobRef]], list[BlobRef]] = list,
+) -> list[BlobRef]:
     """Bring the blobs back to all their copies if possible, and return those that have none.
 
-    A lost machine may have held 20 GB. If all of it went through the driver, that would take minutes, in
-    which a second loss might take the last copies. So the workers help, and we check their work.
+    A lost machine may have held 20 GB, and a zone terabytes. Through the driver that would take hours, in
+    which a second loss might take the last copies. So the workers do it in rounds, and we check each.
     """
-    count = min(len(refs), MOST_REPAIRS, math.ceil(sum(ref.size for ref in refs) / BYTES_PER_REPAIR))
-    if count > 1 and any(machine.code_version for machine in fleet.engine.machines().values()):
-        by_size = sorted(refs, key=lambda ref: ref.size)
-        shares = [RepairRequest(repair=by_size[number::count], without=without) for number in range(count)]
-        with suppress(GraphquiltError):
-            _perform(fleet, "repair", shares, seconds=SHARED_REPAIR_SECONDS)
-    return fleet.blobs.repair(refs, deep=False, without=without)
+    lost = []
+    for some in map(still_wanted, _rounds(refs)):
+        count = min(len(some), MOST_REPAIRS, math.ceil(sum(ref.size for ref in some) / BYTES_PER_REPAIR))
+        if count > 1 and any(machine.code_version for machine in fleet.engine.machines().values()):
+            some.sort(key=lambda ref: ref.size)
+            shares = [RepairRequest(repair=some[number::count], without=without) for number in range(count)]
+            with suppress(GraphquiltError):
+                _perform(fleet, "repair", shares, seconds=SHARED_REPAIR_SECONDS)
+        lost += fleet.blobs.repair(some, deep=False, without=without, patient=False)
+    lost = still_wanted(lost)
+    return lost and fleet.blobs.repair(lost, deep=False, without=without)
+
+
+def _rounds(refs: list[BlobRef]) -> Collection[list[BlobRef]]:
+    """What cannot be made again goes first."""
+    refs = sorted(refs, key=lambda ref: ref.space.endswith((SCRATCH, FOR_NEXT_RUN)))
+    ends = itertools.accumulate(ref.size for ref in refs)
+    return grouped((end // BYTES_PER_ROUND, ref) for end, ref in zip(ends, refs, strict=True)).values()
 
 
 def short_to_the_workers(fleet: Fleet, refs: list[BlobRef]) -> list[BlobRef]:
@@ -94,7 +116,9 @@ def _perform(
     common = Request()
     unstarted = list(enumerate(requests))
     # A machine that cannot see an export's place is not sick, so these strikes are kept apart.
-    with closing(Dispatcher(fleet, loop, Health(), on_outcome)) as dispatcher, ExitStack() as stack:
+    health = Health()
+    health.silent_stores = fleet.health.silent_stores
+    with closing(Dispatcher(fleet, loop, health, on_outcome)) as dispatcher, ExitStack() as stack:
         stack.callback(fleet.running_chores.discard, dispatcher)
         if watch:
             stack.callback(loop.close)
@@ -156,7 +180,7 @@ class Repairer:
         precious = [ref for ref in damaged if not is_scratch(ref.space)]
         if not self._left.issuperset(precious):
             self.counted = {}
-        lost = set(repair(self._fleet, damaged))
+        lost = set(repair(self._fleet, damaged, still_wanted=self._still_wanted))
         short = set(short_of_copies(self._fleet.blobs, [ref for ref in precious if ref not in lost]))
         self._left = set(in_need_of_repair(self._fleet.blobs, precious))
         self._full_check_due = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE

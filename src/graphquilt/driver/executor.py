@@ -94,7 +94,7 @@ class Executor:
             return Result(facts={"whole": [at for at, ref in enumerate(request.repair) if ref not in short]})
         if isinstance(request, RepairRequest):
             self._blobs.avoid({*request.avoid, *request.without})
-            self._blobs.repair(request.repair, deep=False, without=request.without)
+            self._blobs.repair(request.repair, deep=False, without=request.without, patient=False)
             return Result()
         if isinstance(request, ExportRequest):
             from graphquilt.published.export import tasks  # Most processes never need it.

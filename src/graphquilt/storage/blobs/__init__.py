@@ -134,10 +134,13 @@ class Blobs(Protocol):
         """The blobs whose copies needlessly share a zone, each with that zone."""
         return {}
 
-    def repair(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[BlobRef]:
+    def repair(
+        self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = (), patient: bool = True
+    ) -> list[BlobRef]:
         """Bring each blob back to `copies` sound copies if it can, and return those that showed none.
 
         The copies on the nodes in `without` may be read, but do not count.
+        Only if it is `patient` or `deep` does it wait for silent nodes before it gives up a blob.
         """
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
 

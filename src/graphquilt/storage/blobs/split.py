@@ -122,9 +122,12 @@ class SplitBlobs(Blobs):
                 found[ref] = copies._replace(sound=copies.sound * worth)
         return [found[ref] for ref in refs]
 
-    def repair(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[BlobRef]:
+    def repair(
+        self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = (), patient: bool = True
+    ) -> list[BlobRef]:
         shares = self._shares(refs).items()
-        return [ref for store, share in shares for ref in store.repair(share, deep=deep, without=without)]
+        lost = (store.repair(share, deep=deep, without=without, patient=patient) for store, share in shares)
+        return [ref for some in lost for ref in some]
 
     def surely_lost(
         self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True

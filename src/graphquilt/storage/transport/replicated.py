@@ -306,14 +306,16 @@ class ReplicatedBlobs(Blobs):
             if blob.copies(ring).sound < len(blob.sound)
         }
 
-    def repair(self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = ()) -> list[BlobRef]:
+    def repair(
+        self, refs: Sequence[BlobRef], *, deep: bool, without: Collection[str] = (), patient: bool = True
+    ) -> list[BlobRef]:
         refs = list(dict.fromkeys(refs))
         search = functools.partial(
             survey, self._stores, self._ring, deep=deep, quick=bool(without), without=without
         )
         if not deep:  # What can be copied at once must not wait for the search on a slow or silent node.
             refs = self._repair(search(refs, patient=False), without)
-        return self._repair(search(refs), without)
+        return self._repair(search(refs), without) if patient or deep else refs
 
     def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
         """A store that has moved or been taken out may still answer, but nobody else will look there."""
