@@ -283,7 +283,7 @@ def test_a_late_receipt_saves_no_partition_that_the_next_driver_is_to_train(ledg
     deliver = unanswered(ledger, lambda: earlier.write([late], [], Progress()))
     known = []
 
-    def resume(_, receipts, disputed):
+    def resume(_, receipts, *rest):
         known.extend(receipts)
         deliver()
         raise EndedError("failed")

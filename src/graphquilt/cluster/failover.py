@@ -153,7 +153,8 @@ class Standby:
         is_asked = (beat.error and self._name not in failovers.erred) or (beat.is_stuck and not has_tried)
         if self._seconds < patience and not is_asked:
             return False
-        return self._record(leader, failovers, beat.error or "no heartbeat", has_erred=bool(beat.error))
+        reason = beat.error or ("cut off from the stores" if is_alone_cut_off else "no heartbeat")
+        return self._record(leader, failovers, reason, has_erred=bool(beat.error))
 
     def _record(self, leader: Leader, failovers: Failovers, reason: str, *, has_erred: bool) -> bool:
         if failovers.fence == leader.fence:
