@@ -27,7 +27,6 @@ from graphquilt.runs.exporting.exporter import end_due
 from graphquilt.runs.ledger import FAILING, REASONS
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.records import RunRecord
-from graphquilt.storage.blobs import BlobRef
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, Written
@@ -57,7 +56,7 @@ class Leader:
         self._fleet = fleet
         self._ledger = fleet.ledger
         self._driver: Driver | None = None
-        self._upkeep = Upkeep(home, fleet, of_the_run=self._stored, is_busy=self._is_busy)
+        self._upkeep = Upkeep(home, fleet, is_busy=self._is_busy)
         self._jobs = Jobs()
         self._is_exporting = False
         self._set_aside: dict[str, float] = {}
@@ -82,7 +81,7 @@ class Leader:
         REGISTRY.register(run_metrics)
         with closing(self._jobs) as jobs, ExitStack() as stack:
             stack.callback(REGISTRY.unregister, run_metrics)
-            Drains(self._fleet, self._stored).start(jobs)
+            Drains(self._fleet).start(jobs)
             jobs.repeat(self._export, 2 * POLL_SECONDS)
             self._upkeep.start(jobs)
             jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)
@@ -122,10 +121,6 @@ class Leader:
         self._runs_ended += 1
         self._jobs.hasten(self._clean_up)
         gc.collect()
-
-    def _stored(self) -> list[BlobRef]:
-        driver = self._driver
-        return driver.stored() if driver else []
 
     def _export(self) -> None:
         def perform_all(tasks: "Sequence[ExportTask]") -> "list[Written]":

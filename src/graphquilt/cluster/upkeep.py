@@ -17,7 +17,7 @@ from graphquilt.home import Home, Port
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.ledger import COUNTED, LEADER, SCRUB, SHORT
-from graphquilt.storage.blobs import BlobRef, is_scratch
+from graphquilt.storage.blobs import is_scratch
 from graphquilt.storage.catalog import disk_list, value_of
 from graphquilt.storage.transport.surplus import WARRANT_SECONDS
 
@@ -38,22 +38,15 @@ BLOBS_SHORT = Gauge("graphquilt_blobs_short", "Precious blobs that the last repa
 
 
 class Upkeep:
-    def __init__(
-        self,
-        home: Home,
-        fleet: Fleet,
-        *,
-        of_the_run: Callable[[], list[BlobRef]],
-        is_busy: Callable[[], bool],
-    ) -> None:
-        """`of_the_run` lists the blobs of the run under way. While the cluster `is_busy`, scrubs wait."""
+    def __init__(self, home: Home, fleet: Fleet, *, is_busy: Callable[[], bool]) -> None:
+        """While the cluster `is_busy`, scrubs wait."""
         self._home = home
         self._fleet = fleet
         self._ledger = fleet.ledger
         self._fenced = {LEADER: fleet.term.fence}
         self._is_busy = is_busy
         self._repairer = Repairer(
-            fleet, lasting=Inventory(fleet.ledger, fleet.blobs).refs, passing=of_the_run
+            fleet, lasting=Inventory(fleet.ledger, fleet.blobs).refs, passing=fleet.at_risk
         )
         self._copies: dict[str, bytes] | None = None
         """What the catalog was last told about the copies of blobs."""

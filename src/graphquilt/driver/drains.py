@@ -6,7 +6,6 @@ has stopped working whether it is leaving, and keeps using that store until the 
 
 import logging
 import time
-from collections.abc import Callable
 from typing import Final, NamedTuple
 
 from graphquilt.driver import chores
@@ -35,10 +34,8 @@ class _Departure(NamedTuple):
 
 
 class Drains:
-    def __init__(self, fleet: Fleet, stored: Callable[[], list[BlobRef]]) -> None:
-        """`stored` lists the blobs of the run under way."""
+    def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
-        self._stored = stored
         self._known: dict[str, _Departure] = {}
         self._leaving: dict[str, float] = {}
         """When each worker that is waiting to leave first said so."""
@@ -70,23 +67,23 @@ class Drains:
             return
         self._fleet.note_stores()
         names = tuple(leaving)
-        waited = time.monotonic() - max(leaving.values())
+        began = time.monotonic()
         last_copies, others = self._short_without(names)
         for refs in (last_copies, others):
             for start in range(0, len(refs), BLOBS_AT_ONCE):
                 chores.repair(self._fleet, refs[start : start + BLOBS_AT_ONCE], without=names)
                 if self._leaving.keys() - leaving.keys():
                     return
-        if waited < REPORT_SECONDS or (last_copies and waited < NO_ROOM_SECONDS):
-            return
-        log.info("workers have handed over their scratch", extra={"machines": names})
-        self._fleet.blobs.release(names)
+        wait = NO_ROOM_SECONDS if last_copies else REPORT_SECONDS
+        if done := [name for name, since in leaving.items() if began - since >= wait]:
+            log.info("releasing workers", extra={"machines": done, "last_copies": len(last_copies)})
+            self._fleet.blobs.release(done)
 
     def _short_without(self, leaving: tuple[str, ...]) -> tuple[list[BlobRef], list[BlobRef]]:
         """The scratch that would have no copy without these workers, and that which would have too few."""
         blobs = self._fleet.blobs
-        refs = [ref for ref in set(self._stored()) if is_scratch(ref.space)]
+        refs = [ref for ref in set(self._fleet.at_risk()) if is_scratch(ref.space)]
         found = dict(zip(refs, blobs.examine(refs, deep=False, quick=True, without=leaving), strict=True))
-        needed = sorted(found.keys() & set(self._stored()))  # Many are freed while we look.
+        needed = sorted(found.keys() & set(self._fleet.at_risk()))  # Many are freed while we look.
         short = [ref for ref in needed if found[ref].sound < copies_wanted(ref.space, blobs.copies)]
         return [ref for ref in short if not found[ref].sound], [ref for ref in short if found[ref].sound]

@@ -53,19 +53,22 @@ def join(
 def look_after(fleet: Fleet, jobs: Jobs, say_once: Callable[[str], None]) -> None:
     """Follow the workers as they come and go, until the jobs are closed. Returns once they have gathered."""
     repairer = Repairer(fleet, lasting=list, passing=fleet.at_risk)
+    seen: dict[str, str] = {}
 
     def note_stores() -> None:
         """The next worker may go within seconds, so the repair does not wait for its turn."""
+        nonlocal seen
         starts = {name: machine.address for name, machine in fleet.stores.copy().items()}
         fleet.note_stores()
-        if starts != repairer.store_starts:
-            repairer.store_starts = starts
+        if seen.items() - starts.items():
+            repairer.store_starts = seen
             jobs.hasten(repairer.repair)
+        seen = starts
 
     jobs.repeat(repairer.repair, REPAIR_SECONDS, share=0.5)
     jobs.repeat(note_stores, POLL_SECONDS)
     jobs.repeat(partial(_name_unfit_workers, fleet, say_once, set()), PING_SECONDS / 5)
-    Drains(fleet, fleet.at_risk).start(jobs)
+    Drains(fleet).start(jobs)
     _wait_for_workers(fleet)
 
 

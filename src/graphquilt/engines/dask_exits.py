@@ -40,7 +40,7 @@ class HeldExits:
     async def start(self) -> None:
         # A worker in another thread is a part of someone's program, whose signals are not ours.
         if threading.current_thread() is threading.main_thread():
-            self._usual_handler = signal.signal(signal.SIGTERM, self._on_sigterm)
+            self._usual_handler = signal.signal(signal.SIGTERM, self._on_sigterm) or signal.SIG_DFL
         await self._ask_nanny("plugin_add", plugin=to_serialize(_NannyPlugin(self._notice)))
 
     async def close(self) -> None:

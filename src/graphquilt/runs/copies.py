@@ -134,7 +134,10 @@ def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[B
     if scratch := [ref for ref in lost if is_scratch(ref.space)]:
         deep = any(copies.corrupt for copies in blobs.examine(scratch, quick=True))
         others = [ref for ref in set(stored()).difference(suspects) if is_scratch(ref.space)]
-        lost += [ref for ref, found in zip(others, blobs.audit(others, deep=deep), strict=True) if not found]
+        for quick in (True, False):  # Every store is asked only about those that seem to have no copy at all.
+            counts = blobs.audit(others, deep=deep, quick=quick)
+            others = [ref for ref, found in zip(others, counts, strict=True) if not found]
+        lost += others
     return lost
 
 
