@@ -18,6 +18,7 @@ from benchmarks.search import K, drawn, ids_with_edges, milliseconds, spread
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.kernels.top_k import Targets, TopK
 from graphquilt.published.cell_cache import Candidates, CellCache
+from graphquilt.published.format import BiasFormula
 from graphquilt.published.index import CACHED_NODES, TypeIndex
 from graphquilt.published.parts import read_cell_lists
 from graphquilt.published.router import Router
@@ -40,7 +41,9 @@ def main() -> None:
     run = graphquilt.open(options.home)
     kind, cache = run.kind(options.among), CellCache(CACHED_NODES)
     index = TypeIndex(run.blobs, run.manifest, kind, None, cache)
-    listed = read_cell_lists(run.blobs, run.manifest, run.manifest.types.index(kind))
+    listed = read_cell_lists(
+        run.blobs, run.manifest, run.manifest.types.index(kind), BiasFormula.of(run.manifest, None)
+    )
     copies = max(round(options.targets / kind.nodes), 1)
     rng = np.random.default_rng(0)
     orders = [np.append(rng.permutation(WORDS), WORDS) for _ in range(copies)]

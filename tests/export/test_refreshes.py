@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 import graphquilt
+from graphquilt.published import index, search
 from graphquilt.published.format import published_vectors
 from graphquilt.published.scan import vectors_of
 from tests.export.test_changed_since import check_changes
@@ -71,6 +72,19 @@ def test_scans_lookups_and_searches_give_each_node_once_and_alike(home, kind, en
     assert scanned["bias"].to_pylist() == found.biases.tolist() == [each.bias for each in ranked]
     assert np.array_equal(found.vectors, vectors_of(scanned))
     assert [each.cosine for each in ranked] == pytest.approx(found.vectors @ found.vectors[0], abs=1e-5)
+
+
+@pytest.mark.parametrize("step", [None, 2, 100], ids=["all", "a filter", "a short stock"])
+def test_the_index_offers_a_changed_node_only_as_it_is_now(home, monkeypatch, step):
+    monkeypatch.setattr(index, "SMALL_TYPE", 100)
+    monkeypatch.setattr(search, "FIRST_CELLS", 4)
+    changed = np.unique(until(1, 2)[0, NIGHT.shape[1] :])
+    only = step and [*changed, *range(0, SHOPPERS, step)]
+    with graphquilt.open(home, "two") as run:
+        now = run.find("shopper", changed)
+        rankings = run.nearest(now.vectors, "shopper", only=only)
+    for id, degree, ranking in zip(changed, now.degrees, rankings, strict=True):
+        assert [(one.degree, round(one.cosine, 4)) for one in ranking if one.id == id] == [(degree, 1)]
 
 
 def test_a_refresh_long_after_its_night_shares_nothing_so_that_popularity_fades(tmp_path):

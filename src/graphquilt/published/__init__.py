@@ -6,8 +6,11 @@ directory  the format of the shards, which say where each node's vector is
 ids        the ids that callers pass
 lookup     a few nodes, by their keys
 scan       all the nodes, as Arrow batches
-index      which cells a search reads
-search     ranking the candidates
+index      one type's cells, as a reader holds them
+router     which cells a query scans first
+cell_cache the cells that are in memory
+stock      a prepared list of allowed targets
+search     the rounds of a search, and its results
 export     a run as files, in a folder or a bucket
 
 The pipeline writes these formats, and `graphquilt.reader` offers the rest to users.
