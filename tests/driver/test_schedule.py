@@ -100,18 +100,6 @@ def test_a_step_whose_tasks_differ_widely_is_not_raced():
     assert len(bench.starts) == 30
 
 
-def test_a_large_fleet_soon_races_its_last_task_and_hardly_waits_for_the_loser():
-    bench = Bench(step("x", 80), CHAIN[1], workers=[(str(n), 1) for n in range(80)])
-    bench.wait(4)
-    for number in range(1, 80):
-        bench.finish(bench.latest("x", number), cost=COST.model_copy(update={"seconds": 4}))
-    bench.wait(1)
-    assert bench.started().count("x/0") == 2
-    bench.finish(bench.latest("x"))
-    bench.wait(1)
-    assert bench.started()[-1] == "y/0"
-
-
 def test_a_duplicate_that_has_lost_holds_nothing_up():
     bench = Bench(*CHAIN)
     bench.wait(racing.RACE_BLIND_SECONDS + 1)

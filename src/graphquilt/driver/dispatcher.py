@@ -30,8 +30,6 @@ LOSER_SECONDS: Final = 5.0
 
 A duplicate that the original has beaten is far behind it, and gets only a tick.
 """
-PATIENT_MACHINES: Final = 8
-"""A larger fleet waits that much less for a loser, since all of its machines may be waiting."""
 ASSIGNMENTS_PER_SECOND: Final = 20_000
 """How many are looked at. So the looks are further apart in a large fleet."""
 LONGEST_TICK_SECONDS: Final = 10.0
@@ -232,10 +230,9 @@ class Dispatcher:
         # A chore's result tells what it found, and need not be the same twice.
         settled = opinions.confirmed() if isinstance(assignment.request, StepRequest) else opinion
         is_won = settled or opinions.unquestioned(self._health.doubted)
-        for_original = LOSER_SECONDS * PATIENT_MACHINES / max(len(self.machines.fit), PATIENT_MACHINES)
         for other in assignment.attempts:
             may_answer = other.has_started and not self._health.has_just_stalled(other.machine)
-            patience = for_original if other.since <= attempt.since else TICK_SECONDS
+            patience = LOSER_SECONDS if other.since <= attempt.since else TICK_SECONDS
             limit = now + patience if may_answer else now
             other.cancel_at = min(other.cancel_at, limit) if is_won else math.inf
         if settled:

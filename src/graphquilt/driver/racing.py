@@ -17,8 +17,6 @@ from graphquilt.runs.records import HistoryEntry
 RACE_RATIO: Final = 2.0
 RACE_QUANTILE: Final = 0.9
 """A task is raced once it has run for twice this quantile of its step. Many sound ones take two medians."""
-IDLE_MACHINES_AT_THE_END: Final = 8
-"""With so many for each task that a step has left, and for four at least, the quantile itself is enough."""
 RACE_AT_LEAST_SECONDS: Final = 1.0
 RACE_BLIND_SECONDS: Final = 30.0
 """When to race a task whose step has too few finished tasks to tell by."""
@@ -83,7 +81,7 @@ class Racer:
             )
 
     def use_idle_machines(self, now: float) -> None:
-        """Move queued calls from the busiest machines to idle ones. Then race the oldest stragglers."""
+        """Move queued calls to the machines that are idle, newest first. Then race the oldest stragglers."""
         queued = [a for a in reversed(self._board.attempts.values()) if not (a.has_started or a.is_loser)]
         # A machine is not idle while its own calls are on their way. So an engine that lags gets no moves.
         unheard = {attempt.machine for attempt in queued}
@@ -97,7 +95,7 @@ class Racer:
         if not idle:
             return
         has_surplus = False
-        for attempt in sorted(queued, key=lambda each: -self._machines.busyness(each.machine)):
+        for attempt in queued:
             assignment = attempt.assignment
             move_at = max(attempt.since, self._idle_since)
             busyness = self._machines.busyness(attempt.machine)
@@ -138,8 +136,7 @@ class Racer:
     def _race_after(self, assignment: Assignment, races: int, idle_machines: int) -> float:
         """The seconds after which to race this task, when so many of its step are being raced already."""
         seconds = self._seconds[assignment.task.step]
-        is_last = idle_machines >= IDLE_MACHINES_AT_THE_END * max(assignment.step_size - len(seconds), 4)
-        limit = (1 if is_last else RACE_RATIO) * _quantile(seconds, RACE_QUANTILE)
+        limit = RACE_RATIO * _quantile(seconds, RACE_QUANTILE)
         if 2 * len(seconds) < assignment.step_size:
             if races >= max(RACE_BLIND_AT_LEAST, RACE_BLIND_SHARE * assignment.step_size):
                 return math.inf

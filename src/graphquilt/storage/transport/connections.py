@@ -7,9 +7,6 @@ one, which is called its *patience*.
 The short one runs only while the caller's other requests are stuck too. In a fleet that is busy everywhere,
 second requests, probes and relays would add to the load, and so make still more requests late.
 
-Long before that, the last few of many reads may *lag*. Their nodes are not blamed. The caller may ask others,
-and leave the replies unread.
-
 A node that answers no probe may be alive, with only the link to it dead. So a worker then tries to reach it
 through a relay, which is another node, and keeps that route until the node answers directly again.
 """
@@ -22,7 +19,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from http import HTTPStatus
 from typing import NamedTuple, Protocol, Self
 from urllib.parse import urlsplit
@@ -30,7 +27,6 @@ from urllib.parse import urlsplit
 from graphquilt.errors import UsageError
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.links import Address, HttpRequest, Links, StatusError, Transfer
-from graphquilt.storage.transport.paces import FEWEST_COMPARED, Paces
 from graphquilt.storage.transport.wire import Keys
 
 log = logging.getLogger(__name__)
@@ -42,7 +38,6 @@ _BYTES_IN_FLIGHT = 4 << 20
 _DEEP_IN_FLIGHT = 2048
 """Such a request keeps a node busy for long and has a tiny answer, so all the nodes are asked at once."""
 _TICK_SECONDS = 0.1
-_LAG_SECONDS = 0.15
 _LEAST_PROGRESS_BYTES = 2 << 20
 _PROBE_SECONDS = 0.5
 _UNUSED_SECONDS = 30.0
@@ -85,7 +80,6 @@ class StoreConnections:
         self.timing = timing
         self.avoided: Collection[str] = ()
         """The nodes that other clients have found to be slow."""
-        self.paces = Paces()
         self.routes: dict[str, str] = {}
         """The relay for each node that cannot be reached directly."""
         self.relays: set[str] = set()
@@ -289,17 +283,6 @@ class StoreCall:
     late: bool = False
     succeeded: bool = False
     error: OSError | None = None
-    lags: bool = False
-    began: float = field(default_factory=time.monotonic)
-    """When it was sent, which may be long after it was started."""
-
-    @property
-    def only_lags(self) -> bool:
-        return self.lags and not (self.late or self.succeeded or self.error)
-
-    @property
-    def seconds(self) -> float:
-        return time.monotonic() - self.began
 
 
 class Calls(Protocol):
@@ -336,19 +319,17 @@ class RequestGroup:
         self._patience = patience
         self._is_probe = is_probe
         self._links = Links(stores.keys) if is_probe else stores.borrow()
-        self._links.catch_up()
         self._waiting: deque[StoreCall] = deque()
         self._active: dict[StoreCall, Transfer] = {}
         self._progressed_at = 0.0
         self._moved_since = 0
-        self._may_lag = 0
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        for call, transfer in self._active.items():
-            (self._links.ignore if call.only_lags else self._links.drop)(transfer)
+        for transfer in self._active.values():
+            self._links.drop(transfer)
         if self._is_probe:
             self._links.close()
         else:
@@ -360,7 +341,6 @@ class RequestGroup:
 
     def expect(self, reply_bytes: int) -> None:
         """The calls that have been started will bring so much in all. The larger, the fewer run at once."""
-        self._may_lag = len(self._waiting) // FEWEST_COMPARED
         fitting = len(self._waiting) * _BYTES_IN_FLIGHT // max(reply_bytes, 1)
         self.in_flight = min(max(fitting, _FEWEST_IN_FLIGHT), _IN_FLIGHT)
 
@@ -393,7 +373,6 @@ class RequestGroup:
             self._finish(call, self._active[call].error)
 
         is_stuck = now - self._progressed_at > self.late_after
-        is_at_tail = len(self._active) + len(self._waiting) <= self._may_lag
         for call, transfer in list(self._active.items()):
             if now - transfer.heard_at > self._patience:
                 self._finish(call, TimeoutError(f"silent for {self._patience:g} s"))
@@ -404,9 +383,6 @@ class RequestGroup:
                 call.late = True
                 self._blame(call)
                 changed.append(call)
-            elif is_at_tail and not call.lags and now - transfer.heard_at > _LAG_SECONDS:
-                call.lags = True
-                changed.append(call)
         return changed
 
     def _note_progress(self) -> None:
@@ -414,7 +390,6 @@ class RequestGroup:
         self._moved_since = 0
 
     def _begin(self, call: StoreCall) -> None:
-        call.began = time.monotonic()
         node = Address(call.node, self._stores.urls[call.node])
         relay = Address(call.relay, self._stores.urls[call.relay]) if call.relay else None
         self._active[call] = self._links.begin(node, call.request, relay)

@@ -1,8 +1,9 @@
 """Completes a reading from whichever storage nodes turn out to have its parts."""
 
+import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from functools import cache, partial
+from functools import partial
 
 import numpy as np
 
@@ -15,9 +16,6 @@ from graphquilt.storage.transport.links import HttpRequest
 from graphquilt.storage.transport.placement import Ring
 
 _FEW_FOR_EACH_NODE = 4
-_FAVOUR_OF_FIRST_COPY = 2.5
-_UNFINISHED = 2
-"""A call that was overtaken is taken to need this many times as long as it had."""
 
 
 def fetch(
@@ -29,7 +27,6 @@ def fetch(
 ) -> None:
     """Each item tries its blob's nodes in order, and moves on when one lacks it, fails or is late.
 
-    If its first node lags behind the others, it tries the second as well.
     The items for a node gather until it has answered what it was asked before, and a node that has failed is
     asked nothing more. So a silent node costs one request, however many items turn to it.
     """
@@ -43,26 +40,22 @@ def fetch(
     failures: dict[str, str] = {}
     # The first copies of many blobs are spread evenly, and leaving the second copies unread keeps them
     # from crowding the page cache. The readers of only a few blobs share the load between both copies.
-    favour = 1 if len(reading.refs) < _FEW_FOR_EACH_NODE * len(ring.names) else _FAVOUR_OF_FIRST_COPY
-    slowness = cache(stores.paces.draw)
-    seconds: dict[str, float] = {}
-
-    def has_second_copy(item: int) -> bool:
-        return copies_wanted(reading.refs[item].space, len(ring.names)) > 1
+    second_copy_first = len(reading.refs) < _FEW_FOR_EACH_NODE * len(ring.names) and random.random() < 0.5
 
     def next_nodes(item: int) -> Sequence[str]:
         ref = reading.refs[item]
         tried = tries[item]
         tries[item] += 1
         likely = ring.likely_holders(ref)
-        if has_second_copy(item) and slowness(likely[0]) > favour * slowness(likely[1]):
-            likely = (likely[1], likely[0], *likely[2:])
         if suspects:
             likely = tuple(node for node in likely if node not in suspects)
         if tried >= len(likely):
             # Ask all the other nodes at once, since a miss costs almost nothing and a suspect may not answer.
             return [node for node in ring.order(ref) if node not in likely] if tried == len(likely) else ()
-        return (likely[tried],)
+        is_swapped = second_copy_first and tried < 2 <= min(
+            len(likely), copies_wanted(ref.space, len(ring.names))
+        )
+        return (likely[tried ^ is_swapped],)
 
     def move_on(items: Iterable[int]) -> None:
         for item in items:
@@ -92,11 +85,6 @@ def fetch(
     group.expect(reading.expected_bytes())
     for call in group:
         node = call.node
-        if call.only_lags:
-            move_on(item for item in unsettled[call] if tries[item] == 1 and has_second_copy(item))
-            ask()
-            continue
-        seconds.setdefault(node, call.seconds)
         items = unsettled.pop(call, [])
         anyone_answered |= call.succeeded
         if call.succeeded or call.error:
@@ -111,10 +99,9 @@ def fetch(
         ask()
         # A prompt reply is read to its very end, so that its connection can be kept.
         # But a suspect may never answer, and what it only caches can be had from the home.
-        is_over = all(other.node in suspects or (other.lags and not reading.missing) for other in unsettled)
+        is_over = all(other.node in suspects for other in unsettled)
         if is_over and all(reading.refs[item].space.endswith(CACHED) for item in reading.missing):
             break
-    stores.paces.note(seconds | {call.node: _UNFINISHED * call.seconds for call in unsettled if call.lags})
     if reading.missing and not anyone_answered:
         failure = next(reversed(failures.values()), None)
         raise UnavailableError(f"waiting for any of {len(ring.names)} storage node(s); {failure}")

@@ -13,7 +13,6 @@ from graphquilt.storage.transport.wire import Keys
 
 _BUFFER_BYTES = 512 << 10
 _MOST_CONNECTIONS = 1 << 16
-_IGNORED_SECONDS = 15
 _EVENTS = {
     pycurl.POLL_IN: select.POLLIN,
     pycurl.POLL_OUT: select.POLLOUT,
@@ -98,9 +97,6 @@ class Transfer:
             self._deliver()
         return moved
 
-    def discard_reply(self) -> None:
-        self._request = self._request._replace(on_part=lambda _: None)
-
     def rest(self) -> bytes:
         """What has arrived, and has not been handed on."""
         return b"".join(self._undelivered)
@@ -133,7 +129,6 @@ class Links:
         self._multi.setopt(pycurl.M_TIMERFUNCTION, lambda _: None)
         self._spare: list[pycurl.Curl] = []
         self._running: dict[pycurl.Curl, Transfer] = {}
-        self._ignored: set[Transfer] = set()
 
     def begin(self, node: Address, request: HttpRequest, relay: Address | None) -> Transfer:
         curl = self._spare.pop() if self._spare else self._new_handle()
@@ -183,25 +178,11 @@ class Links:
         for curl, _, reason in failed:
             self._running[curl].ended = True
             self._running[curl].error = ConnectionError(reason)
-        lately = time.monotonic() - _IGNORED_SECONDS
-        for transfer in [each for each in self._ignored if each.ended or each.heard_at < lately]:
-            self._ignored.remove(transfer)
-            self.drop(transfer)
         return moved
 
     def wake_for(self, descriptor: int) -> None:
         """From now on, `advance` also stops waiting when this can be read."""
         self._poll.register(descriptor, select.POLLIN)
-
-    def ignore(self, transfer: Transfer) -> None:
-        """Let it end unread, which keeps its connection. A slow node must not get handshakes on top."""
-        transfer.discard_reply()
-        self._ignored.add(transfer)
-
-    def catch_up(self) -> None:
-        """Free the connections whose ignored replies have come."""
-        while self._ignored and self.advance(0):
-            pass
 
     def drop(self, transfer: Transfer) -> None:
         """If the transfer has not ended, this closes its connection."""

@@ -174,7 +174,6 @@ class _MultiplexedCalls:
                 return False
             case Event.ANSWERED:
                 call.succeeded = True
-                call.began = float(content)
                 self._unended.remove(call)
                 return True
             case Event.FAILED:

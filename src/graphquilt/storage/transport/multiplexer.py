@@ -83,7 +83,6 @@ class _Wish(NamedTuple):
 class _Batch:
     def __init__(self, target: Target, wishes: list[_Wish]) -> None:
         self.target = target
-        self._began = b"%f" % time.monotonic()
         self.unanswered = deque(wishes)
         self.size = sum(ask.size for _, ask in wishes)
         body = b"".join(piece for _, ask in wishes for piece in (wire.LENGTH.pack(len(ask.body)), ask.body))
@@ -93,7 +92,7 @@ class _Batch:
 
     def _pass_on(self, parts: memoryview) -> None:
         line, ask = self.unanswered[0] if parts else self.unanswered.popleft()
-        line.tell(ask.number, Event.PARTS if parts else Event.ANSWERED, parts or self._began)
+        line.tell(ask.number, Event.PARTS if parts else Event.ANSWERED, parts)
 
 
 def serve(entrance: socket.socket) -> NoReturn:
