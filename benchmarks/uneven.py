@@ -2,6 +2,7 @@
 
     python -m benchmarks uneven --edges 5e6
     python -m benchmarks uneven --edges 5e6 --slots 8 1 1 1 --slowness 1
+    python -m benchmarks uneven --edges 5e6 --stock-dask
 
 Each worker is a store too. The last one is slowed by pausing all of its processes for most of each period.
 """
@@ -10,6 +11,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
@@ -34,10 +36,32 @@ def describe(slots: list[int]) -> list[dict[str, object]]:
     return [node | here | {"port": port} for node, port in zip(nodes, ports, strict=True)]
 
 
-def night(home: Home, graph: Path, run_id: str, slowness: float) -> dict[str, object]:
-    slow = processes.supervisor_pid(home, home.require_cluster().nodes[-1].name)
+def start_own(stack: ExitStack, home: Home, slots: list[int]) -> tuple[int, list[str]]:
+    """Returns the last worker's group of processes, and the flags that a run needs."""
+    create_cluster(home, describe(slots))
+    stack.callback(local.down, home)
+    local.up(home)
+    return processes.supervisor_pid(home, home.require_cluster().nodes[-1].name), []
+
+
+def start_stock_dask(stack: ExitStack, home: Home, slots: list[int]) -> tuple[int, list[str]]:
+    [port] = local.take_base_ports(1)
+    address = f"tcp://{local.LOOPBACK}:{port}"
+    worker = ["worker", address, "--no-nanny", f"--local-directory={home.path.parent}"]
+    workers = [[*worker, f"--name=m{n}", f"--nthreads={some}"] for n, some in enumerate(slots)]
+    for words in (["scheduler", f"--port={port}", f"--dashboard-address={local.LOOPBACK}:0"], *workers):
+        command = [sys.executable, "-m", "dask", *words, f"--host={local.LOOPBACK}", "--no-dashboard"]
+        process = subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True)
+        stack.enter_context(process)
+        stack.callback(local.kill_groups, {process.pid})
+    return process.pid, [f"--scheduler={address}"]
+
+
+def night(
+    home: Home, graph: Path, run_id: str, slowness: float, slow: int, flags: list[str]
+) -> dict[str, object]:
     where = ["--home", home.path]
-    with subprocess.Popen([*GRAPHQUILT, "run", graph, *where, "--run-id", run_id, "--fresh"]) as run:
+    with subprocess.Popen([*GRAPHQUILT, "run", graph, *where, "--run-id", run_id, "--fresh", *flags]) as run:
         while run.poll() is None and slowness > 1:
             os.killpg(slow, signal.SIGSTOP)
             time.sleep(PERIOD_SECONDS * (1 - 1 / slowness))
@@ -64,10 +88,11 @@ def main() -> None:
     options = parser.parse_args()
     graph = chosen_graph(options)
     with ExitStack() as stack:
-        home = Home(stack.enter_context(tempfile.TemporaryDirectory(dir=options.work.resolve())))
-        create_cluster(home, describe(options.slots))
+        home = Home(
+            Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.work.resolve())), "home")
+        )
+        home.path.mkdir()
         (home.path / "graphquilt.toml").write_text(SETTINGS)
-        stack.callback(local.down, home)
-        local.up(home)
+        fleet = (start_stock_dask if options.stock_dask else start_own)(stack, home, options.slots)
         plan = {"warm-up": 1, "calm": 1} | ({"slowed": options.slowness} if options.slowness > 1 else {})
-        print_table([night(home, graph, run_id, slowness) for run_id, slowness in plan.items()])
+        print_table([night(home, graph, run_id, slowness, *fleet) for run_id, slowness in plan.items()])
