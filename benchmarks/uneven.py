@@ -85,6 +85,7 @@ def main() -> None:
     add_graph_options(parser)
     parser.add_argument("--slots", type=int, nargs="+", default=[1, 1, 1, 1], help="of each worker")
     parser.add_argument("--slowness", type=float, default=6)
+    parser.add_argument("--stock-dask", action="store_true", help="in place of a cluster of our own")
     options = parser.parse_args()
     graph = chosen_graph(options)
     with ExitStack() as stack:
