@@ -76,6 +76,7 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=8)
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--mbit", type=int, default=125, help="0 leaves the links as fast as they are")
+    parser.add_argument("--runs", type=int, default=len(RUNS), help="stop after so many")
     parser.add_argument("--python", default=sys.executable, help="has the version to measure")
     options = parser.parse_args()
     enter_namespace()
@@ -101,7 +102,7 @@ def main() -> None:
         ).returncode:
             time.sleep(1)
 
-        for name, (night, hour) in RUNS.items():
+        for name, (night, hour) in list(RUNS.items())[: options.runs]:
             moment = f"--edges={options.edges}", f"--night={night}", f"--hour={hour}"
             call(sys.executable, "-m", "graphquilt", "synth", scratch / "lake", "--lake", *moment)
             sent, began = sent_by(machines), time.perf_counter()
