@@ -64,3 +64,27 @@ Of those bytes, the index has 55, the cut and the packing 15, training 56, and p
 | An export | 45, 46, 37 | 52, 49, 44 | 1.08; 0.99 |
 
 The next night's own recall was .191 and .199. The home took 19 GB and 31. Every target was missed.
+
+## The first night after a fresh one, and memory
+
+The night above is the first after a fresh one. It alone finds the cache by shard, and moves every arc. On 20 M rows `forward` and `collect` then took 506 ns and 54 bytes a row, and 300 and 21 on the night after.
+On real machines with 1.28 B rows that first night's index cost as much as a fresh one's, and `collect` took 2.9 GB where a task may have 2.
+
+| Peak bytes of the heap for each of a task's 2.5 M rows | `survey_kept` | `forward` | `collect` |
+|---|---|---|---|
+| Before | 227 | 177 | 302 |
+| At afa93e4a | 42 | 130 | 133 |
+
+The survey now unpacks 131,072 arcs at a time, and the other two drop each column as they use it. We hoped that blocks which fit the processor's cache would be faster too. They were not: 159 and 165 ns before, 169 and 189 after, with a filter of 1 MB that each block evicted, and which is now an eighth of that.
+A fresh night could move the arcs itself, but would pay a tenth more even if no night followed. It could leave no cache, but then the first night took 3.8 µs a row and not 3.1.
+
+What else a continued night gained, by the profile of single runs, in ns a row:
+
+| Change | Before | After |
+|---|---|---|
+| `forward` unpacks only the arcs of nodes that have moved | 56 | 32 |
+| An age is looked up by a float's upper bits, with no search | 16 | 4 |
+| `set_aside` visits the tails in order of owner, so nothing is scattered afterwards (with the ages) | 226 | 167 |
+| Imprints and signatures are merged with SIMD | 55 | 41 |
+
+Stashing the trainable arcs would save 6 of a night's 150 to 195 bytes a row, and reading the directory's blobs whole 7 ns. Neither was built.

@@ -54,4 +54,4 @@ The directory, of 50 MB, is still written whole, and the stage took 6.5 CPU seco
 - The ranking and the clock of popularity stay the base's. Otherwise most biases change every hour, and an export of changes has most rows.
 - The first version only marked an erased node as superseded, which left its id and vector in the current run's blobs. Now such a refresh shares nothing.
   So does every refresh under a window that slides by the hour, if some node always leaves it.
-- A shared blob is read before it is named. If it is lost after training, the steps after the saved partitions are repeated without sharing.
+- A shared blob is read before it is named. If it is lost after training, [it is restored](a-refresh-takes-over-what-is-unchanged.md#a-shared-blob-that-is-lost-late).

@@ -80,6 +80,7 @@ def compare_rows(
         nodes=_joined(LastSeen, nodes, kept_nodes).merged(),
     )
     last = RowSample.of_last_run(task)
+    still_there = np.sort(found.hashes)
     logs = {}
     overlaps = {}
     for name in scope.relations:
@@ -87,7 +88,7 @@ def compare_rows(
         if ours.tables:
             logs[short_name(name)] = ours.log()
         if last and name in last.scope.relations and (theirs := _Relation.of(last, name)).tables:
-            overlaps[short_name(name)] = _overlap(ours, theirs, found.hashes)
+            overlaps[short_name(name)] = _overlap(ours, theirs, still_there)
     return Compared(sample.write(task), Findings(logs=logs, overlaps=overlaps))
 
 
@@ -142,10 +143,10 @@ class _Relation:
 
 
 def _overlap(ours: _Relation, theirs: _Relation, found: I64) -> Overlap:
-    """`found` has the hash of each of their rows that is still there, if it was sought or is sampled."""
+    """`found` has the sorted hashes of their rows that are still there, and were sought or are sampled."""
     is_sampled = theirs.rows.hashes <= min(ours.limit, theirs.limit)
-    is_known = is_sampled | np.isin(theirs.rows.hashes, theirs.sample.sought)
-    is_gone = ~np.isin(theirs.rows.hashes, found)
+    is_known = is_sampled | _are_among(theirs.rows.hashes, theirs.sample.sought)
+    is_gone = ~_are_among(theirs.rows.hashes, found)
     latest_middle = max(ours.middles(), default=0)
     is_passed = np.zeros(len(is_gone), np.bool_)
     losses: list[LostRows] = []
@@ -176,6 +177,10 @@ def _overlap(ours: _Relation, theirs: _Relation, found: I64) -> Overlap:
         rewritten=_rewritten(ours.events, theirs.events),
         common=_common_days(ours, theirs, staying, range(since, until)) if has_common_days else None,
     )
+
+
+def _are_among(values: I64, ascending: I64) -> Mask:
+    return np.asarray(ascending.searchsorted(values) < ascending.searchsorted(values, side="right"))
 
 
 def _successor(table: int, theirs: Scope, ours: Scope) -> int | None:

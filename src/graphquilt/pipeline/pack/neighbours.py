@@ -65,4 +65,5 @@ def find_neighbours(
     outside = answers.rows
     order, bounds = group(outside.partitions, layout(task.spec).partitions)
     every = Neighbours(bounds=bounds, rows_there=outside.rows[order], rows_here=enquired.rows[order])
-    return Found(every, every.where(changed.rows.changed[order]))
+    is_changed = changed.rows.changed[order] if task.spec.continues else np.zeros(len(order), np.bool_)
+    return Found(every, every.where(is_changed))
