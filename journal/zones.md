@@ -52,5 +52,6 @@ A run that has saved partitions, and needs lost blobs of the previous run, still
 ## Stalls
 
 - **A leader that was cut off from the stores** was relieved only once its heartbeat stopped. In three cuts on three machines that took 14, 61 and 18 s, since small steps need no store of the leader. It can finish no run, so it now goes after 10 s whatever its tasks do.
+  In five more cuts it went after 11 to 16 s. A new run got through after 31 to 110 s, the last behind two queued nights at a load of 130.
 - **A Ray node that was paused as a run ended** kept its scratch. The first try let the store clear up after its parent's end, and failed: Ray kills an actor's children. A grandchild now does it, if the home has no driver's directions.
 - **Readers that cannot hold, and the room of a run that failed late,** went to docs/limits.md. The latter could be freed if no manifest was written. That needs new spaces and receipts for each resumption, to be safe from a late sweep, and gains only what `cancel` does.
