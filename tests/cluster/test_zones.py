@@ -11,6 +11,8 @@ import pytest
 
 from graphquilt.cluster import local
 from graphquilt.cluster.zones import weaknesses
+from graphquilt.driver.guest import _name_crowded_zone
+from graphquilt.engines import Machine
 from graphquilt.home import ClusterDescription, Home
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import Ledger
@@ -168,3 +170,12 @@ def test_partitions_whose_disks_have_all_been_replaced_are_trained_again_at_once
     cli.finish(client)
     assert cli.status()["digest"] == DIGEST
     assert 0 < sum(count > starts[task] for task, count in train_starts(cli).items()) < len(starts)
+
+
+@pytest.mark.parametrize(
+    ("zones", "warns"), [("aaab", True), ("aaa-", True), ("aabb", False), ("aaaa", False), ("---a", False)]
+)
+def test_a_user_of_dask_or_ray_is_told_if_a_few_workers_must_hold_a_copy_of_everything(zones, warns) -> None:
+    said: list[str] = []
+    _name_crowded_zone([Machine(store_url="url", zone=zone.strip("-")) for zone in zones], said.append)
+    assert len(said) == warns

@@ -1,6 +1,7 @@
 """What a driver does on someone else's Dask or Ray cluster, besides driving."""
 
 import time
+from collections import Counter
 from collections.abc import Callable, Collection
 from contextlib import ExitStack
 from functools import partial
@@ -70,6 +71,17 @@ def look_after(fleet: Fleet, jobs: Jobs, say_once: Callable[[str], None]) -> Non
     jobs.repeat(partial(_name_unfit_workers, fleet, say_once, set()), PING_SECONDS / 5)
     Drains(fleet).start(jobs)
     _wait_for_workers(fleet)
+    _name_crowded_zone(fleet.engine.machines().values(), say_once)
+
+
+def _name_crowded_zone(machines: Collection[Machine], say_once: Callable[[str], None]) -> None:
+    zones = Counter(machine.zone for machine in machines if machine.store_url)
+    for zone, size in zones.items():
+        if zone and 0 < 2 * (others := zones.total() - size) < size:
+            say_once(
+                f"warning: {size} workers are in the zone {zone}, so the {others} other(s) must hold "
+                "one copy of all scratch. Spread the workers evenly, or unset GRAPHQUILT_ZONE"
+            )
 
 
 def _name_unfit_workers(fleet: Fleet, say_once: Callable[[str], None], rested: set[str]) -> None:
