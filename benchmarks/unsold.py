@@ -8,6 +8,7 @@ Its baseline offers the businesses of the best-selling categories, weighed by ho
 in each. The last columns are Recall@20 on the graph's held-out reviews, over that without the lift.
 """
 
+import importlib
 import tempfile
 from pathlib import Path
 
@@ -32,7 +33,24 @@ def recall(offered: Mask, wanted: Mask) -> float:
     return float(((offered & wanted).sum(axis=1)[asked] / wanted.sum(axis=1)[asked]).mean())
 
 
-def measure(graph: Path, home: str, seed: int, partitions: int) -> dict[str, object]:
+def by_lightfm(reviews: pd.DataFrame, users: pd.Index, businesses: pd.Index, categories: F32) -> F32:
+    """Its businesses are their categories alone."""
+    from scipy import sparse
+
+    everyone = pd.Index(reviews.src.unique())
+    pairs = everyone.get_indexer(reviews.src), businesses.get_indexer(reviews.dst)
+    features = sparse.csr_matrix(categories / categories.sum(axis=1, keepdims=True).clip(min=1))
+    model = importlib.import_module("lightfm").LightFM(64, loss="warp", random_state=0)
+    model.fit(
+        sparse.coo_matrix((np.ones(len(reviews)), pairs), (len(everyone), len(businesses))),
+        item_features=features,
+        epochs=20,
+    )
+    biases, vectors = model.get_item_representations(features)
+    return np.asarray(model.user_embeddings[everyone.get_indexer(users)] @ vectors.T + biases)
+
+
+def measure(graph: Path, home: str, seed: int, partitions: int, *, with_peer: bool) -> dict[str, object]:
     edges = pd.read_parquet(graph / "edges")
     held_out = pd.read_parquet(graph / "truth/heldout.parquet").query("relation == 'reviewed'")
     reviews, listed = (edges[edges.relation == name] for name in ("reviewed", "in_category"))
@@ -67,6 +85,10 @@ def measure(graph: Path, home: str, seed: int, partitions: int) -> dict[str, obj
     baseline = liking @ categories[is_new].T + rng.random((len(users), NEW)) / 1000
     wanted = matrix(removed)[:, is_new]
     ours, plain = top(scores, 20), top(unlifted, 20)
+    peer = {}
+    if with_peer:
+        theirs = by_lightfm(reviews.drop(removed.index), users, businesses, categories)
+        peer["LightFM"] = f"{recall(top(theirs[:, is_new], 20), wanted):.3f}"
     return {
         "seed": seed,
         "places": " -> ".join(
@@ -75,6 +97,7 @@ def measure(graph: Path, home: str, seed: int, partitions: int) -> dict[str, obj
         "of the 500, shown": top(scores, 50)[:, is_new].any(axis=0).sum(),
         "among the new": f"{recall(top(scores[:, is_new], 20), wanted):.3f}",
         "baseline": f"{recall(top(baseline, 20), wanted):.3f}",
+        **peer,
         "recall, all": f"{recall(ours, later) / recall(plain, later):.4f}",
         "recall, the others": f"{recall(ours, later & ~is_new) / recall(plain, later & ~is_new):.4f}",
     }
@@ -85,9 +108,10 @@ def main() -> None:
     parser.add_argument("graph", type=Path)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--partitions", type=int, default=8)
+    parser.add_argument("--lightfm", action="store_true", help="needs the package lightfm-next")
     options = parser.parse_args()
     rows = []
     for seed in options.seeds:
         with tempfile.TemporaryDirectory() as home:
-            rows.append(measure(options.graph, home, seed, options.partitions))
+            rows.append(measure(options.graph, home, seed, options.partitions, with_peer=options.lightfm))
     print_table(rows)
