@@ -77,6 +77,9 @@ def measure(run: Run, truth: pd.DataFrame, workers: int) -> dict[str, object]:
         "accounts": len(accounts),
         "planted": len(fake),
         "precision, recall": scores(unaided),
+        "recall by kind": ", ".join(
+            f"{share:.3f}" for share in truth.id.isin(unaided.id).groupby(truth.kind).mean()
+        ),
         "seconds": round(seconds),
         "from seeds": scores(seeded),
         "honest seeds": f"{1 - len(run.groups('shopper', honest.tolist()).alone) / len(honest):.2f}",

@@ -12,6 +12,7 @@ OUTSIDERS: Final = 12
 """A group is set against so many of the nodes that are nearest to it."""
 _SHARE_OF_GAP_IN_CUT: Final = 0.6
 _SHARE_OF_GAP_IN_SCORE: Final = 0.4
+_MOST_MERIT_OF_A_GAP: Final = 4
 """A town or a taste is tight and isolated too, but fades out, where a ring ends in a gap."""
 _DROP_FOR_SCORE: Final = 0.8
 _MOST_ROUNDS: Final = 8
@@ -69,6 +70,7 @@ def settle(vectors: F32, doubts: F64, members: I64) -> Cut:
         if set(before) == set(members):
             break
     merit = _SHARE_OF_GAP_IN_SCORE * gaps[best] + (1 - _SHARE_OF_GAP_IN_SCORE) * (inside - outside)[best]
+    merit = min(merit, _MOST_MERIT_OF_A_GAP * gaps[best])
     return Cut(
         members=members,
         first_outsider=int(order[len(members)]),
