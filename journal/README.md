@@ -133,6 +133,8 @@ written, so the older ones describe code that has since changed, in words that h
 | [Lookups, search and new nodes](lookups-and-search.md) | A paused storage node, and the index that readers once built |
 | [The search index](the-search-index.md) | Cells that the fleet builds, their recall on real graphs, and what they cost |
 | [The server](the-server.md) | Switching all workers at once, stock lists that are being written, and merging requests |
+| [Groups](groups.md) | Where a fraud ring ends, and finding rings without labels |
+| [Unsold products](unsold-products.md) | A lift that is fitted to a share of the places |
 | [An export on two cores](an-export-on-two-cores.md) | Four guesses that gained nothing |
 | [Smaller exports](smaller-exports.md) | int8, a projection that stays from night to night, and the run's ID |
 | [Publishing from the partitions](publishing-from-the-partitions.md) | Vectors written once, a directory in the shards, and exports of changes |

@@ -6,8 +6,24 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable, Mapping, Sequence
+from typing import Final
 
 from graphquilt.paths import PYTHON
+
+FOR_ONE_CORE: Final = {
+    # Each task is given its cores by the driver, so libraries must not start threads of their own.
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    "ARROW_IO_THREADS": "1",
+    # By default glibc returns large arrays to the kernel at once, and the kernel must zero their pages again
+    # for the next ones. So all arrays come from the heap, which keeps what a task needs, in huge pages.
+    "MALLOC_MMAP_MAX_": "0",
+    "MALLOC_TRIM_THRESHOLD_": str(2 << 30),
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+}
+"""The environment of a process that computes."""
 
 
 def start(

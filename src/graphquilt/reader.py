@@ -249,6 +249,7 @@ class Run(Analyses):
         self, options: ExportOptions, baseline: Manifest | None, *, here: bool, say: Callable[[str], None]
     ) -> int:
         from graphquilt.published.export import places, tasks
+        from graphquilt.runs.exporting import writers
         from graphquilt.runs.exporting.client import ExportClient
 
         pin = self._open_pin()
@@ -257,11 +258,11 @@ class Run(Analyses):
                 return ExportClient(pin.ledger, pin.blobs, say, has_fleet=True).export(pin.record, options)
             say(f"this machine is writing {options.place} alone, because a reader cannot give the fleet work")
         places.prepare(options, self.id)
-        threads = tasks.in_threads(pin.blobs)
+        nodes = sum(self.kind(name).nodes for name in options.types or self.types)
         return tasks.write_export(
             self.manifest,
             options,
-            threads,
+            functools.partial(writers.perform_all, pin.home, pin.blobs, nodes),
             run_id=self.id,
             digest=self.digest,
             manifest=self._manifest_ref,

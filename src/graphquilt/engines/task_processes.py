@@ -36,19 +36,6 @@ _POLL_SECONDS: Final = 0.2
 _CLOSE_SECONDS: Final = 10.0
 WARM_AGAIN_SECONDS: Final = 5.0
 SET_UP_AGAIN_SECONDS: Final = 2.0
-_ENVIRONMENT: Final = {
-    # Each task is given its cores by the driver, so libraries must not start threads of their own.
-    "OMP_NUM_THREADS": "1",
-    "OPENBLAS_NUM_THREADS": "1",
-    "MKL_NUM_THREADS": "1",
-    "ARROW_IO_THREADS": "1",
-    # By default glibc returns large arrays to the kernel at once, and the kernel must zero their pages again
-    # for the next ones. So all arrays come from the heap, which keeps what a task needs, in huge pages.
-    "MALLOC_MMAP_MAX_": "0",
-    "MALLOC_TRIM_THRESHOLD_": str(2 << 30),
-    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
-    "ARROW_DEFAULT_MEMORY_POOL": "system",
-}
 
 
 class Workplace(Frozen):
@@ -221,7 +208,9 @@ class TaskProcesses:
                 raise TaskProcessError("no process could be started for tasks; see its log") from None
 
     def _start_fork_server(self) -> None:
-        environment = os.environ | _ENVIRONMENT | {WORKPLACE_VARIABLE: self._workplace.model_dump_json()}
+        environment = (
+            os.environ | children.FOR_ONE_CORE | {WORKPLACE_VARIABLE: self._workplace.model_dump_json()}
+        )
         module = "graphquilt.cluster.fork_server"
         self._fork_server, self._socket = children.start(module, self.name, env=environment)
         self._fork_server_hangs = HangDetector(self._fork_server.pid)
