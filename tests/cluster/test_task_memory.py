@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from graphquilt.engines.task_processes import _ENVIRONMENT
+from graphquilt.children import FOR_ONE_CORE
 
 SCRIPT = """
 import multiprocessing, numpy, psutil
@@ -31,7 +31,7 @@ answer(b"measure")
 
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="the settings are those of glibc's allocator")
 def test_freed_arrays_stay_from_one_request_to_the_next_and_go_after_a_while():
-    printed = subprocess.check_output([sys.executable, "-c", SCRIPT], env=os.environ | _ENVIRONMENT)
+    printed = subprocess.check_output([sys.executable, "-c", SCRIPT], env=os.environ | FOR_ONE_CORE)
     busy, idle = map(int, printed.split())
     assert busy > 150
     assert idle < 50
