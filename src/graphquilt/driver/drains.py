@@ -68,13 +68,15 @@ class Drains:
         self._fleet.note_stores()
         names = tuple(leaving)
         began = time.monotonic()
+        # A driver that has yet to read its receipts cannot tell what they hold.
+        is_unknown = not self._fleet.at_risk() and bool(self._fleet.ledger.queue())
         last_copies, others = self._short_without(names)
         for refs in (last_copies, others):
             for start in range(0, len(refs), BLOBS_AT_ONCE):
                 chores.repair(self._fleet, refs[start : start + BLOBS_AT_ONCE], without=names)
                 if self._leaving.keys() - leaving.keys():
                     return
-        wait = NO_ROOM_SECONDS if last_copies else REPORT_SECONDS
+        wait = NO_ROOM_SECONDS if last_copies or is_unknown else REPORT_SECONDS
         if done := [name for name, since in leaving.items() if began - since >= wait]:
             log.info("releasing workers", extra={"machines": done, "last_copies": len(last_copies)})
             self._fleet.blobs.release(done)
