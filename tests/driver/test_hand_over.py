@@ -39,6 +39,7 @@ class Scene:
         assert "spot" in self.fleet.stores
         self.copied += refs
         self.elsewhere |= dict.fromkeys(refs, 2)
+        return []
 
 
 @pytest.fixture

@@ -23,8 +23,6 @@ REPORT_SECONDS: Final = 1.0
 """A task that wrote to a worker just before its notice has told us of that blob after this long."""
 NO_ROOM_SECONDS: Final = 20.0
 """For how long a worker is kept for new ones to come, if no other can take the last copies that it has."""
-BLOBS_AT_ONCE: Final = 2000
-"""After so many, workers that were given notice meanwhile get their turn."""
 
 
 class _Departure(NamedTuple):
@@ -65,17 +63,21 @@ class Drains:
         """The blobs that have no other copy go first, since the notice may be too short for the rest."""
         if not (leaving := self._leaving):
             return
+
+        def unless_more_leave(refs: list[BlobRef]) -> list[BlobRef]:
+            """Then we begin again, since their last copies are more urgent."""
+            return [] if self._leaving.keys() - leaving.keys() else refs
+
         self._fleet.note_stores()
         names = tuple(leaving)
         began = time.monotonic()
         # A driver that has yet to read its receipts cannot tell what they hold.
         is_unknown = not self._fleet.at_risk() and bool(self._fleet.ledger.queue())
         last_copies, others = self._short_without(names)
-        for refs in (last_copies, others):
-            for start in range(0, len(refs), BLOBS_AT_ONCE):
-                chores.repair(self._fleet, refs[start : start + BLOBS_AT_ONCE], without=names)
-                if self._leaving.keys() - leaving.keys():
-                    return
+        chores.repair(self._fleet, last_copies, without=names)
+        chores.repair(self._fleet, others, without=names, still_wanted=unless_more_leave)
+        if self._leaving.keys() - leaving.keys():
+            return
         wait = NO_ROOM_SECONDS if last_copies or is_unknown else REPORT_SECONDS
         if done := [name for name, since in leaving.items() if began - since >= wait]:
             log.info("releasing workers", extra={"machines": done, "last_copies": len(last_copies)})
