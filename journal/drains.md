@@ -31,4 +31,5 @@ Running tasks are cancelled and not awaited. Dask does that anyway when it retir
 ## Result
 
 The same command gave 892 tasks on both nights. On a local cluster of eight machines that were stores and workers, two left 2.7 s after SIGTERM in `stitch-1`, and no task was redone.
-No drain has run on real machines, or with gigabytes to move.
+With 30 M edges and 2 GB of scratch, draining two of five workers in `link` gave 1,510 tasks against 1,508 (`python -m benchmarks spot --edges 30e6 --workers 5 calm drain:0.4:link`).
+No drain has run on real machines.
