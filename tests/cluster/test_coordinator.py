@@ -9,7 +9,7 @@ import ssl
 import subprocess
 import time
 from contextlib import ExitStack, closing, suppress
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import psutil
 import pytest
@@ -18,6 +18,7 @@ from graphquilt.cluster import dask_setup, local, reports
 from graphquilt.cluster.health import cluster_status
 from graphquilt.cluster.upkeep import Upkeep
 from graphquilt.driver import chores
+from graphquilt.driver.health import Health
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.home import Home, Port
@@ -25,6 +26,7 @@ from graphquilt.runs.copies import verify
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.formats import seal_sections
+from tests.driver.fakes import toy_fleet
 from tests.local_cluster import LocalCluster, eventually
 from tests.runs import toy
 from tests.runs.calm_run import DIGEST, run_until_saved, train_starts
@@ -236,7 +238,7 @@ def test_the_copies_on_a_stores_old_machine_are_not_counted_for_its_new_one(
 
 def test_a_leader_connects_afresh_before_it_counts_a_store_that_has_started(monkeypatch):
     """The store's host name may lead to a new machine, while the old one still answers."""
-    leader = Mock(**{"_repairer.store_starts": {"store-0": "old"}})
+    leader = MagicMock(**{"_repairer.store_starts": {"store-0": "old"}})
     known_then = []
     leader._fleet.blobs.reconnect = lambda: known_then.append(leader._repairer.store_starts["store-0"])
     monkeypatch.setattr(reports, "ask", Mock())
@@ -291,7 +293,7 @@ def test_workers_make_the_copies_of_a_large_repair(cli, cluster, monkeypatch):
         cluster.kill("store-0")
         assert min(blobs.audit(refs, deep=False)) == 1
         # The leader's own blobs are a stand-in that repairs nothing.
-        chores.repair(Mock(engine=engine, code_version="toy", catalog="", directions=""), refs)
+        chores.repair(toy_fleet(engine, Mock(repair=lambda *_, **__: []), Health()), refs)
         assert set(blobs.audit(refs, deep=True)) == {2}
 
 

@@ -3,8 +3,8 @@
 import json
 import time
 
-from graphquilt.cluster import coordinator
 from graphquilt.cluster.health import cluster_status
+from graphquilt.cluster.leader import VERSION_SECONDS
 from graphquilt.runs.records import RunRecord
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.local_cluster import eventually
@@ -80,7 +80,7 @@ def test_a_run_with_a_saved_partition_stays_with_its_version_though_most_workers
     for name in (*(set(cluster.names("coordinator")) - {leader}), *cluster.names("worker")):
         cluster.restart(name)
     eventually(lambda: "code version next, not toy" in (cli.status("a")["reason"] or ""))
-    time.sleep(4 * coordinator.VERSION_SECONDS)  # The leader has had its chance to give way.
+    time.sleep(4 * VERSION_SECONDS)  # The leader has had its chance to give way.
     assert cluster.leader() == leader
     monkeypatch.setenv("TOY_VERSION", "toy")
     cluster.restart("worker-0")

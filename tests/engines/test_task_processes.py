@@ -2,14 +2,14 @@
 
 from contextlib import closing
 
+from graphquilt import children
 from graphquilt.driver.requests import read_outcome
-from graphquilt.engines import task_processes
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from tests.driver.bench import Bench, step
 
 
 def test_a_task_is_not_blamed_while_no_machine_can_start_a_process(tmp_path, monkeypatch):
-    monkeypatch.setattr(task_processes, "PYTHON", ["false"])
+    monkeypatch.setattr(children, "PYTHON", ["false"])
     with closing(TaskProcesses(Workplace(name="a", home=str(tmp_path)))) as processes:
         outcome = read_outcome(processes.perform(0, "{}"))
 

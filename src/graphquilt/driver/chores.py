@@ -68,7 +68,9 @@ def repair(
     lost = []
     for some in map(still_wanted, _rounds(refs)):
         count = min(len(some), MOST_REPAIRS, math.ceil(sum(ref.size for ref in some) / BYTES_PER_REPAIR))
-        if count > 1 and any(machine.code_version for machine in fleet.engine.machines().values()):
+        # After a failover all the workers are loading. Only those that are leaving cannot wait for that.
+        machines = fleet.engine.machines().values()
+        if count > 1 and any(each.code_version or (each.is_starting and not without) for each in machines):
             some.sort(key=lambda ref: ref.size)
             shares = [RepairRequest(repair=some[number::count], without=without) for number in range(count)]
             with suppress(GraphquiltError):
