@@ -96,3 +96,19 @@ A small graph's nights have too few test edges to change that, so it takes a fre
 
 On words, made again from this machine's files (12 M edges), 162af8d scores .4066, .4061 and .4065, and 0a4c1135, with all of the above, .4061 and .4070. At 31a169ff it has fallen to .3954, .3944 and .4024. ALS scores .3895.
 We blamed the faster trainer, but [those were two different tests](resampled-negatives.md#two-losses-that-this-trainer-was-blamed-for). `takeover.py` on the next night went from .474 to .460 with seed 0, and its fresh run from .533 to .547.
+
+## Why the guide's shop is only level with ALS
+
+The vectors are no longer the cause. Recall@10 in single runs, whose noise is about .001:
+
+| | The guide's shop | Seed 1 | Seed 2 | 15% of gowalla-val | The first 35% of Beauty |
+|---|---|---|---|---|---|
+| ALS | .042 | .042 | .035 | .039 | .045 |
+| Ours, without times | .047 | .046 | .042 | .059 | .055 |
+| ... smoothing three times as hard | .047 | .045 | .042 | .059 | .055 |
+| Ours, with times | **.034**, and .041 as the guide reads it | .043 | .042 | | |
+| ... ranked as if without | .046 | .043 | .041 | | |
+
+Time says almost nothing in that shop, and costs it .002 in the edges that are held out for the second exam.
+The .034 had kept a half-life of 7 days: 100 led by .127, and needed .05 and 2.5 standard errors of .038. That caution is meant for the nights that follow, so a fresh run now asks for 1.5.
+Turning a query less if its source's last edge is old gained .001 in four shops. It was not built, nor tried on a real log.

@@ -16,6 +16,12 @@ def test_the_usual_ranking_stays_unless_another_is_surely_better():
     assert chosen(rng.random((300, 8)) + 0.3 * (np.arange(8) == 2), usual=6) == 2
 
 
+def test_a_modest_lead_decides_only_if_fewer_standard_errors_are_asked_for():
+    gains = np.column_stack([np.zeros(400), np.tile([1.1, -0.9], 200)])
+    assert chosen(gains, usual=0) == 0
+    assert choose(gains, voters=np.arange(400), usual=0, errors=1.5) == 1
+
+
 def test_a_few_sources_decide_nothing_however_many_edges_they_have():
     assert chosen(np.empty((0, 8)), usual=6) == 6
     gains = np.tile(np.arange(8.0), (1000, 1))

@@ -273,3 +273,5 @@ NO_LIFT_ABOVE = 0.12
 rises by 400 times, which offers one or two best sellers to everyone, whatever the graph's size."""
 STANDARD_ERRORS = 2.5
 """A fitted choice must lead the usual one by this much, since every night is a new chance to be wrong."""
+STANDARD_ERRORS_OF_A_FIRST_HALF_LIFE = 1.5
+"""A fresh run has only the default to give up, and a small graph's later nights cannot mend a wrong one."""

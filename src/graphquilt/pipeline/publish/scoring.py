@@ -10,7 +10,7 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Task, step
 from graphquilt.kernels.columns import F64, I32, I64, Mask
-from graphquilt.method import recency, tuning
+from graphquilt.method import recency, tuning, tuning
 from graphquilt.method.bias import TEMPERATURES, Ranking, choose, likelihoods
 from graphquilt.method.recency import HALF_LIVES
 from graphquilt.pipeline.facts import DayHits, Forecast, Holdout, Recall, largest_that_fit
@@ -51,10 +51,12 @@ class _Answers:
     def _votes(self, some: Mask) -> F64:
         return 1 / np.bincount(self.voters[some])[self.voters[some]]
 
-    def best_column(self, gains: F64, some: Mask, usual: int, first: int = 0) -> int:
+    def best_column(
+        self, gains: F64, some: Mask, usual: int, first: int = 0, errors: float = tuning.STANDARD_ERRORS
+    ) -> int:
         """The best ranking among those from the column `first` on."""
         weighed = gains[some, first:] * self._votes(some)[:, None]
-        return first + choose(weighed, self.voters[some], usual - first)
+        return first + choose(weighed, self.voters[some], usual - first, errors)
 
     def best_half_life(self, some: Mask, night: Night) -> int:
         """One night's edges are a small sample, so the half-life stays unless they show a better one.
@@ -64,7 +66,8 @@ class _Answers:
         # Last night's code may have had other half-lives to choose among.
         usual = HALF_LIVES.index(min(HALF_LIVES, key=lambda days: abs(days - night.half_life_days)))
         gains = self.likelihoods + tuning.LEAST_GAIN_OF_LIKELIHOOD * (np.arange(len(HALF_LIVES)) == usual)
-        return self.best_column(gains, some, usual)
+        errors = tuning.STANDARD_ERRORS if night.number else tuning.STANDARD_ERRORS_OF_A_FIRST_HALF_LIFE
+        return self.best_column(gains, some, usual, errors=errors)
 
     def hits(self, columns: I64) -> Mask:
         """Each question is judged by its own column."""
