@@ -1,5 +1,6 @@
 import math
 import random
+import time
 
 import numpy as np
 import pyarrow as pa
@@ -195,6 +196,7 @@ def test_a_file_spread_over_many_blobs_reads_back_after_it_is_gone(graph, blobs,
 
 def test_the_listed_blobs_are_enough_and_losing_one_is_not_bad_input(graph, blobs):
     write(graph / "edges/a.parquet", edges())
+    time.sleep(2 * input_files._LONGEST_TICK_SECONDS)  # A newer file is not among the `known_files`.
     snapshot = take_snapshot(str(graph), blobs, "run", InputSettings())
     listing, copy = snapshot_blobs(blobs, snapshot)
     blobs.sweep("run", keep=[listing, copy])
