@@ -10,7 +10,7 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Task, step
 from graphquilt.kernels.columns import F64, I32, I64, Mask
-from graphquilt.method import recency, tuning, tuning
+from graphquilt.method import recency, tuning
 from graphquilt.method.bias import TEMPERATURES, Ranking, choose, likelihoods
 from graphquilt.method.recency import HALF_LIVES
 from graphquilt.pipeline.facts import DayHits, Forecast, Holdout, Recall, largest_that_fit
