@@ -88,7 +88,7 @@ class Backlog:
 
     def __init__(self, run: RunRecord, plan: Sequence[Step]) -> None:
         self.steps = {step.name: StepState(step, run, position) for position, step in enumerate(plan)}
-        self._leaves_cache = not run.spec.settings.low_disk
+        self._is_low_on_disk = run.spec.settings.low_disk
         self._own_spaces = run.space_of("")
         self._claims: dict[str, list[BlobRef]] = {}
         """Every entry of the steps' `stored`, by digest. Several results may name the same blob."""
@@ -166,8 +166,8 @@ class Backlog:
             if state.due:  # One of its tasks may be writing the same bytes at this moment.
                 continue
             for output, stored in state.stored.items():
-                is_cached = self._leaves_cache and output in state.step.caches
-                if stored and not is_cached and state.step.checkpointed.get(output) not in unfinished:
+                spares_work = output in state.step.caches or state.step.checkpointed.get(output) in unfinished
+                if stored and (self._is_low_on_disk or not spares_work):
                     unneeded += map(stored.pop, sorted(stored.keys() - state.needed(output, stored)))
         return [ref for ref in unneeded if self._drop_claim(ref)]
 
