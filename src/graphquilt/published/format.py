@@ -85,7 +85,6 @@ class Outline(Frozen):
     """Version 0.3 did not write this."""
     shard_count: int
     part_count: int = 0
-    popular_as_of: int | None = None
     partition_count: int
     night: int
     row_sample: BlobRef | None = None
