@@ -36,7 +36,9 @@ def timed(*words: object) -> tuple[dict[str, float], float, float]:
     return json.loads(printed), sum(after[:2]) - sum(before[:2]), time.perf_counter() - began
 
 
-def rows_by_source(path: Path, columns: list[str], filters: list, sources: pd.Index, targets: pd.Index) -> list:
+def rows_by_source(
+    path: Path, columns: list[str], filters: list, sources: pd.Index, targets: pd.Index
+) -> list:
     """For each source, the positions of the targets that the files give it, in their order."""
     table = pq.read_table(path, columns=columns, filters=[*filters, (columns[0], "in", list(sources))])
     owners = sources.get_indexer(table[columns[0]].to_numpy())
@@ -105,7 +107,9 @@ def main() -> None:
         bars = (queries * vectors[exact[:, -1]]).sum(axis=1) - 1e-5
 
         def recalls(lists: list) -> np.ndarray:
-            return np.array([np.isin(some, lists[at][:20]).mean() for at, some in enumerate(wanted) if len(some)])
+            return np.array(
+                [np.isin(some, lists[at][:20]).mean() for at, some in enumerate(wanted) if len(some)]
+            )
 
         def scored(name: str, lists: list, seconds: float) -> dict[str, object]:
             hits = [np.sum(vectors[rows] @ queries[at] >= bars[at]) for at, rows in enumerate(lists)]
@@ -121,13 +125,20 @@ def main() -> None:
         rows[0] |= {"reported overlap": report["overlap"], "wall s": round(wall, 1)}
         if options.peers:
             most = int(np.quantile([len(set(some)) for some in excluded], 0.5))
-            np.savez(f"{folder}/given.npz", queries=queries, vectors=vectors, k=K + most, sources=report["sources"])
+            np.savez(
+                f"{folder}/given.npz", queries=queries, vectors=vectors, k=K + most, sources=report["sources"]
+            )
             subprocess.run([options.peers, Path(__file__).with_name("table_peers.py"), folder], check=True)
             for path in sorted(Path(folder).glob("peer-*.npz")):
                 with np.load(path) as peer:
-                    lists = [row[~np.isin(row, [-1, *some])][:K] for row, some in zip(peer["lists"], excluded, strict=True)]
+                    lists = [
+                        row[~np.isin(row, [-1, *some])][:K]
+                        for row, some in zip(peer["lists"], excluded, strict=True)
+                    ]
                     rows.append(scored(path.stem.removeprefix("peer-"), lists, float(peer["seconds"])))
-    print(f"{report['sources']:,} sources, {report['targets']:,} targets, {report['excluded']:,} excluded pairs")
+    print(
+        f"{report['sources']:,} sources, {report['targets']:,} targets, {report['excluded']:,} excluded pairs"
+    )
     print_table(rows)
     sys.exit(bool(rows[0]["overlap"] < 0.95 or rows[0].get("share of it", 1) < 0.98))
 

@@ -1,4 +1,4 @@
-"""FAISS and Spark on the vectors that `benchmarks.table` has left in a folder. It runs this in another Python.
+"""FAISS and Spark on the vectors that `benchmarks.table` has left in a folder.
 
 The bias is a last dimension. Neither can exclude edges, so they list more, and the filtering is not timed.
 Nor is reading or writing. FAISS's build is shared among all the sources, and Spark's start is left out.
@@ -40,9 +40,13 @@ def with_spark(folder: Path, queries: np.ndarray, vectors: np.ndarray, k: int) -
     from pyspark.ml.recommendation import ALSModel
     from pyspark.sql import SparkSession
 
-    spark = SparkSession.builder.master("local[2]").config(
-        map={"spark.driver.memory": "8g", "spark.driver.host": "127.0.0.1", "spark.ui.enabled": False}
-    ).getOrCreate()
+    spark = (
+        SparkSession.builder.master("local[2]")
+        .config(
+            map={"spark.driver.memory": "8g", "spark.driver.host": "127.0.0.1", "spark.ui.enabled": False}
+        )
+        .getOrCreate()
+    )
     model = folder / "model"
     for name, factors in ("userFactors", queries), ("itemFactors", vectors):
         (model / name).mkdir(parents=True)
@@ -50,7 +54,12 @@ def with_spark(folder: Path, queries: np.ndarray, vectors: np.ndarray, k: int) -
         table = pa.table({"id": np.arange(len(factors), dtype=np.int32), "features": features})
         pq.write_table(table, model / name / "part.parquet", row_group_size=1 << 16)
     metadata = {"class": "org.apache.spark.ml.recommendation.ALSModel", "timestamp": 0, "uid": "als"}
-    metadata |= {"sparkVersion": spark.version, "paramMap": {}, "defaultParamMap": {}, "rank": vectors.shape[1]}
+    metadata |= {
+        "sparkVersion": spark.version,
+        "paramMap": {},
+        "defaultParamMap": {},
+        "rank": vectors.shape[1],
+    }
     (model / "metadata").mkdir()
     (model / "metadata/part-00000").write_text(json.dumps(metadata))
 
@@ -62,7 +71,9 @@ def with_spark(folder: Path, queries: np.ndarray, vectors: np.ndarray, k: int) -
         began = cpu()
         found = sorted(loaded.recommendForAllUsers(k).collect())
     lists = [[item for item, _ in best] for _, best in found]
-    np.savez(folder / "peer-Spark recommendForAllUsers.npz", lists=lists, seconds=(cpu() - began) / len(queries))
+    np.savez(
+        folder / "peer-Spark recommendForAllUsers.npz", lists=lists, seconds=(cpu() - began) / len(queries)
+    )
     spark.stop()
 
 

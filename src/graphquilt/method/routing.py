@@ -11,8 +11,10 @@ import numpy as np
 from graphquilt.kernels.columns import F32, I64, Mask
 from graphquilt.kernels.top_k import NOBODY, Targets, TopK
 
-CENTRES_PER_QUERY = 16_384
-"""On average a query meets no more centres than this, in either search."""
+CENTRES_PER_NODE = 65_536
+"""On average a node meets no more centres than this while it looks for its nearest."""
+SHORTLIST = 16_384
+"""A query chooses what to scan among at most so many cells."""
 QUERIES_AT_ONCE = 2048
 """Their lists stay in the processor's cache."""
 _LOYALTY = np.float32(0.02)
@@ -51,7 +53,7 @@ def nearest_cells(vectors: F32, centres: Targets, own: I64, biases: F32 | None =
     cells, fits = search(np.arange(len(vectors)), centres.take(own))
     worst = np.argsort(fits, kind="stable")
     worst = worst[np.asarray(vectors.any(axis=1))[worst]]
-    worst = worst[: math.ceil(len(vectors) * CENTRES_PER_QUERY / len(centres.names))]
+    worst = worst[: math.ceil(len(vectors) * CENTRES_PER_NODE / len(centres.names))]
     others, other_fits = search(worst, centres)
     moves = other_fits > fits[worst] + _LOYALTY
     cells[worst[moves]] = others[moves]
@@ -63,10 +65,10 @@ def probes(queries: F32, centres: Targets, homes: I64, count: int) -> I64:
 
     If the centres are many, only some queries meet them all, and the others choose among what those liked.
     """
-    if (stride := math.ceil(len(centres.names) / CENTRES_PER_QUERY)) > 1:
+    if (stride := math.ceil(len(centres.names) / SHORTLIST)) > 1:
         liked = _votes(best(queries[::stride], centres, count)[0], len(centres.names))
         liked[homes] = np.inf
-        centres = centres.take(np.argsort(-liked, kind="stable")[:CENTRES_PER_QUERY])
+        centres = centres.take(np.argsort(-liked, kind="stable")[:SHORTLIST])
     else:  # The likely ones come first, so that few of the rest enter a list.
         centres = centres.take(np.argsort(~np.isin(centres.names, homes), kind="stable"))
     return best(queries, centres, count)[0]

@@ -25,6 +25,9 @@ from graphquilt.published.export.table import TableJob
 from graphquilt.published.format import gather_codes, published_vectors, read_query_tables
 from graphquilt.storage.blobs import BlobRef, Blobs
 
+CELL_SIZE = 256
+MOST_CELLS: Final = 1 << 19
+"""Every task reads all the centres, which then take 80 MB. Beyond about this, the cells grow."""
 SAMPLE: Final = 1000
 """About so many sources are also compared with every target."""
 _MOST_SAMPLED_EXCLUSIONS: Final = 100_000
@@ -61,7 +64,8 @@ def draft_cells(task: Task, job: TableJob, targets: Shuffle[Nodes]) -> Drafts:
     codes, biases = targets.rows.codes(task, job), targets.rows.biases
     if not len(codes):
         return Drafts.of(task.index, codes, biases, bounds_of([0]))
-    order, bounds = divide(np.arange(len(codes)), np.zeros(len(codes), np.int32), codes, biases)
+    size = max(CELL_SIZE, job.target.nodes // MOST_CELLS)
+    order, bounds = divide(np.arange(len(codes)), np.zeros(len(codes), np.int32), codes, biases, size)
     return Drafts.of(task.index, codes[order], biases[order], bounds)
 
 
