@@ -56,7 +56,7 @@ def with_spark(folder: Path, queries: np.ndarray, vectors: np.ndarray, k: int) -
     metadata = {"class": "org.apache.spark.ml.recommendation.ALSModel", "timestamp": 0, "uid": "als"}
     metadata |= {
         "sparkVersion": spark.version,
-        "paramMap": {},
+        "paramMap": {"userCol": "user", "itemCol": "item", "blockSize": 4096},
         "defaultParamMap": {},
         "rank": vectors.shape[1],
     }

@@ -18,6 +18,7 @@ from graphquilt.cli import app
 from graphquilt.home import Home
 from graphquilt.storage.object_stores import locate
 from tests.export.looking import contents, exported_run
+from tests.published_runs import publish, random_nodes
 from tests.table.market import PRODUCTS, SHOPPERS, check, orders_of, publish_market
 
 QUIETLY = {"workers": 2, "progress": False}
@@ -235,3 +236,36 @@ def test_the_runs_of_earlier_versions_get_tables_too(tmp_path, fixture, folder):
         type, *_, among = [*run.types] * 2
         run.recommend_all(type, among, tmp_path / "out", 3, **QUIETLY)
         assert (check(run, tmp_path / "out", type, among, 3) == 1).all()
+
+
+def test_similar_takes_a_stock_list_with_or_without_all(run, home, tmp_path):
+    stock = SHOPPERS[1:40]
+    (tmp_path / "stock.txt").write_text("\n".join(stock))
+    words = "similar", "shopper", f"--only={tmp_path}/stock.txt", "--json"
+    command(home, *words, "--all", f"--out={tmp_path}/out")
+    assert (check(run, tmp_path / "out", "shopper", "shopper", 10, with_bias=False, only=stock) == 1).all()
+    rows = pq.read_table(tmp_path / "out", filters=[("source", "=", SHOPPERS[2])])
+    assert [row["id"] for row in json.loads(command(home, *words, SHOPPERS[2]).stdout)] == rows[
+        "id"
+    ].to_pylist()
+
+
+def test_the_report_owns_up_to_a_poor_search(tmp_path):
+    """A shopper is in no cell's neighbourhood here, since all the vectors are random."""
+    publish(tmp_path / "home", random_nodes(shopper=SHOPPERS[:500], product=PRODUCTS))
+    with graphquilt.open(tmp_path / "home") as run:
+        report = run.similar_all("shopper", tmp_path / "out", 20, among="product", **QUIETLY)
+        overlaps = check(run, tmp_path / "out", "shopper", "product", 20, with_bias=False)
+    assert report.sample == 500
+    assert report.overlap == pytest.approx(overlaps.mean(), abs=0.001) and report.overlap < 0.9
+
+
+def test_exclusions_may_be_a_stored_graph_and_the_home_a_bucket(orders, tmp_path, s3_url):
+    publish_market(s3_url)
+    orders.assign(src_type="shopper", relation="bought", dst_type="product").to_parquet(
+        tmp_path / "o.parquet"
+    )
+    command(s3_url, "upload", tmp_path / "o.parquet", "store://orders")
+    with graphquilt.open(s3_url) as run:
+        run.recommend_all("shopper", "product", tmp_path / "out", exclude_edges="store://orders", **QUIETLY)
+        assert check(run, tmp_path / "out", "shopper", "product", 10, excluded=orders).mean() > 0.95

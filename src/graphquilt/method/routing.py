@@ -17,6 +17,8 @@ SHORTLIST = 16_384
 """A query chooses what to scan among at most so many cells."""
 QUERIES_AT_ONCE = 2048
 """Their lists stay in the processor's cache."""
+_STRIDES = (16, 4, 1)
+"""In each round, one in so many of the worst fits meets every centre. The rest then try what those found."""
 _LOYALTY = np.float32(0.02)
 """Another partition's cell must be nearer by so much, or equal vectors would all crowd into one cell."""
 _LEVEL = np.float32(0.2)
@@ -50,13 +52,20 @@ def nearest_cells(vectors: F32, centres: Targets, own: I64, biases: F32 | None =
             cells[at], fits[at] = names[:, 0], scores[:, 0]
         return cells, fits
 
+    def improve(rows: I64, among: Targets) -> None:
+        others, other_fits = search(rows, among)
+        moves = other_fits > fits[rows] + _LOYALTY
+        cells[rows[moves]], fits[rows[moves]] = others[moves], other_fits[moves]
+
     cells, fits = search(np.arange(len(vectors)), centres.take(own))
-    worst = np.argsort(fits, kind="stable")
-    worst = worst[np.asarray(vectors.any(axis=1))[worst]]
-    worst = worst[: math.ceil(len(vectors) * CENTRES_PER_NODE / len(centres.names))]
-    others, other_fits = search(worst, centres)
-    moves = other_fits > fits[worst] + _LOYALTY
-    cells[worst[moves]] = others[moves]
+    unsure = np.flatnonzero(vectors.any(axis=1))
+    budget = len(vectors) * CENTRES_PER_NODE / len(centres.names)
+    strides = _STRIDES if budget < len(unsure) else (1,)
+    for stride in strides:
+        scouts = unsure[np.argsort(fits[unsure], kind="stable")][::stride][: math.ceil(budget / len(strides))]
+        improve(scouts, centres)
+        unsure = np.setdiff1d(unsure, scouts, assume_unique=True)
+        improve(unsure, centres.take(np.unique(cells[scouts])))
     return cells
 
 

@@ -26,8 +26,8 @@ from graphquilt.published.format import gather_codes, published_vectors, read_qu
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 CELL_SIZE = 256
-MOST_CELLS: Final = 1 << 19
-"""Every task reads all the centres, which then take 80 MB. Beyond about this, the cells grow."""
+MOST_CELLS: Final = 1 << 21
+"""Every task reads all the centres, which then take 300 MB. Beyond about this, the cells grow."""
 SAMPLE: Final = 1000
 """About so many sources are also compared with every target."""
 _MOST_SAMPLED_EXCLUSIONS: Final = 100_000
@@ -58,6 +58,10 @@ class Drafts(Columns):
     def of_partition(self, partition: int) -> I64:
         return np.arange(*np.searchsorted(self.partitions, [partition, partition + 1]))
 
+    def sections(self, cells: I64) -> I32:
+        """Their positions among the cells of their own partitions."""
+        return (cells - np.searchsorted(self.partitions, self.partitions[cells])).astype(np.int32)
+
 
 @step("index", per="partition")
 def draft_cells(task: Task, job: TableJob, targets: Shuffle[Nodes]) -> Drafts:
@@ -70,11 +74,11 @@ def draft_cells(task: Task, job: TableJob, targets: Shuffle[Nodes]) -> Drafts:
 
 
 class Members(Offers):
-    cells: I64
+    sections: I32
 
 
 class Visits(Columns):
-    cells: I64
+    sections: I32
     sources: I64
 
 
@@ -105,22 +109,21 @@ def find_cells(
     own = drafts.of_partition(task.index)
     codes, biases = targets.rows.codes(task, job), targets.rows.biases
     cells = routing.nearest_cells(decode(codes), drafts.targets, own, biases)
-    members = Members(codes, biases, targets.rows.names, cells)
+    members = Members(codes, biases, targets.rows.names, drafts.sections(cells))
 
     unplaced = Sources(**vars(sources.rows), cells=cells[:0])
     placed = replace(unplaced, cells=routing.nearest_cells(unplaced.queries(task, job), drafts.targets, own))
-    visits = Visits(*np.unique(placed.cells, return_counts=True))
+    visited, counts = np.unique(placed.cells, return_counts=True)
+    visits = Visits(drafts.sections(visited), counts)
     return Found(
-        members=Shuffle.by(members, drafts.partitions[members.cells], job.partitions),
+        members=Shuffle.by(members, drafts.partitions[cells], job.partitions),
         sources=placed,
-        visits=Shuffle.by(visits, drafts.partitions[visits.cells], job.partitions),
+        visits=Shuffle.by(visits, drafts.partitions[visited], job.partitions),
     )
 
 
 class Cells(Drafts):
     sizes: I64
-    sources: I64
-    """How many belong in it."""
 
     @property
     def targets(self) -> Targets:
@@ -131,37 +134,39 @@ class Cells(Drafts):
 
     def read(self, blobs: Blobs, contents: Sequence[BlobRef], cells: I64) -> Targets:
         """The targets of these cells, one cell after another."""
-        partitions = self.partitions[cells]
-        sections = cells - np.searchsorted(self.partitions, partitions)
-        return read_offers(
-            blobs, [(contents[p], s) for p, s in zip(partitions.tolist(), sections.tolist(), strict=True)]
-        )
+        refs = (contents[partition] for partition in self.partitions[cells])
+        return read_offers(blobs, list(zip(refs, self.sections(cells).tolist(), strict=True)))
 
 
 def read_offers(blobs: Blobs, sections: Sequence[tuple[BlobRef, int]]) -> Targets:
     return unpack_sections(Offers, blobs.read_sections(sections)).rows.targets
 
 
+class Crowds(Columns):
+    sources: I64
+    """How many belong in each cell."""
+
+
 class Filled(Outputs):
     contents: BlobRef
     """A section of `Offers` for each of the partition's cells."""
     cells: Cells
+    crowds: Crowds
 
 
 @step("index", per="partition")
 def fill_cells(
     task: Task, job: TableJob, drafts: Drafts, members: Shuffle[Members], visits: Shuffle[Visits]
 ) -> Filled:
-    own = drafts.of_partition(task.index)
-    order, bounds = group((members.rows.cells - own[0]).astype(np.int32), len(own))
+    count = len(drafts.biases)
+    order, bounds = group(members.rows.sections, count)
     offers = Offers.concatenated([members.rows]).take(order)
-    cells = Cells(
-        **vars(Drafts.of(task.index, offers.codes, offers.biases, bounds)),
-        sizes=np.diff(bounds),
-        sources=np.bincount(visits.rows.cells - own[0], visits.rows.sources, len(own)).astype(np.int64),
-    )
     return Filled(
-        task.blobs.put_sections(task.space, pack_sections(Shuffle(offers, bounds)), task.index), cells
+        contents=task.blobs.put_sections(task.space, pack_sections(Shuffle(offers, bounds)), task.index),
+        cells=Cells(
+            **vars(Drafts.of(task.index, offers.codes, offers.biases, bounds)), sizes=np.diff(bounds)
+        ),
+        crowds=Crowds(np.bincount(visits.rows.sections, visits.rows.sources, count).astype(np.int64)),
     )
 
 
@@ -185,11 +190,13 @@ class Dealt(Outputs):
 
 @step("index", per="partition")
 def deal_sources(
-    task: Task, job: TableJob, cells: Cells, sources: Sources, excluded: Shuffle[Exclusions]
+    task: Task, job: TableJob, crowds: Crowds, sources: Sources, excluded: Shuffle[Exclusions]
 ) -> Dealt:
     """All sources stand in a line, cell after cell. That is cut into equal files, even within a cell."""
-    places = bounds_of(cells.sources)[sources.cells] + hashes(0, sources.names) % cells.sources[sources.cells]
-    files = (places * job.files // max(cells.sources.sum(), 1)).astype(np.int32)
+    places = (
+        bounds_of(crowds.sources)[sources.cells] + hashes(0, sources.names) % crowds.sources[sources.cells]
+    )
+    files = (places * job.files // max(crowds.sources.sum(), 1)).astype(np.int32)
     pairs = excluded.rows
     if job.source == job.target:
         pairs = Exclusions.concatenated([pairs, Exclusions(sources.names, sources.names)])

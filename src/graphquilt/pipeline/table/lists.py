@@ -27,8 +27,8 @@ from graphquilt.storage.blobs import BlobRef, Blobs
 PROBES = 24
 """A source scans so many cells, and one more for each `_RANKS_PER_PROBE` of its list."""
 _RANKS_PER_PROBE: Final = 8
-FETCHED_PER_NODE = 32
-"""A file fetches at most so many targets for each source and each target that fall to its share."""
+MOST_FETCHED = 3_000_000
+"""The most targets that one file's task fetches. They take 430 MB."""
 _FIRST_PROBES: Final = (0, 1, 4, None)
 """A source scans its best cells first, so that few of the later targets enter its list."""
 _SURPLUS: Final = 4
@@ -115,9 +115,8 @@ def write_lists(
 ) -> Counts:
     sources = askers.rows.take(np.argsort(askers.rows.cells, kind="stable"))
     queries = sources.queries(task, job)
-    most_fetched = FETCHED_PER_NODE * (len(queries) + int(cells.sizes.sum()) // job.files)
     index = _Index(task.blobs, head.targets, cells, contents)
-    names, scores = index.search(sources, queries, job.k, most_fetched)
+    names, scores = index.search(sources, queries, job.k, MOST_FETCHED)
     sampled = sources.is_sampled
     overlaps = _overlaps(sources.where(sampled), queries[sampled], scores[sampled], head.targets, exact.rows)
 

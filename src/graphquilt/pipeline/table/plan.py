@@ -23,18 +23,17 @@ def plan_table(spec: RunSpec) -> list[Step]:
     excluded = name_exclusions(job, pairs=given.pairs, answers=nodes.answers)
 
     # Make cells in each partition. Then move each target, and each source, to the nearest of any partition.
-    drafts = joined(draft_cells(job, targets=nodes.targets))
-    found = find_cells(job, drafts, sources=nodes.sources, targets=nodes.targets)
+    drafts = draft_cells(job, targets=nodes.targets)
+    found = find_cells(job, joined(drafts), sources=nodes.sources, targets=nodes.targets)
     filled = fill_cells(job, drafts, members=found.members, visits=found.visits)
-    cells = joined(filled.cells)
-    dealt = deal_sources(job, cells, sources=found.sources, excluded=excluded)
+    dealt = deal_sources(job, joined(filled.crowds), sources=found.sources, excluded=excluded)
 
     exact = search_exactly(job, sample=joined(dealt.sample), contents=filled.contents)
     written = write_lists(
         job,
         askers=dealt.askers,
         head=joined(nodes.head),
-        cells=cells,
+        cells=joined(filled.cells),
         contents=every(filled.contents),
         exact=exact,
         ids=nodes.ids,

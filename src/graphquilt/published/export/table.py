@@ -20,7 +20,10 @@ from graphquilt.settings import Frozen, RunSettings
 
 REPORT: Final = "_REPORT"
 _FEWEST_SOURCES_OF_A_FILE: Final = 256
+_TARGETS_PER_FILE: Final = 200_000
 _MOST_ROWS_OF_A_FILE: Final = 16_000_000
+_ROWS_PER_QUERY: Final = 50
+"""However short its list is, a source takes the memory of about so many rows."""
 _ROWS_OF_A_GROUP: Final = 1 << 20
 
 
@@ -76,8 +79,11 @@ class TableJob(Frozen):
 
     @property
     def files(self) -> int:
-        for_speed = min(self.partitions, math.ceil(self.source.nodes / _FEWEST_SOURCES_OF_A_FILE))
-        return max(for_speed, math.ceil(self.source.nodes * self.k / _MOST_ROWS_OF_A_FILE), 1)
+        wanted = max(self.partitions, math.ceil(self.target.nodes / _TARGETS_PER_FILE))
+        useful = min(wanted, math.ceil(self.source.nodes / _FEWEST_SOURCES_OF_A_FILE))
+        return max(
+            useful, math.ceil(self.source.nodes * max(self.k, _ROWS_PER_QUERY) / _MOST_ROWS_OF_A_FILE), 1
+        )
 
     def file_name(self, number: int) -> str:
         return f"part-{number:05}-{self.claim.tag}.parquet"
