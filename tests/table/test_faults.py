@@ -2,9 +2,12 @@
 
 import json
 import re
+import secrets
 import shutil
 import signal
+import tempfile
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -15,6 +18,7 @@ from graphquilt.runs import retention
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from tests.engines.stock_dask import StockDask
+from tests.engines.test_ray import StockRay
 from tests.export.looking import contents
 from tests.faults.commands import Commands
 from tests.local_cluster import eventually
@@ -177,3 +181,29 @@ def test_on_one_machine_a_task_dies_and_then_the_command(calm, tmp_path):
     assert "_SUCCESS" not in contents(out)
     Commands(home).do(*words)
     assert contents(out) == expected
+
+
+@pytest.mark.integration
+def test_on_someone_elses_ray_a_node_dies(gate, calm, tmp_path, monkeypatch):
+    words, expected = calm
+    publish_market(tmp_path / "home")
+    monkeypatch.setenv("RAY_AUTH_MODE", "token")
+    monkeypatch.setenv("RAY_AUTH_TOKEN", secrets.token_hex())
+    with tempfile.TemporaryDirectory() as folder:  # Ray's sockets need a short path.
+        ray = StockRay(Path(folder), {})
+        try:
+            ray.start("--head", f"--port={ray.head.split(':')[1]}", "--include-dashboard=false")
+            ray.start(f"--address={ray.head}")
+            with Commands(tmp_path / "home").start(
+                *words, tmp_path / "out", f"--scheduler=ray://{ray.head}"
+            ) as client:
+                reach(gate, client)
+                ray.signal(ray.nodes[1], signal.SIGKILL)
+                (gate / "go").touch()
+                _, errors = client.communicate()
+        finally:
+            for node in ray.nodes:
+                ray.signal(node, signal.SIGKILL)
+                node.wait()
+    assert client.returncode == 0, errors
+    assert contents(tmp_path / "out") == expected
