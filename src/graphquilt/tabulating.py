@@ -127,7 +127,7 @@ def tabulate(
             space=space,
             manifest=run.manifest,
             snapshot=patiently(
-                partial(_joined, [each for each in (of_edges, of_stock) if each], blobs, space)
+                partial(_joined, [each for each in (of_edges, of_stock) if each], contents, blobs, space)
             ),
             edge_splits=of_edges.splits if of_edges else 0,
         )
@@ -206,10 +206,10 @@ def _pin(given: Given, contents: Manifest, ledger: Ledger, blobs: Blobs, space: 
     )
 
 
-def _joined(snapshots: list[Snapshot], blobs: Blobs, space: str) -> Snapshot:
-    """One snapshot with the splits of all these, in order."""
+def _joined(snapshots: list[Snapshot], contents: Manifest, blobs: Blobs, space: str) -> Snapshot:
+    """One snapshot with the splits of all these, in order. It lists the run's blobs too, as input."""
     splits = blobs.read_sections([(each.listing, at) for each in snapshots for at in range(each.splits)])
-    copies = [ref for each in snapshots for ref in snapshot_blobs(blobs, each)]
+    copies = contents.refs + [ref for each in snapshots for ref in snapshot_blobs(blobs, each)]
     return Snapshot(
         source=", ".join(each.source for each in snapshots),
         fingerprint="",

@@ -61,5 +61,10 @@ def check(run, place, type, among, k, *, with_bias=True, relation=None, excluded
 
     best = -np.sort(np.partition(-scores, min(k, len(targets) - 1), axis=1)[:, :k], axis=1)
     bars = best[np.arange(len(sources)), lengths - 1]
+    if with_bias and excluded is None:
+        some = table[table["source"].isin(sources[:200])]
+        asked = run.recommend(type, sources[:200], among, k, only=only, relation=relation, exact=True)
+        both = some.merge(asked.to_pandas(), on=["source", "id"])
+        np.testing.assert_allclose(both["score_x"], both["score_y"], atol=1e-6)
     hits = np.bincount(rows, scores[rows, columns] >= bars[rows] - 1e-5, len(sources))
     return pd.Series(hits / lengths.clip(min=1), sources)[lengths > 0]

@@ -49,6 +49,14 @@ def gate(tmp_path, monkeypatch, request):
     return tmp_path
 
 
+@pytest.fixture
+def interruptible():
+    """A shell's background jobs ignore SIGINT, and so would the commands that we start."""
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, before)
+
+
 def reach(gate, client):
     eventually(lambda: (gate / "waiting").exists() or client.poll() is not None)
     assert client.poll() is None, client.communicate()
@@ -88,6 +96,7 @@ def test_two_workers_lose_their_disks_and_a_store_dies(gate, s3_url, cluster, ca
     assert contents(s3_url) == expected
 
 
+@pytest.mark.usefixtures("interruptible")
 def test_the_next_leader_finishes_a_table_whose_client_has_died_too(gate, cluster, calm, tmp_path):
     words, expected = calm
     commands = Commands(cluster.home.path)

@@ -13,7 +13,7 @@ import pytest
 from typer.testing import CliRunner
 
 import graphquilt
-from graphquilt import BadInputError, Table, UsageError
+from graphquilt import Table, UsageError
 from graphquilt.cli import app
 from graphquilt.home import Home
 from graphquilt.storage.object_stores import locate
@@ -182,10 +182,12 @@ def test_a_place_takes_one_table_for_good(run, orders, tmp_path):
         ({"only": [10**12]}, "no line is the id of a product"),
         ({"only": Table(pd.DataFrame({"sku": [1]}), id="code")}, "column 'code' is missing"),
         ({"only": []}, "no rows"),
+        ({"only": ""}, "empty"),
+        ({"exclude_edges": ""}, "empty"),
     ],
 )
 def test_bad_input_is_refused_and_leaves_the_place_free(run, tmp_path, filters, message):
-    with pytest.raises(BadInputError, match=message):
+    with pytest.raises(UsageError, match=message):
         run.recommend_all("shopper", "product", tmp_path, **filters, **QUIETLY)
     assert not contents(tmp_path)
 
@@ -220,6 +222,8 @@ def test_a_night_with_times_and_its_refresh_each_get_their_own_lists(tmp_path):
             recent = Table(graph, since=since.to_pydatetime())
             place = tmp_path / run.id
             run.recommend_all("shopper", "product", place, exclude_edges=recent, relation="bought", **QUIETLY)
+            run.recommend_all("term", "product", f"{place}-terms", **QUIETLY)
+            check(run, f"{place}-terms", "term", "product", 10)
             excluded = edges[edges["time"] >= since]
             assert (
                 check(run, place, "shopper", "product", 10, relation="bought", excluded=excluded) == 1
@@ -269,3 +273,20 @@ def test_exclusions_may_be_a_stored_graph_and_the_home_a_bucket(orders, tmp_path
     with graphquilt.open(s3_url) as run:
         run.recommend_all("shopper", "product", tmp_path / "out", exclude_edges="store://orders", **QUIETLY)
         assert check(run, tmp_path / "out", "shopper", "product", 10, excluded=orders).mean() > 0.95
+
+
+def test_a_stock_list_in_another_order_is_the_same_table(run, tmp_path):
+    first, again = (
+        run.similar_all("shopper", tmp_path, only=SHOPPERS[::step], **QUIETLY) for step in (1, -1)
+    )
+    assert first == again
+
+
+def test_a_run_that_has_lost_vectors_gets_no_table_and_says_why(tmp_path):
+    publish(tmp_path / "home", random_nodes(product=PRODUCTS[:100]))
+    with graphquilt.open(tmp_path / "home") as run:
+        [file] = tmp_path.rglob(run.manifest.vector_tables[0].digest)
+        file.unlink()
+        with pytest.raises(graphquilt.GraphquiltError, match="graphquilt verify"):
+            run.similar_all("product", tmp_path / "out", **QUIETLY)
+    assert list(contents(tmp_path / "out")) == ["_EXPORT"]

@@ -5,7 +5,6 @@ A table has no receipts. A new leader begins it again, and checks the files that
 
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
-from dataclasses import replace
 from functools import partial
 from typing import TYPE_CHECKING, Final
 
@@ -18,6 +17,7 @@ from graphquilt.driver.recorder import End
 from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.published.export.options import TableReport
+from graphquilt.runs.copies import SNAPSHOT_LOST
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import Progress, RunRecord, Stopwatch
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, Written
 
 PROGRESS_SECONDS: Final = 2.0
+_INPUT_LOST: Final = "It is of the table's input. If `graphquilt verify` finds the run sound, repeat this"
 TRIES: Final = 3
 """A table is begun again if a machine turns out to have given a wrong result."""
 
@@ -59,8 +60,13 @@ def perform_all(
     if not isinstance(job := tasks[0].action, TableJob):
         return chores.export(fleet, tasks, watch)
     for _ in range(TRIES):
-        if report := _tabulate(fleet, job, partial(show, job)):
-            return [Written(report=report)]
+        try:
+            if report := _tabulate(fleet, job, partial(show, job)):
+                return [Written(report=report)]
+        except GraphquiltError as error:
+            if SNAPSHOT_LOST in str(error):
+                raise GraphquiltError(str(error).replace(SNAPSHOT_LOST, _INPUT_LOST)) from error
+            raise
     raise GraphquiltError("the workers keep contradicting each other's results")
 
 
@@ -79,13 +85,12 @@ def _tabulate(fleet: Fleet, job: "TableJob", show: Callable[[str], None]) -> Tab
             f"it needs code version {work.code_version}, not the leader's {fleet.code_version}"
         )
     # A run may be under way too. A machine that cannot see the table's place is not too sick for that.
-    apart = replace(fleet, health=Health(fleet.health.machines), heartbeat=Heartbeat())
+    health = Health(fleet.health.machines)
     loop = Loop()
-    schedule = Schedule(work, load_pipeline().plan(work.spec), apart, loop)
+    schedule = Schedule(work, load_pipeline().plan(work.spec), fleet, loop, health, Heartbeat())
     with closing(loop), closing(schedule.dispatcher), ExitStack() as stack:
         stack.callback(fleet.running_chores.discard, schedule)
         stack.enter_context(fleet.keeping(schedule.recovery.at_risk))
-        loop.repeat(apart.note_stores, PROGRESS_SECONDS)
         loop.repeat(lambda: show(_in_words(schedule.progress())), PROGRESS_SECONDS)
         while schedule.end is None:
             fleet.check_term()

@@ -16,6 +16,8 @@ from graphquilt.driver.backlog import Backlog
 from graphquilt.driver.dealing import Dealer
 from graphquilt.driver.dispatcher import Dispatcher
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.health import Health
+from graphquilt.driver.heartbeat import Heartbeat
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.opinions import Opinion
 from graphquilt.driver.recorder import End
@@ -63,12 +65,14 @@ class Retraction(NamedTuple):
 class Schedule:
     """Turn the loop and call `advance` until there is an `end`, or until either raises our error."""
 
-    def __init__(self, run: RunRecord, plan: Sequence[Step], fleet: Fleet, loop: Loop) -> None:
+    def __init__(self, run: RunRecord, plan: Sequence[Step], fleet: Fleet, loop: Loop, health: Health | None = None, heartbeat: Heartbeat | None = None) -> None:
+        """A schedule that goes on beside a run's has a `health` and a `heartbeat` of its own."""
+        self._heartbeat = heartbeat or fleet.heartbeat
         self.run = run
         self._fleet = fleet
         self._loop = loop
         self.backlog = Backlog(run, plan)
-        self.dispatcher = Dispatcher(fleet, loop, fleet.health, self._on_outcome)
+        self.dispatcher = Dispatcher(fleet, loop, health or fleet.health, self._on_outcome)
         self._dealer = Dealer(run, self.backlog, self.dispatcher, fleet, loop)
         self.recovery = Recovery(run, self.backlog, self.dispatcher, self._dealer, fleet, loop)
         self.end: End | Replan | Retraction | None = None
@@ -101,7 +105,7 @@ class Schedule:
         for receipt in sorted(receipts, key=lambda receipt: self.backlog.steps[receipt.task.step].position):
             self._accept(receipt)
             self._count(receipt)
-            self._fleet.heartbeat.beat()  # A large run has so many that this takes a while.
+            self._heartbeat.beat()  # A large run has so many that this takes a while.
         for step in earlier:
             if state := self.backlog.steps.get(step.name):
                 state.tally.add_redone(step.redone, step.redone_cpu_seconds)
@@ -149,9 +153,9 @@ class Schedule:
     def note_committed(self, batch: Batch) -> None:
         """The heartbeat beats here, since we get here only while the loop turns and commits pass."""
         if batch.receipts:
-            self._fleet.heartbeat.advance()
+            self._heartbeat.advance()
         elif not self.is_held_up:
-            self._fleet.heartbeat.beat()
+            self._heartbeat.beat()
 
     def progress(self) -> Progress:
         """This may be called from any thread."""
@@ -168,7 +172,7 @@ class Schedule:
         """Whether the run stands still for a reason that may lie with the driver's own machine."""
         lacks_copies = self.recovery.short_of_copies or any(self._uncounted.values())
         if self._loop.waiting_for or (
-            self._fleet.heartbeat.is_cut_off and (self._loop.awaited or lacks_copies)
+            self._heartbeat.is_cut_off and (self._loop.awaited or lacks_copies)
         ):
             return not self.dispatcher.is_working
         if lacks_copies:
@@ -184,8 +188,8 @@ class Schedule:
         for_copies = f"waiting for storage nodes: {unsaved} partition(s) lack a copy" if unsaved else None
         obstacle = self._loop.waiting_for or self.recovery.short_of_copies or for_copies or for_tasks
         self.waiting_for = obstacle or self.dispatcher.long_task()
-        self._fleet.heartbeat.is_stuck = bool(obstacle) and not self.dispatcher.is_working
-        self._fleet.heartbeat.has_long_task = self.dispatcher.oldest_seconds > MUCH_WORK_SECONDS
+        self._heartbeat.is_stuck = bool(obstacle) and not self.dispatcher.is_working
+        self._heartbeat.has_long_task = self.dispatcher.oldest_seconds > MUCH_WORK_SECONDS
         if not obstacle:
             self._unhindered_at = now
         # A retry that merely looks well must not restart the clock, or slow failures could go on for ever.

@@ -75,7 +75,7 @@ def given_ids(ids: Any, settings: InputSettings, kind: NodeType) -> Given:
     elif hasattr(ids, "columns"):
         table = Table(ids, id=column)
     else:
-        table = Table(pa.table({column: id_array(kind, plain_ids(kind, ids))}), id=column)
+        table = Table(pa.table({column: id_array(kind, plain_ids(kind, ids)).sort()}), id=column)
     return Given(table, _lenient(settings, defaults={"type": kind.name}), (kind,))
 
 
