@@ -146,6 +146,8 @@ def location(table: Table) -> str | None:
     if not isinstance(table.source, str | os.PathLike):
         return None
     given = str(table.source)
+    if not given:
+        raise UsageError("expected a path or a URL, found an empty one")
     refuse_secrets(given)
     return str(Path(given).expanduser()) if given.startswith("~/") else given
 
