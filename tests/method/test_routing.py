@@ -34,7 +34,7 @@ def products(monkeypatch):
 def test_strays_find_their_cells_though_they_outnumber_the_nodes_that_may_meet_every_centre(
     monkeypatch, products
 ):
-    monkeypatch.setattr(routing, "CENTRES_PER_NODE", CELLS // 25)
+    monkeypatch.setattr(routing, "CENTRES_PER_NODE", (0, CELLS // 25))
     vectors = np.vstack([VECTORS, np.zeros((2000, 128), np.float32)])
     cells = routing.nearest_cells(vectors, CENTRES, OWN)
     assert np.array_equal(cells[: len(HOMES)], HOMES)
@@ -43,7 +43,7 @@ def test_strays_find_their_cells_though_they_outnumber_the_nodes_that_may_meet_e
 
 
 def test_a_shortlist_has_each_querys_own_cell_and_those_that_its_like_want(monkeypatch, products):
-    monkeypatch.setattr(routing, "SHORTLIST", CELLS // 20)
+    monkeypatch.setattr(routing, "SHORTLIST", (0, CELLS // 25))
     second_interests = 150 + HOMES % 20
     queries = unit(VECTORS + 0.7 * MIDDLES[second_interests])
     probed = routing.probes(queries, CENTRES, HOMES, 4)

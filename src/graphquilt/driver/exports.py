@@ -109,4 +109,5 @@ def _in_words(progress: Progress) -> str:
     steps = progress.steps
     at = next((at for at, step in enumerate(steps) if step.done < step.tasks), len(steps) - 1)
     tasks = f"{steps[at].done:,} of {steps[at].tasks:,} task(s)"
-    return progress.waiting_for or f"step {at + 1} of {len(steps)}, {steps[at].name}: {tasks}"
+    waiting = f"; {progress.waiting_for}" if progress.waiting_for else ""
+    return f"step {at + 1} of {len(steps)}, {steps[at].name}: {tasks}{waiting}"

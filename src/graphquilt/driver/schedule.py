@@ -65,7 +65,15 @@ class Retraction(NamedTuple):
 class Schedule:
     """Turn the loop and call `advance` until there is an `end`, or until either raises our error."""
 
-    def __init__(self, run: RunRecord, plan: Sequence[Step], fleet: Fleet, loop: Loop, health: Health | None = None, heartbeat: Heartbeat | None = None) -> None:
+    def __init__(
+        self,
+        run: RunRecord,
+        plan: Sequence[Step],
+        fleet: Fleet,
+        loop: Loop,
+        health: Health | None = None,
+        heartbeat: Heartbeat | None = None,
+    ) -> None:
         """A schedule that goes on beside a run's has a `health` and a `heartbeat` of its own."""
         self._heartbeat = heartbeat or fleet.heartbeat
         self.run = run
@@ -171,9 +179,7 @@ class Schedule:
     def is_held_up(self) -> bool:
         """Whether the run stands still for a reason that may lie with the driver's own machine."""
         lacks_copies = self.recovery.short_of_copies or any(self._uncounted.values())
-        if self._loop.waiting_for or (
-            self._heartbeat.is_cut_off and (self._loop.awaited or lacks_copies)
-        ):
+        if self._loop.waiting_for or (self._heartbeat.is_cut_off and (self._loop.awaited or lacks_copies)):
             return not self.dispatcher.is_working
         if lacks_copies:
             return not self.dispatcher.machines.fit  # The workers have seen that too, if there are any.

@@ -11,10 +11,12 @@ import numpy as np
 from graphquilt.kernels.columns import F32, I64, Mask
 from graphquilt.kernels.top_k import NOBODY, Targets, TopK
 
-CENTRES_PER_NODE = 65_536
-"""On average a node meets no more centres than this while it looks for its nearest."""
-SHORTLIST = 16_384
-"""A query chooses what to scan among at most so many cells."""
+CENTRES_PER_NODE = (4096, 65_536)
+"""While it looks for its nearest, the average node meets a share of the centres, within these bounds."""
+_SHARE_OF_CENTRES = 0.1
+SHORTLIST = (2048, 16_384)
+"""Queries choose what to scan among a few cells for each that they belong in, within these bounds."""
+_SHORTLIST_PER_HOME = 16
 QUERIES_AT_ONCE = 2048
 """Their lists stay in the processor's cache."""
 _STRIDES = (16, 4, 1)
@@ -59,7 +61,8 @@ def nearest_cells(vectors: F32, centres: Targets, own: I64, biases: F32 | None =
 
     cells, fits = search(np.arange(len(vectors)), centres.take(own))
     unsure = np.flatnonzero(vectors.any(axis=1))
-    budget = len(vectors) * CENTRES_PER_NODE / len(centres.names)
+    per_node = np.clip(_SHARE_OF_CENTRES * len(centres.names), *CENTRES_PER_NODE)
+    budget = len(vectors) * per_node / len(centres.names)
     strides = _STRIDES if budget < len(unsure) else (1,)
     for stride in strides:
         scouts = unsure[np.argsort(fits[unsure], kind="stable")][::stride][: math.ceil(budget / len(strides))]
@@ -74,10 +77,13 @@ def probes(queries: F32, centres: Targets, homes: I64, count: int) -> I64:
 
     If the centres are many, only some queries meet them all, and the others choose among what those liked.
     """
-    if (stride := math.ceil(len(centres.names) / SHORTLIST)) > 1:
-        liked = _votes(best(queries[::stride], centres, count)[0], len(centres.names))
+    homes, firsts = np.unique(homes, return_index=True)
+    length = np.clip(_SHORTLIST_PER_HOME * len(homes), *SHORTLIST) + count
+    if (stride := math.ceil(len(centres.names) / length)) > 2:
+        scouts = np.union1d(firsts, np.arange(0, len(queries), stride))
+        liked = _votes(best(queries[scouts], centres, count)[0], len(centres.names))
         liked[homes] = np.inf
-        centres = centres.take(np.argsort(-liked, kind="stable")[:SHORTLIST])
+        centres = centres.take(np.argsort(-liked, kind="stable")[:length])
     else:  # The likely ones come first, so that few of the rest enter a list.
         centres = centres.take(np.argsort(~np.isin(centres.names, homes), kind="stable"))
     return best(queries, centres, count)[0]
