@@ -129,6 +129,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Holding wrecked nights](holding-wrecked-nights.md) | Broken joins, permuted ids and repeated rows; the night after; what a failed run keeps |
 | [Export](export.md), [two exports to one place](two-exports-to-one-place.md) | The files, and when they are complete |
 | [The fleet exports](the-fleet-exports.md) | Export as a job beside the run. It replaces the layout and the markers of the two entries above |
+| [A table for everyone](a-table-for-everyone.md) | Moving targets and sources to their nearest cells, and an export that has a plan |
 | [An export replaces nothing](an-export-replaces-nothing.md) | One claim and repeatable writes, in place of the drafts of the entry above; loading an export in other tools |
 | [Lookups, search and new nodes](lookups-and-search.md) | A paused storage node, and the index that readers once built |
 | [The search index](the-search-index.md) | Cells that the fleet builds, their recall on real graphs, and what they cost |
