@@ -41,12 +41,25 @@ def test_the_link_matters_only_between_machines():
 
 
 def test_smaller_tasks_need_less_memory():
-    assert production(task_memory_gib=0.5).memory_gib < production().memory_gib < 2 * ORDINARY.cores
+    assert production(task_memory_gib=0.5).memory_gib < production().memory_gib < 2.5 * ORDINARY.cores
 
 
 def test_every_kept_run_takes_at_least_two_copies_of_its_vectors():
     added = production(kept_runs=2).disk_gb - production(kept_runs=1).disk_gb
     assert added * ORDINARY.machines > 2 * 128 * NODES / 1e9
+
+
+def test_the_cache_saves_time_and_takes_disk():
+    usual, frugal = production(), production(low_disk=True)
+    assert usual.refresh_seconds < usual.continued_seconds < usual.seconds == frugal.continued_seconds
+    assert frugal.disk_gb < usual.disk_gb
+
+
+@pytest.mark.parametrize(("machines", "low_disk", "disk_gb"), [(8, False, 24.7), (40, True, 20.6)])
+def test_it_asks_for_a_little_more_disk_than_continued_nights_took(machines, low_disk, disk_gb):
+    edges = machines * 160_000_000
+    found = estimate(edges // 19, edges, Fleet(machines, 4, 16, 1), RunSettings(low_disk=low_disk), 1)
+    assert disk_gb < found.disk_gb < 1.25 * disk_gb
 
 
 def test_a_sparse_graph_is_priced_by_its_nodes():
@@ -64,7 +77,7 @@ def test_the_command_counts_a_graph(tmp_path):
     [
         (["--machines=20"], "the number of nodes is a guess"),
         (["--nodes=2.1e8", "--machines=61", "--cores=4"], "outside what was measured: over 60 machines"),
-        (["--nodes=2.1e9", "--machines=60"], "outside what was measured: a graph of over 4 B edges"),
+        (["--nodes=2.1e9", "--machines=60"], "outside what was measured: a graph of over 6 B edges"),
         (["--nodes=2.1e8", "--machines=1"], "outside what was measured: more scratch than memory"),
         (["--nodes=2.1e8", "--machines=20", "--memory-gib=8"], "would not fit in 8 GiB"),
     ],

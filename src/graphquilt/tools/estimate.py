@@ -14,22 +14,27 @@ from graphquilt.storage.transport.placement import COPIES
 EDGES_PER_NODE: Final = 19
 """The shape of the reference graph."""
 
-# For each edge.
-_TASK_SECONDS: Final = 5.2e-6
-_EXCHANGE_SECONDS: Final = 5.3e-6
-_SHARING_SECONDS: Final = 3.4e-6
-"""What the cores spend besides, on moving data and on waiting for stragglers: those of a fleet, and those of
-one machine, which share its memory and its disk. Only these two were fitted."""
-_MOVED_BYTES: Final = 345
+# For each edge of a fresh night.
+_TASK_SECONDS: Final = 4.2e-6
+_WAITING_SECONDS: Final = 4.4e-6
+"""What the cores spend besides, on moving data and on waiting for stragglers. Only this was fitted."""
+_MOVED_BYTES: Final = 390
 _PARTITION_BYTES: Final = 265
-_SHARD_BYTES: Final = 105
+_SHARD_BYTES: Final = 210
 """These two are the memory of a task, for each edge of its share."""
-_INPUT_BYTES: Final = 5.0
-_KEPT_BYTES: Final = 19.5
+_INPUT_BYTES: Final = 4.5
+_KEPT_BYTES: Final = 13.5
 """A published run, with its search index and its saved partitions."""
-_PEAK_BYTES: Final = 31.0
-"""The most that tonight's run has on the disks at once."""
+_CACHE_BYTES: Final = 14.0
+_EXCHANGE_BYTES: Final = 33.0
+"""The largest exchange, which the page cache should hold."""
+_PEAK_BYTES: Final = 54.0
+_LOW_PEAK_BYTES: Final = 45.0
+"""The most that a continued night has on the disks at once, with its own cache, and with `low_disk`."""
 
+_CONTINUED_SHARE: Final = 0.7
+_REFRESH_SHARE: Final = 0.35
+"""Of a fresh night's time, if the cache has nearly all the rows. Both were measured on one machine."""
 _START_SECONDS: Final = 5
 _IDLE_PROCESS_GIB: Final = 0.5
 _STORED_INPUTS: Final = 2
@@ -37,7 +42,7 @@ _STORED_INPUTS: Final = 2
 _EXPORT_BYTES_PER_NODE: Final = 541
 
 _MOST_MEASURED_MACHINES: Final = 60
-_MOST_MEASURED_EDGES: Final = 4.1e9
+_MOST_MEASURED_EDGES: Final = 6.5e9
 _FEWEST_MEASURED_EDGES_PER_CORE: Final = 16e6
 
 
@@ -55,9 +60,12 @@ class Fleet(NamedTuple):
 class Estimate(NamedTuple):
     partitions: int
     seconds: float
+    """Of a fresh night."""
+    continued_seconds: float
+    refresh_seconds: float
     memory_gib: float
     disk_gb: float
-    """These two are for one machine. The disk holds two inputs, the kept runs, and tonight's at its peak."""
+    """These two are for one machine. The disk has two inputs, the kept runs, a cache and tonight's peak."""
     export_gb: float
     warnings: list[str]
 
@@ -68,15 +76,15 @@ def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_r
     layout = layout_for(edge_rows=edges, node_rows=nodes, nodes=0, settings=settings)
     cores = min(fleet.machines * fleet.cores, layout.partitions)
 
-    besides = _EXCHANGE_SECONDS if fleet.machines > 1 else _SHARING_SECONDS
-    seconds = _START_SECONDS + size * (_TASK_SECONDS + besides) * fleet.slowness / cores
+    seconds = size * (_TASK_SECONDS + _WAITING_SECONDS) * fleet.slowness / cores
     if fleet.machines > 1:
         seconds += size * _MOVED_BYTES * 8 / (fleet.machines * fleet.gbit * 1e9)
 
     # A process keeps its heap, so its largest task decides.
     task_gib = size * max(_PARTITION_BYTES / layout.partitions, _SHARD_BYTES / layout.shards) / 2**30
     memory_gib = min(fleet.cores, layout.partitions) * (_IDLE_PROCESS_GIB + task_gib)
-    one_copy = size * (_STORED_INPUTS * _INPUT_BYTES + kept_runs * _KEPT_BYTES + _PEAK_BYTES)
+    passing = _LOW_PEAK_BYTES if settings.low_disk else _CACHE_BYTES + _PEAK_BYTES
+    one_copy = size * (_STORED_INPUTS * _INPUT_BYTES + kept_runs * _KEPT_BYTES + passing)
     disk_gb = one_copy * min(COPIES, fleet.machines) / fleet.machines / 1e9
 
     warnings = _beyond_the_measured(size, fleet)
@@ -86,7 +94,9 @@ def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_r
         )
     return Estimate(
         partitions=layout.partitions,
-        seconds=seconds,
+        seconds=_START_SECONDS + seconds,
+        continued_seconds=_START_SECONDS + seconds * (1 if settings.low_disk else _CONTINUED_SHARE),
+        refresh_seconds=_START_SECONDS + seconds * (1 if settings.low_disk else _REFRESH_SHARE),
         memory_gib=memory_gib,
         disk_gb=disk_gb,
         export_gb=nodes * _EXPORT_BYTES_PER_NODE / 1e9,
@@ -97,11 +107,11 @@ def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_r
 def _beyond_the_measured(size: int, fleet: Fleet) -> list[str]:
     reasons = []
     if fleet.machines > _MOST_MEASURED_MACHINES:
-        reasons.append(f"over {_MOST_MEASURED_MACHINES} machines (a run on 600 took nine times as long)")
+        reasons.append(f"over {_MOST_MEASURED_MACHINES} machines (240 of one core took three times as long)")
     if fleet.machines > 1 and size / (fleet.machines * fleet.cores) < _FEWEST_MEASURED_EDGES_PER_CORE:
         reasons.append("so little work for each core that waiting decides the time")
     if size > _MOST_MEASURED_EDGES:
-        reasons.append("a graph of over 4 B edges or 210 M nodes")
-    if size * _PEAK_BYTES / fleet.machines > fleet.memory_gib * 2**30:
+        reasons.append("a graph of over 6 B edges or 340 M nodes")
+    if size * _EXCHANGE_BYTES / fleet.machines > fleet.memory_gib * 2**30:
         reasons.append("more scratch than memory, so that the disks may decide the time")
     return [f"the time lies outside what was measured: {reason}" for reason in reasons]
