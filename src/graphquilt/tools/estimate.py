@@ -39,6 +39,7 @@ _START_SECONDS: Final = 5
 _IDLE_PROCESS_GIB: Final = 0.5
 _STORED_INPUTS: Final = 2
 """Tonight's graph is uploaded while last night's is still there."""
+_SHARD_BYTES_PER_NODE: Final = 2000
 _EXPORT_BYTES_PER_NODE: Final = 541
 
 _MOST_MEASURED_MACHINES: Final = 60
@@ -81,7 +82,8 @@ def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_r
         seconds += size * _MOVED_BYTES * 8 / (fleet.machines * fleet.gbit * 1e9)
 
     # A process keeps its heap, so its largest task decides.
-    task_gib = size * max(_PARTITION_BYTES / layout.partitions, _SHARD_BYTES / layout.shards) / 2**30
+    of_all_shards = max(edges * _SHARD_BYTES, nodes * _SHARD_BYTES_PER_NODE)
+    task_gib = max(size * _PARTITION_BYTES / layout.partitions, of_all_shards / layout.shards) / 2**30
     memory_gib = min(fleet.cores, layout.partitions) * (_IDLE_PROCESS_GIB + task_gib)
     passing = _LOW_PEAK_BYTES if settings.low_disk else _CACHE_BYTES + _PEAK_BYTES
     one_copy = size * (_STORED_INPUTS * _INPUT_BYTES + kept_runs * _KEPT_BYTES + passing)
