@@ -61,6 +61,15 @@ class Truth(truth.Truth):
         return to
 
 
+class QuietTruth(Truth):
+    """`--refreshes`: each state only adds a few rows, so that a refresh is small, and shares its night's blobs."""
+    KIND = "-refreshes"
+
+    def _files(self, state):
+        late = super()._files(1)["edges/12/0.parquet"]
+        return super()._files(0) | {f"edges/12/{n}.parquet": late.slice(40 * n, 40) for n in range(state)}
+
+
 class Episodes:
     """What the operator does differently."""
 
@@ -127,6 +136,9 @@ class Episodes:
                             str(state) for state in range(len(STATES)) if visitor(state).to_bytes(8, "little") in data)
             return {space: sorted(states) for space, states in found.items()}
 
+        if self.asked[self.current()]["incremental"]:  # A refresh hands on its night's cache.
+            self.submit(night := self.new(incremental=False, export=False))
+            until(lambda: self.current() == night["run"], seconds)
         start = time.time()
         until(lambda: not list(check.traces(dict(spaces=look(), runs=self.listed), self.asked)), seconds, 2)
         self.log("traces", start=start, spaces=look(), runs=self.listed)
