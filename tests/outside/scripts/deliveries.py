@@ -1,5 +1,5 @@
 """`--deliveries` and `--serve`: what users take from a published run, besides its export."""
-import json, shutil, subprocess, time
+import json, subprocess, time
 
 import numpy as np
 import pyarrow as pa
@@ -30,14 +30,15 @@ def by_node(table):
 class Episodes:
     """Most go on beside a night. That night cannot push out the run in question, since three are kept."""
 
+    def _new_place(self):
+        return self.lab.out / "deliveries" / str(self.rng.getrandbits(40))
+
     def _beside_a_night(self, job):
-        run, night = self.current(), self.pool.submit(self.do_night)
-        place = self.lab.out / "deliveries" / str(self.rng.getrandbits(40))
+        run, place, night = self.current(), self._new_place(), self.pool.submit(self.do_night)
         try:
             job(run, place)
         finally:
             night.result()
-        shutil.rmtree(place, ignore_errors=True)
 
     def _deliver(self, kind, args, place, read, **request):
         start = time.time()
@@ -64,18 +65,26 @@ class Episodes:
             self._deliver("table", self.answers.table_command(place), place, read, run=run, killed=killed)
         self._beside_a_night(job)
 
+    def _beside_a_whole_export(self, kind, options, place, read, **request):
+        """`read` gets the plain export of the run `since`, and then the export with these options."""
+        start = time.time()
+        code, output = self.lab.gq("export", place / "whole", "--run", request["since"], timeout=LONGEST_CALL)
+        if code != 0:
+            return self.log(kind, start=start, request=request, exit=code, output=output[-500:])
+        self._deliver(kind, ["export", place / kind, *options], place / kind, lambda at: read(pq.read_table(place / "whole"), pq.read_table(at)), **request)
+
     def do_int8(self):
-        def read(place):
-            table = pq.read_table(place)
-            vectors = truth.matrix(table).astype(np.float32) * table["vector_scale"].to_numpy()[:, None]
-            return truth.summary(table.drop_columns("vector").append_column("vector", pa.FixedSizeListArray.from_arrays(vectors.ravel(), 128)))
-        self._beside_a_night(lambda run, place: self._deliver("int8", ["export", place, "--precision", "int8"], place, read, run=run))
+        """A scaled number stands for the plain export's, if only float32's rounding parts them."""
+        def read(whole, small):
+            scaled, plain = truth.matrix(small) * small["vector_scale"].to_numpy()[:, None], truth.matrix(whole)
+            vectors = np.where(np.abs(scaled - plain) <= 1e-6 * np.abs(plain), plain, scaled)
+            return truth.summary(small.drop_columns("vector").append_column("vector", pa.FixedSizeListArray.from_arrays(vectors.ravel(), 128)))
+        self._beside_a_night(lambda run, place: self._beside_a_whole_export("int8", ["--precision", "int8"], place, read, run=run, since=run))
 
     def do_changes(self):
         """A loader has one run, and is brought to the next, or back from it."""
-        def read(place):
-            whole = pq.read_table(place.with_name("whole"))
-            loaded, changes, needless = by_node(whole), by_node(pq.read_table(place)), 0
+        def read(whole, changes):
+            loaded, changes, needless = by_node(whole), by_node(changes), 0
             for node, row in changes.items():
                 if row.pop("removed"):
                     needless += loaded.pop(node, None) is None
@@ -84,13 +93,10 @@ class Episodes:
                     loaded[node] = row
             return truth.summary(pa.Table.from_pylist(list(loaded.values()), whole.drop_columns("run_id").schema)) | dict(rows=len(changes), needless=needless)
 
-        earlier, place = self.current(), self.lab.out / "deliveries" / str(self.rng.getrandbits(40))
+        earlier = self.current()
         if self.submit(request := self.new()) == 0:
-            start, (since, run) = time.time(), self.rng.sample([earlier, request["run"]], 2)
-            code, output = self.lab.gq("export", place / "whole", "--run", since, timeout=LONGEST_CALL)
-            if code != 0:
-                return self.log("changes", start=start, request=dict(run=since), exit=code, output=output[-500:])
-            self._deliver("changes", ["export", place / "changes", "--changed-since", since], place / "changes", read, run=run, since=since)
+            since, run = self.rng.sample([earlier, request["run"]], 2)
+            self._beside_a_whole_export("changes", ["--changed-since", since], self._new_place(), read, run=run, since=since)
 
     def do_crowd(self):
         """Uploads that begin together, so that their commits wait in one gateway. They are kept, and every later listing must have them."""
