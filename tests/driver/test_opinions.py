@@ -51,13 +51,14 @@ def test_a_third_machine_settles_a_race_that_gave_two_results(sick, fault):
     assert list(bench.health.failing()) == [sick]
 
 
-def test_nothing_is_made_from_the_first_result_of_a_race_while_the_other_may_contradict_it():
+@pytest.mark.parametrize("winner", [0, 1])
+def test_nothing_is_made_from_the_first_result_of_a_race_while_the_other_may_contradict_it(winner):
     bench = raced("abc")
-    bench.finish(bench.starts[1])
+    bench.finish(bench.starts[winner])
     bench.wait(dispatcher.LOSER_SECONDS - 1)
     assert (bench.receipts, bench.started()) == ([], ["x/0", "x/0"])
     bench.wait(2)
-    assert bench.started()[-1] == "y/0"
+    assert (bench.engine.killed, bench.started()[-1]) == ([bench.starts[1 - winner]], "y/0")
 
 
 def test_with_two_machines_one_whose_fault_has_passed_settles_it():

@@ -100,15 +100,6 @@ def test_a_step_whose_tasks_differ_widely_is_not_raced():
     assert len(bench.starts) == 30
 
 
-def test_a_duplicate_that_has_lost_holds_nothing_up():
-    bench = Bench(*CHAIN)
-    bench.wait(racing.RACE_BLIND_SECONDS + 1)
-    original, duplicate = bench.starts
-    bench.finish(original)
-    bench.wait(0.5)
-    assert (bench.engine.killed, bench.started()[-1]) == ([duplicate], "y/0")
-
-
 def test_an_engine_that_lags_is_sent_no_call_twice():
     bench = Bench(
         step("x", 1), step("y", 60, reads_all=(Output("x"),)), workers=[(name, 8) for name in "abcdefghij"]

@@ -26,10 +26,7 @@ from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry, TaskId
 
 LOSER_SECONDS: Final = 5.0
-"""How long the loser of a race may go on. The first result waits for it, so that the two can be compared.
-
-A duplicate that the original has beaten is far behind it, and gets only a tick.
-"""
+"""How long the loser of a race may go on. The first result waits for it, so that the two can be compared."""
 ASSIGNMENTS_PER_SECOND: Final = 20_000
 """How many are looked at. So the looks are further apart in a large fleet."""
 LONGEST_TICK_SECONDS: Final = 10.0
@@ -232,8 +229,7 @@ class Dispatcher:
         is_won = settled or opinions.unquestioned(self._health.doubted)
         for other in assignment.attempts:
             may_answer = other.has_started and not self._health.has_just_stalled(other.machine)
-            patience = LOSER_SECONDS if other.since <= attempt.since else TICK_SECONDS
-            limit = now + patience if may_answer else now
+            limit = now + LOSER_SECONDS if may_answer else now
             other.cancel_at = min(other.cancel_at, limit) if is_won else math.inf
         if settled:
             self._believe(assignment, settled)

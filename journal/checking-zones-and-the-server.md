@@ -1,0 +1,1 @@
+# Checking zones, spot machines, tables and the server from outside
