@@ -170,7 +170,7 @@ def test_a_stock_gives_full_lists_of_the_best_that_it_has(run, monkeypatch, name
 
 def test_a_list_is_full_even_if_all_the_stock_is_further_off_than_a_search_would_go(run, monkeypatch):
     monkeypatch.setattr(search, "_MOST_NODES", 0)
-    furthest = [one.id for one in run.similar("shopper", 0, "product", k=10**6)[-30:]]
+    furthest = [one.id for one in run.similar("shopper", 0, "product", k=10**6, exact=True)[-30:]]
     only = furthest + [f"unknown {number}" for number in range(5000)]  # So many filter the type's cells.
     assert [one.id for one in run.similar("shopper", 0, "product", k=20, only=only)] == furthest[:20]
 
