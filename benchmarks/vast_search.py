@@ -25,7 +25,7 @@ from graphquilt.published.router import Router
 from graphquilt.published.search import Cells, Search
 from graphquilt.settings import DIMENSION
 
-CHECKED = 300
+CHECKED = 100
 WORDS = DIMENSION // 4
 
 

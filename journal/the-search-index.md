@@ -1,5 +1,7 @@
 # The search index
 
+The cells and the search have since been [remade](one-search-index.md).
+
 ## The problem
 
 The first search of a large type built a USearch graph on the reader's machine: 192 CPU seconds for 737,000 nodes, and again for each

@@ -9,7 +9,7 @@ from graphquilt.method import cells
 _FEW_CENTRES = 150_000
 """A query is compared with so many in a millisecond. More are put into *groups*, which have centres too."""
 _GROUP_SIZE = 12
-"""With 32, a catalogue of 400 M would lose 5% of its answers. See journal/one-search-index.md."""
+"""With 32, a catalogue of 400 M lost about 5% of its answers. See journal/one-search-index.md."""
 _GROUPED_TOGETHER = 1024
 """Cells that are listed together are of one partition or of its neighbours, and so are the most alike."""
 _GROUPS_FOR_A_CELL = 4

@@ -110,7 +110,7 @@ class Search(NamedTuple):
     k: int
     with_bias: bool = False
     relation: str | None = None
-    # Finds all of the best 50, where the index found at least .97 of them on the graphs that we tried. Off,
+    # Finds all of the best 50, where the index found at least .98 of them on the graphs that we tried. Off,
     # because it scans all of a type, and the index about 16,000 nodes. Turn it on if no neighbour may be
     # missed. See journal/one-search-index.md.
     exact: bool = False
