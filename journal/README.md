@@ -167,7 +167,8 @@ written, so the older ones describe code that has since changed, in words that h
 | [One entry point for the benchmarks](one-entry-for-benchmarks.md) | Which were kept, and where the others are |
 | [A generator that holds no nodes](synthetic-graph.md), [a market that drifts](a-market-that-drifts.md) | `graphquilt synth` |
 | [The time before a small run starts](start-up.md) | Loading kernels and libraries |
-| [Where a fleet's time goes](where-a-fleets-time-goes.md) | Nights on 30 and on 240 machines |
+| [Where a fleet's time goes](where-a-fleets-time-goes.md) | Nights on 30 to 240 machines, and the designs that did not shorten their tails |
+| [Rehearsing the full size](rehearsing-the-full-size.md) | Its disk and memory on 8 and 40 machines, the stashed halo, and `low_disk` |
 | [Six bugs from a cold review](six-bugs-from-a-cold-review.md) | Their causes, and where we departed from its advice |
 
 ## Bugs of 3bd8dba

@@ -45,3 +45,27 @@ All scratch has two copies again. That takes a continued night of `benchmarks ch
 In that trace, a step's last tasks are of two kinds. On a few slow machines the store takes the whole core, and every reader waits for it. And a machine's third task is moved too late.
 Only machines of unequal speed, with a store on each, have these tails. What is gained by reading from the quicker copy, by giving the last lap to the quickest machines, and by more slots than cores?
 120 machines with 256 partitions have the same 2.13 tasks each, so the designs are compared there. Only the last figure needs 240.
+
+These are single fresh nights of 800 M edges, from the first task to the last, each after a restart of the workers. All gave the same digest. **No design gained anything, and none is left.**
+
+| Design | Seconds | Why |
+|---|---|---|
+| As before | **120** | Cores are busy for about 62 |
+| A queued task moves as soon as a machine is idle, and reads prefer the quicker copy and overtake a store that lags (8fea54ab) | 135 | The driver's news is a moment old. So it moved tasks that had just begun, which killed their processes, and a new one has a cold heap and no connections. Reads waited 8.1 s, and had waited 8.2 |
+| ... with two slots for a core | 142 | About 6 s of it were permits, as below |
+| ... with three, and one multiplexer, so that a machine fetches its whole share at once | 150 | Nothing is left in a queue to move, so each step waits for the slowest machine's whole share |
+| As before, with four machines at a third of their speed | 133 | They are soon rested, and their stores avoided |
+| ... with those reads, and a race for a step's last tasks at its 90th percentile (ac632110) | 136 | 69 races in place of 26. Reads waited 9.0 s in place of 9.8 |
+
+Commit 16b6d4a6 removed them. A step's median task ends after half of the step, and its 90th percentile after five sixths. With two tasks a machine, and machines that differ by half, no dealing can end together.
+Smaller tasks would, but their requests grow with their square. Even with no idle second, 240 machines would need 106 s, of which 54 go to the tunnels, the kernel and the host. So neither 1.3 nor 55% can be reached on these machines.
+
+**A wrong guess.** `link` and `first_vote` spent up to 2 s of CPU time in one call to storage, and we took that for the renewal of 240 connections. It was Numba, compiling the rows' checksums in each new process. The fork server now loads them.
+
+**Not built.** The frame's small steps take 6 s here, and no continued night has them. A dry run on 300 workers showed no wait that chaining tasks on the worker would save, and its profile was flat.
+
+## Permits
+
+Each task that trains asks a quorum of the catalog whether it may, on new connections. That cost every gateway 5 ms a task. With 240 tasks at once, `train` took 8.4 s where its work took 2.5, and the full size has a thousand at once.
+From 32 workers on, a task asks one member, which still asks a majority of etcd, and callers share that read. Only a refusal goes to the quorum. The price is in [the limits](../docs/limits.md#a-cluster-of-our-own).
+A permit that holds for some seconds would need no read at all, but the driver would have to hold back receipts for as long.

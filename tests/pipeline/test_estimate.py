@@ -55,7 +55,7 @@ def test_the_cache_saves_time_and_takes_disk():
     assert frugal.disk_gb < usual.disk_gb
 
 
-@pytest.mark.parametrize(("machines", "low_disk", "disk_gb"), [(8, False, 24.7), (40, True, 20.6)])
+@pytest.mark.parametrize(("machines", "low_disk", "disk_gb"), [(8, False, 24.7), (40, True, 20.5)])
 def test_it_asks_for_a_little_more_disk_than_continued_nights_took(machines, low_disk, disk_gb):
     edges = machines * 160_000_000
     found = estimate(edges // 19, edges, Fleet(machines, 4, 16, 1), RunSettings(low_disk=low_disk), 1)

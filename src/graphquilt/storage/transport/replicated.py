@@ -41,7 +41,7 @@ from graphquilt.storage.transport.survey import (
 log = logging.getLogger(__name__)
 
 _PARALLEL_REPAIRS = 4
-_ROOM_TO_STASH = 24
+_ROOM_TO_STASH = 32
 """A disk must keep room for so many more such blobs, since the others cannot be done without."""
 _FEW_BLOBS = 4
 _LARGE_BYTES = 4 << 20
