@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 from graphquilt.kernels.columns import F32, F64, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import hashes
-from graphquilt.published.directory import read_biases, read_buckets
+from graphquilt.published.directory import read_biases, read_shard
 from graphquilt.published.format import BiasFormula
 from graphquilt.storage.blobs import Blobs
 from support.inprocess import Published
@@ -53,7 +53,7 @@ def biases(blobs: Blobs, published: Published) -> F32:
     buckets = [
         (shard, bucket) for shard in published.manifest.shards for bucket in range(shard.degrees.count)
     ]
-    types = read_buckets(blobs, buckets, np.zeros(len(buckets), np.int64)).keys.types
+    types = np.concatenate([read_shard(blobs, shard, 0).keys.types for shard in published.manifest.shards])
     return read_biases(blobs, buckets, types, BiasFormula.of(published.manifest, None))[0]
 
 
