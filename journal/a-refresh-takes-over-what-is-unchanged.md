@@ -46,3 +46,18 @@ So **the target is missed, and this design cannot reach it**. We weighed these o
 
 `benchmarks lake --edges 10e6 --nights 1 --hours 23 --from-night 1 --window 29d`, through the command, at b9ddf75e on a busy machine. No run was held, and no refresh was scored.
 The night took 3.5 CPU µs a row and the refreshes from 1.6 to 2.1, so the day took **47**, where 20 was wanted. So small a lake reads a sixth of its splits again each hour.
+Without the window, at c96722aa, the night took 3.6 and the day **42**. An export of the fifth hour's changes had 16,218 rows, of about 525,000.
+
+## A night on slow links
+
+`benchmarks links --edges 10e6 --runs 2`: eight namespaces of one slot, each held to 125 Mbit/s. The two versions ran once, side by side, on a machine whose load fell from about 150 to 65 meanwhile.
+So the bytes are sound, and the times are rough: an earlier commit's two continued nights took 51 and 72 s at a load of 55.
+
+| The first continued night | Seconds | Tasks' CPU seconds | Bytes sent for each edge |
+|---|---|---|---|
+| 6f955a3 | 148 | 89 | 462 |
+| 0e3a01d2 | 66 | 51 | 218 |
+| Ratio | **0.44**, where 0.35 was wanted | 0.57 | 0.47 |
+
+The links alone would need 37 and 17 s. With one slot a machine does not send while it computes, and a night's few new splits each pass through one link.
+We first held the loopback device of one namespace to the sum of the rates. That also charges for traffic within a machine, and for a local cluster's separate stores, and counted 352 bytes.
