@@ -116,7 +116,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Restoring under new names](restoring-under-new-names.md) | Late requests to a restored folder or bucket |
 | [Checking epochs and dates](checking-epochs-and-dates.md) | The promises of restores and backfills, and the histories that were recorded against them |
 | [Checking a lake](checking-a-lake.md) | The promises of the cache, the histories that were recorded against them, and why all scratch has two copies again |
-| [Checking zones, spot machines, tables and the server from outside](checking-zones-and-the-server.md) | The promises of the cache, the histories that were recorded against them, and why all scratch has two copies again |
+| [Checking zones, spot machines, tables and the server from outside](checking-zones-and-the-server.md) | Their promises, every record, and why the loser of a race has its 5 s again |
 | [A refusal is no outage](refusals-and-slow-links.md) | Which of a bucket's errors last, and slow transfers |
 
 ## Input, publishing and reading

@@ -31,6 +31,7 @@ class Nemesis(epochs.Nemesis):
             self.undo.callback(lambda: (lab.mend(), [lab.start(name) for name in zone]))
         for name in zone if how in ("lost", "and_disk") else ():
             lab.wipe(name)
+        self.operator.rest.clear()
 
     def _wait_until_unwarned(self):
         """zones.md: the cluster can lose another zone once `cluster status` has no warning."""
