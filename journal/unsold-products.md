@@ -26,3 +26,5 @@ since they lie at the aisle's centre. So the lift may be negative.
 
 The judges use their vectors, and not their queries. On a market with times, the unsold got 0.8% of the top 20 and 1.9% of the top 50.
 A new product loses its lift at its first sale, and is then rarely shown until it has more. Letting the lift fade was not tried.
+
+With up to 2,048 judges, publishing a lake of 10 M rows took 11.7 CPU seconds, and without any 6.3. So a type of over 32,000 nodes has 256, and then it took 7.8.

@@ -33,8 +33,8 @@ _MOST_KNOWN: Final = 100
 _MOST_TRIED: Final = 8
 """Of the pairs of a type and a relation, those with the most edges."""
 _FEWEST_JUDGES: Final = 256
-_MOST_JUDGES: Final = 2048
-_PAIRS_SCORED: Final = 1 << 28
+_MOST_JUDGES: Final = 1024
+_PAIRS_SCORED: Final = 1 << 23
 _ALL_RELATIONS: Final = -1
 
 
