@@ -54,6 +54,8 @@ At first every node met up to 65,536 centres, and every query chose among up to 
 (median of three, on 32 idle virtual cores), for an overlap of .9997. Most of a source's 30 cells were far away and near it only by chance, so every task fetched 3 M targets.
 Now a tenth of the centres are met, and the shortlist has 16 cells for each that the file's sources belong in. At 100 M edges that lowered the overlap from .999 to .996, and the tasks' time from 80 to 76 µs.
 
+At 20 M edges with three workers, the whole command took 65 µs a source with integer ids, and 85 with UUIDs.
+
 ## An export with a plan
 
 A table is an export whose files are written by a plan. The claim, the mark and the leader's duty are the export's, and the retries, races and remade scratch are the schedule's.
