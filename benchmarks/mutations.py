@@ -59,7 +59,7 @@ MUTATIONS = {
         tests="pipeline/test_degrees.py",
     ),
     "arcs to hubs are not damped": Mutation(
-        before="handles.damping(nodes) * (",
+        before="handles.DAMPING * (",
         after="(",
         tests="method/test_neighbours.py",
     ),
