@@ -16,3 +16,6 @@ run also met cold memory.
 **Choice.** Once there are 128 tasks, they grow to 2.7 M rows before there are more. Graphs under 87 M rows or over 690 M keep their layout.
 
 **The price** is that a fleet of over 128 cores cannot spread such a graph's index over all of them, and that a task needs more memory, within the same limit.
+
+**Where it ended.** On the market of 300 M edges, whose ids are integers, one fresh night of each commit took 119 s and 2,955 CPU s at 6f955a3, and 84 s and 2,192 with all of today's changes.
+That is .71 and .74, so **the aim of .6 is missed**. Training and the stitch went from 1,866 CPU s to 836. The index, which now keeps the arcs for the next night, went from 610 to 871.
