@@ -39,3 +39,6 @@ Single runs with seed 0. The noise is about .001, and .005 for the communities o
 
 The market's `fine_link` rose from .597 to .601 and its `seam_label` from .919 to .927. A run's own recall of 10,000 edges rose from .270 to .273 on `synth`, and from .216 to .219 on its lake.
 **Only generated graphs are known to gain.** Our real ones get a trust of 1, or nearly. The constants were chosen with these scores in view.
+
+The market of 300 M edges rose from .8977, .8365 and .5911 to .9045, .8390 and .5955. **One score is lower, and we do not know why.** Gowalla-50 has .1904 when fresh and .1879 after ten nights,
+where an earlier trainer had .1935. Trust is a suspect, since a cold graph's cosines fall slowly. So are the longer steps and the resampled negatives. Gowalla-14 gains over its ten nights.
