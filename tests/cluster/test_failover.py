@@ -472,6 +472,8 @@ def test_a_leader_without_stores_goes_soon_if_a_standby_has_them(coordinators, c
     assert coordinators.leaders == ["a"]
     coordinators.wait(int(failover.CUT_OFF_SECONDS), work)
     assert coordinators.leaders == list(leaders)
+    coordinators.wait(100, Heartbeat.beat)
+    assert coordinators.leaders == list(leaders), "nobody could do better than this one"
 
 
 @pytest.mark.parametrize(

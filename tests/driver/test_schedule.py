@@ -269,6 +269,16 @@ def test_a_saved_partition_is_waited_for_until_patience_ends():
     assert bench.now > PATIENCE
 
 
+def test_a_saved_partition_that_is_on_no_disk_is_not_waited_for():
+    bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=(Output("train", "out"),)))
+    bench.finish(bench.latest("train"))
+    bench.lost = {ref("train")}
+    bench.blobs.on_no_disk = bench.blobs.surely_lost
+    bench.fail(bench.latest("z"), "lost", ref("train"))
+    bench.wait(5)
+    assert bench.started()[:3] == ["train/0", "z/0", "train/0"]
+
+
 def test_nothing_is_published_while_a_kept_blob_lacks_a_copy():
     bench = Bench(step("x", 1, keeps=("out",)))
     bench.blobs.copies_found = 1

@@ -148,8 +148,9 @@ def test_a_store_that_cannot_open_a_file_does_not_say_that_it_is_lost(stores: St
     with pytest.raises(BlobLostError) as caught:
         read_back(blobs, [ref])
     assert len(caught.value.unreached) == (2 if error == "EMFILE" else 0)
-    assert blobs.surely_lost([ref], overdue=False) == []
-    assert blobs.surely_lost([ref], overdue=True) == ([ref] if error == "EIO" else [])
+    for lost in blobs.surely_lost, blobs.on_no_disk:
+        assert lost([ref], overdue=False) == []
+        assert lost([ref], overdue=True) == ([ref] if error == "EIO" else [])
 
 
 def test_a_blob_is_surely_lost_only_if_every_store_says_so(stores: Stores) -> None:
@@ -158,10 +159,11 @@ def test_a_blob_is_surely_lost_only_if_every_store_says_so(stores: Stores) -> No
     rotten, away = stores.holders(ref)
     flip_byte(rotten.file(ref), 100)
     away.pause()
-    assert blobs.surely_lost([ref], overdue=True) == []
+    assert blobs.surely_lost([ref], overdue=True) == blobs.on_no_disk([ref], overdue=True) == []
     away.file(ref).unlink()
     away.resume()
     assert stores.client().surely_lost([ref], overdue=False) == [ref]
+    assert stores.client().on_no_disk([ref], overdue=False) == [ref]
 
 
 def test_a_deep_audit_reads_the_disk_and_not_the_cache(tmp_path: Path) -> None:
@@ -227,7 +229,8 @@ def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores
             shutil.rmtree(node.folder / ref.space if fate == "is emptied" else node.folder)
     blobs.sweep("other")  # Any write stamps the bare mount point.
     assert blobs.examine([ref]) == [(0, 0)]
-    assert blobs.surely_lost([ref], overdue=True) == ([ref] if fate == "is emptied" else [])
+    for lost in blobs.surely_lost, blobs.on_no_disk:
+        assert lost([ref], overdue=True) == ([ref] if fate == "is emptied" else [])
 
     for node in holders:
         node.restart()
