@@ -87,3 +87,17 @@ def test_a_refresh_keeps_the_lifts_and_a_product_that_has_sold_loses_its_own(sho
 
 def test_nothing_is_lifted_if_everything_has_sold(shop, tmp_path):
     assert not embed(graph_of(shop[1], SOLD), tmp_path).manifest.lifts
+
+
+def test_a_refresh_fits_a_lift_anew_if_other_products_would_flood_the_lists_with_it(shop, tmp_path):
+    """The night's one unsold product is like no other, so it needs a great lift."""
+    orders = shop[1]
+    odd = graphquilt.Table(pd.DataFrame({"id": [-1], "aisle": [-1]}), type="product", attributes=["aisle"])
+    night = embed([*graph_of(orders, SOLD), odd], tmp_path / "home")
+    refresh = embed([*graph_of(orders, SOLD + 200), odd], tmp_path / "home", incremental=True)
+    assert len(refresh.manifest.parts) == 2 * len(night.manifest.parts), "it shares the night's"
+    for relation in None, "viewed", "bought":
+        assert 0.002 < (lists_of(refresh, orders, relation).id >= SOLD).mean() < 0.02
+    refresh.export(tmp_path / "changes", types=["product"], changed_since=night.id)
+    changed = pd.read_parquet(tmp_path / "changes").set_index("id").bias
+    assert changed[-1] == refresh.biases("product", [-1]) < night.biases("product", [-1])

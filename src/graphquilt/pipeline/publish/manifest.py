@@ -87,7 +87,7 @@ def write_manifest(
         ),
         relations=tuple(labels.relations_with_edges),
         ranking=ranking,
-        lifts=(extent.base.lifts if extent.base else ()) or tried.lifts(judges, labels),
+        lifts=tried.lifts(judges, labels, extent.base.lifts if extent.base else ()),
         shards=tuple(
             Shard(
                 keys=keys[shard],

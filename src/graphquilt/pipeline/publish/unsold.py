@@ -6,6 +6,9 @@ sources, the *judges*, and finds the lift at which unsold nodes take a small sha
 
 The lift may be negative: an unsold node lies at the very centre of its category, and where tastes within that
 hardly differ, it is nearer to every source than the nodes that sell.
+
+A refresh keeps each lift that still fits, so that unchanged nodes keep their biases. It must try them all the
+same, since a lift that suited a few odd nodes would give ordinary new ones half of every list.
 """
 
 from typing import Final, Self
@@ -19,7 +22,6 @@ from graphquilt.kernels.top_k import NOBODY, Targets, TopK
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Addresses, Embedding, locate
-from graphquilt.pipeline.index.extent import Extent
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.published.format import BiasFormula, Lift, published_vectors
@@ -118,17 +120,16 @@ def choose_judges(
     volunteers: Volunteers,
     addresses: Lookup[Addresses],
     finished: Lookup[Embedding],
-    extent: Extent,
     labels: Labels,
 ) -> Judges:
-    """A type without unsold nodes has none, and so costs nothing. Nor has a refresh that keeps its lifts."""
+    """A type without unsold nodes has none, and so costs nothing."""
     nodes, unsold, surplus = (
         each.reshape(-1, len(labels.types)).sum(axis=0)
         for each in (volunteers.nodes, volunteers.unsold, volunteers.surplus_of_sales)
     )
     order = np.argsort(volunteers.turns, kind="stable")
     chosen, relations = [order[:0]], []
-    for type in () if extent.base and extent.base.lifts else np.flatnonzero(unsold):
+    for type in np.flatnonzero(unsold):
         count = np.clip(_PAIRS_SCORED // nodes[type], _FEWEST_JUDGES, _MOST_JUDGES)
         its = order[volunteers.target_types[order] == type]
         for relation in _ALL_RELATIONS, *np.unique(volunteers.relations[its]):
@@ -198,24 +199,28 @@ class BestScores(Columns):
         lists.offer(some.judges, np.arange(len(some.judges)), some.scores)
         return lists.ranked()[1]
 
-    def lifts(self, judges: Judges, labels: Labels) -> tuple[Lift, ...]:
+    def lifts(self, judges: Judges, labels: Labels, earlier: tuple[Lift, ...]) -> tuple[Lift, ...]:
         """A judge's n-th unsold node gets a place once it beats the n-th last of the others."""
         if not len(judges.places):
             return ()
         sold, unsold = self._merged(judges, is_unsold=False), self._merged(judges, is_unsold=True)
         from_the_end = np.isfinite(sold).sum(axis=1, keepdims=True) - 1 - np.arange(unsold.shape[1])
         bars = np.take_along_axis(sold, from_the_end.clip(min=0), axis=1)
+        kept = {(lift.type, lift.sales, lift.relation): lift for lift in earlier}
         lifts = []
         for type, relation, rows in judges.trials():
             heard = rows[from_the_end[rows, 0] >= 0]
             needed = np.sort(bars[heard] - unsold[heard], axis=None)
             needed = needed[np.isfinite(needed)]
-            quota = int(judges.shares[rows[0]] * judges.places[heard].sum())
+            places = judges.places[heard].sum()
+            quota = min(int(judges.shares[rows[0]] * places), len(needed))
             amount = round(float(needed[: quota + 1][-1]), 4) if len(needed) else 0
-            if amount > 0 or (amount < 0 and judges.may_lower[rows[0]]):
-                lifts.append(
-                    Lift(type=type, sales=labels.sales[type], relation=_name(relation, labels), amount=amount)
-                )
+            sales, name = labels.sales[type], _name(relation, labels)
+            last = kept.get((type, sales, name))
+            if last and quota // 4 <= np.count_nonzero(needed < last.amount) <= 2 * SHARE * places:
+                lifts.append(last)
+            elif amount > 0 or (amount < 0 and judges.may_lower[rows[0]]):
+                lifts.append(Lift(type=type, sales=sales, relation=name, amount=amount))
         return tuple(lifts)
 
 
