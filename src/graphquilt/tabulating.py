@@ -188,7 +188,7 @@ def _pin(given: Given, contents: Manifest, ledger: Ledger, blobs: Blobs, space: 
     def has_known_row(split: int, count: int) -> bool:
         for rows in read_split(blobs, snapshot, split):
             are_known = []
-            for kind, ids in zip(given.kinds, ids_in(rows, given.kinds), strict=True):
+            for kind, ids in zip(given.kinds, ids_in(rows, given.kinds).columns, strict=True):
                 keys = Keys.of(np.full(len(ids[:count]), contents.types.index(kind), np.int32), ids[:count])
                 are_known.append(lookup.find(blobs, contents, keys).rows >= 0)
             if np.all(are_known, axis=0).any():

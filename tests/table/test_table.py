@@ -1,5 +1,6 @@
 """`recommend --all` and `similar --all` on one machine, against an exact search."""
 
+import csv
 import json
 import tarfile
 from contextlib import closing
@@ -290,3 +291,27 @@ def test_a_run_that_has_lost_vectors_gets_no_table_and_says_why(tmp_path):
         with pytest.raises(graphquilt.GraphquiltError, match="graphquilt verify"):
             run.similar_all("product", tmp_path / "out", **QUIETLY)
     assert list(contents(tmp_path / "out")) == ["_EXPORT"]
+
+
+@pytest.mark.parametrize("header", [False, True])
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+def test_a_stock_list_that_was_saved_as_one_column_of_csv_loses_no_id(tmp_path, header, quoting):
+    stock = ["lid", "pan, large", '12" pot', "01\x1d17", "a\u2028b"]
+    publish(tmp_path / "home", random_nodes(product=["first", *stock, "sold out"]))
+    pd.DataFrame({"id": stock}).to_csv(tmp_path / "stock.csv", index=False, header=header, quoting=quoting)
+    words = "similar", "product", f"--only={tmp_path}/stock.csv", "--json"
+    command(tmp_path / "home", *words, "--all", f"--out={tmp_path}/out")
+    assert set(pd.read_parquet(tmp_path / "out").id) == set(stock)
+    printed = json.loads(command(tmp_path / "home", *words, "sold out").stdout)
+    assert {row["id"] for row in printed} == set(stock)
+
+
+@pytest.mark.parametrize("flag", ["--only", "--exclude-edges"])
+@pytest.mark.parametrize("spoilt", ["1.23457E+11", '"1,001"', "1,001"])
+def test_a_row_whose_id_a_spreadsheet_has_spoilt_is_not_dropped_in_silence(home, tmp_path, flag, spoilt):
+    header = "who,id" if flag == "--only" else "src,dst"
+    (tmp_path / "rows.csv").write_text(f"{header}\n{SHOPPERS[1]},{PRODUCTS[1]}\n{SHOPPERS[1]},{spoilt}\n")
+    words = "recommend", "shopper", "--among=product", f"{flag}={tmp_path}/rows.csv"
+    warning = command(home, *words, SHOPPERS[1]).stderr
+    assert "skipped 1 of the 2 rows" in warning and spoilt.strip('"') in warning
+    assert "skipped 1 row" in command(home, *words, "--all", f"--out={tmp_path}/out").stderr

@@ -76,7 +76,7 @@ def explain(run: Reader, edges: Edges, a: Node, b: Node, k: int, say: Callable[[
         if not links[node]:
             raise BadInputError(
                 f"these edges have none of {node.type} {node.id!r}. To say what their columns are, "
-                "use --column src=NAME and --default src_type=TYPE, or in Python a Table"
+                "use --column src=NAME and --default src_type=TYPE, likewise for dst, or in Python a Table"
             )
     degrees = _degrees(run, links[a] | links[b])
     shared = links[a].keys() & links[b].keys()

@@ -113,7 +113,7 @@ class Search(NamedTuple):
     say: Callable[[str], None]
 
     def read_seeds(self, given: object, settings: InputSettings) -> list[Id]:
-        seeds = read_ids(given, self.kind, settings).unique().sort()
+        seeds = read_ids(given, self.kind, self.say, settings).unique().sort()
         if len(seeds) and not self.run.find(self.kind.name, seeds).known.any():
             raise no_id_of(self.kind, "the seeds")
         return list(seeds.tolist())

@@ -200,7 +200,7 @@ def _known_ids(run: "Run", type: str, file: str, reading: InputSettings) -> "tup
     """The file's ids that the run has, and the others."""
     from graphquilt.published.filters import no_id_of, read_ids
 
-    ids = read_ids(file, run.kind(type), reading)
+    ids = read_ids(file, run.kind(type), _warn, reading)
     known = run.find(type, ids).known
     if len(ids) and not known.any():
         raise no_id_of(run.kind(type), file)
@@ -211,19 +211,24 @@ def _edges_from(edges: "Given", sources: "Sequence[Id]", home: Home) -> "Iterato
     import pyarrow.compute as pc
 
     from graphquilt.pin import connected
-    from graphquilt.published.filters import ids_in
+    from graphquilt.published.filters import ids_in, warn_of_skipped
     from graphquilt.published.ids import id_array
 
     wanted = id_array(edges.kinds[0], list(sources))
+    tallies = []
     with connected(Home(home.location, is_reader=True)) as (ledger, blobs):
         for rows in edges.rows(blobs, ledger.catalog):
-            if rows.tally.skipped:
-                echo(f"warning: skipped {rows.tally.describe()}", err=True)
-            starts, ends = ids_in(rows, edges.kinds)
+            (starts, ends), tally = ids_in(rows, edges.kinds)
+            tallies.append(tally)
             is_wanted = pc.is_in(starts, wanted)
             yield from zip(
                 starts.filter(is_wanted).to_pylist(), ends.filter(is_wanted).to_pylist(), strict=True
             )
+    warn_of_skipped(tallies, _warn)
+
+
+def _warn(warning: str) -> None:
+    echo(warning, err=True)
 
 
 def parsed_ids(kind: "NodeType", texts: Sequence[str]) -> "list[Id]":

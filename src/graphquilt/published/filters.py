@@ -7,7 +7,7 @@ types is taken to have those of the search.
 import os
 import re
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -19,7 +19,7 @@ import pyarrow.compute as pc
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import text, values
 from graphquilt.inputs.files import SourceFile, format_suffix, open_file
-from graphquilt.inputs.rows import CheckedRows
+from graphquilt.inputs.rows import CheckedRows, Tally, by_table
 from graphquilt.inputs.schema import ENDS, as_bad_input
 from graphquilt.inputs.snapshot import read_rows
 from graphquilt.inputs.tables import Graph, Table, name_of, tables_of
@@ -33,6 +33,7 @@ from graphquilt.storage.object_stores import is_object_url
 
 _PARQUET_MAGIC: Final = b"PAR1"
 _DELIMITERS: Final = re.compile(r'"?[,;\t|\x01]"?')
+_QUOTED: Final = r'^"([^"]|"")*"$'
 
 
 class Given(NamedTuple):
@@ -79,16 +80,26 @@ def given_ids(ids: Any, settings: InputSettings, kind: NodeType) -> Given:
     return Given(table, _lenient(settings, defaults={"type": kind.name}), (kind,))
 
 
-def read_ids(ids: Any, kind: NodeType, settings: InputSettings | None = None) -> pa.Array:
-    """All that `given_ids` takes, in this process. An id that no node of the type could have is dropped."""
+def read_ids(
+    ids: Any, kind: NodeType, say: Callable[[str], None], settings: InputSettings | None = None
+) -> pa.Array:
+    """All that `given_ids` takes, in this process."""
     given = given_ids(ids, settings or InputSettings.model_construct(), kind)
     assert isinstance(given.graph, Table)
     if isinstance(given.graph.source, pa.Table) and not given.graph.source.num_rows:
         return id_array(kind, [])
-    found = pa.concat_arrays([ids_in(rows, given.kinds)[0] for rows in given.rows()])
+    parts = [ids_in(rows, given.kinds) for rows in given.rows()]
+    found = pa.concat_arrays([part.columns[0] for part in parts])
     if not len(found):
         raise no_id_of(kind, name_of(ids))
+    warn_of_skipped([part.tally for part in parts], say)
     return found
+
+
+def warn_of_skipped(tallies: Sequence[Tally], say: Callable[[str], None]) -> None:
+    for tally in by_table(tallies):
+        if tally.skipped:
+            say(f"warning: skipped {tally.describe()}")
 
 
 def no_id_of(kind: NodeType, where: str) -> BadInputError:
@@ -96,17 +107,30 @@ def no_id_of(kind: NodeType, where: str) -> BadInputError:
     return BadInputError(f"{where}: no line is the id of a {kind.name}. {advice}")
 
 
-def ids_in(rows: CheckedRows, kinds: Sequence[NodeType]) -> list[pa.Array]:
+class UsableIds(NamedTuple):
+    columns: list[pa.Array]
+    tally: Tally
+    """A row is also bad if no node of the type could have its id, as when a spreadsheet has rounded that."""
+
+
+def ids_in(rows: CheckedRows, kinds: Sequence[NodeType]) -> UsableIds:
     """A column of ids for each of the kinds, from those of the rows that have these types."""
     ends = ENDS[rows.excerpt.file.holds]
     if len(ends) != len(kinds):
-        return [id_array(kind, []) for kind in kinds]
+        return UsableIds([id_array(kind, []) for kind in kinds], rows.tally)
     table = pa.table(rows.columns)
     for label, kind in zip(ends.values(), kinds, strict=True):
         types = table[label].combine_chunks()
         table = table.filter(pc.equal(types.dictionary, kind.name).take(types.indices))
     usable = {ids: as_ids_of(kind, table[ids]) for ids, kind in zip(ends, kinds, strict=True)}
-    return [column.combine_chunks() for column in pa.table(usable).drop_null().columns]
+    sound = pa.table(usable).drop_null()
+    example = rows.tally.example
+    for ids, column in usable.items():
+        if column.null_count:
+            example = f"{table[ids].filter(column.is_null())[-1].as_py()[:60]!r}, which is no integer id"
+    skipped = rows.tally.skipped + len(table) - len(sound)
+    tally = rows.tally.model_copy(update={"skipped": skipped, "example": example})
+    return UsableIds([column.combine_chunks() for column in sound.columns], tally)
 
 
 def as_ids_of(kind: NodeType, ids: pa.ChunkedArray) -> pa.ChunkedArray:
@@ -122,7 +146,7 @@ def _lenient(settings: InputSettings, **changes: object) -> InputSettings:
 
 
 def _lines_of(location: str, column: str) -> pa.Array | None:
-    """The lines of a file of text, unless it is a table that has this column."""
+    """The lines of a file of text, unless it is a table that has this column. They may be quoted."""
     if column.isdigit() or format_suffix(location) in (".toml", ".json") or not (file := _file_at(location)):
         return None
     file = text.decompressed(file)
@@ -131,7 +155,10 @@ def _lines_of(location: str, column: str) -> pa.Array | None:
     if top.startswith(_PARQUET_MAGIC) or column in _DELIMITERS.split(first_line):
         return None
     with as_bad_input(location):
-        return pa.array(bytes(file.read(0, file.size)).decode("utf-8-sig").splitlines(), pa.large_string())
+        content = bytes(file.read(0, file.size)).decode("utf-8-sig")
+    lines = pa.array(re.findall(r"[^\r\n]+", content), pa.large_string())
+    unquoted = pc.replace_substring(pc.utf8_slice_codeunits(lines, 1, -1), '""', '"')
+    return pc.if_else(pc.match_substring_regex(lines, _QUOTED), unquoted, lines)
 
 
 def _file_at(location: str) -> SourceFile | None:

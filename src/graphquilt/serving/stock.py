@@ -1,5 +1,6 @@
 """Reading a stock list, though someone may be writing it."""
 
+import logging
 import time
 from pathlib import Path
 from typing import Final
@@ -13,6 +14,8 @@ from graphquilt.inputs.values import integers_in
 from graphquilt.published.filters import read_ids
 from graphquilt.published.format import NodeType
 from graphquilt.reader import Run
+
+log = logging.getLogger(__name__)
 
 _SETTLING_SECONDS: Final = 2
 _IDS_AT_ONCE: Final = 10_000
@@ -62,7 +65,7 @@ class StockFile:
 
     def _read(self, run: Run) -> pa.Array:
         kind = run.kind(self.type)
-        texts = read_ids(self._path, kind.model_copy(update={"textual": True}))
+        texts = read_ids(self._path, kind.model_copy(update={"textual": True}), log.warning)
         texts = texts.filter(pc.not_equal(texts, ""))
         if not len(texts):
             raise BadInputError(f"the stock list {self._path} is empty")

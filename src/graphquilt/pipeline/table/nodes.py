@@ -61,14 +61,14 @@ def read_filters(task: Task, job: TableJob) -> Filters:
     snapshot = task.spec.snapshot
     files = read_split(task.blobs, snapshot, task.index) if snapshot.splits else []
     has_edges = task.index < job.inputs.edge_splits
+    found = [ids_in(rows, [job.source, job.target] if has_edges else [job.target]) for rows in files]
 
     def by_shard(*kinds: NodeType) -> tuple[Shuffle[Keys], I32]:
-        columns = [ids_in(rows, kinds) for rows in files] if kinds else []
         keys = Keys.joined(
             [
                 Keys.of(np.full(len(ids[end]), job.types.index(kind), np.int32), ids[end])
                 for end, kind in enumerate(kinds)
-                for ids in columns
+                for ids, _ in found
             ]
         )
         distinct, bounds, positions = keys.distinct_by(
@@ -78,7 +78,7 @@ def read_filters(task: Task, job: TableJob) -> Filters:
 
     ends, positions = by_shard(job.source, job.target) if has_edges else by_shard()
     stock, _ = by_shard() if has_edges else by_shard(job.target)
-    counts = Counts(skipped=sum(rows.tally.skipped for rows in files))
+    counts = Counts(skipped=sum(tally.skipped for _, tally in found))
     return Filters(ends, Pairs(*np.split(positions, 2)), stock, counts)
 
 
