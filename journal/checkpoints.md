@@ -56,3 +56,10 @@ Step indexes are now repaired with the rest. One miss has them all written again
 
 Calling a remake off was already there. It gained little while a remake began at `parse`. On a local cluster of eight, two machines were silent for 10 s in `stitch-1` and then restarted.
 A night of 10 s took 30 s and redid 7 tasks. When their scratch was deleted as well, it took 28 s and redid 180 of 650. The machine was busy with other work.
+
+## Churn
+
+At first the repair kept its period of 3 s. On a machine with twice as many runnable processes as cores, one of two nights of `referee/churn.py 2.5` then did not end, and the other parsed 3.7 times.
+A guest now repairs as soon as a worker goes. At 7c2bb2d0 ten nights of ten ended on 32 quiet cores, with 895 to 898 tasks. So did ten of ten on the busy machine, where one took 1,508 tasks and the others at most 906.
+
+On Dask, a quarter of the workers that were silent for 10 s made a night of 8.3 s take 15.8 s if that came in `stitch-1`, and 20.9 s in `last_vote`.
