@@ -9,6 +9,7 @@ import pytest
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.home import Home
+from graphquilt.home.clients import Clients
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.catalog.etcd import EtcdCatalog
 from graphquilt.storage.catalog.posts import Poster
@@ -139,7 +140,7 @@ def test_a_homes_next_client_does_not_begin_with_a_member_that_is_down(
     """Each sweep opens one, so `cancel` would wait for a silent member once for each of the run's spaces."""
     home = Home(tmp_path / "home")
     home.credentials = Mock(is_node=True)
-    monkeypatch.setattr(home.clients, "external_etcd", lambda: (etcd.urls, authority.client()))
+    monkeypatch.setattr(Clients, "external_etcd", lambda _: (etcd.urls, authority.client()))
     monkeypatch.setattr(home, "require_cluster", lambda: Mock(key_prefix=""))
     etcd.members[0].kill()
     catalog.get("ready")
