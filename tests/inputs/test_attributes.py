@@ -46,6 +46,20 @@ def test_each_value_is_a_node_and_a_missing_one_is_no_bad_row(edges_of, tmp_path
     assert edges_of(form(tmp_path)) == EXPECTED
 
 
+@pytest.mark.parametrize("name", ["a.csv", "a.parquet"])
+def test_a_gap_in_a_column_of_numbers_gives_the_others_no_new_names(edges_of, tmp_path, name):
+    """pandas then writes them all as floats."""
+    frame = pd.DataFrame({"sku": range(6), "size": [7, -100, 0, 12_345_678_901_000, 7.05, None]})
+    (frame.to_csv if name == "a.csv" else frame.to_parquet)(tmp_path / name, index=False)
+    sizes = [size for _, _, size in edges_of(tmp_path / name, ["size"])]
+    assert sizes == ["7", "-100", "0", "12345678901000", "7.05"]
+
+
+def test_text_that_only_resembles_a_whole_number_stays_as_it_is(edges_of):
+    sizes = ["007", "1.2.0", "7.0 oz", "1E5", "9" * 30]
+    assert [size for _, _, size in edges_of(pa.table({"sku": range(5), "size": sizes}), ["size"])] == sizes
+
+
 def test_a_list_gives_an_edge_for_each_value_even_if_its_row_group_is_cut(edges_of, monkeypatch):
     monkeypatch.setattr(splits, "split_rows", lambda _: 10)
     tags = [None if sku % 7 == 0 else [f"t{sku}", None, "all"][: sku % 4] for sku in range(100)]

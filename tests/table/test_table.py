@@ -315,3 +315,9 @@ def test_a_row_whose_id_a_spreadsheet_has_spoilt_is_not_dropped_in_silence(home,
     warning = command(home, *words, SHOPPERS[1]).stderr
     assert "skipped 1 of the 2 rows" in warning and spoilt.strip('"') in warning
     assert "skipped 1 row" in command(home, *words, "--all", f"--out={tmp_path}/out").stderr
+
+
+def test_an_empty_stock_list_is_named_as_the_cause_of_empty_lists(home, tmp_path):
+    (tmp_path / "stock.txt").touch()
+    result = command(home, "similar", "shopper", SHOPPERS[1], f"--only={tmp_path}/stock.txt")
+    assert not result.stdout and "stock.txt is empty" in result.stderr

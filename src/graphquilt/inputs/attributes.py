@@ -1,6 +1,6 @@
 """Reading an attribute of some nodes, such as a brand, as edges from them to its values.
 
-Values are always text, so that 7 and 7.0 in two files, and "7" in a third, are one node.
+Values are always text, so that 7, 7.0, "7" and "7.0" are one node, whichever a file has.
 """
 
 import pyarrow as pa
@@ -21,11 +21,15 @@ def values_of(given: pa.ChunkedArray, settings: InputSettings) -> tuple[pa.Array
     if pa.types.is_dictionary(column.type):
         column = column.dictionary_decode()
     if pa.types.is_floating(column.type):
-        column = pc.if_else(column.is_nan(), None, column)
+        is_whole = pc.and_(pc.equal(pc.floor(column), column), pc.less(pc.abs(column), 2.0**63))
+        integers = pc.if_else(is_whole, column, None).cast(pa.int64())  # As floats they might get exponents.
+        others = pc.if_else(column.is_nan(), None, column)
+        column = pc.coalesce(integers.cast(pa.string()), others.cast(pa.string()))
     if column.type != pa.uuid():
         column = column.cast(pa.large_string())
     texts = pc.utf8_trim_whitespace(
         values.usable("dst", pa.chunked_array([column]), integer_ids=False, settings=settings)
     )
+    texts = pc.replace_substring_regex(texts, r"^(-?\d+)\.0+$", r"\1")
     is_given = values.single_chunk(pc.not_equal(texts, "").fill_null(False))
     return rows.filter(is_given), texts.filter(is_given)

@@ -87,6 +87,7 @@ def read_ids(
     given = given_ids(ids, settings or InputSettings.model_construct(), kind)
     assert isinstance(given.graph, Table)
     if isinstance(given.graph.source, pa.Table) and not given.graph.source.num_rows:
+        say(f"warning: {name_of(ids)} is empty")
         return id_array(kind, [])
     parts = [ids_in(rows, given.kinds) for rows in given.rows()]
     found = pa.concat_arrays([part.columns[0] for part in parts])
@@ -103,7 +104,10 @@ def warn_of_skipped(tallies: Sequence[Tally], say: Callable[[str], None]) -> Non
 
 
 def no_id_of(kind: NodeType, where: str) -> BadInputError:
-    advice = 'To name a column, say --column id=NAME, or in Python Table(..., id="NAME")'
+    advice = (
+        "A table must begin with its header. Unless its column of ids is called just 'id', "
+        'say --column id=NAME, or in Python Table(..., id="NAME")'
+    )
     return BadInputError(f"{where}: no line is the id of a {kind.name}. {advice}")
 
 
