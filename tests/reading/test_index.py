@@ -64,8 +64,13 @@ def test_a_tenth_of_the_nodes_holds_nearly_all_of_the_exact_answer(run, method, 
     assert len(search(exact=False) & search(exact=True)) >= 0.95 * 100 * 20
 
 
-def test_a_search_goes_on_where_the_cells_tell_little(run):
-    """Like a shopper with mixed tastes, these queries are near no aisle."""
+@pytest.mark.parametrize("first_cells", [16, 2])
+def test_a_search_goes_on_where_the_cells_tell_little(run, monkeypatch, first_cells):
+    """Like a shopper with mixed tastes, these queries are near no aisle.
+
+    In a large type the first cells are a tiny share, and good answers lie far beyond them.
+    """
+    monkeypatch.setattr("graphquilt.published.search.FIRST_CELLS", first_cells)
     queries = np.random.default_rng(0).normal(size=(100, 128)).astype(np.float32)
 
     def search(exact):
