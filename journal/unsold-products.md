@@ -28,3 +28,23 @@ The judges use their vectors, and not their queries. On a market with times, the
 A new product loses its lift at its first sale, and is then rarely shown until it has more. Letting the lift fade was not tried.
 
 With up to 2,048 judges, publishing a lake of 10 M rows took 11.7 CPU seconds, and without any 6.3. So a type of over 32,000 nodes has 256, and then it took 7.8.
+
+## A refresh must try the lift too
+
+At first a refresh kept the night's lifts untried. A tester gave a night one unsold product, a gift card that was like no other, so its lift was +.30.
+A refresh then listed 160 ordinary new products, and they took **41%** of all the top 20 places. The next night's lift was -.05.
+
+Counting the unsold nodes would not have done, since one odd node may be replaced by one ordinary node. So a refresh asks the judges as a night does.
+Fitting every lift anew would change every unsold node's row in each `--changed-since`. So a lift stays while it gives from a quarter of the share to 2% of the places.
+In the test's shop the share fell from 50% to between 0.3 and 1.7%, as a night's is. The cost is the judges' scan in each refresh of a graph that has unsold nodes, which was not timed.
+
+## What else the tester tried
+
+Single queries and tables agreed with NumPy on the export, to 1e-6, after a continued night that added attributes, after a refresh, on a home of 0.4 and on 52 products.
+`--reread` gave the same digests. So did a cluster, whose table had the same bytes. The server agreed with the reader across a rollback and a new stock list, and `compare` with pandas.
+
+Three faults were in reading files:
+
+- pandas writes `7.0` in a column that has a gap. In CSV that became another brand than `7`, so one gap renamed them all. In Parquet, long numbers got exponents.
+- A stock list that was saved as one column of CSV with no header lost, in silence, every id that needed quotes. So did an id with a control character, as GS1 barcodes have.
+- A row of a filter was dropped with no warning if a spreadsheet had made its integer `1.23457E+11`. Without `--all`, so was a malformed row of a stock list.
