@@ -69,3 +69,19 @@ Smaller tasks would, but their requests grow with their square. Even with no idl
 Each task that trains asks a quorum of the catalog whether it may, on new connections. That cost every gateway 5 ms a task. With 240 tasks at once, `train` took 8.4 s where its work took 2.5, and the full size has a thousand at once.
 From 32 workers on, a task asks one member, which still asks a majority of etcd, and callers share that read. Only a refusal goes to the quorum. The price is in [the limits](../docs/limits.md#a-cluster-of-our-own).
 A permit that holds for some seconds would need no read at all, but the driver would have to hold back receipts for as long.
+
+## 240 machines again: 2.7
+
+These are single fresh nights at e68e9f4f. The 30 were some of the 240. `train` took twice the CPU time that it had on the first cluster, and some of these processors lacked AVX-512.
+We ran no older commit there, so the seconds cannot be compared with those above.
+
+| | 30 machines | 240 |
+|---|---|---|
+| The night, s | 154 | 409 |
+| A core's seconds of computing; in calls to storage | 31; 9 | 39; 16 |
+| ... waiting for reads; with no task | 7; 55 | 53; 210 |
+
+Tasks used 14% of the cores' time on 240. Five stores were late some 900 times, and single tasks of over 20 s ended five steps. The 120 machines had shown no such tails,
+so the reads that overtake a slow store were removed without meeting the case that they were built for. They deserve another trial on a fleet like this one.
+
+On stock Dask, one worker in four at a sixth of the speed now costs a night 1.21 times its length, since every engine reports how late a worker's timers are. That is one run of `benchmarks uneven --edges 5e6 --stock-dask`, on a busy machine.
