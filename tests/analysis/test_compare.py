@@ -85,3 +85,14 @@ def test_the_command_says_whether_the_runs_differ(shop, command, tmp_path):
         for more in ([], ["--until", "2027-01-10"])
     )
     assert 0 < day["lists"] < whole["lists"]
+
+
+def test_a_run_without_times_is_refused_only_if_it_has_seen_the_later_edges(shop, tmp_path):
+    home, orders = shop
+    honest, leaky = (
+        graphquilt.embed(edges.drop(columns="time"), tmp_path, fresh=True, workers=1, progress=False)
+        for edges in (orders[orders.time < SINCE], orders)
+    )
+    assert graphquilt.open(home, "bad").compare(honest, orders, SINCE).overall.gain > 0.5
+    with pytest.raises(BadInputError, match="may have seen the later ones"):
+        honest.compare(leaky, orders, SINCE)

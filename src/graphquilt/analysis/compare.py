@@ -4,7 +4,7 @@ This goes twice through the edges: to draw some of the sources that have later o
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from datetime import datetime
 from typing import NamedTuple, TypeAlias
@@ -21,7 +21,8 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.published.ids import Id
 
-_Targets: TypeAlias = dict[EdgeKind, dict[Id, set[Id]]]
+_Targets: TypeAlias = dict[EdgeKind, dict[Id, Counter[Id]]]
+_MOST_UNEXPLAINED = 0.01
 
 
 class Difference(NamedTuple):
@@ -56,6 +57,7 @@ def compare(
     k: int,
     sources: int,
     say: Callable[[str], None],
+    undated: Sequence[Reader],
 ) -> Comparison:
     say("reading the edges, to draw sources")
     drawn = _draw(edges, since, sources)
@@ -67,6 +69,8 @@ def compare(
     earlier, later = _gather(edges, since, known)
     answers = []
     for kind, targets in sorted(later.items()):
+        for run in undated:
+            _require_only_earlier(run, kind, {source: earlier[kind][source].total() for source in targets})
         say(f"asking both runs for {len(targets):,} lists of {' '.join(kind)}")
         answers += _ask(runs, kind, earlier[kind], targets, k)
     if not answers:
@@ -78,6 +82,18 @@ def compare(
             for name in sorted({answer.relation for answer in answers})
         },
         unknown_sources=sum(map(len, drawn.values())) - sum(map(len, known.values())),
+    )
+
+
+def _require_only_earlier(run: Reader, kind: EdgeKind, counts: dict[Id, int]) -> None:
+    """A run without times cannot say where it ends, but its degrees show whether it had later edges."""
+    if kind.relation in run.relations:
+        has_more = run.degrees(kind.src_type, list(counts), kind.relation) > list(counts.values())
+        if has_more.mean() <= _MOST_UNEXPLAINED:
+            return
+    raise BadInputError(
+        f"run {run.id} has no times, and the earlier edges of {kind.relation!r} do not account for its own, "
+        "so it may have seen the later ones. Give all the earlier edges, or make the run with times"
     )
 
 
@@ -105,24 +121,28 @@ def _draw(edges: Edges, since: datetime, count: int) -> dict[str, pa.Array]:
 
 
 def _gather(edges: Edges, since: datetime, sources: dict[str, pa.Array]) -> tuple[_Targets, _Targets]:
-    earlier: _Targets = defaultdict(lambda: defaultdict(set))
-    later: _Targets = defaultdict(lambda: defaultdict(set))
+    earlier: _Targets = defaultdict(lambda: defaultdict(Counter))
+    later: _Targets = defaultdict(lambda: defaultdict(Counter))
     for kind, table in edges.read():
         if kind.src_type in sources:
             some = table.filter(pc.is_in(table["src"], sources[kind.src_type]))
             rows = zip(some["src"].to_pylist(), some["dst"].to_pylist(), _are_later(some, since), strict=True)
             for source, target, is_later in rows:
                 if (kind.src_type, source) != (kind.dst_type, target):
-                    (later if is_later else earlier)[kind][source].add(target)
+                    (later if is_later else earlier)[kind][source][target] += 1
     return earlier, later
 
 
 def _ask(
-    runs: Sequence[Reader], kind: EdgeKind, earlier: dict[Id, set[Id]], later: dict[Id, set[Id]], k: int
+    runs: Sequence[Reader],
+    kind: EdgeKind,
+    earlier: dict[Id, Counter[Id]],
+    later: dict[Id, Counter[Id]],
+    k: int,
 ) -> list[_Answer]:
     """A run that lacks the relation ranks by all of its own."""
-    new = {source: left for source in sorted(later) if (left := later[source] - earlier[source])}
-    excluded = [earlier[source] for source in new]
+    new = {source: left for source in sorted(later) if (left := later[source].keys() - earlier[source])}
+    excluded = [list(earlier[source]) for source in new]
     answers = [_Answer(kind.relation, (kind.src_type, source), []) for source in new]
     for run in runs:
         relation = kind.relation if kind.relation in run.relations else None

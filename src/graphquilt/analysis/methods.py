@@ -168,7 +168,8 @@ class Analyses(Reader):
                 if name in other.types and other.types[name].textual == kind.textual
             }
         )
-        return compare((self, other), edges, window.since, k, sources, _saying(progress=progress))
+        undated = [run for run in (self, other) if not run.manifest.has_queries]
+        return compare((self, other), edges, window.since, k, sources, _saying(progress=progress), undated)
 
 
 def _saying(*, progress: bool) -> Callable[[str], None]:

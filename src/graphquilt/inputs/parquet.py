@@ -44,6 +44,7 @@ _OTHER_FORMATS = {
     rb"Obj\x01": "it is Avro. Write the table as Parquet",
     rb"ARROW1": "it is in Arrow's own format. Write the table as Parquet",
     rb"PK\x03\x04": "it is a ZIP archive or a workbook. Unpack it, or save it as CSV",
+    rb"\s*\[\[table]]": "it describes tables. Give it by itself, to `run`",
     rb"\s*[\[{]": "it is JSON. Write the table as Parquet or CSV, or if this is no part of it, move it away",
     rb"\x1f\x8b|BZh|\x28\xb5\x2f\xfd|\x04\x22\x4d\x18": (
         f"it is compressed as a whole. If it is text and ends in .gz, .bz2, .zst or .lz4, {_DECLARE_TEXT}"
