@@ -15,6 +15,7 @@ import graphquilt
 from graphquilt.cli.runs import rollback
 from graphquilt.driver import chores
 from graphquilt.driver.exports import export_while_due
+from graphquilt.driver.health import Health
 from graphquilt.errors import GraphquiltError, RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.published.export import places, tasks
@@ -606,7 +607,9 @@ def test_the_fleet_stops_trying_to_mark_an_export_once_its_run_is_rolled_back(fl
     monkeypatch.setattr(tasks, "perform", down_during_a_rollback)
     monkeypatch.setattr(chores, "PATIENCE_SECONDS", 30)
     engine = Workers(tmp_path, "a")
-    workers = Mock(engine=engine, ledger=fleet.ledger, code_version="toy", catalog="", directions="")
+    workers = Mock(
+        engine=engine, ledger=fleet.ledger, code_version="toy", catalog="", directions="", health=Health()
+    )
     end_due(fleet.ledger, fleet.blobs, partial(export_while_due, workers), fleet.elect())
     assert fleet.exports.latest(export).state == "waiting"
 
