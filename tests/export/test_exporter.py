@@ -645,7 +645,12 @@ def test_a_leader_that_waits_for_a_worker_drops_its_claim_once_the_client_has_wr
     export = fleet.request("mon", tmp_path / "place")
     monkeypatch.setattr(chores, "PATIENCE_SECONDS", 20)
     workers = Mock(
-        engine=Workers(tmp_path), ledger=fleet.ledger, code_version="toy", catalog="", directions=""
+        engine=Workers(tmp_path),
+        ledger=fleet.ledger,
+        code_version="toy",
+        catalog="",
+        directions="",
+        health=Health(),
     )
     end_due(fleet.ledger, fleet.blobs, with_no_worker, fleet.elect())
     assert fleet.exports.latest(export).state == "complete"
