@@ -33,6 +33,8 @@ The machine has 32 virtual cores, and its load was 130 to 310 for most of each r
 | e68e9f4 | 11, `spot` | 3 | 14 | 12,305 | Thin |
 | e68e9f4 | 14, `four`, `--lake` | 5 | 16 | 14,957 | Thin |
 | e68e9f4 | 15, `spot`: drains of one, half and all, and the loss of all | 4 | 17 | 3,309 | None |
+| e68e9f4 | 12, `copies`, with six members | 4 | 18 | 21,517 | Thin |
+| 6d40c4c | 6, `four`, `--stretch 2.4` | 6 | 18 | 3,149 | None |
 
 No record shows a wrong answer, a stale read or lost data.
 
