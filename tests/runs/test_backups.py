@@ -29,6 +29,7 @@ from graphquilt.runs import backups
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import CatalogReplacedError, generations
+from graphquilt.storage.catalog.ownership import Stamp
 from graphquilt.storage.object_stores import locate
 from support.services import flip_byte
 
@@ -348,3 +349,21 @@ def test_a_home_whose_catalog_is_damaged_is_restored(old, tmp_path):
     spoil(old / "folder", "a gap in the log")
     command(old / "folder", "restore", tmp_path / "backup")
     assert_is_as_0_4_left_it(old / "folder", old / "export-folder")
+
+
+def test_a_folder_that_another_thread_stamps_meanwhile_is_not_taken_for_gone(tmp_path, monkeypatch):
+    """A backup's threads all make the first put to a new folder."""
+    storage = Home(tmp_path).storage
+    storage.new_log().prepare()
+    blobs = storage.blobs(lambda: "identity")
+
+    def look_and_be_overtaken(stamp):
+        monkeypatch.undo()
+        existed = stamp.exists()
+        for _ in range(2):
+            blobs.put_sections("run-a", [b"other"])
+        return existed
+
+    monkeypatch.setattr(Stamp, "exists", look_and_be_overtaken)
+    ref = blobs.put_sections("run-a", [b"first"])
+    assert bytes(blobs.read_sections([(ref, 0)])[0]) == b"first"

@@ -83,12 +83,13 @@ class FolderBlobs(Blobs):
         if not self._has_catalog:
             return
         home = self._disk.root.parent
+        had_seen_stamp = self._has_seen_stamp  # Another thread may make it just after we look.
         try:
             if self._disk.stamp.exists() and (not with_catalog or self._has_catalog()):
                 if not self._has_seen_stamp:
                     self._disk.stamp.share()  # Version 0.3 kept it from other users.
                 self._has_seen_stamp = True
-            elif self._has_seen_stamp:
+            elif had_seen_stamp:
                 raise UnavailableError(f"waiting for {home}, which has gone: is it still mounted?")
             elif not self._has_catalog():
                 raise UsageError(f"{home} is not the home on this machine: all must mount it at that path")
