@@ -137,7 +137,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The server](the-server.md) | Switching all workers at once, stock lists that are being written, and merging requests |
 | [Groups](groups.md) | Where a fraud ring ends, and finding rings without labels |
 | [Unsold products](unsold-products.md) | A lift that is fitted to a share of the places |
-| [An export on two cores](an-export-on-two-cores.md) | Four guesses that gained nothing |
+| [An export on two cores](an-export-on-two-cores.md) | Four guesses that gained nothing, and then processes |
 | [One search index](one-search-index.md) | Finer cells, when a search stops, an index of the centres, and stock lists |
 | [Smaller exports](smaller-exports.md) | int8, a projection that stays from night to night, and the run's ID |
 | [Publishing from the partitions](publishing-from-the-partitions.md) | Vectors written once, a directory in the shards, and exports of changes |

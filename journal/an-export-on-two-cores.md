@@ -24,3 +24,8 @@ had changed meanwhile, and the machines vary.
 
 Every variant used two to three cores, which points at something that one process shares, such as its page tables or the handing over of the GIL.
 The next trial should be a pool of processes. By its CPU time, the export would then take under 2 s, besides their start.
+
+## Processes
+
+A large export on one machine now has a child process for each 600,000 nodes. On the lake of 300 M rows, whose export has 17 GB with its queries, e68e9f4f took 21.4 and 21.3 s,
+where 6f955a3 took 35 and 58. It used 1.44 times the CPU time, much of it probably to start the processes. That is 0.8 GB/s, and we did not test whether the disk is now the limit.

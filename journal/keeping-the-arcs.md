@@ -88,3 +88,17 @@ What else a continued night gained, by the profile of single runs, in ns a row:
 | Imprints and signatures are merged with SIMD | 55 | 41 |
 
 Stashing the trainable arcs would save 6 of a night's 150 to 195 bytes a row, and reading the directory's blobs whole 7 ns. Neither was built.
+
+## At 300 M rows again
+
+The same lake, alternating on a noisy host. Time ran out, so e68e9f4f has only two runs, and one of its last two rows.
+
+| Wall seconds | 6f955a3 | e68e9f4f | Ratio of the medians: wall; CPU |
+|---|---|---|---|
+| A fresh night | 190, 230, 193 | 178, 207 | 1.00; 0.78 |
+| The next night | 160, 249, 221 | 132, 93 | 0.51; 0.47 |
+| The night after, over that old night | | 110 | 0.50; 0.44 |
+| An hour's refresh, likewise | | 68 | 0.31; 0.11 |
+
+The fresh night is worse than at 9f1850b9, and kept only 18 to 20 cores busy. The next night's own recall is .195, and was .199 there.
+The [larger tasks](larger-tasks.md) came in between, and may be the cause of both. That was not tested.
