@@ -85,7 +85,7 @@ def test_a_databases_null_is_null_among_strings_too(graph, pairs_of, null, good,
         [f"{number}A" if number % 10 == 0 else str(number) for number in range(3000)],
         [f"+49{number}" for number in range(100)],
         [f"{major}.{minor}" for major in range(20) for minor in range(3)],
-        ["NA", "null", "1e5", "12.0", "12", "ann"],
+        ["NA", "none", "1e5", "12.0", "12", "ann"],
     ],
     ids=lambda ids: ids[0],
 )
@@ -109,7 +109,7 @@ def test_a_type_with_few_names_is_not_taken_for_odd_values_of_another(graph, pai
     assert pairs_of(write(graph / "a.csv", TYPED + rows), max_bad_rows=5) == expected
 
 
-@pytest.mark.parametrize("odd", ["NULL", "12.0"])
+@pytest.mark.parametrize("odd", ["None", "12.0"])
 def test_an_odd_integer_does_not_slip_in_among_strings_from_elsewhere(graph, pairs_of, odd):
     file = write(graph / "a.csv", f"{LINES}1,{odd}\n")
     with pytest.raises(BadInputError, match=f"'{odd}' is among integers.*csv_ids="):

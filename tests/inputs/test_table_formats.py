@@ -119,6 +119,17 @@ def test_a_column_that_older_files_lack_is_null_there(graph, rows_of):
         rows_of(graph)
 
 
+def test_delta_finds_a_column_whose_file_spells_it_in_another_case(graph, rows_of):
+    write_deltalake(graph, pa.table({"sku": [1], "brand": ["acme"]}))
+    [file] = graph.glob("*.parquet")
+    products = Table(graph, id="sku", type="product", attributes=["brand"])
+    write(file, pa.table({"sku": [1], "Brand": ["acme"]}))
+    assert ("product", 1, "brand", "acme", "has_brand") in rows_of(products)
+    write(file, pa.table({"sku": [1], "Brand": ["acme"], "BRAND": ["other"]}))
+    with pytest.raises(BadInputError, match="Brand, BRAND could be the table's 'brand'"):
+        rows_of(products)
+
+
 def commit(graph, version, *actions):
     write(graph / f"_delta_log/{version:020}.json", "\n".join(map(json.dumps, actions)))
 
@@ -328,7 +339,7 @@ def test_a_column_that_iceberg_adds_has_its_default_in_older_rows(
     assert fingerprint(later, PLAIN) != fingerprint(current, PLAIN)
 
 
-@pytest.mark.parametrize("hint", [b"1", b"2"])
+@pytest.mark.parametrize("hint", [b"1", b"2", b"v1.metadata.json"])
 @pytest.mark.parametrize("second", ["v2.metadata.json", "v2.gz.metadata.json"])
 def test_an_iceberg_table_is_read_past_a_version_hint_that_lags(iceberg, rows_of, second, hint):
     """A writer updates the hint after its commit, and only if it can. It may begin to compress."""
@@ -340,6 +351,15 @@ def test_an_iceberg_table_is_read_past_a_version_hint_that_lags(iceberg, rows_of
         iceberg.delete(f"src = {version}")
     store.put(f"{key}/version-hint.text".lstrip("/"), hint)
     assert rows_of(iceberg.location()) == [ROWS[0], ROWS[2]]
+
+
+def test_a_version_hint_that_names_an_older_file_of_a_catalog_is_refused(iceberg, rows_of):
+    with iceberg.io.new_output(f"{iceberg.location()}/metadata/version-hint.text").create() as hint:
+        hint.write(iceberg.metadata_location.rpartition("/")[2].encode())
+    iceberg.append(ORDERS)
+    with pytest.raises(BadInputError, match=r"is later.*Give iceberg://"):
+        rows_of(iceberg.location())
+    assert rows_of(iceberg.metadata_location) == sorted(ROWS * 2)
 
 
 def test_an_iceberg_tables_properties_run_nothing(iceberg, rows_of, tmp_path):

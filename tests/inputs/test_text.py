@@ -30,7 +30,7 @@ def test_plain_edge_lists(graph, read, name, content):
 
 
 def test_a_typed_graph_with_weights_and_nodes(graph, read):
-    write(graph / "edges/a.csv", "src_type,src,relation,dst_type,dst,weight\nuser,NA,likes,item,null,0.5\n")
+    write(graph / "edges/a.csv", 'src_type,src,relation,dst_type,dst,weight\nuser,NA,likes,item,"null",0.5\n')
     write(graph / "edges/none.csv", "src_type,src,relation,dst_type,dst")
     write(graph / "nodes/a.tsv", "type\tid\nuser\té\n")
     assert read(graph) == [("user", "NA", "item", "null", "likes", 0.5), ("user", "é")]

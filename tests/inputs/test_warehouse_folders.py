@@ -76,11 +76,12 @@ def redshift_unload(folder, names, prefix=""):
 
 
 @pytest.mark.parametrize(("folder", "prefix"), [("", ""), ("", "orders_"), ("day=1/", "")])
-def test_parts_that_a_longer_unload_of_redshift_has_left_are_not_read(graph, read_graph, folder, prefix):
+def test_parts_that_a_longer_unload_of_redshift_has_left_are_refused(graph, read_graph, folder, prefix):
     redshift_unload(graph, {f"{folder}{prefix}000{n}_part_00.parquet": n for n in range(3)}, prefix)
     redshift_unload(graph, {f"{folder}{prefix}000{n}_part_00.parquet": 10 + n for n in range(2)}, prefix)
     os.utime(graph / f"{folder}{prefix}0002_part_00.parquet", (0, 0))
-    assert sources(read_graph()) == [10, 11]
+    with pytest.raises(BadInputError, match=r"0002_part_00\.parquet is not among them.*move them away"):
+        read_graph()
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv.gz"])
@@ -89,7 +90,7 @@ def test_a_manifest_vouches_for_a_part_of_no_bytes(graph, read, suffix):
     assert sources(read(graph)) == [1]
 
 
-def test_a_copy_makes_an_appended_part_the_same_as_one_that_was_left_and_the_manifest_wins(graph, read):
+def test_a_copy_makes_an_appended_part_the_same_as_one_that_was_left_so_both_are_refused(graph, read):
     first, second = "0000_part_00.parquet", "0001_part_00.parquet"
     left, appended = graph / "left", graph / "appended"
     redshift_unload(left, {first: 0, second: 1})
@@ -104,7 +105,11 @@ def test_a_copy_makes_an_appended_part_the_same_as_one_that_was_left_and_the_man
         for folder in (left, appended)
     )
     assert one == other
-    assert sources(read(appended)) == [2]
+    for folder in (left, appended):
+        with pytest.raises(BadInputError, match=f"{second} is not among them"):
+            read(folder)
+    (left / second).unlink()
+    assert sources(read(left)) == [2]
     (appended / "manifest").unlink()
     assert sources(read(appended)) == [1, 2]
 
@@ -138,7 +143,7 @@ def test_a_folder_that_disagrees_with_its_manifest_is_refused(graph, read, name,
         read(graph)
 
 
-def test_parts_that_a_longer_write_of_dask_has_left_are_not_read(graph, read_graph):
+def test_parts_that_a_longer_write_of_dask_has_left_are_refused(graph, read, read_graph):
     footers = []
     for number in range(3):
         write(graph / f"part.{number}.parquet", edges(1, first=number), metadata_collector=footers)
@@ -146,6 +151,9 @@ def test_parts_that_a_longer_write_of_dask_has_left_are_not_read(graph, read_gra
     pq.write_metadata(edges().schema, graph / "_common_metadata")
     pq.write_metadata(edges().schema, graph / "_metadata", metadata_collector=footers[:2])
     os.utime(graph / "part.2.parquet", (0, 0))
+    with pytest.raises(BadInputError, match=r"part\.2\.parquet is not among them"):
+        read(graph)
+    (graph / "part.2.parquet").unlink()
     assert sources(read_graph()) == [0, 1]
 
 
@@ -154,6 +162,7 @@ def test_markers_staged_rows_and_empty_parts_are_no_data(graph, read_graph):
     for name, content in {
         "day=2_$folder$": b"",
         "day=1_$folder$": b"",
+        "day=2/_SUCCESS": b"",
         "day=2/000001_0": b"",
         "day=2/export-000000000001.csv": b"",
         "day=2/export-000000000002.csv": "src,dst\n",

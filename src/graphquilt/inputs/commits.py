@@ -23,8 +23,6 @@ _MARKER: Final = re.compile(r"_(started|committed)_([^.]*\d[^.]*)")
 _TRANSACTION: Final = re.compile(r"(?:^|-)tid-([^-.]+)")
 _REDSHIFT_MANIFEST: Final = re.compile(r"manifest(\.json)?$", re.IGNORECASE)
 _REDSHIFT_HEAD: Final = re.compile(rb'{.*"entries"', re.DOTALL)
-_REDSHIFT_PART: Final = r"(\d{4,}_part_\d{2,}|\d{3})(\.\w+)*"
-_DASK_PART: Final = r"part\.\d+\.parquet"
 _PROBE_BYTES: Final = 4096
 
 
@@ -37,8 +35,6 @@ class _Manifest(NamedTuple):
     name: str
     sizes: dict[str, int | None]
     """The files that it lists, with their sizes if it gives them."""
-    part: str
-    """The pattern of the names that its writer gives to files."""
 
 
 def committed(source: str, files: Mapping[str, SourceFile], names: Iterable[str]) -> list[str]:
@@ -47,7 +43,9 @@ def committed(source: str, files: Mapping[str, SourceFile], names: Iterable[str]
     left_out = {manifest.name for manifest in manifests} | _uncommitted(source, files)
     left_out.update(name for manifest in manifests for name, size in manifest.sizes.items() if size == 0)
     left_out.update(name for name, file in files.items() if _is_athenas_manifest(file))
-    return _listed(source, files, [name for name in names if name not in left_out], manifests)
+    kept = [name for name in names if name not in left_out]
+    _check_listed(source, files, kept, manifests)
+    return kept
 
 
 def _uncommitted(source: str, files: Mapping[str, SourceFile]) -> set[str]:
@@ -120,8 +118,8 @@ def _manifest(source: str, name: str, files: Mapping[str, SourceFile]) -> _Manif
     file = files[name]
     if base == "_metadata":
         listed = [posixpath.join(folder, path) for path in parquet.summarized_files(file)]
-        return _Manifest(name, dict.fromkeys(listed), _DASK_PART) if listed else None
-    if not (ending := _REDSHIFT_MANIFEST.search(base)) or not _REDSHIFT_HEAD.match(_head(file)):
+        return _Manifest(name, dict.fromkeys(listed)) if listed else None
+    if not _REDSHIFT_MANIFEST.search(base) or not _REDSHIFT_HEAD.match(_head(file)):
         return None
     try:
         entries = json.loads(bytes(file.read(0, file.size)))["entries"]
@@ -134,7 +132,7 @@ def _manifest(source: str, name: str, files: Mapping[str, SourceFile]) -> _Manif
             f"{source}/{name}: it is damaged, or is not a manifest as Redshift writes them. Write the table "
             "again, or remove the manifest to have all the files read"
         ) from None
-    return _Manifest(name, sizes, re.escape(base[: ending.start()]) + _REDSHIFT_PART)
+    return _Manifest(name, sizes)
 
 
 def _head(file: SourceFile) -> bytes:
@@ -148,36 +146,25 @@ def _found_at(url: str, folder: str, files: Mapping[str, SourceFile]) -> str:
     return next((name for name in endings if name in files), url)
 
 
-def _listed(
+def _check_listed(
     source: str, files: Mapping[str, SourceFile], names: list[str], manifests: list[_Manifest]
-) -> list[str]:
-    """A file that no manifest lists is left out only if it is plainly what an earlier, longer write left.
+) -> None:
+    """A file that no manifest lists may be what an earlier, longer write left, or have been added on purpose.
 
-    Any other may as well have been added on purpose.
+    Its time does not tell which, since a copy gives it another.
     """
     listed: set[str] = set()
-    above = defaultdict(list)
-    beside = defaultdict(list)
+    by_folder = {}
     for manifest in manifests:
         _check_files(source, files, manifest)
         listed.update(manifest.sizes)
-        above[posixpath.dirname(manifest.name)].append(manifest)
-        for folder in set(map(posixpath.dirname, manifest.sizes)):
-            beside[folder].append(manifest)
-    stale = set()
+        by_folder[posixpath.dirname(manifest.name)] = manifest.name
     for name in sorted(set(names) - listed) if manifests else ():
-        folder, base = posixpath.split(name)
-        if any(
-            re.fullmatch(each.part, base) and files[name].written <= files[each.name].written
-            for each in beside[folder]
-        ):
-            stale.add(name)
-        elif covering := [each for parent in folders_above(name) for each in above[parent]]:
+        for covering in filter(None, map(by_folder.get, folders_above(name))):
             raise BadInputError(
-                f"{source}: {covering[0].name} lists the files of a write, and {name} is not among them. "
-                f"Remove {covering[0].name} to have all the files read, or else move the others away"
+                f"{source}: {covering} lists the files of a write, and {name} is not among them. If an "
+                f"earlier write left such files, move them away. To have them all read, remove {covering}"
             )
-    return [name for name in names if name not in stale]
 
 
 def _check_files(source: str, files: Mapping[str, SourceFile], manifest: _Manifest) -> None:

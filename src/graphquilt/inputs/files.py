@@ -155,12 +155,20 @@ class ColumnNames(NamedTuple):
     by_stored_name: Mapping[str, str]
     defaults: tuple[tuple[str, object], ...] = ()
     """The value of each column that was added with one, in the files that are older."""
+    ignores_case: bool = False
 
     def of(self, metadata: Metadata) -> dict[str, str | None]:
         """By each name in the file."""
         if self.by_id and metadata.field_ids:
             return {name: self.by_id.get(metadata.field_ids.get(name, -1)) for name in metadata.columns}
-        return {name: self.by_stored_name.get(name) for name in metadata.columns}
+        names = {name: self.by_stored_name.get(name) for name in metadata.columns}
+        strangers = [name for name, known in names.items() if known is None]
+        for lacking in self.by_stored_name.keys() - names.keys() if self.ignores_case else ():
+            alike = [name for name in strangers if name.lower() == lacking.lower()]
+            if len(alike) > 1:
+                raise ValueError(f"any of its columns {', '.join(alike)} could be the table's '{lacking}'")
+            names |= dict.fromkeys(alike, self.by_stored_name[lacking])
+        return names
 
 
 @dataclass(frozen=True)

@@ -6,8 +6,9 @@ server to send our keys to, and whoever writes the table chooses them. Here they
 
 import os
 import posixpath
+import re
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
 from functools import partial
@@ -37,11 +38,16 @@ from graphquilt.storage.bucket import in_parallel
 
 _CATALOG_SCHEME = "iceberg://"
 _METADATA_SUFFIX = ".metadata.json"
+_VERSIONED = re.compile(r"(?:v(\d+)|(\d+)-[\da-f-]{36})(\.gz)?\.metadata\.json(\.gz)?")
+"""A table without a catalog names its metadata files in the first way, and a catalog in the second."""
 _HARMLESS_SETTINGS = ("type", "warehouse", "region", "access-key-id", "secret-access-key", "session-token")
 
 
-def load_table(source: str) -> Table:
-    """`source` is iceberg://CATALOG/NAME, a metadata file, or a folder whose version hint names one."""
+def load_table(source: str, metadata: Iterable[str] = ()) -> Table:
+    """`source` is iceberg://CATALOG/NAME, a metadata file, or a folder whose version hint names one.
+
+    `metadata` has the names of the files beside that hint.
+    """
     if source.startswith(_CATALOG_SCHEME):
         catalog, _, name = source.removeprefix(_CATALOG_SCHEME).partition("/")
         return _from_catalog(catalog, name)
@@ -50,7 +56,7 @@ def load_table(source: str) -> Table:
     io = load_file_io(
         {key: os.environ[name] for key, name in variables.items() if name in os.environ}, source
     )
-    location = source if source.endswith(_METADATA_SUFFIX) else _hinted(source, io)
+    location = source if source.endswith(_METADATA_SUFFIX) else _hinted(source, io, metadata)
     return StaticTable(
         identifier=("static-table", location),
         metadata_location=location,
@@ -152,23 +158,38 @@ def _positions(io: FileIO, deletes: DataFile) -> dict[str, I64]:
     return {path: each.values.to_numpy() for path, each in zip(paths, lists["pos_list"], strict=True)}
 
 
-def _hinted(folder: str, io: FileIO) -> str:
+def _hinted(folder: str, io: FileIO, metadata: Iterable[str]) -> str:
+    """The hint is written after the commit, if at all, so later versions may lie beside it.
+
+    One named v7 is committed by being there. One with a random name counts only if its catalog says so.
+    """
     with io.new_input(f"{folder}/metadata/version-hint.text").open() as file:
-        hint = file.read().decode().strip()
+        hint = file.read().decode().strip().removesuffix(_METADATA_SUFFIX)
     if "/" in hint:
         raise ValueError("its version hint names a file in another folder")
-    if not hint.isdigit():
-        return f"{folder}/metadata/{hint.removesuffix(_METADATA_SUFFIX)}{_METADATA_SUFFIX}"
-    # The hint is written after the commit, if at all, so later versions may lie beside it.
-    version = int(hint)
-    while _file_of_version(folder, version + 1, io):
-        version += 1
-    return _file_of_version(folder, version, io) or f"{folder}/metadata/v{version}{_METADATA_SUFFIX}"
+    name = hint + _METADATA_SUFFIX
+    if numbered := re.fullmatch(r"v?(\d+)(\.gz)?", hint):
+        version = int(numbered[1])
+        while _file_of_version(folder, version + 1, io):
+            version += 1
+        name = _file_of_version(folder, version, io) or f"v{version}{_METADATA_SUFFIX}"
+    alike = [other for other in metadata if other.startswith("v") == name.startswith("v")]
+    if (latest := max([name, *alike], key=_version_of)) != name:
+        raise ValueError(
+            f"its version hint leads to {name}, but {latest} is later, and may or may not have been "
+            "committed. Give iceberg://CATALOG/NAME, or the current .metadata.json file, as the source"
+        )
+    return f"{folder}/metadata/{name}"
+
+
+def _version_of(name: str) -> int:
+    found = _VERSIONED.fullmatch(name)
+    return int(found[1] or found[2]) if found else -1
 
 
 def _file_of_version(folder: str, version: int, io: FileIO) -> str | None:
-    names = (f"{folder}/metadata/v{version}{codec}{_METADATA_SUFFIX}" for codec in ("", ".gz"))
-    return next((name for name in names if io.new_input(name).exists()), None)
+    names = (f"v{version}{codec}{_METADATA_SUFFIX}" for codec in ("", ".gz"))
+    return next((name for name in names if io.new_input(f"{folder}/metadata/{name}").exists()), None)
 
 
 def _from_catalog(catalog_name: str, name: str) -> Table:

@@ -153,7 +153,7 @@ def _bind(tables: Sequence[FoundTable]) -> list[BoundFile]:
             raise BadInputError(f"{table.name}: no rows in any of its {files}")
         for file, metadata in zip(table.files, all_metadata, strict=True):
             if metadata.rows:
-                fields = schema.fields_of(file, metadata)
+                fields = schema.fields_of(file, metadata, table.settings)
                 shape = schema.Shape(
                     file.name, file.holds, fields, table.settings, table.declared.is_attribute
                 )

@@ -5,7 +5,8 @@ succeed with the wrong edges. Those are recognised here by their names and refus
 """
 
 import re
-from collections.abc import Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import PurePosixPath
 from typing import Final
 
@@ -13,7 +14,6 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs.files import (
     CODECS,
     DATA_SUFFIXES,
-    PARQUET_SUFFIXES,
     FileKind,
     SourceFile,
     format_suffix,
@@ -52,6 +52,11 @@ _SIDECAR: Final = re.compile(
 )
 """EMR's stand-in for a folder, Athena's description of a result, checksums, and what Windows leaves."""
 _BACKUP: Final = re.compile(r"(\.(bak|old|orig)|~)(/|$)")
+_SERIAL: Final = re.compile(r"[a-f]*\d[\da-f]*")
+"""A number or a hash, in which the names of a write's parts differ."""
+_COUNTED: Final = re.compile(r"(?<!\d)(\d{1,9})[-_]of[-_](\d{1,9})(?!\d)(?:-[\da-f]{16,})?(?=[^/]*$)")
+"""Beam and TensorFlow count their parts so. Hugging Face adds a hash of each."""
+_YEAR: Final = re.compile(r"(19|20)\d\d")
 
 
 def refuse_table_formats(source: str, names: Iterable[str]) -> None:
@@ -80,21 +85,30 @@ def data_files(source: str, files: Mapping[str, SourceFile]) -> list[str]:
     """Which files of a table's folder may hold its rows. They are given by their paths within it."""
     folders = {folder for name in files for folder in folders_above(name)}
     finished = {name.rpartition("/")[0] for name in files if name.rpartition("/")[2] == "_SUCCESS"}
+    forms = {_form_of(name) for name, file in files.items() if file.size}
 
     def is_nothing(name: str) -> bool:
-        """Object stores have empty objects for folders, and writers leave empty parts.
+        """Object stores have empty objects for folders, jobs leave markers, and writers leave empty parts.
 
-        But Parquet with no rows still has a footer, and a compressed file a header. So it takes a _SUCCESS
-        to show that none is to come.
+        But a writer that fails leaves those too. So it takes a _SUCCESS to show that no rows are to come.
         """
         if files[name].size or _UNFINISHED.search(name.rpartition("/")[2]):
             return False
-        if name in folders or finished.intersection(folders_above(name)):
+        if (
+            name in folders
+            or name.rpartition("/")[2].startswith("_")
+            or finished.intersection(folders_above(name))
+        ):
             return True
         is_compressed = PurePosixPath(name).suffix.lower() in CODECS
-        return not (is_compressed or format_suffix(name) in PARQUET_SUFFIXES or _UNFINISHED.search(name))
+        is_part = is_compressed or format_suffix(name) in DATA_SUFFIXES or _form_of(name) in forms
+        return not (is_part or _UNFINISHED.search(name))
 
     return [name for name in sorted(files) if not is_nothing(name) and _is_data(source, name)]
+
+
+def _form_of(name: str) -> str:
+    return _SERIAL.sub("0", name.rpartition("/")[2])
 
 
 def _is_data(source: str, name: str) -> bool:
@@ -131,6 +145,36 @@ def refuse_converted_copies(source: str, names: Iterable[str]) -> None:
                 f"{source}: {other} and {name} look like the same rows in two formats, which would be read "
                 "twice; remove one, or rename it if they differ"
             )
+
+
+def refuse_miscounted_parts(source: str, names: Iterable[str], empty: Iterable[str]) -> None:
+    """Parts such as a-00003-of-00005.csv must be all those of one write. The `empty` ones count too."""
+    first_of_write: dict[tuple[str, str], re.Match[str]] = {}
+    numbers = defaultdict[tuple[str, str], dict[int, str]](dict)
+    for write, part in _counted_parts(names):
+        first = first_of_write.setdefault(write, part)
+        twin = numbers[write].setdefault(int(part[1]), part.string)
+        if (other := twin if int(first[2]) == int(part[2]) else first.string) != part.string:
+            raise BadInputError(
+                f"{source}: {other} and {part.string} are parts of two writes, whose rows may be the same. "
+                "Remove the parts of one, or give each a folder if they differ"
+            )
+    for write, part in _counted_parts(empty):
+        if write in first_of_write and part[2] == first_of_write[write][2]:
+            numbers[write].setdefault(int(part[1]), part.string)
+    for write, first in first_of_write.items():
+        if (found := len(numbers[write])) != int(first[2]):
+            raise BadInputError(
+                f"{source}: {first.string} is one of {int(first[2])} parts, but there are {found}, as if a "
+                "write or a copy had not finished. Wait, or write them again. If these are all, rename them"
+            )
+
+
+def _counted_parts(names: Iterable[str]) -> Iterator[tuple[tuple[str, str], re.Match[str]]]:
+    """Each comes with the rest of its name. A name such as top-10-of-2026.csv counts nothing."""
+    for part in filter(None, map(_COUNTED.search, names)):
+        if int(part[1]) <= int(part[2]) and (len(part[1]) == len(part[2]) or not _YEAR.fullmatch(part[2])):
+            yield (part.string[: part.start()], part.string[part.end() :]), part
 
 
 def resembles(holds: FileKind, entry: str) -> bool:

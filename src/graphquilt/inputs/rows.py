@@ -84,7 +84,9 @@ def checked_rows(read: ReadRange, excerpt: Excerpt) -> CheckedRows:
                 usable[column] = values.usable(
                     column, given[column], integer_ids=field.kind == "integer", settings=excerpt.settings
                 )
-    kept, tally = _choose_rows(excerpt, given, usable, malformed)
+    has_bad_text = excerpt.delimiter and any(given[column].null_count for column in usable)
+    written = given | _as_written(read, excerpt) if has_bad_text else given
+    kept, tally = _choose_rows(excerpt, written, usable, malformed)
     if excerpt.declared.is_attribute:
         with as_bad_input(name, excerpt.binding["dst"].name):
             rows, texts = attributes.values_of(given["dst"], excerpt.settings)
@@ -99,6 +101,13 @@ def checked_rows(read: ReadRange, excerpt: Excerpt) -> CheckedRows:
         with as_bad_input(name, field.name):
             columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
     return CheckedRows(excerpt, columns, tally, times)
+
+
+def _as_written(read: ReadRange, excerpt: Excerpt) -> dict[InputColumn, pa.ChunkedArray]:
+    """The columns of text, with words such as NULL left in them, so that a message can quote one."""
+    settings = excerpt.settings.model_copy(update={"csv_ids": "string"})
+    table, _ = text.read_lines(read, excerpt.model_copy(update={"settings": settings}))
+    return {column: table[field.stored_as] for column, field in excerpt.binding.items() if field.stored_as}
 
 
 def _choose_rows(
@@ -142,11 +151,12 @@ def _choose_rows(
 def _advice(excerpt: Excerpt, column: InputColumn, *, are_all_bad: bool, is_null: bool) -> str:
     settings = excerpt.settings
     skipping = values.HOW_TO_SKIP
-    if column in ENDS[excerpt.file.holds] and not is_null:
+    if column not in ("weight", "time") and not is_null:
         if not excerpt.binding[column].is_text:
             return f"To keep such ids, write the column as strings. {skipping}"
         as_given = settings.advice(flag="--csv-ids string", key='csv_ids="string"')
-        return f"If that is an id, say {as_given}. {skipping}"
+        meant = "an id" if column in ENDS[excerpt.file.holds] else "a name"
+        return f"If that is {meant}, say {as_given}. {skipping}"
     if not are_all_bad or column not in ("weight", "time"):
         return skipping
     ignoring = f"to ignore the column, say {how_to_name(settings, column, IGNORED)}"

@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.files import FileKind, Metadata, SourceFile, failure_to_read
+from graphquilt.inputs.values import nulls_in_text
 from graphquilt.settings import IGNORED, InputColumn, InputSettings, Label
 
 LABELS: Final[dict[FileKind, tuple[Label, ...]]] = {
@@ -31,6 +32,7 @@ UNTYPED: Final[dict[Label, str]] = {
     "dst_type": "node",
     "type": "node",
 }
+_NULL_PARTITIONS: Final = ["__HIVE_DEFAULT_PARTITION__", "__NULL__"]
 
 
 class Field(NamedTuple):
@@ -50,16 +52,17 @@ Binding: TypeAlias = dict[InputColumn, Field]
 """For one file, the field that supplies each value."""
 
 
-def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
+def fields_of(file: SourceFile, metadata: Metadata, settings: InputSettings) -> dict[str, Field]:
     """The file's own columns, and those whose values are in its folders' names or in its table's log."""
     fields = {}
-    for name, value in (file.constants or partition_keys(file.name)).items():
+    for name, value in (file.constants or partition_keys(file.name, settings)).items():
         text = None if value is None else str(value)
         # A log knows whether "12" is a string. A folder's name does not, and is read like a field of CSV.
         is_typed = bool(file.constants) and isinstance(value, str | int)
         kind = "string" if isinstance(value, str) else "integer"
         fields[name] = Field(name, kind, is_text=not is_typed, constant=text)
-    names = file.names.of(metadata) if file.names else {}
+    with as_bad_input(file.name):
+        names = file.names.of(metadata) if file.names else {}
     for stored_as, kind in metadata.columns.items():
         if present := names.get(stored_as, stored_as):
             fields[present] = Field(
@@ -72,13 +75,14 @@ def fields_of(file: SourceFile, metadata: Metadata) -> dict[str, Field]:
     return fields
 
 
-def partition_keys(name: str) -> dict[str, str | None]:
+def partition_keys(name: str, settings: InputSettings) -> dict[str, str | None]:
     """The columns that a file's folders give in Hive's style, as in edges/relation=bought/part-0.parquet."""
     keys = {}
+    nulls = nulls_in_text(settings) + _NULL_PARTITIONS
     for folder in name.split("/")[:-1]:
         key, equals, value = folder.partition("=")
         if equals:
-            keys[unquote(key)] = None if value == "__HIVE_DEFAULT_PARTITION__" else unquote(value)
+            keys[unquote(key)] = None if unquote(value) in nulls else unquote(value)
     return keys
 
 
@@ -224,4 +228,6 @@ def as_bad_input(file: str, column: str | None = None) -> Iterator[None]:
     except (pa.ArrowException, OSError, ValueError) as error:
         where = f"{file}: column '{column}'" if column else file
         reason = "".join(c if c.isprintable() else " " for c in str(error))
+        if isinstance(error, UnicodeDecodeError):
+            reason += ". Save it as UTF-8"
         raise failure_to_read(f"{where}: {reason.strip()}", error) from error

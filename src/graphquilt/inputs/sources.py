@@ -49,7 +49,7 @@ def list_files(source: str, holds: FileKind, version: int | None) -> list[Source
         if file.size == 0:
             raise BadInputError(
                 f"{file.name}: the file is empty (0 bytes), as if its writer had failed or not finished. "
-                "Wait, or write it again. If it is meant to have no rows, remove it"
+                "Wait, or write it again. If it is meant to have no rows, remove it or add a _SUCCESS"
             )
     return sorted(files, key=lambda file: file.name)
 
@@ -95,8 +95,8 @@ def _alone(source: str, file: SourceFile) -> SourceFile:
 def _in_table(folder: str, table: str, holds: FileKind, version: int | None) -> list[SourceFile]:
     if _entries(f"{folder}/_delta_log"):
         return delta_files(folder, holds, version)
-    if "version-hint.text" in _entries(f"{folder}/metadata"):
-        return iceberg_files(folder, holds, version)
+    if "version-hint.text" in (metadata := _entries(f"{folder}/metadata")):
+        return iceberg_files(folder, holds, version, metadata)
     openers = _files_under(folder)
     naming.refuse_table_formats(folder, sorted(openers))
     files = {
@@ -106,6 +106,7 @@ def _in_table(folder: str, table: str, holds: FileKind, version: int | None) -> 
     }
     names = commits.committed(folder, files, naming.data_files(folder, files))
     naming.refuse_converted_copies(folder, names)
+    naming.refuse_miscounted_parts(folder, names, empty=(name for name in files if not files[name].size))
     if not is_object_url(folder):
         _check_links(folder, names)
     return [files[name] for name in names]

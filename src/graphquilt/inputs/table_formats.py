@@ -96,6 +96,7 @@ def delta_files(folder: str, holds: FileKind, version: int | None) -> list[Sourc
         by_stored_name={
             field.name if mapping == "none" else field.metadata[_DELTA_NAME]: field.name for field in fields
         },
+        ignores_case=True,
     )
     _refuse_files_outside(root, constants)
     for location in deleted.keys() - set(map(_real, constants)):
@@ -113,12 +114,14 @@ def _deletion_vectors(table: Any, root: str) -> Iterator[tuple[str, Deleted]]:
             yield _real(location), Deleted.of(~is_kept.values.to_numpy(zero_copy_only=False))
 
 
-def iceberg_files(source: str, holds: FileKind, snapshot_id: int | None) -> list[SourceFile]:
-    """`source` is iceberg://CATALOG/NAME, a metadata file, or a folder whose version hint names one."""
+def iceberg_files(
+    source: str, holds: FileKind, snapshot_id: int | None, metadata: Iterable[str] = ()
+) -> list[SourceFile]:
+    """`source` and `metadata` are as for `iceberg.load_table`."""
     with _our_errors(source, "Iceberg"):
         from graphquilt.inputs import iceberg
 
-        table = iceberg.load_table(source)
+        table = iceberg.load_table(source, metadata)
         scan = table.scan(snapshot_id=snapshot_id)
         if (snapshot := scan.snapshot()) is None:
             raise ValueError(f"it has no snapshot {snapshot_id or 'yet'}")

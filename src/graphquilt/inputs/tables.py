@@ -4,7 +4,7 @@ import os
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass, replace
-from datetime import date
+from datetime import date, datetime
 from pathlib import Path
 from typing import Annotated, Any, Literal, Protocol, TypeAlias, get_args
 
@@ -119,6 +119,11 @@ class Table:
             raise UsageError(
                 "a table lists either nodes (id, type) or edges (src, dst and the rest), not both"
             )
+        if self.lists_nodes and (self.time or self.weight):
+            raise UsageError(
+                "a table of nodes is read whole, so its time and weight would have no effect. Leave them "
+                "out, or give each attribute that has them as a table of edges, with its column as dst"
+            )
         if isinstance(self.attributes, str) or not all(
             isinstance(each, str) and each for each in self.attributes
         ):
@@ -182,13 +187,26 @@ def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputS
         if name and count > 1:
             raise UsageError(f"{count} tables have the name {name!r}")
     described = [(table, _amended(settings, table)) for table in tables]
-    readings = Counter(
-        (canonical(where), table.version, repr(own)) for table, own in described if (where := location(table))
-    )
-    for (where, _, _), count in readings.items():
-        if count > 1:
-            raise UsageError(f"{where} is listed twice in the same way, and its rows would be read twice")
+    readings = set()
+    for table, own in described:
+        where = location(table)
+        reading = (canonical(where) if where else id(table.source), table.version, repr(own))
+        if reading in readings:
+            raise UsageError(
+                f"{canonical(where) if where else 'a table in memory'} is listed twice in the same way, and "
+                "its rows would be read twice"
+            )
+        readings.add(reading)
     return described
+
+
+def ending_by(graph: Graph, settings: InputSettings, until: datetime) -> Graph:
+    """The same graph, in which no table has an `until` of its own that is later than this one."""
+    tables = tables_of(graph, settings)
+    if not any(table.until for table, _ in tables):
+        return graph
+    given = [(table, own) for table, own in tables if not isinstance(table, AttributeTable)]
+    return [replace(table, until=min(until, own.until or until)) for table, own in given]
 
 
 def _attribute(nodes: Table, column: str, settings: InputSettings) -> AttributeTable:

@@ -37,8 +37,6 @@ from graphquilt.settings import IGNORED, InputColumn, InputSettings
 BLOCK_BYTES = 1 << 21
 LONGEST_LINE = 1 << 20
 _MOST_TYPES_NOTED = 1024
-_NULLS = ["", r"\N", r"\\N"]
-"""PostgreSQL, MySQL, Hive and Snowflake write the last two, which are nobody's id."""
 _PARQUET_MAGIC = b"PAR1"
 _PREAMBLE = re.compile(rb"(?:\xef\xbb\xbf)?(?:[#%][^\n]*\n|\r?\n)*")
 """This matches a byte order mark, and the comments with which many published edge lists begin."""
@@ -47,6 +45,9 @@ _MARKED_LINE = re.compile(rb"^(?:[#%]|\xef\xbb\xbf).*", re.MULTILINE)
 _NUMBERED_LINE = re.compile(rb"^-?\d", re.MULTILINE)
 _UNNUMBERED_LINE = re.compile(rb"^[^-\d#%\xef\r\n]", re.MULTILINE)
 _QUOTE_OR_ESCAPE = re.compile(rb'\\.|""?', re.DOTALL)
+_QUOTED_FIELD = re.compile(r'(?<![^,;\t|\x01 ])"(?:[^"]|"")*"')
+_HARMLESS_SPACES = re.compile(r"(?<=,) +|(?<=\d) (?=\d\d?:\d\d)| +$")
+"""After a comma, within a time, and at the end."""
 _NUMBER = re.compile(r"-?[\d.]+")
 
 
@@ -79,14 +80,17 @@ def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
             fields = next(csv.reader([first_line], delimiter=delimiter))
         except csv.Error as error:
             raise ValueError(f"its first line is not CSV: {error}") from error
-    if _is_header(file, fields, settings):
+    doubt = None if settings.csv_delimiter else _doubt_of(delimiter, name, first_line, settings)
+    if _is_header(file, fields, settings, doubt):
         if len(set(fields)) < len(fields):
             raise BadInputError(f"{name}: a column's name is repeated in {', '.join(fields)}")
         first_row = start + len(line) + 1
         has_comments = bool(head[:start].removeprefix(BOM_UTF8).strip())
         may_have_comments = has_comments or _is_numbered(head[first_row:])
         return _Layout(delimiter, fields, first_line.encode(), first_row, may_have_comments, not has_comments)
-    if delimiter == "|" and not settings.csv_delimiter and (file.holds == "nodes" or " " in first_line):
+    if doubt:
+        raise BadInputError(f"{name}: {doubt}")
+    if delimiter == "|" and not settings.csv_delimiter and file.holds == "nodes":
         key = settings.advice(flag="--csv-delimiter", key="csv_delimiter")
         raise BadInputError(f"{name}: the '|' in {first_line[:100]!r} could be part of an id. Give its {key}")
     begins_with_number = bool(fields and _NUMBER.fullmatch(fields[0]))
@@ -167,13 +171,31 @@ def _note_ids(
         )
 
 
+def _possible_delimiters(name: str) -> str:
+    """Spreadsheets write semicolons wherever the decimal mark is a comma, Redshift bars, and Hive byte 1."""
+    return {".csv": ",;\t|\x01", ".tsv": "\t"}.get(format_suffix(name), "\t,\x01|; ")
+
+
 def _delimiter(name: str, first_line: str) -> str:
-    # Spreadsheets write semicolons wherever the decimal mark is a comma, Redshift bars, and Hive \x01.
-    marks = {".csv": ",;\t|\x01", ".tsv": "\t"}.get(format_suffix(name), "\t,\x01| ;")
-    return next((mark for mark in marks if mark in first_line), "\t" if marks == "\t" else ",")
+    marks = _possible_delimiters(name)
+    unquoted = _QUOTED_FIELD.sub("", first_line)
+    return next((mark for mark in marks if mark in unquoted), "\t" if marks == "\t" else ",")
 
 
-def _is_header(file: SourceFile, fields: Sequence[str], settings: InputSettings) -> bool:
+def _doubt_of(delimiter: str, name: str, first_line: str, settings: InputSettings) -> str | None:
+    """Why the line has a second reading, which only a header's names can rule out. Values have no tabs."""
+    rest = _HARMLESS_SPACES.sub("", _QUOTED_FIELD.sub("", first_line)).replace(delimiter, "")
+    rival = next((mark for mark in _possible_delimiters(name) if mark in rest), None)
+    if rival is None or delimiter in "\t\x01":
+        return None
+    key = settings.advice(flag="--csv-delimiter", key="csv_delimiter")
+    return (
+        f"the {delimiter!r} in {first_line[:100]!r} could be part of an id or a number, with {rival!r} "
+        f"between the fields. Give its {key}"
+    )
+
+
+def _is_header(file: SourceFile, fields: Sequence[str], settings: InputSettings, doubt: str | None) -> bool:
     """A wrong guess would drop an edge or invent one, so a doubtful first line is an error."""
     if settings.csv_header is not None:
         return settings.csv_header
@@ -188,6 +210,7 @@ def _is_header(file: SourceFile, fields: Sequence[str], settings: InputSettings)
     raise BadInputError(
         f"{file.name}: column '{ids[0]}' is not in the first line ({shown(fields)}). "
         f"If that is a header, say {if_header}; if it is data, say {if_data}"
+        + (f". Besides, {doubt}" if doubt else "")
     )
 
 
@@ -238,7 +261,7 @@ def _parse(
             pyarrow.csv.ParseOptions(delimiter=delimiter, invalid_row_handler=set_aside),
             pyarrow.csv.ConvertOptions(
                 column_types=dict.fromkeys(columns, pa.large_binary()),
-                null_values=_NULLS,
+                null_values=values.nulls_in_text(settings),
                 strings_can_be_null=True,
                 quoted_strings_can_be_null=False,
             ),
@@ -402,7 +425,8 @@ def _refuse_second_top(
         return
     if not (marked := _MARKED_LINE.findall(lines)):
         return
-    table, _ = _parse(file.name, b"\n".join(marked), layout.delimiter, layout.columns, settings)
+    as_written = settings.model_copy(update={"csv_ids": "string"})
+    table, _ = _parse(file.name, b"\n".join(marked), layout.delimiter, layout.columns, as_written)
     table, _ = _rows_that_are_used(file, table, ids, settings)
     firsts = table.columns[0].to_pylist()
     # A name such as #N/A beside integer ids is no comment.
@@ -429,7 +453,7 @@ def _rows_that_are_used(
     spans = {}
     given = {
         name: pa.chunked_array([values.repeated(constant, len(table))])
-        for name, constant in partition_keys(file.name).items()
+        for name, constant in partition_keys(file.name, settings).items()
     }
     given |= {name: table[name] for name in table.column_names}
     given.pop(IGNORED, None)  # pandas gives its index this name.

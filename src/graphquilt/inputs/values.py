@@ -17,6 +17,10 @@ from graphquilt.inputs.spans import Window
 from graphquilt.inputs.times import times_in
 from graphquilt.settings import InputColumn, InputSettings, Label, TimeUnit, checked_name
 
+_NULLS: Final = ["", r"\N", r"\\N"]
+"""PostgreSQL, MySQL, Hive and Snowflake write the last two, which are nobody's id."""
+_NULL_WORDS: Final = ["NULL", "null", "Null", "(null)", "[NULL]", "<null>", "NaN", "<NA>", "#N/A"]
+"""Programs write these for a null too, but a search term may be the same bytes."""
 _INTEGER: Final = r"^-?\d+$"
 _NUMBER: Final = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 _WITH_EXPONENT: Final = r"^-?\d\.(?P<digits>\d+)[eE](?P<plus>\+?)(?P<exponent>\d\d?)$"
@@ -30,6 +34,11 @@ _RULES: Final[dict[InputColumn, str]] = {
     "weight": "a weight must be from 0 to 3.4e38",
     "time": "a time must be like 2027-01-05 or 2027-01-05T09:30:00Z, or a number of the time_unit since 1970",
 }
+
+
+def nulls_in_text(settings: InputSettings) -> list[str]:
+    """What stands for no value, in an unquoted field or in a folder's name."""
+    return _NULLS if settings.csv_ids == "string" else _NULLS + _NULL_WORDS
 
 
 def usable(
@@ -78,6 +87,8 @@ def complaint(column: InputColumn, given: pa.ChunkedArray, bad_rows: NDArray[np.
     if found is None:
         return f"{min(given.null_count, len(bad_rows))} of {rows} values are null"
     found = found.decode(errors="replace") if isinstance(found, bytes) else found
+    if found in _NULL_WORDS and column not in _RULES:
+        return f"found {found!r}; that stands for a null"
     shown = repr(found) if isinstance(found, str) else str(found)
     return f"found {shown[:60]}; {_RULES.get(column, _RULE_OF_IDS)}"
 

@@ -1,11 +1,10 @@
 """Applies a run's `--window` and `--backfill` to its input, as bounds on the times of its edges."""
 
-from dataclasses import replace
 from datetime import datetime
 from typing import NamedTuple
 
 from graphquilt.inputs.snapshot import has_times, read_rows
-from graphquilt.inputs.tables import Graph, tables_of
+from graphquilt.inputs.tables import Graph, ending_by
 from graphquilt.runs.dates import Date, as_datetime
 from graphquilt.runs.records import RunOptions
 from graphquilt.settings import InputSettings
@@ -55,7 +54,4 @@ def bounded(given: Input, terms: RunOptions) -> Input:
     if terms.window:
         since = as_datetime(terms.until - terms.window)
         bounds["since"] = max(since, settings.since or since)
-    tables = tables_of(graph, settings)
-    if any(table.until for table, _ in tables):
-        graph = [replace(table, until=min(until, own.until or until)) for table, own in tables]
-    return Input(graph, settings.model_copy(update=bounds))
+    return Input(ending_by(graph, settings, until), settings.model_copy(update=bounds))
