@@ -85,6 +85,7 @@ def inspect(
     catalog: Catalog | None,
     published_strings: Callable[[], set[str]] = set,
     known_files: BlobRef | None = None,
+    assumed: schema.Assumed | None = None,
 ) -> Inspected:
     described = tables_of(graph, settings)
     is_alone = len(described) == 1
@@ -94,7 +95,8 @@ def inspect(
         holds: FileKind = "nodes" if table.lists_nodes else "edges"
         where = location(table)
         if not where:
-            file = memory_file(table.source, name, holds, own_settings)
+            given = table.source
+            file = given if isinstance(given, SourceFile) else memory_file(given, name, holds, own_settings)
             files = [file]
             where = f"memory:{xxhash.xxh3_64_hexdigest(file.read(0, file.size))}"
         elif not stored.is_stored(where):
@@ -122,7 +124,7 @@ def inspect(
         known = KnownFiles.among(present, blobs, known_files)
     for found in tables:
         found.files[:] = in_parallel(partial(_readable, settings=found.settings, known=known), found.files)
-    listed = _bind(tables)
+    listed = _bind(tables, assumed)
     return Inspected(*_with_kinds_of_ids(_apply_windows(listed), published_strings), listed)
 
 
@@ -142,7 +144,7 @@ def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     )
 
 
-def _bind(tables: Sequence[FoundTable]) -> list[BoundFile]:
+def _bind(tables: Sequence[FoundTable], assumed: schema.Assumed | None) -> list[BoundFile]:
     """Empty files are left out, because writers give the columns of an empty table arbitrary types."""
     shapes: dict[object, schema.Shape] = {}
     filled = []
@@ -160,7 +162,7 @@ def _bind(tables: Sequence[FoundTable]) -> list[BoundFile]:
                 likeness = (table, file.holds, tuple(fields.items()))
                 shapes.setdefault(likeness, shape)
                 filled.append((table, file, metadata, likeness))
-    bindings = dict(zip(shapes, schema.bind(list(shapes.values())), strict=True))
+    bindings = dict(zip(shapes, schema.bind(list(shapes.values()), assumed), strict=True))
     return [
         BoundFile(table, file, metadata, bindings[likeness], _deleted(file, metadata))
         for table, file, metadata, likeness in filled

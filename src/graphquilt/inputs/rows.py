@@ -12,7 +12,7 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs import attributes, parquet, text, values
 from graphquilt.inputs.files import ReadRange
 from graphquilt.inputs.schema import ENDS, as_bad_input, how_to_name
-from graphquilt.inputs.spans import Span
+from graphquilt.inputs.spans import Span, Window
 from graphquilt.inputs.splits import Declared, Excerpt, Snapshot, Split
 from graphquilt.settings import IGNORED, Frozen, InputColumn
 from graphquilt.storage.blobs import Blobs
@@ -54,17 +54,21 @@ class CheckedRows(NamedTuple):
     """Of the excerpt's rows, within the window or not."""
 
 
-def read_split(blobs: Blobs, snapshot: Snapshot, index: int) -> list[CheckedRows]:
+def read_split(
+    blobs: Blobs, snapshot: Snapshot, index: int, *, keeps_undated: bool = False
+) -> list[CheckedRows]:
     """Read one split. Unusable or changed input raises a `BadInputError` that names its file and column."""
     [section] = blobs.read_sections([(snapshot.listing, index)])
-    return [read_excerpt(blobs, excerpt) for excerpt in Split.model_validate_json(bytes(section)).excerpts]
+    excerpts = Split.model_validate_json(bytes(section)).excerpts
+    return [checked_rows(each.file.reader(blobs), each, keeps_undated=keeps_undated) for each in excerpts]
 
 
 def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> CheckedRows:
     return checked_rows(excerpt.file.reader(blobs), excerpt)
 
 
-def checked_rows(read: ReadRange, excerpt: Excerpt) -> CheckedRows:
+def checked_rows(read: ReadRange, excerpt: Excerpt, *, keeps_undated: bool = False) -> CheckedRows:
+    """With `keeps_undated`, a row that has no usable time is within the window, and is not bad."""
     name = excerpt.file.name
     if excerpt.delimiter:
         table, malformed = text.read_lines(read, excerpt)
@@ -86,6 +90,9 @@ def checked_rows(read: ReadRange, excerpt: Excerpt) -> CheckedRows:
                 )
     has_bad_text = excerpt.delimiter and any(given[column].null_count for column in usable)
     written = given | _as_written(read, excerpt) if has_bad_text else given
+    if keeps_undated and "time" in usable:
+        since, until = Window.of(excerpt.settings).bounds
+        usable["time"] = usable["time"].fill_null(max(since, min(0, until - 1)))
     kept, tally = _choose_rows(excerpt, written, usable, malformed)
     if excerpt.declared.is_attribute:
         with as_bad_input(name, excerpt.binding["dst"].name):

@@ -50,6 +50,8 @@ class Field(NamedTuple):
 
 Binding: TypeAlias = dict[InputColumn, Field]
 """For one file, the field that supplies each value."""
+Assumed: TypeAlias = dict[Label, str]
+"""The labels that a reader expects. Unlike the user's defaults, they overrule no column such as `TYPE`."""
 
 
 def fields_of(file: SourceFile, metadata: Metadata, settings: InputSettings) -> dict[str, Field]:
@@ -97,9 +99,9 @@ class Shape(NamedTuple):
     is_attribute: bool = False
 
 
-def bind(shapes: Sequence[Shape]) -> list[Binding]:
+def bind(shapes: Sequence[Shape], assumed: Assumed | None = None) -> list[Binding]:
     """Decide which field supplies each value of each shape. The kind of the ids in text is still open."""
-    implied = _implied_labels(shapes)
+    implied = _implied_labels(shapes) | (assumed or {})
     return [_bind(shape, implied) for shape in shapes]
 
 

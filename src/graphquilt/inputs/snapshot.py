@@ -67,13 +67,14 @@ def take_snapshot(
     catalog: Catalog | None = None,
     published_strings: Callable[[], set[str]] = set,
     known_files: BlobRef | None = None,
+    assumed: schema.Assumed | None = None,
 ) -> Snapshot:
     """Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
 
     The values themselves are checked later, by `read_split`. `published_strings` lists the types whose ids
     the home's readers know as strings. The `known_files` of an earlier snapshot are not read or copied again.
     """
-    files, remarks, listed = inspect(graph, settings, blobs, catalog, published_strings, known_files)
+    files, remarks, listed = inspect(graph, settings, blobs, catalog, published_strings, known_files, assumed)
     divided = _divide(files)
     pinned = _pin(files, partial(blobs.put_sections, space), divided)
     splits = [
@@ -132,15 +133,23 @@ def has_times(graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Cata
 
 
 def read_rows(
-    graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
+    graph: Graph,
+    settings: InputSettings,
+    blobs: Blobs | None = None,
+    catalog: Catalog | None = None,
+    assumed: schema.Assumed | None = None,
+    *,
+    keeps_undated: bool = False,
 ) -> Iterator[CheckedRows]:
     """Read a graph in this process, as a run would, but with no snapshot and no limit on the bad rows."""
-    files = inspect(graph, settings, blobs, catalog).files
+    files = inspect(graph, settings, blobs, catalog, assumed=assumed).files
     for ranges in _divide(files):
         for rows in ranges:
             source = files[rows.file].source
             unpinned = InputFile(name=source.name, holds=source.holds, size=source.size, checksum="")
-            yield checked_rows(source.read, _excerpt(files[rows.file], unpinned, rows))
+            yield checked_rows(
+                source.read, _excerpt(files[rows.file], unpinned, rows), keeps_undated=keeps_undated
+            )
 
 
 def snapshot_blobs(blobs: Blobs, snapshot: Snapshot) -> list[BlobRef]:

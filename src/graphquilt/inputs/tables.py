@@ -138,6 +138,10 @@ class AttributeTable(Table):
     """The edges from a table's nodes to the values of one of its attributes: see `inputs.attributes`."""
 
 
+class FlaggedTable(Table):
+    """A path that we have described for the user, who is therefore advised of flags, and not of keys."""
+
+
 Source: TypeAlias = str | os.PathLike[str] | InMemory | Table
 Graph: TypeAlias = Source | Sequence[Source]
 
@@ -254,6 +258,6 @@ def _amended(settings: InputSettings, table: Table) -> InputSettings:
             chosen["columns"][key] = IGNORED
             chosen["defaults"][key] = value
     try:
-        return _TableSettings.model_validate(chosen)
+        return (InputSettings if isinstance(table, FlaggedTable) else _TableSettings).model_validate(chosen)
     except ValidationError as error:
         raise UsageError(f"{location(table) or 'a table'}: {describe_mistakes(error)}") from error
