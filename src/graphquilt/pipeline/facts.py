@@ -215,6 +215,10 @@ class Census(Facts):
     """A later one, if the log has dwindled so far that an earlier night may have believed more of it."""
     first_stray: int = 0
     """No edge between the two is dated earlier."""
+    last_time: int | None = None
+    """That of the latest edge, whether or not it is believed."""
+    undated: list[str] | None = None
+    """The `short_name`s of the relations that may have edges without a time. Old or huge runs lack it."""
     # Readers of 0.4 open no run whose `logs` lack the fields that they had then.
     dated: dict[str, Log] = Field(default_factory=dict, validation_alias=AliasChoices("dated", "logs"))
     overlaps: dict[str, Overlap] = Field(default_factory=dict)
@@ -247,7 +251,9 @@ class Census(Facts):
         connected = largest_that_fit(short.connected, short.edges)
         survivors = largest_that_fit(short.survivors, short.edges)
         renamed = largest_that_fit(short.renamed, short.edges)
-        return short.model_copy(update={"connected": connected, "survivors": survivors, "renamed": renamed})
+        return short.model_copy(
+            update={"connected": connected, "survivors": survivors, "renamed": renamed, "undated": None}
+        )
 
     @property
     def has_short_names(self) -> bool:

@@ -70,6 +70,10 @@ class Labels(Frozen):
     tables: list[Tally]
     dated_relations: list[str]
     """Those that have edges with times."""
+    undated_relations: list[str]
+    """Those that may have edges without."""
+    last_time: int | None
+    """That of the latest edge, whether or not it is believed."""
     leads_to: list[tuple[str, str]]
     """Each relation, with each type to which it leads from another."""
     reserve: Reserve
@@ -137,6 +141,13 @@ class Listed(Outputs):
     origins: Cached[Origins]
 
 
+def _undated_relations(split: SplitFacts) -> list[str]:
+    """If the split has a relation both with times and without, we cannot tell which, and so name them all."""
+    counts = {name: edges.count for name, edges in split.relations.items() if edges.count}
+    is_mixed = sum(counts.get(name, 0) for name in split.dated_relations) > sum(split.marks.rows)
+    return [name for name in counts if is_mixed or name not in split.dated_relations]
+
+
 @step("index", per="run")
 def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
     """Merge the facts of the new splits with those of the splits that the cache has."""
@@ -167,6 +178,8 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         checksum=f"{sum(split.sum_of_rows for split in splits) % 2**64:016x}",
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
+        undated_relations=sorted({name for split in splits for name in _undated_relations(split)}),
+        last_time=max((time for split in splits for time in split.marks.times), default=None),
         leads_to=sorted({pair for split in splits for pair in split.leads_to}),
         reserve=reserve,
         period=Period.of(

@@ -16,7 +16,7 @@ from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline.common import Nodes, Rows, ShardSize, Signed
-from graphquilt.pipeline.facts import SAME_END, Census, Survivors
+from graphquilt.pipeline.facts import SAME_END, Census, Survivors, short_name
 from graphquilt.pipeline.held import Mark, Marked, are_giants
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
@@ -224,6 +224,8 @@ def census(
         end=None if labels.period.end == UNDATED else labels.period.end,
         lenient_end=labels.period.lenient_end if labels.period.lenient_end > labels.period.end else None,
         first_stray=labels.period.first_stray,
+        last_time=labels.last_time,
+        undated=[short_name(name) for name in labels.undated_relations],
         dated=dated.logs if dated else {},
         overlaps=dated.overlaps if dated else {},
         checksum=labels.checksum,
