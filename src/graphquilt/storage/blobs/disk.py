@@ -30,8 +30,8 @@ from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.formats import BlobRef, Sealed, is_scratch
 from graphquilt.storage.volume import Volume
 
-_SPACE = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
-_DIGEST = re.compile(r"[0-9a-f]{64}")
+SPACE: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
+DIGEST: Final = re.compile(r"[0-9a-f]{64}")
 ABANDONED_SECONDS = 600
 """Other processes write to the folder too, so a draft must be this old to count as abandoned."""
 _RESERVE_BYTES = 256 << 20
@@ -85,12 +85,12 @@ class Fill(Protocol):
 
 
 def check_space(space: str) -> None:
-    if not _SPACE.fullmatch(space):
-        raise UsageError(f"a space's name must match {_SPACE.pattern}, and {space[:200]!r} does not")
+    if not SPACE.fullmatch(space):
+        raise UsageError(f"a space's name must match {SPACE.pattern}, and {space[:200]!r} does not")
 
 
 def _check_digest(digest: str) -> None:
-    if not _DIGEST.fullmatch(digest):
+    if not DIGEST.fullmatch(digest):
         raise UsageError(f"{digest[:200]!r} is not a SHA-256 digest")
 
 
@@ -204,7 +204,7 @@ class Disk:
         for space in filterfalse(is_scratch, self.spaces()):
             for path in (self.root / space).glob("*"):
                 with suppress(OSError):
-                    if _DIGEST.fullmatch(path.name) and path.stat().st_mtime < written_before:
+                    if DIGEST.fullmatch(path.name) and path.stat().st_mtime < written_before:
                         found.append((space, path.name))
         return found
 
@@ -237,7 +237,7 @@ class Disk:
         self.drop_drafts(older_than=ABANDONED_SECONDS)
 
     def spaces(self) -> set[str]:
-        return {path.name for path in self.root.glob("*/") if _SPACE.fullmatch(path.name)}
+        return {path.name for path in self.root.glob("*/") if SPACE.fullmatch(path.name)}
 
     @contextmanager
     def locked(self, digest: str) -> Iterator[None]:

@@ -22,7 +22,7 @@ from pydantic_core import to_json
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
-from graphquilt.storage.blobs.disk import OVERLOADED, Condition, Disk, Fill
+from graphquilt.storage.blobs.disk import DIGEST, OVERLOADED, SPACE, Condition, Disk, Fill
 from graphquilt.storage.blobs.parts import NOTHING, PartReader
 from graphquilt.storage.blobs.removal import Finder
 from graphquilt.storage.catalog.disk_list import OwnDisk
@@ -53,15 +53,18 @@ _COUNTERS = {
 }
 
 _Number = Annotated[int, Field(ge=0, le=_MAX_BLOB_BYTES)]
+_Space = Annotated[str, Field(pattern=f"^{SPACE.pattern}$")]
+"""Every name in a listing has such a type, so no route meets one that could lead out of the store."""
+_Digest = Annotated[str, Field(pattern=f"^{DIGEST.pattern}$")]
 _Item = TypeVar("_Item")
 _Listing = Annotated[list[_Item], FailFast()]
 """An error for every bad item would take hundreds of times the request's size."""
-_NAMES = TypeAdapter(_Listing[str])
-_REFS = TypeAdapter(_Listing[BlobRef])
-_BLOBS = TypeAdapter(_Listing[tuple[str, str]])
-_TRIPLES = TypeAdapter(list[tuple[str, str, str]])
-_NUMBERED = TypeAdapter(_Listing[tuple[str, str, _Number]])
-_ROW_BLOCKS = TypeAdapter(_Listing[tuple[str, str, _Number, _Number]])
+_NAMES = TypeAdapter(_Listing[_Space])
+_REFS = TypeAdapter(_Listing[tuple[_Space, _Digest, int, int, int, int, int | None]])
+_BLOBS = TypeAdapter(_Listing[tuple[_Space, _Digest]])
+_TRIPLES = TypeAdapter(_Listing[tuple[_Space, _Digest, str]])
+_NUMBERED = TypeAdapter(_Listing[tuple[_Space, _Digest, _Number]])
+_ROW_BLOCKS = TypeAdapter(_Listing[tuple[_Space, _Digest, _Number, _Number]])
 
 
 class Store:
@@ -327,8 +330,9 @@ def _check_cheap_to_parse(listing: bytes) -> None:
 
 
 def _filling(fill: Fill, listing: bytes, *, deep: bool) -> Parts:
+    refs = [BlobRef(*fields) for fields in _REFS.validate_json(listing)]
     with ThreadPoolExecutor(1) as thread:
-        filling = thread.submit(fill, _REFS.validate_json(listing), deep=deep)
+        filling = thread.submit(fill, refs, deep=deep)
         while wait([filling], timeout=CHUNK_SECONDS).not_done:
             yield NOTHING  # A sign of life, or the client would ask another store as well.
     try:
