@@ -2,7 +2,7 @@
 
 Each fixture has the `nodes` of a `cluster up --workers 1` of that version (commits 2985486, 3bd8dba and
 6f955a3), without their keys. It ran `edges.csv` as `first`, was restarted, ran it as `second`, and wrote
-`export`.
+`export`. `earlier_homes` describes that of the last build of 0.4.
 """
 
 import json
@@ -21,6 +21,7 @@ from graphquilt.cluster import local
 from graphquilt.home import Home
 from graphquilt.home.setup import create_cluster
 from graphquilt.published.scan import vectors_of
+from tests import earlier_homes
 from tests.cluster.epochs import await_reason, start
 from tests.local_cluster import LocalCluster
 
@@ -82,3 +83,12 @@ def test_bare_machines_of_an_earlier_version_go_on_after_a_restore_and_may_gain_
     assert "epoch 1" in command(upgraded, "cluster", "restore")
     upgraded.wait_until_ready(*names)
     assert_whole(upgraded)
+
+
+@pytest.mark.parametrize(("version", "members"), [("0.4-late", 4)])
+def test_a_cluster_with_refreshes_and_a_stored_graph_opens_whole_and_is_continued(
+    upgraded: LocalCluster,
+) -> None:
+    upgraded.up()
+    earlier_homes.assert_whole(upgraded.home.location, upgraded.home.path)
+    earlier_homes.assert_continued(upgraded.home.location, upgraded.home.path)
