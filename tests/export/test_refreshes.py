@@ -87,6 +87,16 @@ def test_the_index_offers_a_changed_node_only_as_it_is_now(home, monkeypatch, st
         assert [(one.degree, round(one.cosine, 4)) for one in ranking if one.id == id] == [(degree, 1)]
 
 
+def test_superseded_rows_do_not_make_the_search_of_a_small_type_inexact(home, monkeypatch):
+    monkeypatch.setattr(search, "FIRST_CELLS", 2)
+    monkeypatch.setattr(search, "_MOST_NODES", 0)
+    monkeypatch.setattr(search, "_FEWEST_WATCHED", 1)
+    queries = np.random.default_rng(0).normal(size=(20, 128))
+    with graphquilt.open(home, "two") as run:
+        monkeypatch.setattr(index, "SMALL_TYPE", run.types["shopper"].nodes)
+        assert run.nearest(queries, "shopper") == run.nearest(queries, "shopper", exact=True)
+
+
 def test_a_refresh_long_after_its_night_shares_nothing_so_that_popularity_fades(tmp_path):
     with embed(tmp_path, "night", NIGHT) as night:
         night_bias, night_vectors = night.biases("product", [0]), night.vectors("shopper", UNTOUCHED)

@@ -64,6 +64,15 @@ def test_a_tenth_of_the_nodes_holds_nearly_all_of_the_exact_answer(run, method, 
     assert len(search(exact=False) & search(exact=True)) >= 0.95 * 100 * 20
 
 
+@pytest.mark.parametrize("strangers", [1, 100_000])
+def test_ids_that_the_run_lacks_do_not_make_the_search_of_a_small_stock_inexact(run, monkeypatch, strangers):
+    monkeypatch.setattr(search, "_MOST_NODES", 0)
+    known = PRODUCTS[run.find("product", PRODUCTS).known][::3][: index.SMALL_TYPE]
+    only = [*known, *(f"new {each}" for each in range(strangers))]
+    nearest = partial(run.nearest, np.random.default_rng(0).normal(size=(20, 128)), "product")
+    assert nearest(only=only) == nearest(only=known, exact=True)
+
+
 @pytest.mark.parametrize("first_cells", [16, 2])
 def test_a_search_goes_on_where_the_cells_tell_little(run, monkeypatch, first_cells):
     """Like a shopper with mixed tastes, these queries are near no aisle.

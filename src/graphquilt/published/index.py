@@ -1,7 +1,7 @@
 """The search index of one type, as a reader holds it. Its format is in `published.parts`."""
 
 from functools import partial
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import Final, NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -30,6 +30,8 @@ CACHED_NODES: Final = 4_000_000
 """They take about 650 MB."""
 _THIN_STOCK: Final = 1 / 16
 """If less of a type is in stock, a search of the type's own cells reads nearly all their nodes in vain."""
+_SAMPLE: Final = 1024
+"""A huge stock is judged by so many ids. That they show four times too many has a chance of under 1e-35."""
 
 
 def cache_for(manifest: Manifest) -> CellCache:
@@ -64,6 +66,7 @@ class TypeIndex:
         self._gathered: WeakKeyDictionary[Stock, Cells] = WeakKeyDictionary()
         self._judged: WeakKeyDictionary[Stock, tuple[Mask, Mask]] = WeakKeyDictionary()
         """Which cells have been compared with a stock, and which places it was found to have."""
+        self._is_small: WeakKeyDictionary[Stock, bool] = WeakKeyDictionary()
 
     def cells(self, stock: Stock | None = None) -> Cells:
         """What a search among all the type's nodes, or among those in stock, goes through."""
@@ -115,7 +118,7 @@ class TypeIndex:
         listed = read_cell_lists(self.blobs, self._manifest, self._type, self._formula)
         bounds = bounds_of(listed.sizes)
         router = None
-        if bounds[-1] > SMALL_TYPE:
+        if min(bounds[-1], self._kind.nodes) > SMALL_TYPE:  # A refresh leaves superseded rows in the cells.
             router = Router(listed.centres, listed.top_bias(self._formula.relation))
         return _Listing(bounds, listed.parts, listed.sections, router)
 
@@ -133,7 +136,24 @@ class TypeIndex:
 
     def _is_gathered(self, stock: Stock) -> bool:
         """Whether it gets an index of its own. Otherwise it filters the type's."""
-        return len(stock) <= max(SMALL_TYPE, min(_THIN_STOCK * self._kind.nodes, CACHED_NODES))
+        if len(stock) <= max(SMALL_TYPE, min(_THIN_STOCK * self._kind.nodes, CACHED_NODES)):
+            return True
+        if stock not in self._is_small:
+            self._is_small[stock] = bool(self._listing.router) and self._has_few_of(stock.ids)
+        return self._is_small[stock]
+
+    def _has_few_of(self, ids: pa.Array) -> bool:
+        """Whether so few of them are the run's that their search must be exact."""
+
+        def count(some: pa.Array) -> int:
+            keys = Keys.of(np.full(len(some), self._type, np.int32), some)
+            return int(np.count_nonzero(lookup.find(self.blobs, self._manifest, keys).rows >= 0))
+
+        hits = count(ids.take(np.random.default_rng(0).integers(len(ids), size=_SAMPLE)))
+        if hits >= _SAMPLE * max(1 / 8, 4 * SMALL_TYPE / len(ids)):
+            return False
+        counts = (count(ids[start : start + SMALL_TYPE + 1]) for start in range(0, len(ids), SMALL_TYPE + 1))
+        return all(total <= SMALL_TYPE for total in accumulate(counts))
 
     def _ids_of_shard(self, shard: int) -> pa.Array:
         keys = read_shard(self.blobs, self._manifest.shards[shard], shard).keys
