@@ -38,7 +38,18 @@ from graphquilt.published.export.options import (
     place_named,
 )
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
-from graphquilt.published.ids import Id, Ids, id_array, listed, lists_for, plain_ids, unknown
+from graphquilt.published.ids import (
+    Id,
+    Ids,
+    check_counts,
+    id_array,
+    id_type,
+    is_single,
+    listed,
+    lists_for,
+    plain_ids,
+    unknown,
+)
 from graphquilt.published.scan import batches
 from graphquilt.published.search import Neighbour, Rankings, Search
 from graphquilt.published.stock import Stock
@@ -312,7 +323,7 @@ class Run(Analyses):
         if among == type:
             excluded = [some | {source} for some, source in zip(excluded, sources, strict=True)]
         search = Search(type=among, k=k, with_bias=True, relation=relation, exact=exact)
-        return Rankings(sources, self._search(search, queries, excluded, only))
+        return Rankings(sources, self._search(search, queries, excluded, only), self._id_types(type, among))
 
     def recommend_all(
         self,
@@ -348,7 +359,7 @@ class Run(Analyses):
 
         self._formula(relation)
         wanted = Wanted(self.kind(type), self.kind(among), k, True, relation, exclude_edges, only)
-        return tabulate(self._open_pin(), self.manifest, wanted, out, **how)
+        return tabulate(self._open_pin(), self, wanted, out, **how)
 
     def similar_all(
         self,
@@ -369,7 +380,7 @@ class Run(Analyses):
         from graphquilt.tabulating import Wanted, tabulate
 
         wanted = Wanted(self.kind(type), self.kind(among or type), k, with_bias=False, only=only)
-        return tabulate(self._open_pin(), self.manifest, wanted, out, **how)
+        return tabulate(self._open_pin(), self, wanted, out, **how)
 
     @_naming_lost_nodes
     def queries(self, type: str, ids: Ids, relation: str | None = None) -> F32:
@@ -426,7 +437,7 @@ class Run(Analyses):
         >>> run.similar("product", 17, among="term")
         >>> run.similar("product", [17, 42]).to_pandas()
         """
-        if isinstance(ids, str) or not isinstance(ids, Iterable):
+        if is_single(ids):
             return self.similar(type, [ids], among, k, only=only, exact=exact)[0]
         ids = listed(ids)
         located, vectors = self._of_those_with_edges(type, ids)
@@ -435,7 +446,8 @@ class Run(Analyses):
         asked = compress(sources, located.has_edges)
         excluded = [{source} if search.type == type else set() for source in asked]
         found = iter(self._search(search, vectors, excluded, only))
-        return Rankings(sources, (next(found) if has_edges else [] for has_edges in located.has_edges))
+        lists = (next(found) if has_edges else [] for has_edges in located.has_edges)
+        return Rankings(sources, lists, self._id_types(type, search.type))
 
     def nearest(
         self,
@@ -456,15 +468,11 @@ class Run(Analyses):
         `with_bias` ranks as `recommend` does, by the cosine plus each node's bias. So does a `relation`.
         Nodes without edges are left out. `only` and `exact` are as for `recommend`.
         """
-        given = np.array(vectors, np.float64, order="C", ndmin=2)
-        if given.shape[1:] != (DIMENSION,) or not np.isfinite(given).all():
-            raise UsageError(f"expected finite vectors of {DIMENSION} numbers, found shape {given.shape}")
-        queries = _near_one(given).astype(np.float32)
+        queries = _unit_vectors(vectors)
         with_bias = with_bias or relation is not None
         search = Search(type=among, k=k, with_bias=with_bias, relation=relation, exact=exact)
-        return Rankings(
-            range(len(queries)), self._search(search, unit(queries), [set()] * len(queries), only)
-        )
+        found = self._search(search, queries, [set()] * len(queries), only)
+        return Rankings(range(len(queries)), found, (pa.int64(), id_type(self.kind(among))))
 
     def stock(self, type: str, ids: Ids) -> Stock:
         """Prepare a list of allowed targets, to pass as `only` to many searches of this run or a later one.
@@ -487,21 +495,17 @@ class Run(Analyses):
     def _search(
         self, search: Search, queries: F32, excluded: Sequence[set[Id]], only: Ids | Stock | None
     ) -> list[list[Neighbour]]:
-        if search.k < 1:
-            raise UsageError(f"k must be at least 1, found {search.k}")
+        check_counts(k=search.k)
         cells = self._index(search.type, search.relation).cells(self._allowed(search.type, only))
         return search._replace(k=min(search.k, self.kind(search.type).nodes)).best(cells, queries, excluded)
 
     def _allowed(self, among: str, only: Ids | Stock | None) -> Stock | None:
         if not isinstance(only, Stock):
             return None if only is None else self.stock(among, only)
-        if only.type != among:
-            raise UsageError(f"expected a stock of {among}, found one of {only.type}")
-        if only.textual != self.kind(among).textual:
-            raise UsageError(
-                f"the ids of {among} have changed between integers and strings since the stock was made"
-            )
-        return only
+        return only.of(self.kind(among))
+
+    def _id_types(self, type: str, among: str) -> tuple[pa.DataType, pa.DataType]:
+        return id_type(self.kind(type)), id_type(self.kind(among))
 
     def _index(self, among: str, relation: str | None) -> index.TypeIndex:
         blobs = self.blobs  # A closed reader is refused, even if its index is in memory.
@@ -520,8 +524,12 @@ class Run(Analyses):
         >>> run.fold_in([("product", 17), ("product", 42, 5.0), ("term", "boots")])
         """
         ends: dict[str, list[tuple[Id, float]]] = {}
-        for type, id, *weight in edges:
-            ends.setdefault(type, []).append((id, float(weight[0]) if weight else 1.0))
+        for edge in edges:
+            try:
+                type, id, *weight = edge
+                ends.setdefault(type, []).append((id, float(weight[0]) if weight else 1.0))
+            except (TypeError, ValueError):
+                raise UsageError(f"expected (type, id) or (type, id, weight), found {edge!r}") from None
         known_weights, vectors = [np.empty(0)], [np.empty((0, DIMENSION), np.float32)]
         for type, pairs in ends.items():
             weights = np.array([weight for _, weight in pairs])
@@ -539,7 +547,7 @@ class Run(Analyses):
         return BiasFormula.of(self.manifest, relation)
 
     def kind(self, type: str) -> NodeType:
-        if type not in self.types:
+        if not isinstance(type, str) or type not in self.types:
             names = ", ".join(map(repr, self.types))
             raise UnknownNodeError(f"run {self.id} has no node type {type!r}; it has {names}")
         return self.types[type]
@@ -577,6 +585,18 @@ def _valid_dimensions(dimensions: int) -> int:
     if dimensions not in range(1, DIMENSION + 1):
         raise UsageError(f"expected 1 to {DIMENSION} dimensions, found {dimensions!r}")
     return dimensions
+
+
+def _unit_vectors(vectors: ArrayLike) -> F32:
+    expected = f"expected finite vectors of {DIMENSION} numbers"
+    try:
+        rows = np.asarray(vectors)  # A table's column of vectors gives an array of arrays.
+        given = np.array(rows.tolist() if rows.dtype == object else rows, np.float64, order="C", ndmin=2)
+    except (TypeError, ValueError) as error:
+        raise UsageError(f"{expected}: {error}") from error
+    if given.shape[1:] != (DIMENSION,) or not np.isfinite(given).all():
+        raise UsageError(f"{expected}, found shape {given.shape}")
+    return unit(_near_one(given).astype(np.float32))
 
 
 def _near_one(rows: NDArray[np.float64]) -> NDArray[np.float64]:

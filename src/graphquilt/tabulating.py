@@ -20,17 +20,14 @@ from graphquilt.driver import exports
 from graphquilt.driver.caller import Caller, check_scheduler
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.guest import Scheduler
-from graphquilt.errors import BadInputError, UnavailableError, UsageError
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
-from graphquilt.inputs.rows import read_split
-from graphquilt.inputs.snapshot import snapshot_blobs, take_snapshot
+from graphquilt.inputs.rows import CheckedRows
+from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
-from graphquilt.inputs.table_formats import rereadable
 from graphquilt.inputs.tables import Graph, Source
-from graphquilt.kernels.keys import Keys
 from graphquilt.pin import Pin, connected
 from graphquilt.progress import say as say_aloud
-from graphquilt.published import lookup
 from graphquilt.published.export import places
 from graphquilt.published.export.options import (
     ExportOptions,
@@ -41,9 +38,10 @@ from graphquilt.published.export.options import (
     place_named,
 )
 from graphquilt.published.export.tasks import write_export
-from graphquilt.published.filters import Given, given_edges, given_ids, ids_in, no_id_of
+from graphquilt.published.filters import Given, given_edges, given_ids, rows_of_split
 from graphquilt.published.format import Manifest, NodeType
-from graphquilt.published.ids import Ids
+from graphquilt.published.ids import Ids, check_counts
+from graphquilt.published.lookup import Published
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
@@ -55,9 +53,7 @@ from graphquilt.storage.blobs import Blobs
 
 SOURCES_PER_WORKER: Final = 5_000
 """With fewer than this for each, starting another task process costs more time than it saves."""
-_SPLITS_TRIED: Final = 256
-_ROWS_TRIED: Final = (64, 1 << 30)
-"""Sound input shows itself in a few rows of a split, so all of them are looked up only if those fail."""
+_SPLITS_BETWEEN_NEWS: Final = 64
 
 
 class Wanted(NamedTuple):
@@ -83,7 +79,7 @@ class How(TypedDict, total=False):
 
 def tabulate(
     pin: Pin,
-    contents: Manifest,
+    reader: Published,
     wanted: Wanted,
     out: str | os.PathLike[str],
     *,
@@ -93,11 +89,9 @@ def tabulate(
     reading: InputSettings | None = None,
 ) -> TableReport:
     home = Home(pin.home.location)
-    run = pin.record
+    run, contents = pin.record, reader.manifest
     assert run.manifest and run.facts, "a published run has both"
-    for name, count in ("k", wanted.k), ("workers", workers):
-        if count is not None and count < 1:
-            raise UsageError(f"{name} must be at least 1, found {count}")
+    check_counts(k=wanted.k, workers=1 if workers is None else workers)
     if home.cluster and not home.credentials.is_node:
         raise UsageError("a table is computed by the fleet, to which a reader's credentials cannot give work")
     check_scheduler(home, scheduler)
@@ -106,9 +100,9 @@ def tabulate(
     reading = reading or home.config.input
     edges = only = None
     if wanted.exclude_edges is not None:
-        edges = given_edges(rereadable(wanted.exclude_edges), reading, wanted.source, wanted.target)
+        edges = given_edges(reader, wanted.exclude_edges, reading, wanted.source, wanted.target)
     if wanted.only is not None:
-        only = given_ids(wanted.only, reading, wanted.target)
+        only = given_ids(reader, wanted.only, reading, wanted.target)
 
     with ExitStack() as stack:
         ledger, blobs = stack.enter_context(connected(home))
@@ -120,9 +114,7 @@ def tabulate(
             caller = Caller(home, ledger, blobs, say, run_id=run.id, scheduler=scheduler, workers=workers)
             stack.callback(caller.close)
         space = stack.enter_context(_new_space(ledger, blobs))
-        of_edges, of_stock = (
-            given and _pin(given, contents, ledger, blobs, space) for given in (edges, only)
-        )
+        of_edges, of_stock = (given and _pin(given, ledger, blobs, space, say) for given in (edges, only))
         inputs = TableInputs(
             space=space,
             manifest=run.manifest,
@@ -144,7 +136,7 @@ def tabulate(
         options = ExportOptions(place=place, relation=wanted.relation, table=table)
         places.prepare(options, run.id)
         if caller is None:
-            return ExportClient(ledger, blobs, say, has_fleet=True).tabulate(run, options, inputs)
+            return _told(ExportClient(ledger, blobs, say, has_fleet=True).tabulate(run, options, inputs))
         write = partial(
             write_export,
             contents,
@@ -160,7 +152,14 @@ def tabulate(
             assert report
             return report
 
-        return caller.with_fleet(lead)
+        return _told(caller.with_fleet(lead))
+
+
+def _told(report: TableReport) -> TableReport:
+    """A filter's skipped rows may make lists wrong, so that is said even to one who wants no progress."""
+    if report.skipped:
+        say_aloud(f"warning: skipped {report.skipped:,} row(s) that lack an id or are malformed")
+    return report
 
 
 @contextmanager
@@ -181,29 +180,19 @@ def _new_space(ledger: Ledger, blobs: Blobs) -> Iterator[str]:
                         blobs.sweep(each)
 
 
-def _pin(given: Given, contents: Manifest, ledger: Ledger, blobs: Blobs, space: str) -> Snapshot:
-    """Input that names none of the run's nodes is a mistake. It is refused before the place is claimed."""
-    snapshot = patiently(partial(take_snapshot, given.graph, blobs, space, given.settings, ledger.catalog))
+def _pin(given: Given, ledger: Ledger, blobs: Blobs, space: str, say: Callable[[str], None]) -> Snapshot:
+    """A mistake in the input is refused before the place is claimed."""
+    snapshot = patiently(partial(given.snapshot, blobs, space, ledger.catalog))
 
-    def has_known_row(split: int, count: int) -> bool:
-        for rows in read_split(blobs, snapshot, split):
-            are_known = []
-            for kind, ids in zip(given.kinds, ids_in(rows, given.kinds).columns, strict=True):
-                keys = Keys.of(np.full(len(ids[:count]), contents.types.index(kind), np.int32), ids[:count])
-                are_known.append(lookup.find(blobs, contents, keys).rows >= 0)
-            if np.all(are_known, axis=0).any():
-                return True
-        return False
+    def all_rows() -> Iterator[CheckedRows]:
+        """A lake is often sorted by type, so a random order soonest meets the wanted ones."""
+        for count, split in enumerate(np.random.default_rng(0).permutation(snapshot.splits).tolist(), 1):
+            yield from patiently(partial(rows_of_split, blobs, snapshot, split))
+            if count % _SPLITS_BETWEEN_NEWS == 0:
+                say(f"looking for the run's nodes in {given.name}: {count:,} of {snapshot.splits:,} splits")
 
-    splits = np.random.default_rng(0).permutation(snapshot.splits)[:_SPLITS_TRIED].tolist()
-    if any(patiently(partial(has_known_row, split, count)) for count in _ROWS_TRIED for split in splits):
-        return snapshot
-    if len(given.kinds) == 1:
-        raise no_id_of(given.kinds[0], "the list of allowed targets")
-    raise BadInputError(
-        f"no row of {snapshot.source} leads from a {given.kinds[0].name} to a {given.kinds[1].name} "
-        "of the run. To name its columns, say --column src=NAME --column dst=NAME, or in Python a Table"
-    )
+    patiently(lambda: given.check(all_rows()))
+    return snapshot
 
 
 def _joined(snapshots: list[Snapshot], contents: Manifest, blobs: Blobs, space: str) -> Snapshot:

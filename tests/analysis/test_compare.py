@@ -96,3 +96,67 @@ def test_a_run_without_times_is_refused_only_if_it_has_seen_the_later_edges(shop
     assert graphquilt.open(home, "bad").compare(honest, orders, SINCE).overall.gain > 0.5
     with pytest.raises(BadInputError, match="may have seen the later ones"):
         honest.compare(leaky, orders, SINCE)
+
+
+def embed(edges, home, **options):
+    return graphquilt.embed(
+        edges, home, workers=1, progress=False, **{"fresh": True, "promote": False} | options
+    )
+
+
+@pytest.mark.parametrize("relations", ["viewed bought", "bought bought", "viewed ordered"])
+def test_times_in_one_table_do_not_vouch_for_another(shop, tmp_path, relations):
+    _, orders = shop
+    dated, undated = relations.split()
+    past = orders[orders.time < SINCE].assign(relation=dated)
+    run = embed([past, orders.drop(columns="time").assign(relation=undated)], tmp_path)
+    with pytest.raises(BadInputError, match="may have seen the later ones"):
+        run.compare(run, orders, SINCE)
+
+
+def test_a_table_without_times_in_another_relation_need_not_be_given(shop, tmp_path):
+    _, orders = shop
+    towns = orders.drop(columns="time").assign(relation="lives_in", dst_type="town", dst=orders.src % 7)
+    run = embed([orders[orders.time < SINCE], towns], tmp_path)
+    assert run.compare(run, orders, SINCE).overall.lists > 400
+
+
+def test_a_short_span_without_times_is_refused_only_if_it_reaches_the_later_edges(shop, tmp_path):
+    _, orders = shop
+    early, late = (
+        embed(orders[orders.time.between(*span)].drop(columns="time"), tmp_path)
+        for span in [("2027-01-05", "2027-01-06"), ("2027-01-09", "2027-01-09")]
+    )
+    assert early.compare(early, orders, SINCE).overall.lists > 400
+    with pytest.raises(BadInputError, match="may have seen the later ones"):
+        early.compare(late, orders[orders.src >= 10], SINCE)
+
+
+def test_earlier_edges_within_one_type_are_known_though_their_repeats_became_weights(shop, tmp_path):
+    follows = shop[1].assign(dst_type="shopper")
+    past = follows[follows.time < SINCE].drop(columns="time")
+    run = embed(past.value_counts().reset_index(name="weight"), tmp_path)
+    assert run.compare(run, follows, SINCE).overall.lists > 400
+
+
+def test_later_edges_count_though_their_dates_were_not_believed(shop, tmp_path):
+    _, orders = shop
+    resumed = pd.concat([orders, orders[:500].assign(dst=599, time=pd.Timestamp("2027-06-01"))])
+    run = embed(resumed, tmp_path)
+    with pytest.raises(UsageError, match="has had edges up to 2027-06-01"):
+        run.compare(run, resumed, "2027-05-01")
+
+
+def test_a_run_has_seen_what_the_run_that_it_continues_had(shop, tmp_path):
+    _, orders = shop
+    embed(orders[orders.time <= SINCE].drop(columns="time"), tmp_path, run_id="all", promote=True).close()
+    run = embed(orders[orders.time < SINCE].drop(columns="time"), tmp_path, run_id="past", fresh=False)
+    with pytest.raises(BadInputError, match="run all, which past continues"):
+        run.compare(run, orders, SINCE)
+
+
+def test_a_target_of_a_type_that_one_run_lacks_is_a_miss(shop, tmp_path):
+    home, orders = shop
+    both = pd.concat([orders, orders.assign(relation="visited", dst_type="shop")])
+    found = graphquilt.open(home, "good").compare(embed(both[both.time < SINCE], tmp_path), both, SINCE)
+    assert found.by_relation["visited"].first == 0 < found.by_relation["visited"].second

@@ -49,6 +49,12 @@ def test_an_edge_of_weight_zero_explains_nothing(run):
     assert [path.via[0].id for path in run.explain("shopper", "1", "2", weighed).shared] == ["hit"]
 
 
+def test_a_best_seller_that_is_newer_than_the_run_is_not_rare(run):
+    buyers = EDGES[:1].drop(columns="src").merge(pd.DataFrame({"src": list("123456789")}), how="cross")
+    found = run.explain("shopper", "1", "2", [EDGES, buyers.assign(dst="new"), buyers[5:].assign(dst="rare")])
+    assert [path.via[0][1:] for path in found.shared] == [("hit", 5), ("rare", 7), ("new", 9)]
+
+
 def test_mistakes_are_named(run):
     with pytest.raises(UnknownNodeError, match="no shopper with id '9'"):
         run.explain("shopper", "1", "9", EDGES)

@@ -9,7 +9,7 @@ import pytest
 import graphquilt
 from graphquilt.errors import UsageError
 from graphquilt.tools.synth import Recipe, write_graph
-from tests.published_runs import publish, unit
+from tests.published_runs import publish, random_nodes, unit
 
 
 @pytest.fixture(scope="module")
@@ -53,7 +53,7 @@ def test_seeds_come_from_a_file_as_windows_saves_it(market, command, tmp_path):
     done = command("groups", "shopper", "--home", folder / "home", "--seeds", seeds, "--json")
     [group] = json.loads(done.stdout)
     assert set(truth.id[truth.ring == 0]) <= {member["id"] for member in group["members"]}
-    assert "1 seed(s) are in no group, such as: -5" in done.stderr
+    assert "1 seed(s) are in no group: -5" in done.stderr
     seeds.write_text("-5\n")
     done = command("groups", "shopper", "--home", folder / "home", "--seeds", seeds, exit_code=2)
     assert "no line is the id of a shopper" in done.stderr
@@ -87,3 +87,11 @@ def test_a_type_of_three_nodes_has_no_group_and_bad_limits_are_refused(tmp_path)
         assert run.groups("account", []).to_arrow().num_rows == 0
         with pytest.raises(UsageError, match="min_score"):
             run.groups("account", min_score=0)
+
+
+def test_the_command_names_every_seed_that_is_in_no_group(command, tmp_path):
+    publish(tmp_path / "home", random_nodes(shopper=[*range(100, 400)]))
+    seeds = [str(each) for each in range(100, 115)]
+    (tmp_path / "seeds.txt").write_text("\n".join(seeds))
+    options = "--seeds", tmp_path / "seeds.txt", "--min-score", 0.9, "--home", tmp_path / "home"
+    assert " ".join(seeds) in command("groups", "shopper", *options).stderr

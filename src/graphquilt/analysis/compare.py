@@ -14,15 +14,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from graphquilt.analysis.edges import EdgeKind, Edges
+from graphquilt.analysis.leaks import Trained
 from graphquilt.analysis.reading import Reader, degrees_or_zero
 from graphquilt.errors import BadInputError
 from graphquilt.kernels.columns import Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.published.ids import Id
+from graphquilt.published.search import Neighbour
 
 _Targets: TypeAlias = dict[EdgeKind, dict[Id, Counter[Id]]]
-_MOST_UNEXPLAINED = 0.01
 
 
 class Difference(NamedTuple):
@@ -57,20 +58,23 @@ def compare(
     k: int,
     sources: int,
     say: Callable[[str], None],
-    undated: Sequence[Reader],
+    trained: Sequence[Trained],
 ) -> Comparison:
+    for each in trained:
+        each.require_end_before(since)
     say("reading the edges, to draw sources")
     drawn = _draw(edges, since, sources)
     known = {
         type: ids.filter(np.all([degrees_or_zero(run, type, ids) for run in runs], axis=0))
         for type, ids in drawn.items()
+        if all(type in run.types for run in runs)
     }
     say("reading the edges again, for those sources' own")
     earlier, later = _gather(edges, since, known)
+    for each in trained:
+        each.require_only_earlier(edges, since, later)
     answers = []
     for kind, targets in sorted(later.items()):
-        for run in undated:
-            _require_only_earlier(run, kind, {source: earlier[kind][source].total() for source in targets})
         say(f"asking both runs for {len(targets):,} lists of {' '.join(kind)}")
         answers += _ask(runs, kind, earlier[kind], targets, k)
     if not answers:
@@ -82,18 +86,6 @@ def compare(
             for name in sorted({answer.relation for answer in answers})
         },
         unknown_sources=sum(map(len, drawn.values())) - sum(map(len, known.values())),
-    )
-
-
-def _require_only_earlier(run: Reader, kind: EdgeKind, counts: dict[Id, int]) -> None:
-    """A run without times cannot say where it ends, but its degrees show whether it had later edges."""
-    if kind.relation in run.relations:
-        has_more = run.degrees(kind.src_type, list(counts), kind.relation) > list(counts.values())
-        if has_more.mean() <= _MOST_UNEXPLAINED:
-            return
-    raise BadInputError(
-        f"run {run.id} has no times, and the earlier edges of {kind.relation!r} do not account for its own, "
-        "so it may have seen the later ones. Give all the earlier edges, or make the run with times"
     )
 
 
@@ -146,7 +138,11 @@ def _ask(
     answers = [_Answer(kind.relation, (kind.src_type, source), []) for source in new]
     for run in runs:
         relation = kind.relation if kind.relation in run.relations else None
-        lists = run.recommend(kind.src_type, list(new), kind.dst_type, k, exclude=excluded, relation=relation)
+        lists: Sequence[list[Neighbour]] = [[]] * len(new)
+        if kind.dst_type in run.types:
+            lists = run.recommend(
+                kind.src_type, list(new), kind.dst_type, k, exclude=excluded, relation=relation
+            )
         for answer, wanted, offered in zip(answers, new.values(), lists, strict=True):
             answer.recalls.append(sum(target.id in wanted for target in offered) / len(wanted))
     return answers

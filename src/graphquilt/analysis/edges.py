@@ -10,7 +10,7 @@ import pyarrow as pa
 from graphquilt.analysis.reading import Reader
 from graphquilt.home import Home
 from graphquilt.inputs.rows import by_table, check_tallies
-from graphquilt.inputs.schema import LABELS
+from graphquilt.inputs.schema import LABELS, Assumed
 from graphquilt.inputs.snapshot import read_rows
 from graphquilt.inputs.table_formats import rereadable
 from graphquilt.inputs.tables import Graph
@@ -33,6 +33,7 @@ class Edges(NamedTuple):
     settings: InputSettings
     home: Home
     types: Mapping[str, NodeType]
+    assumed: Assumed
 
     @classmethod
     def of(
@@ -48,15 +49,17 @@ class Edges(NamedTuple):
         sources = [source] if (source := settings.defaults.get("src_type")) else list(run.types)
         targets = [name for name in run.types if name not in sources] or sources
         choices = zip(LABELS["edges"], (sources, run.relations, targets), strict=True)
-        defaults = {label: names[0] for label, names in choices if len(names) == 1} | settings.defaults
-        settings = settings.model_copy(update={"defaults": defaults, "since": None, "until": until})
-        return cls(rereadable(graph), settings, home, run.types)
+        assumed = {label: names[0] for label, names in choices if len(names) == 1}
+        settings = settings.model_copy(update={"since": None, "until": until})
+        return cls(rereadable(graph), settings, home, run.types, assumed)
 
     def read(self) -> Iterator[tuple[EdgeKind, pa.Table]]:
         """Tables of src, dst and any time, without edges of weight zero or of types that the run lacks."""
         tallies = []
         with connected(self.home) as (ledger, blobs):
-            for excerpt, columns, tally, _ in read_rows(self.graph, self.settings, blobs, ledger.catalog):
+            for excerpt, columns, tally, _ in read_rows(
+                self.graph, self.settings, blobs, ledger.catalog, self.assumed
+            ):
                 tallies.append(tally)
                 if excerpt.file.holds == "edges":
                     yield from self._by_kind(pa.record_batch(columns))
@@ -69,6 +72,8 @@ class Edges(NamedTuple):
             codes = codes * len(label.dictionary) + label.indices.to_numpy()
         if "weight" in rows.column_names:
             codes[rows["weight"].to_numpy() == 0] = -1
+        if "time" in rows.column_names and self.settings.until:  # A table's own may be later.
+            codes[rows["time"].to_numpy() >= self.settings.until.timestamp()] = -1
         plain = pa.table(rows).select([name for name in ("src", "dst", "time") if name in rows.column_names])
         for code in sorted(set(pa.array(codes).unique().to_pylist()) - {-1}):
             is_of_it = codes == code

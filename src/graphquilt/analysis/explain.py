@@ -1,6 +1,6 @@
 """Why two nodes are alike: the neighbours that they share, and the short paths between them.
 
-A run keeps no edges, so this goes twice through a graph's, and holds only those that are near the two.
+A run keeps no edges, so this goes four times through a graph's, and holds only those near the two.
 """
 
 import heapq
@@ -10,12 +10,13 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate, product
 from typing import Final, NamedTuple, TypeAlias
 
+import numpy as np
 import pyarrow.compute as pc
 
 from graphquilt.analysis.edges import Edges
 from graphquilt.analysis.reading import Reader, degrees_or_zero
 from graphquilt.errors import BadInputError, UsageError
-from graphquilt.published.ids import Id, id_array
+from graphquilt.published.ids import Id, check_counts, id_array
 
 _MOST_EDGES_FOLLOWED: Final = 100_000
 """Paths leave each node by its rarest neighbours, until those have so many edges together."""
@@ -61,8 +62,7 @@ class Explanation(NamedTuple):
 
 
 def explain(run: Reader, edges: Edges, a: Node, b: Node, k: int, say: Callable[[str], None]) -> Explanation:
-    if k < 1:
-        raise UsageError(f"k must be at least 1, found {k}")
+    check_counts(k=k)
     if a == b:
         raise UsageError(f"expected two different nodes, found {a.id!r} twice")
     counts = run.degrees(a.type, [a.id, b.id])
@@ -78,7 +78,7 @@ def explain(run: Reader, edges: Edges, a: Node, b: Node, k: int, say: Callable[[
                 f"these edges have none of {node.type} {node.id!r}. To say what their columns are, "
                 "use --column src=NAME and --default src_type=TYPE, likewise for dst, or in Python a Table"
             )
-    degrees = _degrees(run, links[a] | links[b])
+    degrees = _degrees(run, edges, links[a] | links[b])
     shared = links[a].keys() & links[b].keys()
 
     def rarest(end: Node) -> list[Node]:
@@ -91,7 +91,7 @@ def explain(run: Reader, edges: Edges, a: Node, b: Node, k: int, say: Callable[[
     links |= _links(edges, firsts + lasts)
     middles = {node for x in firsts for node in links[x]} & {node for y in lasts for node in links[y]}
     middles -= {a, b, *links[a], *links[b]}
-    degrees |= _degrees(run, middles)
+    degrees |= _degrees(run, edges, middles)
 
     def ways() -> Iterator[tuple[Node, ...]]:
         yield from {(x, y) for x in firsts for y in links[x].keys() & links[b].keys() if y != a} | {
@@ -134,12 +134,20 @@ def _by_type(nodes: Iterable[Node]) -> dict[str, list[Id]]:
     return ids
 
 
-def _degrees(run: Reader, nodes: Iterable[Node]) -> dict[Node, int]:
-    """A node on a path has two edges at least, even if it is newer than the run."""
+def _degrees(run: Reader, edges: Edges, nodes: Iterable[Node]) -> dict[Node, int]:
+    """In the run or in these edges, whichever has more. They may be newer than it, or only a few days'."""
+    wanted = {type: id_array(edges.types[type], ids) for type, ids in _by_type(nodes).items()}
+    counts = {type: np.zeros(len(ids), np.int64) for type, ids in wanted.items()}
+    for kind, table in edges.read() if wanted else ():
+        is_loop = pc.field("src") == pc.field("dst")
+        some = table.filter(~is_loop) if kind.src_type == kind.dst_type else table
+        for end, type in ("src", kind.src_type), ("dst", kind.dst_type):
+            if type in wanted:
+                np.add.at(counts[type], pc.index_in(some[end], wanted[type]).drop_null().to_numpy(), 1)
     return {
-        Node(type, id): max(degree, 2)
-        for type, ids in _by_type(nodes).items()
-        for id, degree in zip(ids, degrees_or_zero(run, type, ids).tolist(), strict=True)
+        Node(type, id): int(max(count, degree))
+        for type, ids in wanted.items()
+        for id, count, degree in zip(ids.tolist(), counts[type], degrees_or_zero(run, type, ids), strict=True)
     }
 
 

@@ -19,7 +19,7 @@ from graphquilt.kernels.columns import F32
 from graphquilt.method import isolation
 from graphquilt.published.export import places
 from graphquilt.published.export.tasks import write_file
-from graphquilt.published.filters import no_id_of, read_ids
+from graphquilt.published.filters import read_ids
 from graphquilt.published.format import NodeType
 from graphquilt.published.ids import Id
 from graphquilt.published.search import Neighbour
@@ -113,10 +113,7 @@ class Search(NamedTuple):
     say: Callable[[str], None]
 
     def read_seeds(self, given: object, settings: InputSettings) -> list[Id]:
-        seeds = read_ids(given, self.kind, self.say, settings).unique().sort()
-        if len(seeds) and not self.run.find(self.kind.name, seeds).known.any():
-            raise no_id_of(self.kind, "the seeds")
-        return list(seeds.tolist())
+        return list(read_ids(self.run, given, settings, self.kind, self.say).unique().sort().tolist())
 
     def among(self, suspects: Sequence[Id]) -> Groups:
         return Groups(self.kind, self._grow_each(suspects, lambda start: self._grow(start, _REACH, set())))

@@ -3,8 +3,9 @@
 import os
 import tempfile
 from abc import abstractmethod
-from collections.abc import Callable
-from datetime import UTC, date, datetime
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from datetime import date
 from typing import TYPE_CHECKING, Self, Unpack
 
 import xxhash
@@ -15,13 +16,14 @@ from graphquilt.inputs.tables import Graph, Source
 from graphquilt.pin import Pin
 from graphquilt.published.export.options import ExportOptions, Screen, place_named
 from graphquilt.published.format import Manifest
-from graphquilt.published.ids import Id, Ids, plain_ids
+from graphquilt.published.ids import Id, Ids, check_counts, plain_ids
 from graphquilt.settings import InputSettings, validated
 
 if TYPE_CHECKING:
     from graphquilt.analysis.compare import Comparison
     from graphquilt.analysis.explain import Explanation
     from graphquilt.analysis.groups import Groups
+    from graphquilt.analysis.leaks import Trained
     from graphquilt.tabulating import How
 
 
@@ -83,7 +85,7 @@ class Analyses(Reader):
         else:
             with tempfile.TemporaryDirectory() as folder:
                 wanted = Wanted(kind, kind, groups.NEAREST, with_bias=False, screen=screen)
-                tabulate(pin, self.manifest, wanted, work or folder, **how)
+                tabulate(pin, self, wanted, work or folder, **how)
                 suspects = groups.read_suspects(places.open_place(place_named(work or folder, self.id)))
             found = search.among(suspects)
         if options:
@@ -104,7 +106,7 @@ class Analyses(Reader):
     ) -> "Explanation":
         """The k rarest neighbours that two nodes share, and k other paths of up to four edges between them.
 
-        A run keeps no edges, so give them as `embed` takes them. This process reads them twice.
+        A run keeps no edges, so give them as `embed` takes them. This process reads them four times.
 
         >>> run.explain("shopper", 17, 42, "graph").shared
         """
@@ -134,7 +136,7 @@ class Analyses(Reader):
 
         Args:
             other: The second run, or its ID in this home.
-            on: Edges with times, as `embed` takes them. This process reads them twice.
+            on: Edges with times, as `embed` takes them. This process reads them at least twice.
             since: The edges from this time on are to be foreseen, so neither run may have had any.
                 A target that a source had before, in the same relation, is neither offered nor counted.
             until: Edges at this time or later are left out.
@@ -150,26 +152,33 @@ class Analyses(Reader):
             other = self.__class__(home.location, other)
         window = validated(InputSettings, {"since": str(since), "until": until})
         assert window.since
-        if min(k, sources) < 1:
-            raise UsageError(f"k and sources must be at least 1, found {k} and {sources}")
-        for run in self, other:
-            if (
-                latest := max(run.manifest.latest, run._open_pin().record.newest_edge or run.manifest.latest)
-            ) >= window.since.timestamp():
-                raise UsageError(
-                    f"run {run.id} has had edges up to {datetime.fromtimestamp(latest, UTC).isoformat()}, "
-                    "which would flatter it. Give a later time, or make the runs with --until"
-                )
+        check_counts(k=k, sources=sources)
+        if window.until and window.until <= window.since:
+            raise UsageError(f"until must be later than since, found {until} and {since}")
         edges = Edges.of(on, reading, home, self, until=window.until)
-        edges = edges._replace(
-            types={
-                name: kind
-                for name, kind in self.types.items()
-                if name in other.types and other.types[name].textual == kind.textual
-            }
-        )
-        undated = [run for run in (self, other) if not run.manifest.has_queries]
-        return compare((self, other), edges, window.since, k, sources, _saying(progress=progress), undated)
+        types = {
+            name: kind
+            for name, kind in (other.types | self.types).items()
+            if other.types.get(name, kind).textual == kind.textual
+        }
+        trained = [each for run in (self, other) for each in run._with_forebears()]
+        say = _saying(progress=progress)
+        return compare((self, other), edges._replace(types=types), window.since, k, sources, say, trained)
+
+    def _with_forebears(self) -> "Iterator[Trained]":
+        """Its vectors also hold what the runs that it continues had learnt."""
+        from graphquilt.analysis.leaks import Trained
+
+        pin = self._open_pin()
+        run: Analyses | None = self
+        while run:
+            record, earlier = run._open_pin().record, None
+            if record.builds_on:
+                with suppress(UsageError):  # It is gone, or its ID now names a run without vectors.
+                    found = self.__class__(pin.home.location, record.builds_on)
+                    earlier = found if found._open_pin().record.order < record.order else None
+            yield Trained(run, record, self.id, continues_unknown=bool(record.builds_on and not earlier))
+            run = earlier
 
 
 def _saying(*, progress: bool) -> Callable[[str], None]:

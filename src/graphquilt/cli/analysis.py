@@ -26,7 +26,6 @@ from graphquilt.cli.searching import OutOption, TypeArgument, parsed_ids
 
 _SURE = 2
 """A gain of so many standard errors is called real."""
-_IDS_SHOWN = 10
 
 
 def groups(
@@ -65,8 +64,7 @@ def groups(
             reading=input_settings(home.config.input, column, None),
         )
     if found.alone:
-        some = " ".join(map(str, found.alone[:_IDS_SHOWN]))
-        echo(f"{len(found.alone):,} seed(s) are in no group, such as: {some}", err=True)
+        echo(f"{len(found.alone):,} seed(s) are in no group: {' '.join(map(str, found.alone))}", err=True)
     if as_json:
         echo(json.dumps(_plain(found)))
         return

@@ -1,8 +1,8 @@
 """The commands `recommend` and `similar`, which print a few nodes' lists or write everyone's."""
 
 import json
+import os
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option, echo
@@ -26,6 +26,8 @@ from graphquilt.published.export.options import TableReport, place_named
 from graphquilt.settings import InputSettings
 
 if TYPE_CHECKING:
+    import pyarrow as pa
+
     from graphquilt.published.filters import Given
     from graphquilt.published.format import NodeType
     from graphquilt.published.ids import Id
@@ -111,14 +113,15 @@ def recommend(
             from graphquilt.published.filters import given_edges
 
             edges = list(
-                _edges_from(given_edges(exclude_edges, reading, run.kind(type), targets), sources, home)
+                _edges_from(given_edges(run, exclude_edges, reading, run.kind(type), targets), sources, home)
             )
             if not edges:
                 echo(f"warning: no row of {exclude_edges} leads from one of these ids to a {among}", err=True)
             for source, target in edges:
                 excluded[source].append(target)
         for name in exclude or []:
-            if Path(name).is_file() and not run.find(among, parsed_ids(targets, [name])).known.any():
+            is_file = os.path.isfile(name)  # noqa: PTH113  A Path would raise for a long id.
+            if is_file and not run.find(among, parsed_ids(targets, [name])).known.any():
                 raise UsageError(f"--exclude takes an id; for a file, say --exclude-edges {name}")
         rankings = run.recommend(
             type,
@@ -126,7 +129,7 @@ def recommend(
             among=among,
             k=k,
             exclude=[excluded[source] for source in sources],
-            only=None if only is None else _known_ids(run, among, only, reading)[0],
+            only=None if only is None else _ids_in(run, among, only, reading),
             relation=relation,
             exact=exact,
         )
@@ -164,7 +167,7 @@ def similar(
             )
             return _print_report(report, place_named(out, run.id), as_json=as_json)
         sources = _sources(run, type, ids, ids_file, reading)
-        allowed = None if only is None else _known_ids(run, among or type, only, reading)[0]
+        allowed = None if only is None else _ids_in(run, among or type, only, reading)
         rankings = run.similar(type, sources, among=among, k=k, only=allowed, exact=exact)
         for source, degree in zip(sources, run.degrees(type, sources), strict=True):
             if not degree:
@@ -187,38 +190,38 @@ def _sources(
     run: "Run", type: str, ids: list[str] | None, file: str | None, reading: InputSettings
 ) -> "list[Id]":
     """One stranger in a file must not cost all the others their lists."""
-    known, unknown = _known_ids(run, type, file, reading) if file else ([], [])
-    if unknown:
+    from graphquilt.published.ids import id_from_text
+
+    named = [id_from_text(run.kind(type), text) for text in ids or ()]
+    if not file:
+        return named
+    listed = _ids_in(run, type, file, reading)
+    known = run.find(type, listed).known
+    if unknown := listed.filter(~known).to_pylist():
         echo(
             f"warning: run {run.id} lacks {len(unknown):,} of the ids in {file}, such as {unknown[0]!r}",
             err=True,
         )
-    return parsed_ids(run.kind(type), ids or []) + known
+    return [*named, *listed.filter(known).to_pylist()]
 
 
-def _known_ids(run: "Run", type: str, file: str, reading: InputSettings) -> "tuple[list[Id], list[Id]]":
-    """The file's ids that the run has, and the others."""
-    from graphquilt.published.filters import no_id_of, read_ids
+def _ids_in(run: "Run", type: str, file: str, reading: InputSettings) -> "pa.Array":
+    from graphquilt.published.filters import read_ids
 
-    ids = read_ids(file, run.kind(type), _warn, reading)
-    known = run.find(type, ids).known
-    if len(ids) and not known.any():
-        raise no_id_of(run.kind(type), file)
-    return ids.filter(known).to_pylist(), ids.filter(~known).to_pylist()
+    return read_ids(run, file, reading, run.kind(type), _warn)
 
 
 def _edges_from(edges: "Given", sources: "Sequence[Id]", home: Home) -> "Iterator[tuple[Id, Id]]":
     import pyarrow.compute as pc
 
     from graphquilt.pin import connected
-    from graphquilt.published.filters import ids_in, warn_of_skipped
+    from graphquilt.published.filters import warn_of_skipped
     from graphquilt.published.ids import id_array
 
     wanted = id_array(edges.kinds[0], list(sources))
     tallies = []
     with connected(Home(home.location, is_reader=True)) as (ledger, blobs):
-        for rows in edges.rows(blobs, ledger.catalog):
-            (starts, ends), tally = ids_in(rows, edges.kinds)
+        for (starts, ends), tally in edges.read(blobs, ledger.catalog):
             tallies.append(tally)
             is_wanted = pc.is_in(starts, wanted)
             yield from zip(
@@ -247,8 +250,6 @@ def _print(rankings: "Rankings", *, as_json: bool) -> None:
 
 
 def _print_report(report: TableReport, place: str, *, as_json: bool) -> None:
-    if report.skipped:
-        echo(f"warning: skipped {report.skipped:,} row(s) that lack an id or are malformed", err=True)
     if as_json:
         echo(report.model_dump_json())
         return

@@ -1,10 +1,14 @@
 """Checking the ids that callers pass. Text is not coerced: 17 never matches "17"."""
 
+import math
 import re
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from decimal import Decimal
 from itertools import islice
 from typing import Any, TypeAlias
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
@@ -17,15 +21,40 @@ Ids: TypeAlias = Iterable[Any]
 """A list, a NumPy or Arrow array, or any other iterable of ids."""
 
 
+def is_single(given: object) -> bool:
+    """Whether this is one id, and no list of them."""
+    return isinstance(given, str | bytes) or not isinstance(given, Iterable) or getattr(given, "ndim", 1) == 0
+
+
 def listed(ids: Any) -> list[Any]:
     """The ids as Python's own values."""
-    if isinstance(ids, str | bytes) or not isinstance(ids, Iterable):
+    if is_single(ids):
         raise UsageError(f"expected a list of ids, found {ids!r}; for a single node, pass [{ids!r}]")
     if hasattr(ids, "columns"):  # Iterating over it would give the columns, or their names.
         raise UsageError("expected one column, found a table")
     if isinstance(ids, pa.ChunkedArray):
         ids = ids.combine_chunks()
-    return list(ids.tolist() if hasattr(ids, "tolist") else ids)
+    return list(ids.tolist() if hasattr(ids, "tolist") else map(_unwrapped, ids))
+
+
+def _unwrapped(one: Any) -> Any:
+    if isinstance(one, pa.Scalar):
+        return one.as_py()
+    return one.tolist() if isinstance(one, np.ndarray) else one
+
+
+def check_counts(**counts: object) -> None:
+    """Refuse any of these arguments that is not a whole number of at least 1."""
+    for name, count in counts.items():
+        if not isinstance(count, int | np.integer):
+            raise UsageError(f"{name} must be an integer, found {count!r}")
+        if count < 1:
+            raise UsageError(f"{name} must be at least 1, found {count}")
+
+
+def id_type(kind: NodeType) -> pa.DataType:
+    """As users get the ids in a table."""
+    return pa.string() if kind.textual else pa.int64()
 
 
 def id_array(kind: NodeType, ids: list[Any]) -> pa.Array:
@@ -36,11 +65,11 @@ def id_array(kind: NodeType, ids: list[Any]) -> pa.Array:
 
 
 def plain_ids(kind: NodeType, ids: Ids) -> list[Id]:
-    """The ids without the missing ones, which are None or NaN.
+    """The ids without the missing ones, which are None, NaN or pandas' NA.
 
     One of the wrong kind is refused, since it would match nothing.
     """
-    given = [one for one in listed(ids) if one is not None and not (isinstance(one, float) and np.isnan(one))]
+    given = [one for one in listed(ids) if not _is_missing(one)]
     plain: list[Any] = id_array(kind, given).to_pylist()
     if None in plain:
         raise UsageError(
@@ -74,9 +103,8 @@ def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
     if hasattr(lists, "iloc") and not (kind.textual and _counts_rows(lists.index)):
         lists = _by_index(kind, sources, lists)
     if isinstance(lists, Mapping):
-        plain_ids(kind, islice(lists, 1))  # Keys of the wrong kind would exclude nothing.
-        return [lists.get(source, ()) for source in sources]
-    in_order = list(lists)
+        lists = _by_key(kind, sources, lists)
+    in_order = [() if _is_missing(some) else some for some in listed(lists)]
     if len(in_order) != len(sources):
         raise UsageError(
             f"exclude needs a list for each of the {len(sources)} source(s), found {len(in_order)}"
@@ -84,9 +112,24 @@ def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
     return in_order
 
 
+def _by_key(kind: NodeType, sources: Sequence[Id], lists: Mapping[Any, Any]) -> list[Any]:
+    """A key of the wrong kind would exclude nothing. There may be millions, so few of them are checked."""
+
+    def spellings(source: Id) -> Iterator[object]:
+        yield source
+        for parse in str, int, UUID:
+            with suppress(ValueError):
+                if str(other := parse(str(source))) == str(source):
+                    yield other
+
+    keys = [next(filter(lists.__contains__, spellings(source)), source) for source in sources]
+    plain_ids(kind, [*islice(lists, 1), *keys])
+    return [lists.get(key) for key in keys]
+
+
 def _by_index(kind: NodeType, sources: Sequence[Id], series: Any) -> dict[Id, list[Any]]:
     """A pandas Series goes by its index, unless it might as well be meant to go by position."""
-    index = series.index.tolist()
+    index = [str(key) if isinstance(key, UUID) else key for key in series.index.tolist()]
     if len(index) == len(sources):
         # Unless the index is just the sources in another order, any that it has may be there by chance.
         is_doubtful = Counter(index) != Counter(sources) or _counts_rows(series.index)
@@ -100,7 +143,7 @@ def _by_index(kind: NodeType, sources: Sequence[Id], series: Any) -> dict[Id, li
     plain_ids(kind, index[:1])
     joined: dict[Id, list[Any]] = {source: [] for source in sources}
     for source, some in zip(index, series, strict=True):
-        if source in joined:
+        if source in joined and not _is_missing(some):
             joined[source] += listed(some)
     return joined
 
@@ -121,6 +164,10 @@ def unknown(run_id: str, kind: NodeType, ids: list[Any]) -> UnknownNodeError:
     return UnknownNodeError(message)
 
 
+def _is_missing(one: object) -> bool:
+    return one is None or type(one).__name__ == "NAType" or (isinstance(one, float) and math.isnan(one))
+
+
 def _kind_of_id(kind: NodeType) -> str:
     return "strings" if kind.textual else "int64"
 
@@ -131,10 +178,14 @@ def _integer(one: object) -> int | None:
     # With one value missing, pandas holds integers as floats. A large one may have lost digits.
     if isinstance(one, np.integer) or (isinstance(one, float) and one.is_integer() and abs(one) < 2**53):
         return _integer(int(one))
+    if isinstance(one, Decimal) and one.is_finite() and one == int(one):
+        return _integer(int(one))
     return None
 
 
 def _text(one: object) -> bytes | None:
+    if isinstance(one, UUID):
+        one = str(one)
     try:
         return one.encode() if isinstance(one, str) else None
     except UnicodeEncodeError:

@@ -1,7 +1,7 @@
 """Reading a few nodes of a published run by key. `published.scan` reads them all."""
 
 from collections.abc import Callable, Collection, Iterable, Sequence
-from typing import NamedTuple, Self
+from typing import NamedTuple, Protocol, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +15,15 @@ from graphquilt.storage.blobs import BlobRef, Blobs
 
 _BUCKETS_AT_ONCE = 4096
 """These hold about a million keys, which bounds a lookup's memory however many nodes it asks for."""
+
+
+class Published(Protocol):
+    """An open run, as far as is needed to look its nodes up."""
+
+    manifest: Manifest
+
+    @property
+    def blobs(self) -> Blobs: ...
 
 
 class Located(NamedTuple):

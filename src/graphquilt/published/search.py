@@ -51,9 +51,15 @@ class Rankings(list[list[Neighbour]]):
     `Neighbour`. If the queries were plain vectors, a source is the position of its vector.
     """
 
-    def __init__(self, sources: Sequence[Id], rankings: Iterable[list[Neighbour]]) -> None:
+    def __init__(
+        self,
+        sources: Sequence[Id],
+        rankings: Iterable[list[Neighbour]],
+        id_types: tuple[pa.DataType, pa.DataType],
+    ) -> None:
         super().__init__(rankings)
         self.sources = sources
+        self._id_types = id_types
 
     def to_arrow(self) -> pa.Table:
         rows = [
@@ -61,8 +67,10 @@ class Rankings(list[list[Neighbour]]):
             for source, ranking in zip(self.sources, self, strict=True)
             for rank, neighbour in enumerate(ranking, start=1)
         ]
-        names = ("source", "rank", *Neighbour._fields)
-        return pa.table({name: [row[at] for row in rows] for at, name in enumerate(names)})
+        of_sources, of_targets = self._id_types
+        columns = {"source": of_sources, "rank": pa.int64(), "type": pa.string(), "id": of_targets}
+        columns |= dict.fromkeys(("score", "cosine", "bias"), pa.float64()) | {"degree": pa.int64()}
+        return pa.table([[row[at] for row in rows] for at in range(len(columns))], schema=pa.schema(columns))
 
     def to_pandas(self) -> Any:
         return self.to_arrow().to_pandas()

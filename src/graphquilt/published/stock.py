@@ -1,9 +1,12 @@
 """A list of the targets that are allowed, prepared for many searches."""
 
+from typing import Self
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from graphquilt.errors import UsageError
 from graphquilt.kernels.columns import I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.published.format import NodeType
@@ -27,6 +30,16 @@ class Stock:
 
     def __repr__(self) -> str:
         return f"<stock of {len(self):,} {self.type}>"
+
+    def of(self, kind: NodeType) -> Self:
+        """Itself, if it is a stock of this type."""
+        if self.type != kind.name:
+            raise UsageError(f"expected a stock of {kind.name}, found one of {self.type}")
+        if self.textual != kind.textual:
+            raise UsageError(
+                f"the ids of {kind.name} have changed between integers and strings since the stock was made"
+            )
+        return self
 
     def contains(self, ids: pa.Array) -> Mask:
         words = _words(ids)

@@ -76,7 +76,7 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
     async def similar(asked: api.Similar) -> Response:
         """For each node, the others with the highest cosine, however popular they are."""
         edition = editions.served()
-        among = asked.type if asked.among is None else asked.among
+        among = asked.among or asked.type  # Many generated clients send "" for a string that is not set.
         results = await batcher.call(edition.similar, asked.ids, asked.type, among, asked.k, asked.in_stock)
         return as_json(api.Rankings(run=edition.run.id, results=results))
 

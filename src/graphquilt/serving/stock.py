@@ -14,11 +14,11 @@ from graphquilt.inputs.values import integers_in
 from graphquilt.published.filters import read_ids
 from graphquilt.published.format import NodeType
 from graphquilt.reader import Run
+from graphquilt.settings import InputSettings
 
 log = logging.getLogger(__name__)
 
 _SETTLING_SECONDS: Final = 2
-_IDS_AT_ONCE: Final = 10_000
 
 
 class StockFile:
@@ -65,7 +65,12 @@ class StockFile:
 
     def _read(self, run: Run) -> pa.Array:
         kind = run.kind(self.type)
-        texts = read_ids(self._path, kind.model_copy(update={"textual": True}), log.warning)
+        as_text = kind.model_copy(update={"textual": True})
+        try:
+            texts = read_ids(run, self._path, InputSettings.model_construct(), as_text, log.warning)
+        except BadInputError as error:
+            advice = "The server takes no options for its stock lists, so change the file itself"
+            raise BadInputError(f"{error}. {advice}") from error
         texts = texts.filter(pc.not_equal(texts, ""))
         if not len(texts):
             raise BadInputError(f"the stock list {self._path} is empty")
@@ -73,10 +78,6 @@ class StockFile:
         # The first line may be a header. A later one may be the last words of a writer that failed.
         if len(odd := texts[1:].filter(ids[1:].is_null())):
             raise BadInputError(f"{self._path}: the ids of {self.type} are int64, found {odd[0].as_py()!r}")
-        batches = (ids[start : start + _IDS_AT_ONCE] for start in range(0, len(ids), _IDS_AT_ONCE))
-        if not any(run.find(self.type, batch).known.any() for batch in batches):
-            first = texts[0].as_py()
-            raise BadInputError(f"{self._path} has no {self.type} of run {run.id}; its first id is {first!r}")
         return texts
 
 

@@ -10,7 +10,6 @@ import numpy as np
 import pyarrow as pa
 
 from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
-from graphquilt.inputs.rows import read_split
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Width
 from graphquilt.kernels.grouping import bounds_of, paired, ranges
 from graphquilt.kernels.keys import Keys
@@ -18,7 +17,7 @@ from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.top_k import Targets
 from graphquilt.published.directory import read_biases, read_shard
 from graphquilt.published.export.table import TableJob
-from graphquilt.published.filters import ids_in
+from graphquilt.published.filters import ids_in, rows_of_split
 from graphquilt.published.format import NodeType, gather_codes, read_shards, read_vector_tables
 
 HEAD = 8192
@@ -59,7 +58,7 @@ class Filters(Outputs):
 def read_filters(task: Task, job: TableJob) -> Filters:
     """Read a split of the exclusions or of the stock list, and send each distinct key to its shard."""
     snapshot = task.spec.snapshot
-    files = read_split(task.blobs, snapshot, task.index) if snapshot.splits else []
+    files = rows_of_split(task.blobs, snapshot, task.index) if snapshot.splits else []
     has_edges = task.index < job.inputs.edge_splits
     found = [ids_in(rows, [job.source, job.target] if has_edges else [job.target]) for rows in files]
 

@@ -1,0 +1,133 @@
+"""A stock list or exclusions mean the same to the command, to a table and to the server."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import graphquilt
+from graphquilt import BadInputError, Table
+from tests.published_runs import publish, random_nodes
+from tests.serving.scenes import serving
+from tests.table.test_table import command
+
+QUIETLY = {"workers": 1, "progress": False}
+LAMPS = ["PAR16", "PAR17", "x" * 300]
+
+
+@pytest.fixture
+def home(tmp_path):
+    publish(tmp_path / "home", random_nodes(shopper=[1, 2], product=[1, 2, 3, 4], seller=[1, 2], lamp=LAMPS))
+    return tmp_path / "home"
+
+
+@pytest.fixture(params=["a list", "a table"])
+def offered(request, home, tmp_path):
+    """What shopper 1 is offered under these options."""
+
+    def ask(*options, among="product"):
+        words = "recommend", "shopper", f"--among={among}", "--json", *options
+        if request.param == "a list":
+            return {row["id"] for row in json.loads(command(home, *words, 1).stdout)}
+        out = tmp_path / f"out-{len(list(tmp_path.glob('out-*')))}"
+        command(home, *words, "--all", f"--out={out}", "--workers=1")
+        return set(pd.read_parquet(out).query("source == 1").id)
+
+    return ask
+
+
+@pytest.fixture
+def file(tmp_path):
+    def write(text, name="given.csv"):
+        (tmp_path / name).write_text(text)
+        return tmp_path / name
+
+    return write
+
+
+def test_an_empty_among_keeps_to_the_stock(home, file):
+    with serving(home, only={"product": file("2\n")}) as client:
+        answer = client.post("/v1/similar", json={"type": "product", "ids": [1], "among": ""}).json()
+    assert [item["id"] for item in answer["results"][0]["items"]] == ["2"]
+
+
+def test_exclusions_that_name_no_target_are_refused(offered, file):
+    with pytest.raises(BadInputError, match="leads from a shopper to a product"):
+        offered("--exclude-edges", file("src,dst\n1,500\n2,501\n77,1\n"))
+
+
+def test_a_column_of_types_that_may_be_the_shops_own_must_be_explained(offered, file):
+    stock = file("id,type\n1,product\n2,bundle\n3,seller\n")
+    with pytest.raises(BadInputError, match=r"'bundle'.*--column type=;.*--column type=type"):
+        offered("--only", stock)
+    assert offered("--only", stock, "--column=type=") == {1, 2, 3}
+    assert offered("--only", stock, "--column=type=type") == {1}
+    assert offered("--only", file("id,type\n1,product\n77,bundle\n2,seller\n")) == {1}
+
+
+def test_the_server_refuses_such_a_column_too(home, file):
+    with pytest.raises(BadInputError, match="'bundle'"):
+        graphquilt.serve(home, port=0, only={"product": file("id,type\n1,product\n2,bundle\n")}).close()
+
+
+@pytest.mark.parametrize(
+    ("option", "text", "column"),
+    [
+        ("--only", "id,TYPE\n1,seller\n2,product\n3,product\n4,product\n", "type=TYPE"),
+        ("--exclude-edges", "src,dst,dstType\n1,1,product\n1,2,seller\n", "dst_type=dstType"),
+    ],
+)
+def test_a_near_miss_column_of_types_is_refused(offered, file, option, text, column):
+    with pytest.raises(BadInputError, match=f"--column {column}"):
+        offered(option, file(text))
+    assert offered(option, file(text), "--column", column) == {2, 3, 4}
+
+
+def test_padded_ids_in_a_table_are_not_dropped_in_silence(offered, file):
+    with pytest.raises(BadInputError, match="'PAR17 ' only without the spaces"):
+        offered("--only", file('id,count\nPAR16,1\n"PAR17 ",1\n'), among="lamp")
+
+
+def test_a_file_of_tables_may_list_one_source_for_several_relations_and_windows(offered, file):
+    file("src,dst,time,views\n1,1,2026-01-01,0\n1,2,2026-03-01,\n")
+    keys = 'relation = "a"\nuntil = 2026-02-01', 'weight = "views"\nmax_bad_rows = 1', "since = 2026-02-01"
+    graph = file("".join(f'[[table]]\nsource = "given.csv"\n{each}\n' for each in keys), "graph.toml")
+    assert offered("--exclude-edges", graph) == {3, 4}
+
+
+def test_a_file_of_lines_is_read_whatever_its_first_id_and_the_homes_columns(offered, home, file):
+    (home / "graphquilt.toml").write_text('[input]\ncolumns = { type = "kind" }\n')
+    assert offered("--only", file("PAR16\nPAR17\n", "stock.txt"), among="lamp") == {"PAR16", "PAR17"}
+
+
+def test_an_id_that_is_too_long_for_a_files_name_may_be_excluded(home):
+    printed = command(home, "recommend", "shopper", 1, "--among=lamp", "--json", "--exclude", LAMPS[-1])
+    assert {row["id"] for row in json.loads(printed.stdout)} == {"PAR16", "PAR17"}
+
+
+@pytest.mark.parametrize(("window", "left"), [({"since": "2026-02-01"}, 1), ({"until": "2026-02-01"}, 2)])
+def test_a_window_drops_only_the_exclusions_that_are_known_to_be_outside(home, file, tmp_path, window, left):
+    edges = Table(file("src,dst,at\n1,1,2026-01-01\n1,2,2026-03-01\n1,3,\n"), time="at", **window)
+    with graphquilt.open(home) as run:
+        run.recommend_all("shopper", "product", tmp_path / "out", exclude_edges=edges, **QUIETLY)
+    assert set(pd.read_parquet(tmp_path / "out").query("source == 1").id) == {left, 4}
+
+
+def test_python_is_warned_of_skipped_rows_too(home, file, tmp_path, capsys):
+    edges = file("src,dst\n1,1\n1,\n")
+    with graphquilt.open(home) as run:
+        run.recommend_all("shopper", "product", tmp_path / "out", exclude_edges=edges, **QUIETLY)
+    assert "skipped 1 row" in capsys.readouterr().err
+
+
+def test_one_split_among_hundreds_makes_exclusions_sound(home, tmp_path):
+    """Each table is a split, and the only one with a product is the last to be looked at."""
+    last = np.random.default_rng(0).permutation(300)[-1]
+    edges = [
+        pd.DataFrame({"src": [1], "dst": [1], "dst_type": "product" if at == last else "seller"})
+        for at in range(300)
+    ]
+    with graphquilt.open(home) as run:
+        report = run.recommend_all("shopper", "product", tmp_path / "out", exclude_edges=edges, **QUIETLY)
+    assert report.excluded == 1
