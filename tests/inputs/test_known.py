@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from graphquilt import Table
 from graphquilt.inputs import files
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.inputs.splits import read_identities
@@ -62,6 +63,21 @@ def test_text_is_scanned_again_only_where_an_end_of_the_window_has_passed(graph,
     second = next_snapshot(graph, blobs, first, opened, since="2027-01-04T12:00")
     assert opened == {f"{day}{suffix}" for day in (3, 4, 9)}
     assert [type(rows_by_split(blobs, each)[0][0][1]) for each in (first, second)] == [str, int]
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".csv.gz"])
+@pytest.mark.parametrize("order", [1, -1])
+def test_two_tables_know_one_folder_each_through_its_own_window(graph, blobs, opened, suffix, order):
+    for day in range(2, 7):
+        write_day(graph, day, suffix)
+    time.sleep(2 * files._LONGEST_TICK_SECONDS)
+    tables = [Table(graph, until="2027-01-04"), Table(graph, since="2027-01-05")][::order]
+    first = take_snapshot(tables, blobs, "first", InputSettings())
+    opened.clear()
+    second = take_snapshot(tables, blobs, "second", InputSettings(), known_files=first.known_files)
+    assert read_identities(blobs, second) == read_identities(blobs, first)
+    assert rows_by_split(blobs, second) == rows_by_split(blobs, first)
+    assert not opened
 
 
 def test_a_file_whose_changes_might_not_show_is_read_every_time(graph, blobs, opened, monkeypatch):

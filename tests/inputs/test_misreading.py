@@ -196,7 +196,7 @@ def test_a_table_is_not_read_twice_under_two_spellings(graph, blobs):
 
 
 @pytest.mark.parametrize(
-    ("step", "number"), [("pathlib.Path.open", errno.EIO), ("shutil.copyfileobj", errno.ENOSPC)]
+    ("step", "number"), [("pathlib.Path.open", errno.EIO), ("tempfile.TemporaryFile", errno.ENOSPC)]
 )
 def test_a_disk_that_fails_is_no_bad_input(graph, read, step, number):
     """No job system retries the exit code 2."""

@@ -7,6 +7,7 @@ import struct
 import subprocess
 import sys
 import threading
+import time
 import uuid
 import zlib
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -24,6 +25,7 @@ from pyroaring import BitMap64
 
 from graphquilt import Table
 from graphquilt.errors import BadInputError, UnavailableError, UsageError
+from graphquilt.inputs.known import known_blobs
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.inputs.table_formats import delta_files, iceberg_files
@@ -140,12 +142,12 @@ def bitmap_of(positions):
     return struct.pack(">I", len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap))
 
 
-def delete_from_delta(folder, positions):
+def delete_from_delta(folder, positions, **place):
     """The library cannot write a deletion vector, so this follows the protocol."""
     framed = bitmap_of(positions)
     write(folder / f"deletion_vector_{uuid.UUID(int=0)}.bin", b"\x01" + framed)
     vector = {"storageType": "u", "pathOrInlineDv": "0" * 20, "offset": 1}  # That UUID, in base 85.
-    vector |= {"sizeInBytes": len(framed) - 8, "cardinality": len(positions)}
+    vector |= {"sizeInBytes": len(framed) - 8, "cardinality": len(positions)} | place
     first = map(json.loads, (folder / f"_delta_log/{0:020}.json").read_text().splitlines())
     [added] = [action["add"] for action in first if "add" in action]
     removed = {"path": added["path"], "dataChange": True}
@@ -180,6 +182,30 @@ def test_deleted_rows_are_found_across_splits_and_within_a_window(graph, blobs, 
     assert snapshot.edge_rows == len(expected)
 
 
+@pytest.mark.parametrize("is_encoded", [False, True])
+def test_deleted_rows_are_in_no_copy_that_a_snapshot_makes_or_hands_on(graph, blobs, is_encoded):
+    names = pa.array(["ann", "erased", "eve"])
+    people = pa.table({"name": names, "tags": [["a"], ["erased"], ["b", "c"]], "email": names})
+    write_deltalake(graph, people, configuration=DELETION_VECTORS)
+    if is_encoded:
+        words = pa.dictionary(pa.int32(), pa.string())
+        people = people.cast(pa.schema({"name": words, "tags": pa.list_(words), "email": words}))
+    write(next(graph.glob("*.parquet")), people, row_group_size=2)
+    time.sleep(0.1)  # The cache does not trust a file that has only just been written.
+    table = Table(graph, id="name", type="shopper", attributes=["tags"])
+    before = take_snapshot(table, blobs, "before", PLAIN)
+    delete_from_delta(graph, [1])
+    after = take_snapshot(table, blobs, "after", PLAIN, known_files=before.known_files)
+    assert all_rows(blobs, after) == [row for row in all_rows(blobs, before) if "erased" not in row]
+    assert after.fingerprint == fingerprint(table, PLAIN)
+    kept = {*snapshot_blobs(blobs, after), *known_blobs(blobs, after.known_files)}
+    copies = kept - {after.listing, after.known_files}
+    assert len(copies) == 2
+    for copy in blobs.read_sections([(ref, 0) for ref in copies]):
+        assert b"erased" not in bytes(copy)
+        assert "erased" not in str(pq.read_table(pa.BufferReader(copy)))
+
+
 def test_a_deletion_vector_that_is_damaged_or_missing_is_refused(graph, rows_of):
     write_deltalake(graph, ORDERS, configuration=DELETION_VECTORS)
     delete_from_delta(graph, [1])
@@ -192,6 +218,31 @@ def test_a_deletion_vector_that_is_damaged_or_missing_is_refused(graph, rows_of)
     with pytest.raises(BadInputError, match="cannot read this Delta table"):
         rows_of(graph)
     assert rows_of(Table(graph, version=0)) == ROWS
+
+
+@pytest.mark.parametrize("folder", ["{private}", "../private", "%2e%2e/private", "link", "..\\private"])
+def test_a_deletion_vector_may_not_lie_outside_its_table(graph, rows_of, monkeypatch, folder):
+    write_deltalake(graph, ORDERS, configuration=DELETION_VECTORS)
+    name = "deletion_vector_d2c639aa-8816-431a-aaf6-d3fe2512ff61.bin"  # The example of Delta's protocol.
+    file = write(graph.with_name("private") / name, b"\x01" + bitmap_of([1]))
+    (graph / "link").mkdir()
+    (graph / "link" / name).symlink_to(file)
+    if folder == "{private}":
+        delete_from_delta(graph, [1], storageType="p", pathOrInlineDv=file.as_uri())
+    else:
+        delete_from_delta(graph, [1], pathOrInlineDv=folder + "^-aqEH.-t@S}K{vb[*k^")
+    with pytest.raises(BadInputError, match=r"outside the table|no plain URL"):
+        rows_of(graph)
+    if "\\" not in folder:
+        monkeypatch.setenv("GRAPHQUILT_TABLE_FOLDERS", str(file.parent))
+        assert rows_of(graph) == [ROWS[0], ROWS[2]]
+
+
+def test_a_delta_partition_beyond_the_calendar_is_a_null(graph, rows_of):
+    write_deltalake(graph, ORDERS.append_column("day", pa.array([0] * 3, pa.date32())), partition_by="day")
+    log = graph / f"_delta_log/{0:020}.json"
+    write(log, log.read_text().replace('"1970-01-01"', '"0000-01-01"'))
+    assert rows_of(graph) == ROWS
 
 
 def test_a_delta_feature_of_the_future_is_refused(graph, rows_of):
@@ -394,6 +445,21 @@ def test_an_iceberg_log_may_name_no_manifest_list_outside_its_table(iceberg, pla
     store.put(key, json.dumps(metadata).encode())
     with pytest.raises(BadInputError, match="outside the table"):
         rows_of(iceberg.metadata_location)
+
+
+@pytest.mark.parametrize("place", ["folder"], indirect=True)
+@pytest.mark.parametrize(
+    "form", ["file://{secret}#/../sales/orders/a", "file://{table}/.\t./.\t./snap.avro", "FILE://{secret}"]
+)
+def test_an_iceberg_location_is_judged_as_the_library_reads_it(iceberg, graph, rows_of, monkeypatch, form):
+    file = Path(iceberg.metadata_location.removeprefix("file://"))
+    metadata = json.loads(file.read_text())
+    secret = Path(metadata["snapshots"][0]["manifest-list"]).rename(graph / "snap.avro")
+    metadata["snapshots"][0]["manifest-list"] = form.format(secret=secret, table=file.parent.parent)
+    write(file, json.dumps(metadata))
+    monkeypatch.chdir(file.parent)
+    with pytest.raises(BadInputError, match="outside the table"):
+        rows_of(file)
 
 
 @pytest.mark.parametrize("form", ["file://{secret}", "../graph-secret.parquet", "link.parquet"])

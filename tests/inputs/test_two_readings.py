@@ -76,6 +76,18 @@ def test_a_mark_that_cannot_be_the_delimiter_raises_no_doubt(graph, pairs_of, na
     assert pairs_of(write(graph / name, line), **BY_POSITION) == [("K17", "A1")]
 
 
+def test_a_password_in_a_file_of_tables_is_not_taken_for_a_path(graph, rows_of):
+    file = write(graph / "graph.toml", '[[table]]\nsource = "jdbc:oracle:thin:scott/SECRET@db"')
+    with pytest.raises(UsageError, match="takes no credentials") as refusal:
+        rows_of(file)
+    assert "SECRET" not in str(refusal.value)
+
+
+def test_an_empty_table_in_memory_is_not_said_to_have_files(rows_of):
+    with pytest.raises(BadInputError, match=r"^the table: no rows$"):
+        rows_of(edges()[:0])
+
+
 def test_text_that_is_not_utf8_is_refused_with_the_remedy(graph, pairs_of):
     with pytest.raises(BadInputError, match="Save it as UTF-8"):
         pairs_of(write(graph / "a.csv", "src,dst\n1,2\n".encode("utf-16")))

@@ -15,7 +15,11 @@ stored         keeps a graph's files in the home, for many runs
 schema         decides which of a file's columns supplies each value
 id_kinds       decides whether the ids in text are integers
 spans          tells what a window on time does to rows that are not read
+windowing      leaves out the files and blocks that are outside the window
+found          describes the tables and files on their way
 inspection     does all of the above but the copying, in order
+blanking       keeps deleted rows out of a copy
+spool          holds such copies, and unpacked text, for the time being
 splits         divides the rows among tasks
 snapshot       pins the files, and records the splits
 

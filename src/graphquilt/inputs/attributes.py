@@ -25,6 +25,8 @@ def values_of(given: pa.ChunkedArray, settings: InputSettings) -> tuple[pa.Array
         integers = pc.if_else(is_whole, column, None).cast(pa.int64())  # As floats they might get exponents.
         others = pc.if_else(column.is_nan(), None, column)
         column = pc.coalesce(integers.cast(pa.string()), others.cast(pa.string()))
+    if pa.types.is_decimal(column.type):  # With many places, Arrow writes a zero as 0E-9.
+        column = pc.replace_substring_regex(column.cast(pa.string()), r"^0E.*", "0")
     if column.type != pa.uuid():
         column = column.cast(pa.large_string())
     texts = pc.utf8_trim_whitespace(

@@ -8,7 +8,7 @@ import json
 import posixpath
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Final, NamedTuple
 
 from pydantic import BaseModel, Field, ValidationError
@@ -37,10 +37,18 @@ class _Manifest(NamedTuple):
     """The files that it lists, with their sizes if it gives them."""
 
 
-def committed(source: str, files: Mapping[str, SourceFile], names: Iterable[str]) -> list[str]:
-    """Those of the `names` that count. `files` has them and the markers, by their paths in the folder."""
-    manifests = list(filter(None, (_manifest(source, name, files) for name in files)))
-    left_out = {manifest.name for manifest in manifests} | _uncommitted(source, files)
+def committed(
+    source: str, files: Mapping[str, SourceFile], names: Iterable[str], matters: Callable[[str], bool]
+) -> list[str]:
+    """Those of the `names` that count. `files` has them and the markers, by their paths in the folder.
+
+    Of the paths that do not matter, it need have only those for which `is_marker` holds.
+    """
+    manifests = [
+        manifest._replace(sizes={name: size for name, size in manifest.sizes.items() if matters(name)})
+        for manifest in filter(None, (_manifest(source, name, files) for name in files))
+    ]
+    left_out = {manifest.name for manifest in manifests} | _uncommitted(source, files, matters)
     left_out.update(name for manifest in manifests for name, size in manifest.sizes.items() if size == 0)
     left_out.update(name for name, file in files.items() if _is_athenas_manifest(file))
     kept = [name for name in names if name not in left_out]
@@ -48,7 +56,12 @@ def committed(source: str, files: Mapping[str, SourceFile], names: Iterable[str]
     return kept
 
 
-def _uncommitted(source: str, files: Mapping[str, SourceFile]) -> set[str]:
+def is_marker(name: str) -> bool:
+    """One partition's marker tells of a write that may have others."""
+    return bool(_MARKER.fullmatch(posixpath.basename(name)))
+
+
+def _uncommitted(source: str, files: Mapping[str, SourceFile], matters: Callable[[str], bool]) -> set[str]:
     """Databricks puts _started_ID in each folder that it writes to, and at last _committed_ID.
 
     That lists the files which the write has added, and those which it has replaced. Both markers are removed
@@ -66,12 +79,14 @@ def _uncommitted(source: str, files: Mapping[str, SourceFile]) -> set[str]:
             markers[name] = marker[2]
     added: dict[str, str] = {}
     removed = set()
-    commits = in_parallel(lambda name: _commit(source, name, files[name]), markers)
+    commits = in_parallel(
+        lambda name: _commit(source, name, files[name]) if matters(name) else _Commit(added=[]), markers
+    )
     for (name, transaction), commit in zip(markers.items(), commits, strict=True):
         finished[transaction].update(map(posixpath.dirname, [name, *commit.added]))
         added |= dict.fromkeys(commit.added, name)
         removed.update(commit.removed)
-    if missing := added.keys() - removed - files.keys():
+    if missing := set(filter(matters, added.keys() - removed - files.keys())):
         raise _missing(source, added[min(missing)], min(missing))
     for name in sorted(files.keys() - added.keys() - removed):
         folder, base = posixpath.split(name)

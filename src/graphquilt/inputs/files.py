@@ -28,7 +28,7 @@ from graphquilt.errors import (
 )
 from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.id_kinds import Spellings
-from graphquilt.inputs.spans import Span
+from graphquilt.inputs.spans import Span, Survey
 from graphquilt.settings import Frozen, InputColumn
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
@@ -135,6 +135,8 @@ class Metadata(Frozen):
     """Whether this is text with no header, in which case the columns are named "1", "2" and so on."""
     times: dict[str, tuple[Span | None, ...]] = Field(default_factory=dict)
     """For some columns of times, each block's. It is None if that is not known, or if a row has none."""
+    survey: Survey = Survey()
+    """Of the column that is read as the time."""
     widths: dict[str, float] = Field(default_factory=dict)
     """For Parquet's columns of strings, the bytes in each row once they are uncompressed."""
     pages: dict[int, dict[str, list[Page]]] = Field(default_factory=dict)

@@ -1,27 +1,22 @@
 """Finding a graph's files, and learning from their footers and headers how each is to be read."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
+from itertools import compress
 from typing import NamedTuple
 
 import pyarrow as pa
 import xxhash
 
 from graphquilt.errors import BadInputError, UsageError
-from graphquilt.inputs import id_kinds, parquet, schema, sources, stored, text, values
+from graphquilt.inputs import id_kinds, parquet, schema, sources, stored, text, windowing
 from graphquilt.inputs.deletions import Deleted
-from graphquilt.inputs.files import (
-    NO_ROWS,
-    FileKind,
-    Metadata,
-    SourceFile,
-)
+from graphquilt.inputs.files import FileKind, Metadata, SourceFile
+from graphquilt.inputs.found import BoundFile, FoundTable
 from graphquilt.inputs.known import KnownFiles
-from graphquilt.inputs.spans import Span, Window
-from graphquilt.inputs.splits import (
-    Declared,
-)
+from graphquilt.inputs.splits import Declared, Origin, Snapshot
+from graphquilt.inputs.spool import Spool
 from graphquilt.inputs.table_formats import memory_file
 from graphquilt.inputs.tables import AttributeTable, Graph, canonical, location, tables_of
 from graphquilt.settings import InputColumn, InputSettings
@@ -30,52 +25,22 @@ from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import Catalog
 
 
-@dataclass(frozen=True, eq=False)
-class FoundTable:
-    name: str
-    """What messages call it. No two tables of a graph have the same name."""
-    location: str
-    settings: InputSettings
-    files: list[SourceFile]
-    asked_version: int | None
-    declared: Declared
-
-    @property
-    def versions(self) -> list[int]:
-        """Its edges and its nodes may each be a Delta or Iceberg table."""
-        return list({file.holds: file.version for file in self.files if file.version is not None}.values())
-
-    @property
-    def origin(self) -> str:
-        return self.location + "".join(f" at version {version}" for version in self.versions)
-
-    @property
-    def place(self) -> str:
-        """By this a later run knows that it was given the same table."""
-        return canonical(self.location) + self.origin.removeprefix(self.location)
-
-    @property
-    def asked(self) -> str:
-        return canonical(self.location) if self.asked_version is None else self.place
-
-
-class BoundFile(NamedTuple):
-    table: FoundTable
-    source: SourceFile
-    metadata: Metadata
-    """A block that lies outside the window on time has no rows here."""
-    binding: schema.Binding
-    deleted: dict[int, Deleted]
-    """By block."""
-
-
 class Inspected(NamedTuple):
     files: list[BoundFile]
     """Those that have rows to read, in order."""
     remarks: list[str]
     """On their ids."""
     listed: list[BoundFile]
-    """All that have rows, before any window was applied."""
+    """All that have rows, before any window was applied. Only their times are bound."""
+    kept_strings: set[str]
+    """As in `Snapshot`."""
+
+
+class _Listing(NamedTuple):
+    table: FoundTable
+    """It lacks the files that its `folders` place outside the window."""
+    folders: windowing.FolderTimes
+    all_files: Callable[[], list[SourceFile]]
 
 
 def inspect(
@@ -86,28 +51,69 @@ def inspect(
     published_strings: Callable[[], set[str]] = set,
     known_files: BlobRef | None = None,
     assumed: schema.Assumed | None = None,
+    *,
+    earlier: Snapshot | None = None,
+    keeps_undated: bool = False,
 ) -> Inspected:
+    """A run's `earlier` snapshot settles all that the input leaves open, so that its tasks' results hold."""
+    listings = _list_tables(graph, settings, blobs, catalog, earlier.origins if earlier else ())
+    known = KnownFiles()
+    if blobs and known_files:
+        present = [(file, table.settings) for table, _, _ in listings for file in table.files]
+        known = KnownFiles.among(present, blobs, known_files)
+    listed = _open_tables(listings, known)
+    if earlier and earlier.kept_strings is not None:
+        published_strings = partial(set, earlier.kept_strings)
+    elif earlier:  # Its version surveyed no times, and so kept all such files.
+        listed = list(map(windowing.unsurveyed, listed))
+    kept = _bind(windowing.apply_windows(listed, keeps_undated=keeps_undated), assumed)
+    files, remarks, kept_strings = _with_kinds_of_ids(kept, published_strings)
+    return Inspected(files, remarks, listed, kept_strings)
+
+
+def has_times(graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog) -> bool:
+    files = _open_tables(_list_tables(graph, settings, blobs, catalog, origins=()), KnownFiles())
+    return any("time" in file.binding for file in files)
+
+
+def _list_tables(
+    graph: Graph,
+    settings: InputSettings,
+    blobs: Blobs | None,
+    catalog: Catalog | None,
+    origins: Sequence[Origin],
+) -> list[_Listing]:
     described = tables_of(graph, settings)
     is_alone = len(described) == 1
-    tables = []
-    for number, (table, own_settings) in enumerate(described, start=1):
-        name = "the table" if is_alone else f"table {number}"
+    listings = []
+    for index, (table, own_settings) in enumerate(described):
+        name = "the table" if is_alone else f"table {index + 1}"
         holds: FileKind = "nodes" if table.lists_nodes else "edges"
         where = location(table)
+        folders = windowing.FolderTimes(own_settings)
+        all_files: Callable[..., list[SourceFile]]
         if not where:
             given = table.source
             file = given if isinstance(given, SourceFile) else memory_file(given, name, holds, own_settings)
             files = [file]
+            all_files = files.copy
             where = f"memory:{xxhash.xxh3_64_hexdigest(file.read(0, file.size))}"
         elif not stored.is_stored(where):
-            files = sources.list_files(where, holds, table.version)
-            name = where if is_alone else f"{name} ({where})"
+            origin = origins[index] if len(origins) == len(described) else None
+            spelled = origin.location if origin else where
+            alias = spelled if origin and origin.place == canonical(where) else None
+            all_files = partial(sources.list_files, where, holds, table.version, alias=alias)
+            files = all_files(folders.may_be_inside)
+            name = spelled if is_alone else f"{name} ({spelled})"
         elif blobs and catalog and is_alone:
-            files = [
+            all_files = [
                 SourceFile(
                     file.name, file.holds, file.size, file.reader(blobs), pinned=file, metadata=metadata
                 )
                 for file, metadata in stored.StoredGraphs(catalog, blobs).files(where)
+            ].copy
+            files = [
+                file for file in all_files() if file.holds == "nodes" or folders.may_be_inside(file.name)
             ]
             name = where
         else:
@@ -117,56 +123,67 @@ def inspect(
             is_state=table.kind == "state",
             is_attribute=isinstance(table, AttributeTable),
         )
-        tables.append(FoundTable(name, where, own_settings, files, table.version, declared))
-    known = KnownFiles()
-    if blobs and known_files:
-        present = [(file, table.settings) for table in tables for file in table.files]
-        known = KnownFiles.among(present, blobs, known_files)
-    for found in tables:
-        found.files[:] = in_parallel(partial(_readable, settings=found.settings, known=known), found.files)
-    listed = _bind(tables, assumed)
-    return Inspected(*_with_kinds_of_ids(_apply_windows(listed), published_strings), listed)
+        found = FoundTable(name, where, own_settings, files, table.version, declared)
+        listings.append(_Listing(found, folders, all_files))
+    return listings
 
 
-def _readable(file: SourceFile, settings: InputSettings, known: KnownFiles) -> SourceFile:
+def _open_tables(listings: Sequence[_Listing], known: KnownFiles) -> list[BoundFile]:
+    """The files that were not listed are opened after all, unless the others bear out their folders."""
+    spool = Spool()
+    files = []
+    for table, folders, all_files in listings:
+        open_file = partial(_open_file, table=table, known=known, spool=spool)
+        found = table.files
+        opened = list(filter(None, in_parallel(open_file, found)))
+        edges = [file for file in opened if file.source.holds == "edges"]
+        if folders.has_ruled_out and not (edges and all(map(folders.hold_for, edges))):
+            found = all_files()
+            opened = list(filter(None, in_parallel(open_file, found)))
+        if not opened:
+            such = f" in any of its {len(found)} file(s), such as {found[0].name}"
+            raise BadInputError(f"{table.name}: no rows{'' if found[0].name == table.name else such}")
+        files += opened
+    return files
+
+
+def _open_file(file: SourceFile, table: FoundTable, known: KnownFiles, spool: Spool) -> BoundFile | None:
+    """An empty file is left out, because writers give the columns of an empty table arbitrary types."""
+    file = _readable(file, table.settings, known, spool)
+    metadata = file.metadata or (
+        text.read_metadata(file, table.settings) if file.is_text else parquet.read_metadata(file)
+    )
+    if not metadata.rows:
+        return None
+    opened = BoundFile(table, file, metadata, {}, _deleted(file, metadata))
+    return windowing.surveyed(opened._replace(binding=schema.bind_time(_shape(opened))))
+
+
+def _readable(file: SourceFile, settings: InputSettings, known: KnownFiles, spool: Spool) -> SourceFile:
     if file.pinned and file.pinned.extents:  # It is of a stored graph, whose times version 0.4 did not note.
         lacks_times = settings.has_window and file.metadata and not file.metadata.times
         return replace(file, metadata=None) if lacks_times else file
     if recalled := known.recall(file, settings):
         return recalled
-    file = text.decompressed(file)
-    return text.declared(file) if settings.csv_delimiter else file
+    file = text.decompressed(file, spool)
+    return text.declared(file, spool) if settings.csv_delimiter else file
 
 
-def _read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
-    return file.metadata or (
-        text.read_metadata(file, settings) if file.is_text else parquet.read_metadata(file)
-    )
+def _shape(file: BoundFile) -> schema.Shape:
+    table, source = file.table, file.source
+    fields = schema.fields_of(source, file.metadata, table.settings)
+    return schema.Shape(source.name, source.holds, fields, table.settings, table.declared.is_attribute)
 
 
-def _bind(tables: Sequence[FoundTable], assumed: schema.Assumed | None) -> list[BoundFile]:
-    """Empty files are left out, because writers give the columns of an empty table arbitrary types."""
+def _bind(files: Sequence[BoundFile], assumed: schema.Assumed | None) -> list[BoundFile]:
     shapes: dict[object, schema.Shape] = {}
-    filled = []
-    for table in tables:
-        all_metadata = in_parallel(partial(_read_metadata, settings=table.settings), table.files)
-        if not any(metadata.rows for metadata in all_metadata):
-            files = f"{len(table.files)} file(s), such as {table.files[0].name}"
-            raise BadInputError(f"{table.name}: no rows in any of its {files}")
-        for file, metadata in zip(table.files, all_metadata, strict=True):
-            if metadata.rows:
-                fields = schema.fields_of(file, metadata, table.settings)
-                shape = schema.Shape(
-                    file.name, file.holds, fields, table.settings, table.declared.is_attribute
-                )
-                likeness = (table, file.holds, tuple(fields.items()))
-                shapes.setdefault(likeness, shape)
-                filled.append((table, file, metadata, likeness))
+    likenesses = []
+    for file in files:
+        shape = _shape(file)
+        likenesses.append((file.table, shape.holds, tuple(shape.fields.items())))
+        shapes.setdefault(likenesses[-1], shape)
     bindings = dict(zip(shapes, schema.bind(list(shapes.values()), assumed), strict=True))
-    return [
-        BoundFile(table, file, metadata, bindings[likeness], _deleted(file, metadata))
-        for table, file, metadata, likeness in filled
-    ]
+    return [file._replace(binding=bindings[each]) for file, each in zip(files, likenesses, strict=True)]
 
 
 def _deleted(file: SourceFile, metadata: Metadata) -> dict[int, Deleted]:
@@ -178,7 +195,7 @@ def _deleted(file: SourceFile, metadata: Metadata) -> dict[int, Deleted]:
 
 def _with_kinds_of_ids(
     files: list[BoundFile], published_strings: Callable[[], set[str]]
-) -> tuple[list[BoundFile], list[str]]:
+) -> tuple[list[BoundFile], list[str], set[str]]:
     """Settle, for each column of ids that are text, whether they are integers.
 
     Up to version 0.4, one word made a type's ids strings, and all such ids if there were types in a column.
@@ -200,20 +217,25 @@ def _with_kinds_of_ids(
                 with_strings.append((file, ids))
     columns = in_parallel(lambda end: _text_ids(files[end[0]], end[1]), undecided)
     decided = id_kinds.decide(columns)
+    kept_strings: set[str] = set()
     if any(decided.are_integers):  # Only then is it worth reading the types of Parquet files.
         string_types = in_parallel(lambda end: _types_of(*end), with_strings)
         if (with_strings or not all(decided.are_integers)) and any(map(_has_types_in_a_column, files)):
-            string_types.append(published_strings())
+            kept_strings = published_strings()
         elif worded := {name for column in columns for name, ids in column.by_type.items() if ids.a_word}:
-            string_types.append(worded & published_strings())
-        decided = id_kinds.decide(columns, set[str]().union(*string_types))
+            kept_strings = worded & published_strings()
+        integer_types = {
+            name for column in compress(columns, decided.are_integers) for name in column.by_type
+        }
+        kept_strings = kept_strings & integer_types
+        decided = id_kinds.decide(columns, kept_strings.union(*string_types))
     for end, are_integers in zip(undecided, decided.are_integers, strict=True):
         kinds[end] = "integer" if are_integers else "string"
     settled = list(files)
     for (index, ids), kind in kinds.items():
         if (field := (file := settled[index]).binding[ids]).kind != kind:
             settled[index] = file._replace(binding=file.binding | {ids: field._replace(kind=kind)})
-    return settled, decided.remarks
+    return settled, decided.remarks, kept_strings
 
 
 def _has_types_in_a_column(file: BoundFile) -> bool:
@@ -239,54 +261,3 @@ def _types_of(file: BoundFile, ids: InputColumn) -> set[str]:
     if file.metadata.delimiter:
         return set(file.metadata.spellings[ids])
     return parquet.names_in(file.source, file.metadata, label.stored_as)
-
-
-def _apply_windows(files: list[BoundFile]) -> list[BoundFile]:
-    """A table with no times, such as a catalogue, is kept whole. But a window must apply to something."""
-    windowed = [file for file in files if file.table.settings.has_window]
-    if not windowed:
-        return files
-    if not any("time" in file.binding for file in windowed):
-        table = windowed[0].table
-        advice = schema.how_to_name(table.settings, "time")
-        raise BadInputError(f"{table.name}: a window needs a column of times; say {advice}")
-    timed = {file.table for file in windowed if "time" in file.binding}
-    for file in windowed:
-        if file.table in timed and file.source.holds == "edges" and "time" not in file.binding:
-            raise BadInputError(
-                f"{file.source.name}: it has no times, unlike the table's other files, so the window cannot "
-                "apply to it. To keep it whole, give it as a table of its own"
-            )
-    kept = [file for file in map(_within_window, files) if file.metadata.rows]
-    left = {(file.table, file.source.holds) for file in kept}
-    for file in windowed:
-        if (file.table, file.source.holds) not in left:
-            raise BadInputError(
-                f"{file.table.name}: no row is left, since all are outside the window on time"
-            )
-    return kept
-
-
-def spans_of(file: BoundFile) -> Sequence[Span | None]:
-    """Those of the blocks' times, if a window applies to the file."""
-    settings = file.table.settings
-    field = file.binding.get("time")
-    if field is None or not settings.has_window:
-        return ()
-    if field.stored_as is not None:
-        return file.metadata.times.get(field.stored_as) or [None] * len(file.metadata.blocks)
-    with schema.as_bad_input(file.source.name, field.name):
-        given = pa.chunked_array([values.repeated(field.constant, rows=1)])
-        seconds = values.usable("time", given, integer_ids=False, settings=settings)
-    return [Span.of(seconds)] * len(file.metadata.blocks)
-
-
-def _within_window(file: BoundFile) -> BoundFile:
-    """Drop the blocks that are known to be outside the window."""
-    if not (spans := spans_of(file)):
-        return file
-    window = Window.of(file.table.settings)
-    wanted = {at for at, span in enumerate(spans) if not (span and span.is_outside(window))}
-    blocks = tuple(block if at in wanted else NO_ROWS for at, block in enumerate(file.metadata.blocks))
-    deleted = {at: rows for at, rows in file.deleted.items() if at in wanted}
-    return file._replace(metadata=file.metadata.model_copy(update={"blocks": blocks}), deleted=deleted)

@@ -5,7 +5,7 @@ A file is recognised by its `SourceFile.stamp`.
 
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
@@ -54,7 +54,8 @@ _LIST = TypeAdapter(list[KnownFile])
 
 def _key(file: SourceFile, settings: InputSettings) -> str:
     how = settings.model_dump_json(exclude={"since", "until"})
-    facts = [file.stamp, file.name, file.holds, how, settings.has_window]
+    names = file.names and [sorted(file.names.by_id.items()), sorted(file.names.by_stored_name.items())]
+    facts = [file.stamp, file.name, file.holds, how, settings.has_window, file.deleted is None, names]
     return xxhash.xxh3_128_hexdigest(ascii(facts).encode())
 
 
@@ -76,8 +77,10 @@ def known_blobs(blobs: Blobs, listing: BlobRef | None) -> list[BlobRef]:
 
 
 class KnownFiles:
-    def __init__(self, files: Iterable[KnownFile] = ()) -> None:
-        self._by_key = {file.key: file for file in files}
+    """Several tables may read one file, each through its own window. So each has an entry of its own."""
+
+    def __init__(self, files: Mapping[tuple[str, Window], KnownFile] | None = None) -> None:
+        self._files = files
 
     @classmethod
     def among(
@@ -87,8 +90,14 @@ class KnownFiles:
 
         Small files share a blob. If one has gone the others are copied anew, so that its bytes go too.
         """
-        windows = {_key(file, settings): Window.of(settings) for file, settings in present if file.stamp}
-        same = [f for f in _read(blobs, listing) if f.key in windows and f.holds_for(windows[f.key])]
+        by_key = defaultdict(list)
+        for entry in _read(blobs, listing):
+            by_key[entry.key].append(entry)
+        chosen = {}
+        for key, window in {(_key(file, own), Window.of(own)) for file, own in present if file.stamp}:
+            if fitting := [entry for entry in by_key[key] if entry.holds_for(window)]:
+                chosen[key, window] = max(fitting, key=lambda e: (bool(e.copy), e.window == window))
+        same = list(chosen.values())
         refs = list({extent.blob for file in same for extent in file.extents})
         examined = zip(refs, blobs.examine(refs, deep=False, quick=True), strict=True)
         sound = {ref for ref, copies in examined if copies.sound >= blobs.copies and not copies.corrupt}
@@ -96,9 +105,10 @@ class KnownFiles:
         used = defaultdict[BlobRef, set[int]](set)
         for extent in (extent for file in same for extent in file.extents):
             used[extent.blob].update(extent.sections)
-        return cls(file for file in same if all(len(used[e.blob]) == e.blob.count for e in file.extents))
+        whole = {ref for ref, sections in used.items() if len(sections) == ref.count}
+        return cls({use: file for use, file in chosen.items() if all(e.blob in whole for e in file.extents)})
 
     def recall(self, file: SourceFile, settings: InputSettings) -> SourceFile | None:
-        if not self._by_key or (known := self._by_key.get(_key(file, settings))) is None:
+        if not self._files or not (known := self._files.get((_key(file, settings), Window.of(settings)))):
             return None
         return replace(file, size=known.size, pinned=known.copy or file.pinned, metadata=known.metadata)

@@ -52,6 +52,12 @@ _OTHER_FORMATS = {
     rb"[^\x00\x02-\x08\x0e-\x1f]+\Z": f"it is text. If it is part of the table, {_DECLARE_TEXT}",
 }
 """What a file is if it begins so."""
+_open_rows = partial(
+    pq.ParquetFile,
+    pre_buffer=False,
+    page_checksum_verification=True,
+    coerce_int96_timestamp_unit="us",  # As nanoseconds, Spark's times would wrap around in 2262.
+)
 
 
 def read_metadata(file: SourceFile) -> Metadata:
@@ -196,6 +202,27 @@ def names_in(file: SourceFile, metadata: Metadata, column: str) -> set[str]:
     return names - {None}
 
 
+def open_rows(file: SourceFile) -> pq.ParquetFile:
+    return _open_rows(RangeFile(file.read, file.size), buffer_size=1 << 20)
+
+
+def times_in(
+    file: SourceFile, column: str, groups: Iterable[int], as_seconds: Callable[[pa.Array], pa.ChunkedArray]
+) -> Iterator[pa.ChunkedArray]:
+    """Times of these row groups, among which are their earliest, their latest and all their nulls."""
+    opened = open_rows(file)
+    position = [leaf.path for leaf in opened.schema].index(column)
+    kind = opened.schema_arrow.field(column).type
+    for group in groups:
+        known = opened.metadata.row_group(group).column(position).statistics
+        is_told = pa.types.is_integer(kind) and known and known.has_min_max and known.null_count == 0
+        if is_told and not (ends := as_seconds(pa.array([known.min, known.max], kind))).null_count:
+            yield ends
+            continue
+        for batch in opened.iter_batches(row_groups=[group], columns=[column], use_threads=False):
+            yield as_seconds(batch.column(0))
+
+
 def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.ChunkedArray]:
     size = excerpt.file.size
     source = RangeFile(read, size)
@@ -205,13 +232,10 @@ def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.Chunk
         footer = pq.ParquetFile(source, pre_buffer=False).metadata
         unfit = _not_for_dictionaries(footer, excerpt.blocks)
         open_file = partial(
-            pq.ParquetFile,
+            _open_rows,
             metadata=footer,
             read_dictionary=[label for label in labels if label and label not in unfit],
-            pre_buffer=False,
             buffer_size=1 << 22,
-            page_checksum_verification=True,
-            coerce_int96_timestamp_unit="us",  # As nanoseconds, Spark's times would wrap around in 2262.
         )
         file = open_file(source)
     # A request for each column of each group costs less than fetching a wide table's other columns.

@@ -140,10 +140,15 @@ def _bind(shape: Shape, implied: dict[Label, str]) -> Binding:
             binding[label] = _find(shape, label, kinds=("string",))
     if shape.holds == "edges" and _is_given(shape, "weight"):
         binding["weight"] = _find(shape, "weight", kinds=("float", "integer", "decimal"))
-    if shape.holds == "edges" and _is_given(shape, "time"):
-        numbers = ("integer", "float", "decimal") if shape.settings.time_unit else ()
-        binding["time"] = _find(shape, "time", kinds=("timestamp", "string", *numbers))
-    return binding
+    return binding | bind_time(shape)
+
+
+def bind_time(shape: Shape) -> Binding:
+    """This comes first, since the other columns of a file outside the window do not matter."""
+    if shape.holds != "edges" or not _is_given(shape, "time"):
+        return {}
+    numbers = ("integer", "float", "decimal") if shape.settings.time_unit else ()
+    return {"time": _find(shape, "time", kinds=("timestamp", "string", *numbers))}
 
 
 def _attribute(shape: Shape) -> Field:

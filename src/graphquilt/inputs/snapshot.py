@@ -16,6 +16,7 @@ from itertools import accumulate, compress
 
 from graphquilt.errors import brief
 from graphquilt.inputs import schema
+from graphquilt.inputs.blanking import blanked
 from graphquilt.inputs.files import (
     FileKind,
     InputFile,
@@ -23,7 +24,8 @@ from graphquilt.inputs.files import (
     copy_files,
     span_of,
 )
-from graphquilt.inputs.inspection import BoundFile, inspect, spans_of
+from graphquilt.inputs.found import BoundFile
+from graphquilt.inputs.inspection import inspect
 from graphquilt.inputs.known import KnownFile, write_known
 from graphquilt.inputs.rows import CheckedRows, checked_rows, read_excerpt
 from graphquilt.inputs.spans import Window
@@ -31,12 +33,15 @@ from graphquilt.inputs.splits import (
     IDENTITIES,
     Excerpt,
     FileOutline,
+    Origin,
     RowRange,
     Snapshot,
     Split,
     divide,
 )
-from graphquilt.inputs.tables import Graph
+from graphquilt.inputs.spool import Spool
+from graphquilt.inputs.tables import Graph, canonical
+from graphquilt.inputs.windowing import spans_of
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
@@ -44,6 +49,7 @@ from graphquilt.storage.catalog import Catalog
 
 SAMPLED_SPLITS = 32
 """How many splits are read to learn what share of the rows a window on time keeps."""
+_LONGEST_ORIGINS = 1 << 16
 
 
 @contextmanager
@@ -68,15 +74,34 @@ def take_snapshot(
     published_strings: Callable[[], set[str]] = set,
     known_files: BlobRef | None = None,
     assumed: schema.Assumed | None = None,
+    earlier: Snapshot | None = None,
+    *,
+    keeps_undated: bool = False,
 ) -> Snapshot:
     """Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
 
     The values themselves are checked later, by `read_split`. `published_strings` lists the types whose ids
     the home's readers know as strings. The `known_files` of an earlier snapshot are not read or copied again.
+    To take a run's snapshot again, give the `earlier` one.
     """
-    files, remarks, listed = inspect(graph, settings, blobs, catalog, published_strings, known_files, assumed)
+    given, remarks, listed, kept_strings = inspect(
+        graph,
+        settings,
+        blobs,
+        catalog,
+        published_strings,
+        known_files,
+        assumed,
+        earlier=earlier,
+        keeps_undated=keeps_undated,
+    )
+    files = list(map(partial(blanked, spool=Spool()), given))
     divided = _divide(files)
     pinned = _pin(files, partial(blobs.put_sections, space), divided)
+    originals = [
+        pin if file is original else _pin([original], put=None)[0]
+        for file, original, pin in zip(files, given, pinned, strict=True)
+    ]
     splits = [
         Split(excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges))
         for ranges in divided
@@ -84,20 +109,21 @@ def take_snapshot(
     copies = list(dict.fromkeys(extent.blob for file in pinned for extent in file.extents))
     sections = [split.model_dump_json(exclude_defaults=True).encode() for split in splits]
     sections += json.dumps(copies).encode(), IDENTITIES.dump_json([split.identity for split in splits])
-    pin_of = {(file.table, file.source.name): pin for file, pin in zip(files, pinned, strict=True)}
+    pin_of = {(file.table, file.source.name): pin for file, pin in zip(files, originals, strict=True)}
     known = [
         KnownFile.of(source, table.settings, metadata, pin_of.get((table, source.name)))
         for table, source, metadata, _, _ in listed
         if source.stamp
     ]
     tables = dict.fromkeys(file.table for file in files)
+    origins = tuple(Origin(table.location, canonical(table.location), table.versions) for table in tables)
     timed = [file.table.settings for file in files if "time" in file.binding]
     return Snapshot(
         source=brief(", ".join(table.origin for table in tables)),
         place=brief(", ".join(table.place for table in tables)),
         asked=brief(", ".join(table.asked for table in tables)),
-        fingerprint=_fingerprint(files, pinned),
-        content=_content(files, pinned),
+        fingerprint=_fingerprint(files, originals, earlier),
+        content=_content(files, originals),
         edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, files, divided, splits),
         node_rows=_rows(files, "nodes"),
         splits=len(splits),
@@ -105,18 +131,29 @@ def take_snapshot(
         known_files=write_known(blobs, space, known),
         written=_written(files),
         remarks=tuple(remarks),
+        origins=origins if _fit_in_a_record(origins) else (),
+        kept_strings=tuple(sorted(kept_strings)),
         has_times=bool(timed),
         since=_widest([settings.since for settings in timed], min),
         until=_widest([settings.until for settings in timed], max),
     )
 
 
+def _fit_in_a_record(origins: Sequence[Origin]) -> bool:
+    text = "".join(origin.location + origin.place for origin in origins)
+    return brief(text, _LONGEST_ORIGINS) == text
+
+
 def fingerprint(
-    graph: Graph, settings: InputSettings, blobs: Blobs | None = None, catalog: Catalog | None = None
+    graph: Graph,
+    settings: InputSettings,
+    blobs: Blobs | None = None,
+    catalog: Catalog | None = None,
+    earlier: Snapshot | None = None,
 ) -> str:
     """Return the fingerprint that a snapshot would have now. Only a stored graph needs the storage."""
-    files = inspect(graph, settings, blobs, catalog).files
-    return _fingerprint(files, _pin(files, put=None))
+    files = inspect(graph, settings, blobs, catalog, earlier=earlier).files
+    return _fingerprint(files, _pin(files, put=None), earlier)
 
 
 def count_rows(
@@ -125,11 +162,6 @@ def count_rows(
     """Count the rows of edges and the rows of listed nodes, without copying anything."""
     files = inspect(graph, settings, blobs, catalog).files
     return _rows(files, "edges"), _rows(files, "nodes")
-
-
-def has_times(graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog) -> bool:
-    files = inspect(graph, settings, blobs, catalog).files
-    return any("time" in file.binding for file in files)
 
 
 def read_rows(
@@ -142,7 +174,7 @@ def read_rows(
     keeps_undated: bool = False,
 ) -> Iterator[CheckedRows]:
     """Read a graph in this process, as a run would, but with no snapshot and no limit on the bad rows."""
-    files = inspect(graph, settings, blobs, catalog, assumed=assumed).files
+    files = inspect(graph, settings, blobs, catalog, assumed=assumed, keeps_undated=keeps_undated).files
     for ranges in _divide(files):
         for rows in ranges:
             source = files[rows.file].source
@@ -215,10 +247,15 @@ def _rows_outside_window(
     return outside * sum(excerpt.rows for some in windowed for excerpt in some) // sampled_rows
 
 
-def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
+def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile], earlier: Snapshot | None) -> str:
+    """A table whose commits since the `earlier` snapshot changed nothing that is read keeps its version."""
     facts: list[object] = [(file.name, file.size, file.checksum) for file in pinned]
-    for table, count in Counter(file.table for file in files).items():
-        facts.append([count, table.versions, table.settings.model_dump(mode="json")])
+    counts = Counter(file.table for file in files)
+    all_versions = [table.versions for table in counts]
+    if earlier and len(earlier.origins) == len(counts) and earlier.content == _content(files, pinned):
+        all_versions = [origin.versions for origin in earlier.origins]
+    for (table, count), versions in zip(counts.items(), all_versions, strict=True):
+        facts.append([count, versions, table.settings.model_dump(mode="json")])
         if declared := table.declared.model_dump(exclude_defaults=True):
             facts.append(declared)
     facts += _renamed_columns(files)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path, PurePosixPath
 from typing import get_args
 
@@ -20,6 +20,7 @@ from graphquilt.inputs.files import (
     open_local,
     open_object,
 )
+from graphquilt.inputs.spool import Spool
 from graphquilt.inputs.table_formats import delta_files, iceberg_files
 from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.storage.bucket import in_parallel
@@ -28,17 +29,29 @@ from graphquilt.storage.object_stores import is_object_url, locate
 
 def find_files(source: str, holds: FileKind = "edges", version: int | None = None) -> list[SourceFile]:
     """Like `list_files`, with compressed text unpacked."""
-    return in_parallel(text.decompressed, list_files(source, holds, version))
+    return in_parallel(partial(text.decompressed, spool=Spool()), list_files(source, holds, version))
 
 
-def list_files(source: str, holds: FileKind, version: int | None) -> list[SourceFile]:
+def _any_name(_name: str) -> bool:
+    return True
+
+
+def list_files(
+    source: str,
+    holds: FileKind,
+    version: int | None,
+    matters: Callable[[str], bool] = _any_name,
+    alias: str | None = None,
+) -> list[SourceFile]:
     """`source` is a file, a table of many files, or a graph with such tables named edges/ and nodes/.
 
-    The files are in the order of their names, which begin with the name of the table's own folder.
+    The files are in the order of their names, which begin with the name of the table's own folder. That is
+    taken from the `alias`, if one is given for the source. Unless `matters` holds for its name, a file in a
+    folder of edges is neither listed nor judged, provided that the folder has others.
     """
     refuse_secrets(source)
     try:
-        files = _find(source.rstrip("/"), holds, version)
+        files = _find(source.rstrip("/"), PurePosixPath(alias or source).name, holds, version, matters)
     except OSError as error:
         raise failure_to_read(f"{error.filename}: {error.strerror}", error) from error
     if not files:
@@ -54,35 +67,41 @@ def list_files(source: str, holds: FileKind, version: int | None) -> list[Source
     return sorted(files, key=lambda file: file.name)
 
 
-def _find(source: str, holds: FileKind, version: int | None) -> list[SourceFile]:
+def _find(
+    source: str, name: str, holds: FileKind, version: int | None, matters: Callable[[str], bool]
+) -> list[SourceFile]:
     if source.startswith("iceberg://") or source.endswith(".metadata.json"):
         return iceberg_files(source, holds, version)
-    name = PurePosixPath(source).name
     if not is_object_url(source):
         path = local_path(source, "a graph must be on this machine, in an object store or at store://NAME")
         if path.is_file():
             return [_alone(source, open_local(path, name, holds))]
         if not path.is_dir():
             raise BadInputError(f"{source}: no such file or folder")
-    elif format_suffix(source) in DATA_SUFFIXES:
-        file = None
-        with suppress(BadInputError):  # Spark gives such names to folders.
-            file = open_file(source, name, holds)
-        if file and file.size:
-            return [_alone(source, file)]
+    elif format_suffix(source) in DATA_SUFFIXES and (file := _object_at(source, name, holds)):
+        return [file]  # Spark gives such names to folders too.
     top = _entries(source)
+    if not top and is_object_url(source) and (file := _object_at(source, name, holds)):
+        return [file]
     if not any(naming.resembles(kind, entry) for kind in get_args(FileKind) for entry in top):
         _refuse_enclosing_tables(source, _parents(source))
-        return _in_table(source, name, holds, version)
+        return _in_table(source, name, holds, version, matters)
     files = []
     for kind in get_args(FileKind):
-        found = _in_table(f"{source}/{kind}", kind, kind, version) if f"{kind}/" in top else []
+        found = _in_table(f"{source}/{kind}", kind, kind, version, matters) if f"{kind}/" in top else []
         if not found:
             naming.refuse_misnamed(source, kind, top)
         files += found
     if files and all(file.holds == "nodes" for file in files):
         naming.refuse_stray_edges(source, top)
     return files
+
+
+def _object_at(url: str, name: str, holds: FileKind) -> SourceFile | None:
+    file = None
+    with suppress(BadInputError):
+        file = open_file(url, name, holds) if locate(url)[1] else None
+    return _alone(url, file) if file and file.size else None
 
 
 def _alone(source: str, file: SourceFile) -> SourceFile:
@@ -92,19 +111,24 @@ def _alone(source: str, file: SourceFile) -> SourceFile:
     return file
 
 
-def _in_table(folder: str, table: str, holds: FileKind, version: int | None) -> list[SourceFile]:
+def _in_table(
+    folder: str, table: str, holds: FileKind, version: int | None, matters: Callable[[str], bool]
+) -> list[SourceFile]:
     if _entries(f"{folder}/_delta_log"):
         return delta_files(folder, holds, version)
     if "version-hint.text" in (metadata := _entries(f"{folder}/metadata")):
         return iceberg_files(folder, holds, version, metadata)
     openers = _files_under(folder)
     naming.refuse_table_formats(folder, sorted(openers))
-    files = {
-        name: opener(f"{table}/{name}".lstrip("/"), holds)
-        for name, opener in openers.items()
-        if not naming.is_hidden(name)
-    }
-    names = commits.committed(folder, files, naming.data_files(folder, files))
+    in_folder = cache(lambda name: holds == "nodes" or matters(f"{table}/{name}"))
+    for is_wanted in (in_folder, _any_name):
+        files = {
+            name: opener(f"{table}/{name}".lstrip("/"), holds)
+            for name, opener in openers.items()
+            if not naming.is_hidden(name) and (is_wanted(name) or commits.is_marker(name))
+        }
+        if names := commits.committed(folder, files, naming.data_files(folder, files), is_wanted):
+            break
     naming.refuse_converted_copies(folder, names)
     naming.refuse_miscounted_parts(folder, names, empty=(name for name in files if not files[name].size))
     if not is_object_url(folder):

@@ -52,3 +52,16 @@ class Span(NamedTuple):
     def is_outside(self, window: Window) -> bool:
         since, until = window.bounds
         return self.latest < since or self.earliest >= until
+
+
+class Survey(NamedTuple):
+    """What has been seen of the times in those blocks of a file that have no span."""
+
+    span: Span | None = None
+    untimed: int = 0
+    """How many rows had no time that can be read."""
+    is_complete: bool = False
+
+    def including(self, seconds: pa.ChunkedArray, malformed: int = 0) -> "Survey":
+        span = Span.around([self.span, Span.of(seconds)])
+        return self._replace(span=span, untimed=self.untimed + seconds.null_count + malformed)

@@ -28,6 +28,16 @@ ID_BYTES_PER_SPLIT = 192 << 20
 """With long ids a split has fewer rows, so that it fits in a task's memory."""
 
 
+class Origin(NamedTuple):
+    """Where one table came from."""
+
+    location: str
+    """As the user spelled it."""
+    place: str
+    """In its one spelling."""
+    versions: list[int]
+
+
 class Snapshot(Frozen):
     """A pinned input graph. The record stays small, because the list of files and splits is in a blob."""
 
@@ -52,6 +62,10 @@ class Snapshot(Frozen):
     """When its newest file was last modified, in seconds since the epoch, or 0 if that is not known."""
     remarks: tuple[str, ...] = ()
     """What its user is told of how the ids were read."""
+    origins: tuple[Origin, ...] = ()
+    """By these a retry names its tables alike. There are none if they would make the record too large."""
+    kept_strings: tuple[str, ...] | None = None
+    """The types whose ids are strings because the current run had them so. Before version 0.5, None."""
     has_times: bool = False
     """Whether any edges have a time. Those of some files may still have none."""
     since: int | None = None

@@ -3,16 +3,19 @@
 Only the machine that takes the snapshot needs that library. Workers read the files like any others.
 """
 
+import base64
 import os
 import posixpath
 import re
+import string
 from collections.abc import Iterable, Iterator, Mapping, Sized
 from contextlib import contextmanager
 from dataclasses import replace
 from datetime import datetime
 from pathlib import Path, PurePosixPath
 from typing import Any, get_args
-from urllib.parse import unquote
+from urllib.parse import unquote, urlparse
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
@@ -39,6 +42,11 @@ _DELTA_OPTIONS = {"allow_http": "true", "timeout": "7d", "read_timeout": "30s"}
 _DELTA_MAPPING = "delta.columnMapping.mode"
 _DELTA_ID = "delta.columnMapping.id"
 _DELTA_NAME = "delta.columnMapping.physicalName"
+_Z85_UUID_LENGTH = 20
+_Z85_TO_BASE85 = str.maketrans(
+    string.ascii_letters + ".-:+=^!/*?&<>()[]{}@%$#",
+    string.ascii_letters.swapcase() + "!#$%&()*+-;<=>?@^_`{|}~",
+)
 _ROWS_PER_GROUP = 250_000
 _OUTAGE = re.compile(
     r"error sending request|HTTP error|body error|(status code:?|HTTP status|RESTError) (5\d\d|408|429)"
@@ -82,14 +90,19 @@ def delta_files(folder: str, holds: FileKind, version: int | None) -> list[Sourc
         from deltalake import DeltaTable
 
         table = DeltaTable(root, version=version, storage_options=_DELTA_OPTIONS)
-        deleted = dict(_deletion_vectors(table, root))
         actions = pa.table(table.get_add_actions())
+        vectors = actions["deletion_vector"].to_pylist() if "deletion_vector" in actions.column_names else []
+        _refuse_files_outside(root, _files_of_vectors(root, filter(None, vectors)))
+        deleted = dict(_deletion_vectors(table, root))
+        if deleted and not vectors:
+            raise ValueError("it has deletion vectors, though its protocol does not list that feature")
     fields = table.schema().fields
     nulls = dict.fromkeys(field.name for field in fields)
     constants = {}
-    for action in actions.select({"path", "partition"} & set(actions.column_names)).to_pylist():
-        path = unquote(action["path"])
-        constants[path if ":/" in path else f"{root}/{path}"] = nulls | action.get("partition", {})
+    for at, path in enumerate(map(unquote, actions["path"].to_pylist())):
+        partition = actions["partition"][at] if "partition" in actions.column_names else {}
+        values = {name: _partition_value(value) for name, value in partition.items()}
+        constants[path if ":/" in path else f"{root}/{path}"] = nulls | values
     mapping = table.metadata().configuration.get(_DELTA_MAPPING, "none").lower()
     names = ColumnNames(
         by_id={field.metadata[_DELTA_ID]: field.name for field in fields} if mapping == "id" else {},
@@ -103,6 +116,27 @@ def delta_files(folder: str, holds: FileKind, version: int | None) -> list[Sourc
         raise BadInputError(f"{folder}: it deletes rows of {location}, which is none of its files")
     by_location = {location: deleted[_real(location)] for location in constants if _real(location) in deleted}
     return _open_logged(root, holds, table.version(), names, constants, by_location)
+
+
+def _partition_value(value: pa.Scalar) -> object:
+    try:
+        return value.as_py()
+    except (OverflowError, ValueError):  # A date beyond the calendar is as bad as a null.
+        return None
+
+
+def _files_of_vectors(root: str, vectors: Iterable[Mapping[str, str]]) -> Iterator[str]:
+    """A deletion vector is in the log, or at a URL, or in a file that is given by a folder and a UUID."""
+    for vector in vectors:
+        path = vector["pathOrInlineDv"]
+        if vector["storageType"] == "u":
+            folder, code = path[:-_Z85_UUID_LENGTH], path[-_Z85_UUID_LENGTH:]
+            number = UUID(bytes=base64.b85decode(code.translate(_Z85_TO_BASE85)))
+            path = posixpath.join(folder, f"deletion_vector_{number}.bin")
+        if vector["storageType"] != "i":
+            if re.search(r"[\\\x00-\x1f?#]|^ ", path):  # The library would drop or replace them.
+                raise ValueError(f"the path of a deletion vector is no plain URL: {path!r}")
+            yield unquote(path) if re.match(r"/|[^/]*:", path) else f"{root}/{unquote(path)}"
 
 
 def _deletion_vectors(table: Any, root: str) -> Iterator[tuple[str, Deleted]]:
@@ -150,11 +184,21 @@ def _refuse_files_outside(folder: str, locations: Iterable[str]) -> None:
     allowed = tuple(f"{_real(each).rstrip('/')}/" for each in [folder, *trusted])
     for location in locations:
         refuse_secrets(location)
-        if not _real(location).startswith(allowed):
+        if not all(_real(each).startswith(allowed) for each in (location, _as_libraries_read(location))):
             raise BadInputError(
                 f"{folder}: its log names {location}, which is outside the table. If that is meant, list the "
                 f"folder of such files in the environment variable {TRUSTED_VARIABLE}"
             )
+
+
+def _as_libraries_read(location: str) -> str:
+    """They drop a URL's fragment and tabs, and resolve .. before links. Other schemes lie in no folder."""
+    url = urlparse(location)
+    if not url.scheme:
+        return os.path.normpath(location)
+    if url.scheme == "file":
+        return url.netloc + url.path
+    return f"{url.scheme}://{url.netloc}{url.path}" if is_object_url(location) else "/"
 
 
 def _real(location: str) -> str:
@@ -214,9 +258,10 @@ def memory_file(given: Any, name: str, holds: FileKind, settings: InputSettings)
         raise UsageError(f"expected a path, or a pandas, Polars or Arrow table; found {type(given).__name__}")
     wanted = {settings.columns.get(column, column) for column in get_args(InputColumn)}
     is_pandas = hasattr(given, "convert_dtypes")
+    is_frame = is_pandas or hasattr(given, "get_column_index")  # Polars too has types that Arrow lacks.
     with as_bad_input(name):
-        table = given if is_pandas else pa.table(given)
-    names = list(table.columns if is_pandas else table.column_names)
+        table = given if is_frame else pa.table(given)
+    names = list(table.columns if is_frame else table.column_names)
     if len(set(names)) < len(names):
         raise UsageError(f"{name}: a column's name is repeated in {', '.join(map(str, names))}")
     used = [*ENDS[holds], *LABELS[holds], *(("weight", "time") if holds == "edges" else ())]
@@ -242,6 +287,10 @@ def _from_pandas(series: Any) -> pa.Array:
     """With one value missing, pandas holds integers as floats. We undo that, unless digits may be lost."""
     if series.dtype == object and isinstance(next(iter(series.dropna()), None), np.datetime64):
         series = series.infer_objects()  # Arrow knows only some of NumPy's units.
+    if str(series.cat.categories.dtype if series.dtype == "category" else series.dtype).startswith(
+        "interval"
+    ):
+        series = series.astype(object).astype("string")  # The bands of pandas.cut
     try:
         values = pa.array(series, from_pandas=True)
     except (pa.ArrowTypeError, pa.ArrowInvalid, OverflowError) as error:
@@ -262,8 +311,18 @@ def _from_pandas(series: Any) -> pa.Array:
     return values
 
 
-def _plain(values: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
-    """Arrow cannot write the categories of Polars, which are a dictionary of string views."""
-    if pa.types.is_dictionary(values.type) and pa.types.is_string_view(values.type.value_type):
-        return values.cast(pa.dictionary(pa.int32(), pa.string()))
+def _plain(column: Any) -> pa.Array | pa.ChunkedArray:
+    values = column if isinstance(column, pa.ChunkedArray) else pa.chunked_array(column)
+    if (writable := _writable(values.type)) != values.type:
+        return values.cast(writable)
     return single_chunk(values) if pa.types.is_dictionary(values.type) else values
+
+
+def _writable(kind: pa.DataType) -> pa.DataType:
+    """Arrow cannot write the categories of Polars, which are a dictionary of string views."""
+    if pa.types.is_dictionary(kind) and pa.types.is_string_view(kind.value_type):
+        return pa.dictionary(pa.int32(), pa.string())
+    is_list = isinstance(kind, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
+    if is_list and (item := _writable(kind.value_type)) != kind.value_type:
+        return pa.large_list(item)
+    return kind

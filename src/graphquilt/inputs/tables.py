@@ -238,6 +238,7 @@ def _read_tables(path: Path) -> list[Table]:
     tables = []
     for table in read_toml(path, _TablesFile, on_failing_disk=GraphquiltError).table:
         source = str(table.source)
+        refuse_secrets(source)
         is_relative = "://" not in source and not source.startswith("~/")
         tables.append(replace(table, source=path.parent / source) if is_relative else table)
     return tables

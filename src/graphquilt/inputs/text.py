@@ -2,8 +2,6 @@
 
 import csv
 import re
-import shutil
-import tempfile
 from codecs import BOM_UTF8
 from collections import defaultdict
 from collections.abc import Sequence
@@ -30,8 +28,9 @@ from graphquilt.inputs.files import (
     format_suffix,
 )
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input, how_to_name, partition_keys, shown
-from graphquilt.inputs.spans import Span
+from graphquilt.inputs.spans import Span, Survey
 from graphquilt.inputs.splits import Excerpt
+from graphquilt.inputs.spool import Spool
 from graphquilt.settings import IGNORED, InputColumn, InputSettings
 
 BLOCK_BYTES = 1 << 21
@@ -126,6 +125,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     unread = _unread(file, columns, settings) if header or len(columns) > len(ends) else set()
     spellings: dict[InputColumn, dict[str, id_kinds.Spellings]] = {end: {} for end in ends}
     times = defaultdict[str, list[Span | None]](list)
+    survey = Survey()
     while start < file.size:
         lines = bytes(file.read(start, min(start + BLOCK_BYTES, file.size)))
         if start + len(lines) < file.size:
@@ -143,9 +143,11 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         blocks.append(Block(rows=len(table) + len(malformed), start=start, stop=start + len(lines)))
         start += len(lines)
         if settings.max_bad_rows or settings.has_window:
-            table, spans = _rows_that_are_used(file, table, ids, settings)
-            for column, span in spans.items():
-                times[column].append(None if malformed else span)
+            table, all_seconds = _rows_that_are_used(file, table, ids, settings)
+            for column, seconds in all_seconds.items():
+                if malformed or seconds.null_count:
+                    survey = survey.including(seconds, len(malformed))._replace(is_complete=True)
+                times[column].append(None if malformed or seconds.null_count else Span.of(seconds))
         for end, label in ends.items():
             types = settings.columns.get(label, label)
             _note_ids(spellings[end], table, found[end], types if types != IGNORED else None)
@@ -155,6 +157,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         delimiter=delimiter,
         positional=not header,
         times={column: tuple(spans) for column, spans in times.items()},
+        survey=survey,
         spellings=spellings,
     )
 
@@ -290,30 +293,25 @@ def _with_legible_mistakes(lines: bytes, delimiter: str, fields: int) -> bytes:
     )
 
 
-def declared(file: SourceFile) -> SourceFile:
+def declared(file: SourceFile, spool: Spool) -> SourceFile:
     """For a table that was given a delimiter. Redshift, Hive and Athena name text as they name Parquet."""
     if format_suffix(file.name) in DATA_SUFFIXES or file.version is not None:
         return file
     if file.read(0, min(file.size, len(_PARQUET_MAGIC))) == _PARQUET_MAGIC:
         return file
-    return decompressed(replace(file, is_declared_text=True))
+    return decompressed(replace(file, is_declared_text=True), spool)
 
 
-def decompressed(file: SourceFile) -> SourceFile:
-    """Compressed text can only be read from its start, so it is unpacked once, into a temporary file.
-
-    The file has no name, and its space is freed when nothing refers to the result.
-    """
+def decompressed(file: SourceFile, spool: Spool | None = None) -> SourceFile:
+    """Compressed text can only be read from its start, so it is unpacked once."""
     codec = CODECS.get(PurePosixPath(file.name).suffix.lower())
     if codec is None or not file.is_text:
         return file
     packed = pa.PythonFile(RangeFile(file.read, file.size), "r")
-    with as_bad_input(f"{file.name}: cannot unpack it"), tempfile.NamedTemporaryFile() as unpacked:
-        shutil.copyfileobj(pa.input_stream(packed, compression=codec, buffer_size=8 * BLOCK_BYTES), unpacked)
-        unpacked.flush()
-        with pa.memory_map(unpacked.name) as mapped:
-            plain = SourceFile.of_bytes(file.name, file.holds, memoryview(mapped.read_buffer()))
-    return replace(plain, written=file.written, stamp=file.stamp, is_declared_text=file.is_declared_text)
+    caveat = " (the .lz4 of Spark and Hadoop is another format, so have them write gzip)" * (codec == "lz4")
+    with as_bad_input(f"{file.name}: cannot unpack it{caveat}"):
+        stream = pa.input_stream(packed, compression=codec, buffer_size=8 * BLOCK_BYTES)
+        return (spool or Spool()).in_place_of(file, stream.read)
 
 
 def _unread(file: SourceFile, columns: Sequence[str], settings: InputSettings) -> set[str]:
@@ -445,12 +443,12 @@ def _refuse_second_top(
 
 def _rows_that_are_used(
     file: SourceFile, table: pa.Table, ids: set[str], settings: InputSettings
-) -> tuple[pa.Table, dict[str, Span | None]]:
+) -> tuple[pa.Table, dict[str, pa.ChunkedArray]]:
     """A row that is bad, or outside the window, must not decide whether the ids are integers.
 
-    This also returns the block's part of `Metadata.times`.
+    This also returns the times of all the rows, by their column's name.
     """
-    spans = {}
+    seconds = {}
     given = {
         name: pa.chunked_array([values.repeated(constant, len(table))])
         for name, constant in partition_keys(file.name, settings).items()
@@ -468,5 +466,5 @@ def _rows_that_are_used(
             used &= numbers.is_valid().to_numpy()
             if column == "time":
                 used &= ~values.outside_window(numbers, settings)
-                spans[name] = None if numbers.null_count else Span.of(numbers)
-    return table.filter(used), spans
+                seconds[name] = numbers
+    return table.filter(used), seconds

@@ -17,6 +17,9 @@ _OFFSET: Final = r"[+-]\d\d(?::?\d\d)?"
 _REGION: Final = r"[A-Z][A-Za-z]+/[\w/+-]+"
 _TO_ISO: Final = [
     (r" ?(Etc/)?(UTC|GMT|Z|z)$", "Z"),  # BigQuery, Snowflake
+    (r"^(\d{4})(\d\d)(\d\d)T(\d\d)(\d\d)", r"\1-\2-\3T\4:\5"),  # ISO's basic format
+    (r"(T\d\d:\d\d)(\d\d)", r"\1:\2"),
+    (r"(:\d\d:\d\d),(\d)", r"\1.\2"),
     (r"(\.\d{6})\d+", r"\1"),
     (rf"(:\d\d(?:\.\d+)?) ?(?:UTC|GMT)?({_OFFSET}|Z)(?:Z| [A-Z]+|\[[^]]*\])?$", r"\1\2"),  # Go, Java
     (r"^(\d{4})/(\d\d)/(\d\d)", r"\1-\2-\3"),

@@ -3,7 +3,8 @@
 from datetime import datetime
 from typing import NamedTuple
 
-from graphquilt.inputs.snapshot import has_times, read_rows
+from graphquilt.inputs.inspection import has_times
+from graphquilt.inputs.snapshot import read_rows
 from graphquilt.inputs.tables import Graph, ending_by
 from graphquilt.runs.dates import Date, as_datetime
 from graphquilt.runs.records import RunOptions
@@ -24,8 +25,12 @@ def find_end(
 
     A window needs times, and the snapshot says so. A backfill may have none.
     """
-    if not (terms.window or (terms.backfill and has_times(*given, blobs, catalog))):
-        return None
+    if not terms.window:
+        if not terms.backfill:
+            return None
+        dated = terms.model_copy(update={"until": date.end if date else None})
+        if not has_times(*bounded(given, dated), blobs, catalog):
+            return None
     if date:
         return date.end
     if given.settings.until:

@@ -1,0 +1,50 @@
+"""A graph's tables and files, as the client has found them."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from graphquilt.inputs import schema
+from graphquilt.inputs.deletions import Deleted
+from graphquilt.inputs.files import Metadata, SourceFile
+from graphquilt.inputs.splits import Declared
+from graphquilt.inputs.tables import canonical
+from graphquilt.settings import InputSettings
+
+
+@dataclass(frozen=True, eq=False)
+class FoundTable:
+    name: str
+    """What messages call it. No two tables of a graph have the same name."""
+    location: str
+    settings: InputSettings
+    files: list[SourceFile]
+    asked_version: int | None
+    declared: Declared
+
+    @property
+    def versions(self) -> list[int]:
+        """Its edges and its nodes may each be a Delta or Iceberg table."""
+        return list({file.holds: file.version for file in self.files if file.version is not None}.values())
+
+    @property
+    def origin(self) -> str:
+        return self.location + "".join(f" at version {version}" for version in self.versions)
+
+    @property
+    def place(self) -> str:
+        """By this a later run knows that it was given the same table."""
+        return canonical(self.location) + self.origin.removeprefix(self.location)
+
+    @property
+    def asked(self) -> str:
+        return canonical(self.location) if self.asked_version is None else self.place
+
+
+class BoundFile(NamedTuple):
+    table: FoundTable
+    source: SourceFile
+    metadata: Metadata
+    """A block that lies outside the window on time has no rows here."""
+    binding: schema.Binding
+    deleted: dict[int, Deleted]
+    """By block."""

@@ -1,0 +1,184 @@
+"""What lies outside the window stops neither a snapshot nor its repeat, and is no part of either."""
+
+import json
+import time
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from deltalake import write_deltalake
+
+from graphquilt import Table
+from graphquilt.errors import BadInputError
+from graphquilt.inputs import files
+from graphquilt.inputs.snapshot import fingerprint, read_rows, take_snapshot
+from graphquilt.runs.dates import date_of_id
+from graphquilt.runs.records import RunOptions
+from graphquilt.runs.windows import Input, find_end
+from graphquilt.settings import InputSettings
+from tests.inputs.reading import all_rows, edges, write
+from tests.inputs.test_table_formats import DELETION_VECTORS, delete_from_delta
+from tests.inputs.test_warehouse_folders import databricks_write, redshift_unload
+
+DAYS_2_AND_3 = {"since": "2027-01-02", "until": "2027-01-04"}
+BY_FOLDER = DAYS_2_AND_3 | {"columns": {"time": "date"}}
+FORMS = ["int96", "numbers", "text", "no statistics", "a null", "a short line"]
+
+
+def rows_of_day(day):
+    times = pa.array(np.datetime64(f"2027-01-{day:02}", "us") + np.arange(4) * 6 * 3600 * 10**6)
+    return edges(4, first=10 * day, time=times)
+
+
+def write_day(graph, day, form):
+    rows = rows_of_day(day)
+    if form == "a short line":
+        return write(graph / f"{day}.csv", rows.to_pandas().to_csv(index=False) + "shopper,17\n")
+    if form == "a null":
+        rows = pa.concat_tables([rows, edges(1)], promote_options="default")
+    kind = {"numbers": pa.int64(), "text": pa.string()}.get(form, rows["time"].type)
+    return write(
+        graph / f"{day}.parquet",
+        rows.set_column(5, "time", rows["time"].cast(kind)),
+        row_group_size=3,
+        use_deprecated_int96_timestamps=form == "int96",
+        write_statistics=form != "no statistics",
+    )
+
+
+def settings_for(form, **window):
+    return InputSettings(time_unit="us" if form == "numbers" else None, max_bad_rows=0.25, **window)
+
+
+def sources(rows):
+    return sorted(row[1] for row in rows)
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_days_may_come_and_go_outside_the_window_however_times_are_written(graph, blobs, form):
+    settings = settings_for(form, **DAYS_2_AND_3)
+    first_day, *_ = [write_day(graph, day, form) for day in (1, 2, 3)]
+    snapshot = take_snapshot(graph, blobs, "run", settings)
+    assert sources(all_rows(blobs, snapshot)) == [*range(20, 24), *range(30, 34)]
+    first_day.unlink()
+    write_day(graph, 4, form)
+    assert fingerprint(graph, settings) == snapshot.fingerprint
+    write_day(graph / "late", 3, form)
+    assert fingerprint(graph, settings) != snapshot.fingerprint
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_window_that_moves_over_known_files_keeps_exactly_its_rows(graph, blobs, form):
+    for day in (1, 2, 3):
+        write_day(graph, day, form)
+    time.sleep(2 * files._LONGEST_TICK_SECONDS)
+    rows = pa.concat_tables(map(rows_of_day, (1, 2, 3))).to_pydict()
+    known = None
+    for first, stop in [(0, 1), (3, 5), (7, 11), (4, 8), (1, 4), (0, 11)]:
+        settings = settings_for(form, since=rows["time"][first], until=rows["time"][stop])
+        snapshot = take_snapshot(graph, blobs, "run", settings, known_files=known)
+        assert sources(all_rows(blobs, snapshot)) == rows["src"][first:stop]
+        assert snapshot.fingerprint == fingerprint(graph, settings)
+        known = snapshot.known_files
+
+
+def test_rows_with_no_time_go_with_their_file_only_if_they_are_few_and_may_be_skipped(graph, rows_of):
+    write(graph / "2.parquet", rows_of_day(2))
+    write_day(graph, 4, "a null")
+    with pytest.raises(BadInputError, match=r"4\.parquet: column 'time'"):
+        rows_of(graph, **DAYS_2_AND_3)
+    undated = read_rows(graph, settings_for("a null", **DAYS_2_AND_3), keeps_undated=True)
+    assert sum(rows.tally.edges for rows in undated) == 5
+    write(graph / "4.parquet", edges(3, time=["2027-01-04", "03/01/2027", "03/01/2027"]))
+    lenient = InputSettings(max_bad_rows=100, **DAYS_2_AND_3)
+    assert sum(rows.tally.skipped for rows in read_rows(graph, lenient)) == 2
+
+
+def test_a_snapshot_of_a_version_that_surveyed_no_times_is_still_known(graph, blobs, monkeypatch):
+    settings = InputSettings(**DAYS_2_AND_3)
+    for day in (1, 2):
+        write_day(graph, day, "int96")
+    with monkeypatch.context() as older:
+        older.setattr("graphquilt.inputs.windowing.surveyed", lambda file: file)
+        old = take_snapshot(graph, blobs, "run", settings)
+    old = old.model_validate(old.model_dump(exclude={"origins", "kept_strings"}))
+    assert fingerprint(graph, settings, earlier=old) == old.fingerprint != fingerprint(graph, settings)
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("{}/b.parquet", b"PAR1 and no footer yet"),
+        ("{}/b.parquet", b""),
+        ("{}/b.parquet", edges(dst=None)),
+        ("{}/b.parquet.tmp", edges()),
+        ("{}/b-00000-of-00002.parquet", edges()),
+        ("{}/b.csv", "src,dst\n1,2\n17\n"),
+        ("{}/b.csv.gz", b"\x1f\x8b"),
+        ("{}/_committed_1", '{"added": ['),
+        ("_temporary/0/task/{}/b.parquet", edges()),
+    ],
+)
+def test_a_file_that_its_folder_places_outside_is_not_judged(graph, rows_of, name, content):
+    write(graph / "date=2027-01-02/a.parquet", edges(1))
+    for day in (1, 4):
+        write(graph / name.format(f"date=2027-01-0{day}"), content)
+    assert sources(rows_of(graph, **BY_FOLDER)) == [0]
+    write(graph / name.format("date=2027-01-03"), content)
+    with pytest.raises(BadInputError):
+        rows_of(graph, **BY_FOLDER)
+
+
+def test_a_file_that_its_times_place_outside_may_have_other_columns(graph, rows_of):
+    write(graph / "1.parquet", rows_of_day(1).drop_columns("dst"))
+    write(graph / "2.parquet", rows_of_day(2))
+    assert sources(rows_of(graph, **DAYS_2_AND_3)) == [20, 21, 22, 23]
+
+
+def test_a_folder_is_believed_only_if_the_files_own_times_are_the_same(graph, rows_of):
+    write(graph / "same/date=2027-01-02/a.parquet", edges(1, date=["2027-01-02"]))
+    write(graph / "same/date=2027-01-04/a.parquet", b"PAR1")
+    assert sources(rows_of(graph / "same", **BY_FOLDER)) == [0]
+    for day in (1, 2):
+        write(graph / f"finer/time=2027-01-0{day}/a.parquet", rows_of_day(day))
+    assert sources(rows_of(graph / "finer", since="2027-01-01T18:00")) == [13, 20, 21, 22, 23]
+    assert sources(rows_of(graph / "finer", since="2027-01-02T18:00")) == [23]
+
+
+def test_nodes_are_read_whatever_their_folders_date(graph, read_graph):
+    for day in (1, 2):
+        write(graph / f"edges/date=2027-01-0{day}/a.parquet", edges(1, first=day))
+        write(graph / f"nodes/date=2027-01-0{day}/a.parquet", pa.table({"type": ["shop"], "id": [10 + day]}))
+    assert sources(read_graph(**BY_FOLDER)) == [2, 11, 12]
+
+
+def test_a_writers_records_are_judged_only_within_the_window(graph, rows_of):
+    redshift_unload(graph / "a", {f"date=2027-01-0{day}/0000_part_00.parquet": day for day in (1, 2)})
+    (graph / "a/date=2027-01-01/0000_part_00.parquet").unlink()
+    assert sources(rows_of(graph / "a", **BY_FOLDER)) == [2]
+    databricks_write(graph / "b/date=2027-01-02", 1)
+    databricks_write(graph / "b/date=2027-01-03", 2, is_committed=False)
+    write(graph / "b/date=2027-01-04/_committed_2", json.dumps({"added": []}))
+    with pytest.raises(BadInputError, match="committed only its other partitions"):
+        rows_of(graph / "b", **BY_FOLDER)
+
+
+def test_a_backfill_opens_no_folder_after_its_date(graph, blobs):
+    write(graph / "time=2027-01-02/a.parquet", edges(1))
+    write(graph / "time=2027-01-03/a.parquet", b"PAR1")
+    date = date_of_id("2027-01-02")
+    given = Input(graph, InputSettings())
+    assert find_end(given, RunOptions(backfill=True), date, None, blobs, None) == date.end
+
+
+@pytest.mark.parametrize("change", ["a later day", "late rows", "a deletion"])
+def test_a_delta_table_has_changed_only_if_its_window_has(graph, blobs, change):
+    write_deltalake(graph, rows_of_day(2), configuration=DELETION_VECTORS)
+    table = Table(graph, **DAYS_2_AND_3)
+    snapshot = take_snapshot(table, blobs, "run", InputSettings())
+    if change == "a deletion":
+        delete_from_delta(graph, [1])
+    else:
+        write_deltalake(graph, rows_of_day(4 if change == "a later day" else 3), mode="append")
+    found = fingerprint(table, InputSettings(), earlier=snapshot)
+    assert (found == snapshot.fingerprint) == (change == "a later day")
