@@ -2,6 +2,7 @@
 
 import json
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +13,7 @@ from graphquilt import Table
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import files
 from graphquilt.inputs.snapshot import fingerprint, read_rows, take_snapshot
+from graphquilt.published.filters import Given, rows_of_split
 from graphquilt.runs.dates import date_of_id
 from graphquilt.runs.records import RunOptions
 from graphquilt.runs.windows import Input, find_end
@@ -92,6 +94,15 @@ def test_rows_with_no_time_go_with_their_file_only_if_they_are_few_and_may_be_sk
     write(graph / "4.parquet", edges(3, time=["2027-01-04", "03/01/2027", "03/01/2027"]))
     lenient = InputSettings(max_bad_rows=100, **DAYS_2_AND_3)
     assert sum(rows.tally.skipped for rows in read_rows(graph, lenient)) == 2
+
+
+def test_an_exclusion_with_no_time_is_kept_in_a_file_outside_the_window(graph, blobs):
+    for day in (2, 4):
+        write_day(graph, day, "a null")
+    kinds = (SimpleNamespace(name="shopper"), SimpleNamespace(name="product"))
+    exclusions = Given(None, "orders", graph, settings_for("a null", **DAYS_2_AND_3), kinds)
+    snapshot = exclusions.snapshot(blobs, "run", None)
+    assert sum(rows.tally.edges for rows in rows_of_split(blobs, snapshot, 0)) == 6
 
 
 def test_a_snapshot_of_a_version_that_surveyed_no_times_is_still_known(graph, blobs, monkeypatch):

@@ -69,7 +69,9 @@ class Given(NamedTuple):
 
     def snapshot(self, blobs: Blobs, space: str, catalog: Catalog) -> Snapshot:
         """For the fleet to read, by `rows_of_split`, once `check` has passed it."""
-        return take_snapshot(self.graph, blobs, space, self.settings, catalog, assumed=self._assumed)
+        return take_snapshot(
+            self.graph, blobs, space, self.settings, catalog, assumed=self._assumed, keeps_undated=True
+        )
 
     def check(self, all_rows: Iterable[CheckedRows]) -> None:
         """Refuse what `read` would. Edges are read only until one of them is seen to be the run's."""
