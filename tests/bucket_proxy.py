@@ -13,6 +13,7 @@ from typing import NamedTuple
 from urllib.parse import unquote, urlsplit
 
 SLOW_DOWN = b"<Error><Code>SlowDown</Code><Message>Please reduce your request rate.</Message></Error>"
+CONFLICT = b"<Error><Code>ConditionalRequestConflict</Code></Error>"
 
 
 class Trouble(NamedTuple):
@@ -41,6 +42,8 @@ class BucketProxy:
         """Called before a request is passed on. It may block, as if the client were paused."""
         self.requests: list[tuple[str, str]] = []
         """The method and path of every request so far. A listing has the method LIST, and its prefix."""
+        self.conflicts: Callable[[str], bool] = lambda path: False
+        """Whether a conditional write is answered with 409, and not carried out."""
         self.upstream = urlsplit(upstream).netloc
         self.chance = random.Random(seed)
         self._server = _Server(("127.0.0.1", 0), _Handler)
@@ -89,6 +92,9 @@ class _Handler(BaseHTTPRequestHandler):
         [fate] = proxy.chance.choices([*shares, "answered"], [*shares.values(), 1 - sum(shares.values())])
         if fate == "throttled":
             self._answer(HTTPStatus.SERVICE_UNAVAILABLE, {"Content-Length": str(len(SLOW_DOWN))}, SLOW_DOWN)
+            return
+        if self.headers.get("If-None-Match") == "*" and proxy.conflicts(request[1]):
+            self._answer(HTTPStatus.CONFLICT, {"Content-Length": str(len(CONFLICT))}, CONFLICT)
             return
         if fate == "late":
             self._wait_for_client_to_leave()

@@ -2,13 +2,14 @@
 
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager, nullcontext
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Final, NamedTuple, TypeVar
 
 from graphquilt import logs
 from graphquilt.driver.caller import Caller, check_scheduler
+from graphquilt.driver.driver import why_it_needs
 from graphquilt.driver.guest import Scheduler
 from graphquilt.errors import (
     BadInputError,
@@ -77,7 +78,10 @@ def carried_out(
                 home, ledger, blobs, say, run_id=request.run_id, scheduler=scheduler, workers=workers
             )
             stack.callback(caller.close)
+            once_reached(partial(_leave_to_its_version, ledger, request.run_id), request.deadline)
             once_reached(caller.turns.announce, request.deadline)
+            with suppress(GraphquiltError, OSError):  # Someone may have tidied too much away.
+                home.storage.close_the_top()
             stack.callback(caller.turns.withdraw)
             caller.start_workers(request.run_id)
         load_pipeline()
@@ -112,6 +116,15 @@ def carried_out(
                 say(line)
         current = submitter.current()
         yield Outcome(record, current, wait_for_export=lambda: exports.wait(exported) if exported else None)
+
+
+def _leave_to_its_version(ledger: Ledger, run_id: str) -> None:
+    """Our first write would shut out an older release, and only that may be able to finish this run."""
+    stored = ledger.stored(run_id)
+    if stored and stored.record.is_resumable and ledger.keeps_its_version(stored.record):
+        needed, ours = stored.record.code_version, str(load_pipeline().CODE_VERSION)
+        if needed != ours:
+            raise GraphquiltError(f"run {run_id} is left as it is: {why_it_needs(needed, ours)}")
 
 
 def _reason_to_resume(record: RunRecord, *, is_ours: bool) -> str | None:

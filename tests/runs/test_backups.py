@@ -17,10 +17,12 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+from obstore.exceptions import GenericError
 from typer.testing import CliRunner
 
 import graphquilt
 from graphquilt.cli import app
+from graphquilt.cluster import local
 from graphquilt.driver.caller import Caller
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
@@ -28,7 +30,7 @@ from graphquilt.published.scan import vectors_of
 from graphquilt.runs import backups
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import CatalogReplacedError, generations
+from graphquilt.storage.catalog import CatalogReplacedError, folder_files, generations
 from graphquilt.storage.catalog.ownership import Stamp
 from graphquilt.storage.object_stores import locate
 from support.services import flip_byte
@@ -367,3 +369,88 @@ def test_a_folder_that_another_thread_stamps_meanwhile_is_not_taken_for_gone(tmp
     monkeypatch.setattr(Stamp, "exists", look_and_be_overtaken)
     ref = blobs.put_sections("run-a", [b"first"])
     assert bytes(blobs.read_sections([(ref, 0)])[0]) == b"first"
+
+
+@pytest.mark.parametrize("moment", ["before the listing", "after the listing"])
+@pytest.mark.parametrize("tries", [1, 2])
+def test_a_backup_that_retention_overtakes_begins_again(old, tmp_path, monkeypatch, moment, tries):
+    home, list_files = old / "folder", backups._precious_files
+
+    def list_and_be_overtaken(files, blobs):
+        monkeypatch.setattr(backups, "_precious_files", list_files)
+        listed = list_files(files, blobs)
+        cancelled = ledger(home).cancel("killed")
+        for space in filter(cancelled.owns, blobs.spaces()):
+            shutil.rmtree(home / "blobs" / space)
+        return listed if moment == "after the listing" else list_files(files, blobs)
+
+    monkeypatch.setattr(backups, "_precious_files", list_and_be_overtaken)
+    monkeypatch.setattr(backups, "TRIES", tries)
+    if tries == 1:
+        with pytest.raises(GraphquiltError, match="repeat this") as failure:
+            command(home, "backup", tmp_path / "backup")
+        assert failure.value.exit_code == 1
+    command(home, "backup", tmp_path / "backup")
+    assert ledger(tmp_path / "backup").run("killed").state == "cancelled"
+    command(tmp_path / "backup", "verify")
+
+
+def test_a_tidied_home_that_lost_its_pointer_is_not_taken_for_a_new_one(home, kind, old):
+    command(home, "restore", old / kind)
+    root = Home(home).storage.root
+    delete_all(home, but="restored/")
+    for words in (["runs"], ["upload", old / "later.csv", "store://later"]):
+        with pytest.raises(UsageError, match=f"graphquilt restore {re.escape(root)}"):
+            command(home, *words)
+    command(home, "restore", root)
+    assert_is_as_0_4_left_it(home, old / f"export-{kind}")
+
+
+@pytest.mark.parametrize("by", ["0.4", "this version"])
+def test_a_plain_copy_that_was_cut_short_in_its_log_is_refused(home, kind, old, places, by):
+    if by == "this version":
+        ledger(home).catalog.commit(expect={}, put={"later": b"1"})
+    last = max(name for name in contents(home) if re.fullmatch(r"catalog/0\d+_\d+", name))
+    for name, content in contents(home).items():
+        if name < last:
+            Bucket(places).put(f"copy/{name}", content)
+    with pytest.raises(UsageError, match="cut short"):
+        command(home, "restore", f"{places}/copy")
+    assert Home(home).generation == generations.FIRST
+    command(home, "restore", f"{places}/copy", "--allow-missing")
+
+
+@pytest.mark.parametrize("paused_at", [generations.FENCE, ".follows."])
+def test_a_restore_that_wakes_in_a_folder_that_was_put_back_does_not_switch_it(old, monkeypatch, paused_at):
+    def put_back_first(draft, path, name=folder_files._name_unless_taken):
+        if paused_at in path.name:
+            shutil.rmtree(home)
+            (old / "copy").rename(home)
+        return name(draft, path)
+
+    command(home := old / "folder", "restore", old / "bucket")
+    shutil.copytree(home, old / "copy")
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(folder_files, "_name_unless_taken", put_back_first)
+        command(home, "restore", old / "bucket")
+    assert_is_as_0_4_left_it(home, old / "export-bucket")
+
+
+def test_a_blob_on_a_bad_sector_counts_as_damaged(old, tmp_path, monkeypatch):
+    def fail_to_read(bucket, name, *rest, get=Bucket.get):
+        if name.endswith(bad.digest):
+            raise bucket._translate(GenericError("Unable to read data: Input/output error (os error 5)"))
+        return get(bucket, name, *rest)
+
+    bad = ledger(old / "folder").run("first").manifest
+    monkeypatch.setattr(Bucket, "get", fail_to_read)
+    with pytest.raises(UsageError, match="damaged 1 blob"):
+        command(old / "folder", "backup", tmp_path / "backup")
+    assert "1 blob(s) are missing" in command(
+        old / "folder", "backup", tmp_path / "backup", "--allow-missing"
+    )
+
+
+def test_a_copy_of_a_bucket_is_not_made_a_clusters_home(old):
+    with pytest.raises(UsageError, match="already holds"):
+        local.create(Home(old / "bucket"), 1, 3)

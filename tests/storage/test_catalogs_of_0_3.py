@@ -198,18 +198,38 @@ def test_a_home_that_went_back_to_the_old_version_is_not_read_from_its_stale_log
     assert Home(home).catalog().grant(5)
 
 
-def test_the_old_version_keeps_nobody_out_if_it_is_paused_in_a_write(home, old_client):
-    """When it wakes, it finds that the blobs are no longer its catalog's."""
+def test_a_write_of_the_old_version_is_kept_or_refused_and_keeps_no_reader_out(home, old_client):
+    """After the move, it also finds that the blobs are no longer its catalog's."""
     [(identity,)] = old_client.execute("SELECT value FROM entries WHERE key = 'identity'")
     old_client.execute("BEGIN IMMEDIATE")
     catalog = Home(home).catalog()
     assert Ledger(catalog).current().id == "old"
-    assert catalog.grant(5)
-    old_client.execute("DELETE FROM entries")
+    with pytest.raises(UnavailableError, match="earlier version"):
+        catalog.grant(5)
+    old_client.execute("INSERT INTO entries VALUES ('last', x'31', 1, NULL)")
     old_client.execute("COMMIT")
+    assert catalog.grant(5) and catalog.get("last")
+    with pytest.raises(sqlite3.OperationalError, match="upgrade this machine"):
+        old_client.execute("DELETE FROM leases WHERE ends < 0")  # Each of its writes begins so.
     with pytest.raises(WrongOwnerError):
         Home(home).storage.blobs(identity.decode).sweep(Ledger(catalog).current().space)
     assert CliRunner().invoke(app, ["verify", "--home", str(home)]).exit_code == 0
+
+
+def test_the_first_write_may_be_that_of_a_blob(home):
+    """So it is when an upload is repeated."""
+    ref = Home(home).blobs().put_sections("graph", [b"confirmed"])
+    assert bytes(Home(home).blobs().read_sections([(ref, 0)])[0]) == b"confirmed"
+
+
+def test_a_restore_into_a_folder_of_0_3_shuts_that_version_out(home, old_client, tmp_path):
+    for verb in ("backup", "restore"):
+        assert CliRunner().invoke(app, [verb, str(tmp_path / "copy"), "--home", str(home)]).exit_code == 0
+    with pytest.raises(sqlite3.OperationalError):
+        old_client.execute("DELETE FROM leases WHERE ends < 0")
+    with pytest.raises(sqlite3.OperationalError):
+        sqlite3.connect(home / "catalog.sqlite")
+    assert "runs/old" in sqlite.read(home / "replaced-catalog.sqlite", 0).state.entries
 
 
 def test_a_folder_of_0_3_is_restored_and_left_as_it_is(home, tmp_path):

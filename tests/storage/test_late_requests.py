@@ -55,7 +55,7 @@ class Memory:
 class Client(BucketCatalog):
     def __init__(self, objects):
         self.files = Memory(objects)
-        super().__init__(self.files)
+        super().__init__(self.files, is_reader=True)  # So every write is the log's, and none the barrier's.
         self._has_probed = True
 
     def _each(self, request, items):
@@ -269,6 +269,7 @@ def test_two_late_deletions_do_no_harm_to_a_restored_catalog(s3_url):
     home, backup = Bucket(f"{s3_url}/home"), Bucket(f"{s3_url}/backup")
     for name, data in objects.items():
         backup.put(name, data)
+    backup.put("conditional-write-probe", b"")  # Any real bucket has this.
     assert CliRunner().invoke(app, ["restore", backup.url, "--home", home.url]).exit_code == 0
     for late in (["delete"], ["create", "delete"]):
         for _, (method, *arguments) in writes:

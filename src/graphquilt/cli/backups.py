@@ -37,7 +37,7 @@ def restore(
 
     _announce(backups.restore(Home(backup), home, allow_missing=allow_missing), f"Restored {home.location}")
     root = Home(home.location).storage.root
-    echo(f"It now uses {root}. Any other catalog/ and blobs/ in the home may be deleted.")
+    echo(f"It now uses {root}. Any other blobs/ in the home may be deleted.")
 
 
 def _announce(copied: "Copied", what: str) -> None:

@@ -35,6 +35,14 @@ MAX_RESTARTS: Final = 8
 """A run that has been started again so often fails at its next replan, since its plan may never settle."""
 
 
+def why_it_needs(needed: str, ours: str) -> str:
+    return (
+        f"the run has saved partitions of code version {needed}, and the driver has {ours}. "
+        f"Finish it with code version {needed}, if that can still use the home, "
+        "or give it up with `graphquilt cancel`"
+    )
+
+
 class Driver:
     def __init__(
         self, run: RunRecord, fleet: Fleet, *, may_change_version: Callable[[], bool] | None = None
@@ -157,10 +165,7 @@ class Driver:
         needed = self._run.code_version
         ours = self._fleet.code_version
         if self._fleet.ledger.keeps_its_version(self._run):
-            versions = (
-                f"the run has saved partitions of code version {needed}, and the driver has {ours}. "
-                f"Finish it with code version {needed}, or give it up with `graphquilt cancel`"
-            )
+            versions = why_it_needs(needed, ours)
             if self._may_change_version is None:
                 raise GraphquiltError(versions)
         elif self._may_change_version is None or self._may_change_version():

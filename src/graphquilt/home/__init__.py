@@ -23,7 +23,7 @@ import socket
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Final
+from typing import TYPE_CHECKING, Final, cast
 
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.forks import cached_property
@@ -41,6 +41,7 @@ if TYPE_CHECKING:
     from graphquilt.home.own_storage import OwnStorage
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
     from graphquilt.storage.bucket import Bucket
+    from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
     from graphquilt.storage.catalog.commit_log import Files
 
 __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
@@ -229,5 +230,8 @@ class Home:
         return SplitBlobs(home=precious, scratch=FolderBlobs(folder), fill=fill)
 
     def catalog_identity(self) -> str:
+        """Whoever writes or deletes a blob asks for this first."""
         with closing(self.catalog()) as catalog:
+            if not self.cluster:
+                cast("BucketCatalog", catalog).shut_out_older_releases()
             return ownership.catalog_identity(catalog)

@@ -5,10 +5,19 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from graphquilt.errors import UsageError
-from graphquilt.storage.catalog import Catalog, CatalogDamagedError, CatalogReplacedError, ownership
+from graphquilt.storage.catalog import (
+    CatalogDamagedError,
+    CatalogReplacedError,
+    barrier,
+    commit_log,
+    generations,
+    ownership,
+)
 from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog.folder_catalog import FolderCatalog
+from graphquilt.storage.catalog.folder_files import FolderFiles
 from graphquilt.storage.catalog.generations import prefix_of
+from graphquilt.storage.catalog.old_catalog import OldCatalog
 
 if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs
@@ -32,7 +41,7 @@ class OwnStorage:
 
         return self._bucket if self._bucket and not self._generation else Bucket(self.root)
 
-    def catalog(self, *, start_over: bool) -> Catalog:
+    def catalog(self, *, start_over: bool) -> BucketCatalog:
         try:
             if log := self._existing_log():
                 return log
@@ -44,6 +53,11 @@ class OwnStorage:
         elif self._generation:
             raise UsageError(
                 f"{self.root} has no catalog, though it is in use: put it back, or restore again"
+            )
+        elif restored := self._restored_logs():
+            raise UsageError(
+                f"{self._location} has a restored catalog that nothing points to: put pointers/ back, "
+                f"or give `graphquilt restore {self._location}/{prefix_of(max(restored))}`"
             )
         elif self.blobs().spaces():
             if log := self._existing_log():  # Another process may have begun both since we looked.
@@ -62,9 +76,33 @@ class OwnStorage:
 
     def exists(self) -> bool:
         try:
-            return bool(self._generation or self._existing_log() or self.blobs().spaces())
+            return bool(
+                self._generation or self._existing_log() or self.blobs().spaces() or self._restored_logs()
+            )
         except CatalogDamagedError:
             return True
+
+    def top(self) -> commit_log.Files:
+        """The home's own files, which are above any later generation."""
+        return self._bucket or FolderFiles(Path(self._location))
+
+    def close_the_top(self) -> None:
+        """Earlier releases know only the first generation. They must not begin again where that has ended."""
+        top = self.top()
+        if self._generation and not barrier.stands(top.list(commit_log.FOLDER)):
+            if not self._bucket:
+                OldCatalog(Path(self._location)).retire()
+            top.make_folder(commit_log.FOLDER)
+            barrier.put_up(top)
+
+    def _restored_logs(self) -> list[str]:
+        """The later generations that have a catalog, whether or not the home was switched to them."""
+        if self._bucket:
+            names = self._bucket.folders(generations.FOLDER)
+        else:
+            names = {path.name for path in Path(self._location, generations.FOLDER).glob("*")}
+        logs = {name: self.top().list(f"{prefix_of(name)}{commit_log.FOLDER}") for name in names}
+        return [name for name, log in logs.items() if log]
 
     def _existing_log(self) -> BucketCatalog | None:
         log = self._log = self._log or self.new_log()
@@ -78,7 +116,7 @@ class OwnStorage:
 
     def new_log(self) -> BucketCatalog:
         if self._bucket:
-            return BucketCatalog(self.files())
+            return BucketCatalog(self.files(), is_reader=self._is_reader)
         return FolderCatalog(Path(self.root), is_reader=self._is_reader)
 
     def blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":

@@ -54,5 +54,9 @@ def _as_toml(heading: str, entry: dict[str, object]) -> str:
 
 
 def _require_unused(home: Home) -> None:
-    if home.description_file.exists() or (home.path / "catalog.sqlite").exists():
+    if (
+        home.description_file.exists()
+        or (home.path / "catalog.sqlite").exists()
+        or Home(home.location).exists()
+    ):
         raise UsageError(f"{home.path} already holds an installation: choose a new folder")

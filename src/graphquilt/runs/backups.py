@@ -9,21 +9,33 @@ import hashlib
 import secrets
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from itertools import compress
 from typing import Final, NamedTuple, cast
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import SETTINGS_FILE, Home
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed, bucket_blobs, is_scratch
+from graphquilt.storage.blobs.disk import DAMAGED
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import ABSENT, Catalog, CatalogDamagedError, Entry, generations
+from graphquilt.storage.catalog import (
+    ABSENT,
+    Catalog,
+    CatalogDamagedError,
+    Entry,
+    commit_log,
+    generations,
+    old_catalog,
+)
+from graphquilt.storage.catalog.bucket_catalog import PROBE
 from graphquilt.storage.catalog.commit_log import State
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY
 
+TRIES: Final = 3
 _BLOBS_AT_ONCE: Final = 8
 _DIGEST_LENGTH: Final = 64
 
@@ -34,6 +46,10 @@ class Copied(NamedTuple):
     blobs: int
     missing: int
     """How many blobs the copy needs and lacks."""
+
+
+class _OvertakenError(Exception):
+    """Retention has removed blobs that were needed at the moment which was being copied."""
 
 
 class _Moment:
@@ -63,19 +79,29 @@ def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
 def restore(backup: Home, home: Home, *, allow_missing: bool = False) -> Copied:
     """Until its last write, the home is as it was. What it had before stays where it is."""
     _require_no_cluster(backup, home)
+    if not allow_missing:
+        _require_the_logs_end(backup)
     return _copy_and_switch(backup, home, generations.lineage(home.top()), allow_missing=allow_missing)
 
 
 def _copy_and_switch(source: Home, target: Home, earlier: list[str], *, allow_missing: bool) -> Copied:
     last = Home(target.location, generation=earlier[-1])
-    new = Home(target.location, generation=generations.new_name())
-    copied = _copy(source, new, allow_missing=allow_missing)
+    for _ in range(TRIES):
+        new = Home(target.location, generation=generations.new_name())
+        with suppress(_OvertakenError):
+            copied = _copy(source, new, allow_missing=allow_missing)
+            break
+    else:
+        raise GraphquiltError(
+            f"{source.location} kept removing blobs before they could be copied, so nothing was: repeat this"
+        )
     last.storage.new_log().prepare()
     crash_point("restore-before-switch")
     if not generations.switch(target.top(), earlier, new.generation):
         raise GraphquiltError(
             f"another restore or backup to {target.location} was first, so this one did nothing"
         )
+    new.storage.close_the_top()
     return copied
 
 
@@ -90,10 +116,9 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
     identity = state.entries[IDENTITY_KEY].value.decode()
     ledger = Ledger(cast(Catalog, _Moment(state)))
     blobs = source.storage.blobs()
-    done_without = {digest for run in ledger.runs() for digest in run.spec.lost}
     inventory = Inventory(ledger, blobs)
     lasting = inventory.refs(with_caches=False)
-    needed = {_name(ref) for ref in lasting if ref.digest not in done_without}
+    needed = _needed(ledger, lasting)
     cached = set(map(_name, set(inventory.refs()).difference(lasting)))
     files = {
         name: file
@@ -124,6 +149,11 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
     return Copied(current.id if current else None, blobs=len(sound), missing=len(needed - sound))
 
 
+def _needed(ledger: Ledger, lasting: list[BlobRef]) -> set[str]:
+    done_without = {digest for run in ledger.runs() for digest in run.spec.lost}
+    return {_name(ref) for ref in lasting if ref.digest not in done_without}
+
+
 def _read_catalog(home: Home) -> State:
     try:
         state = home.storage.new_log().peek()
@@ -133,6 +163,20 @@ def _read_catalog(home: Home) -> State:
     if state.revision == ABSENT:
         raise UsageError(f"{home.location} has no catalog, so it is no home and no whole backup of one")
     return state
+
+
+def _require_the_logs_end(backup: Home) -> None:
+    """The start of a log is a sound log too. So a plain copy must have something that is copied after it."""
+    state = _read_catalog(backup)
+    files = backup.storage.files()
+    log = files.list(commit_log.FOLDER)
+    if any(not name.startswith("0") for name in log) or state.nonce == old_catalog.JUST_MOVED:
+        return
+    if files.get(PROBE) is None:  # A bucket of 0.4 or earlier has nothing else.
+        raise UsageError(
+            f"{files.url}/{commit_log.FOLDER} lacks its last files, as a copy does that was cut short, "
+            "so nothing was copied. `--allow-missing` takes the catalog as far as it goes"
+        )
 
 
 def _fresh_start(state: State) -> State:
@@ -159,7 +203,12 @@ def _precious_files(files: Bucket, blobs: Blobs) -> dict[str, tuple[str, BlobRef
 def _copy_blob(source: Bucket, target: Blobs, file: tuple[str, BlobRef]) -> bool:
     """Returns whether it was sound."""
     path, ref = file
-    data = source.get(path, ref.size)
+    try:
+        data = source.get(path, ref.size)
+    except UnavailableError as error:
+        if not any(f"(os error {number})" in str(error) for number in DAMAGED):
+            raise
+        return False
     if data is None or hashlib.sha256(data).hexdigest() != ref.digest:
         return False
     target.put(Sealed(ref, data))
@@ -168,12 +217,17 @@ def _copy_blob(source: Bucket, target: Blobs, file: tuple[str, BlobRef]) -> bool
 
 
 def _require_all(source: Home, missing: Collection[str], how: str) -> None:
-    if missing:
+    """They are damage only if the catalog still needs them. Retention writes to it before it deletes."""
+    if not missing:
+        return
+    ledger = Ledger(cast(Catalog, _Moment(_read_catalog(source))))
+    lasting = Inventory(ledger, source.storage.blobs()).refs(with_caches=False)
+    if lost := _needed(ledger, lasting).intersection(missing):
         raise UsageError(
-            f"{source.location} {how} {len(missing):,} blob(s) that its catalog names, "
-            f"such as {min(missing)}, so nothing was copied. If a run was just removing them, repeat this. "
-            "`--allow-missing` does without them"
+            f"{source.location} {how} {len(lost):,} blob(s) that its catalog names, "
+            f"such as {min(lost)}, so nothing was copied. `--allow-missing` does without them"
         )
+    raise _OvertakenError
 
 
 def _name(ref: BlobRef) -> str:

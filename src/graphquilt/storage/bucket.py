@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
 from obstore import exceptions
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
-from graphquilt.storage.object_stores import locate, longer_timeout, refusal, without_reply
+from graphquilt.storage.object_stores import create_object, locate, longer_timeout, refusal, without_reply
 
 if TYPE_CHECKING:
     from obstore import GetOptions
@@ -58,13 +58,12 @@ class Bucket:
         in_parts = len(data) > _LARGEST_SINGLE_PUT
         self._upload(lambda store: store.put(self._root + name, data, use_multipart=in_parts), len(data))
 
-    def create(self, name: str, data: bytes) -> bool:
-        """Write the object unless it exists. Even then, an unanswered try of ours may have written it."""
-        try:
-            self._upload(lambda store: store.put(self._root + name, data, mode="create"), len(data))
-        except FileExistsError:
-            return False
-        return True
+    def create(self, name: str, data: bytes, *, through: str = "") -> bool:
+        """Write the object unless it exists. Even then, an unanswered try of ours may have written it.
+
+        An object store has no folders to go `through`.
+        """
+        return self._upload(lambda store: create_object(store, self._root + name, data), len(data))
 
     def list(self, folder: str, *, after: str = "") -> dict[str, Listed]:
         """The objects directly in a folder whose names sort after the given one."""
@@ -99,8 +98,8 @@ class Bucket:
     def make_folder(self, name: str) -> None:
         """An object store needs none."""
 
-    def _upload(self, send: Callable[["ObjectStore"], object], size: int) -> None:
-        self._request(send, size, is_upload=True)
+    def _upload(self, send: Callable[["ObjectStore"], T], size: int) -> T:
+        return self._request(send, size, is_upload=True)
 
     def _request(self, send: Callable[["ObjectStore"], T], size: int = 0, *, is_upload: bool = False) -> T:
         # Each timeout needs a client of its own, so timeouts are few: powers of two.
@@ -132,8 +131,6 @@ class Bucket:
     def _translate(self, error: Exception) -> Exception:
         """The library has no class for some answers, so we also look at its message."""
         reason = without_reply(str(error))
-        if isinstance(error, exceptions.AlreadyExistsError):
-            return FileExistsError(reason)
         if isinstance(error, exceptions.PreconditionError) or "416 Range Not Satisfiable" in reason:
             return FileNotFoundError(reason)
         if cause := refusal(error):

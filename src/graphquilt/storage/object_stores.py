@@ -3,10 +3,12 @@
 import functools
 import os
 import re
+import time
+from contextlib import suppress
 from datetime import timedelta
 from typing import TYPE_CHECKING, Final, cast
 
-from graphquilt.errors import UsageError
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.forks import first_user_of_obstore
 
 if TYPE_CHECKING:
@@ -18,6 +20,8 @@ _NEVER: Final = timedelta(days=7)
 _SLOWEST_BYTES_PER_SECOND: Final = 4 << 10
 _LONGEST_TIMEOUT: Final = 900
 _PROBE_SECONDS: Final = 5
+_CONFLICT_PAUSES: Final = (0, 0.05, 0.2, 0.5, 1, 2)
+_LOGIN: Final = re.compile(r"(?<=://)[^/\s]*:[^/\s]*@")
 _STATUS: Final = re.compile(r"(?:status(?: code)?:? |: (?=\d{3} [A-Z]))(\d{3})\b")
 _CODE: Final = re.compile(r"<Code>([\w.]{1,64})</Code>|\(code: ([\w.]{1,64})\)")
 _EXPIRED: Final = "the session token has expired or is not valid; put fresh credentials in the environment"
@@ -72,10 +76,31 @@ def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
     return _connect(root, timeout, frozenset(environment().items())), key
 
 
+def create_object(store: "ObjectStore", key: str, data: bytes) -> bool:
+    """Every conditional write. Afterwards the object is there: returns False if it was before.
+
+    The library also says "already exists" for S3's 409, which means that two writes collided, and that both
+    may have failed. Only a 412 needs no second look.
+    """
+    from obstore.exceptions import AlreadyExistsError
+
+    for pause in _CONFLICT_PAUSES:
+        time.sleep(pause)
+        try:
+            store.put(key, data, mode="create")
+            return True
+        except AlreadyExistsError as error:
+            with suppress(FileNotFoundError):
+                if "412 Precondition Failed" in str(error) or store.head(key):
+                    return False
+    raise UnavailableError(f"waiting until {key} can be written: the store answers each try with a conflict")
+
+
 def without_reply(message: str) -> str:
     """A library's message, with only the code of the server's reply. The rest may quote our credentials."""
     code = _code_in(message)
     own = re.split(r'<|\{\s*"|\{$|\n', message, maxsplit=1, flags=re.MULTILINE)[0].rstrip(": ")
+    own = _LOGIN.sub("", own)
     return f"{own}: {code}" if code and code not in own else own
 
 

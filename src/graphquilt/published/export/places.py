@@ -38,6 +38,7 @@ from graphquilt.published.export.options import (
 from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.object_stores import (
+    create_object,
     is_object_url,
     is_relayed,
     locate,
@@ -277,8 +278,8 @@ class Bucket:
         return ["/".join(parts[:count]) for count in range(3, len(parts))]
 
     def write_if_absent(self, name: str, content: bytes) -> None:
-        with self._our_errors(), suppress(exceptions.AlreadyExistsError):
-            self._store.put(self._prefix + name, content, mode="create")
+        with self._our_errors():
+            create_object(self._store, self._prefix + name, content)
 
     def write(self, name: str, chunks: Iterable[bytes], most_bytes: int = 0) -> None:
         """If the link is slow, `chunks` is gone through again. `most_bytes` decides how large parts are."""

@@ -40,7 +40,7 @@ record a failure, a cancellation or a reader's hold.
 """
 OVERLOADED: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """These errors are the process's, and say nothing about any file."""
-_DAMAGED: Final = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EISDIR)
+DAMAGED: Final = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EISDIR)
 _ABSENT: Final = (FileNotFoundError, NotADirectoryError)
 _DIRECT_ALIGNMENT: Final = 256 << 10
 _HASHED_AT_ONCE: Final = 4 << 20
@@ -190,7 +190,7 @@ class Disk:
         except OSError as error:
             if file and error.errno not in OVERLOADED:
                 self._failed.add(file)
-            is_this_file = error.errno in _DAMAGED and self.stamp.is_readable()
+            is_this_file = error.errno in DAMAGED and self.stamp.is_readable()
             return Condition.UNREADABLE if is_this_file else Condition.UNKNOWN
         return Condition.SOUND
 

@@ -18,6 +18,7 @@ from graphquilt.storage.catalog import (
     CatalogReplacedError,
     Entry,
     HomeRestoredError,
+    barrier,
 )
 from graphquilt.storage.catalog.commit_log import (
     CHECKPOINT,
@@ -38,13 +39,14 @@ from graphquilt.storage.catalog.commit_log import (
 )
 from graphquilt.storage.catalog.log_reading import Pair, Reading, Step
 from graphquilt.storage.catalog.tickets import Place, Queue
+from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, require_format
 
 T = TypeVar("T")
 Item = TypeVar("Item")
 
 COMMITS_PER_CHECKPOINT: Final = 128
 """At least so many commits are kept behind a checkpoint, so a client that keeps up never loads one."""
-_PROBE: Final = "conditional-write-probe"
+PROBE: Final = "conditional-write-probe"
 _CATCH_UP_TRIES: Final = 5
 _RECENT_SECONDS: Final = 0.5
 _CLOCK_SLACK_SECONDS: Final = 10
@@ -55,6 +57,7 @@ _LONG_ROUND_SECONDS: Final = 0.05
 """A writer whose tries take longer than this joins the queue at its first lost race, and others later."""
 _QUICK_RACES: Final = 4
 _MEND_AGAIN_SECONDS: Final = 60
+_WATCH_SECONDS: Final = 0.2
 _FIRST_COPY: Final = Names.of_commit(1, parent="").copy
 """Every log has this name, so it is never deleted: a late request would take it from the next."""
 
@@ -108,10 +111,14 @@ class BucketCatalog:
     _pause_seconds = 10.0
     """In less, others cannot make the two checkpoints after which a commit's names are free again."""
 
-    def __init__(self, files: Files) -> None:
+    def __init__(self, files: Files, *, is_reader: bool = False) -> None:
+        """A reader's commits shut no older release out, so that readers can be upgraded first."""
         self.leaps = 0
         """How often we were too far behind to tell whether the log still held what we had read."""
         self._files = files
+        self._is_reader = is_reader
+        self._format = UNSTATED
+        self._has_barrier = False
         self._lock = _UrgentFirstLock()
         self._queue = Queue()
         self._state = State()
@@ -170,6 +177,7 @@ class BucketCatalog:
                 return None
             return Commit(put=put or {}, delete=delete, lease=lease)
 
+        self.shut_out_older_releases()
         return self._transact(decide)
 
     def delete_prefix(self, prefix: str, fence: Mapping[str, int] | None = None) -> None:
@@ -177,7 +185,26 @@ class BucketCatalog:
             keys = self._keys(prefix)
             return Commit(delete=keys) if keys and self._is_as(fence or {}) else None
 
+        self.shut_out_older_releases()
         self._transact(decide)
+
+    def shut_out_older_releases(self) -> None:
+        """This comes before any change to the catalog or its blobs. A run that one of them drives may end."""
+        watched = None
+        while not (self._is_reader or self._has_barrier):
+            with self._lock.held():
+                self._refresh(time.monotonic())
+                lease = self._state.lease_of.get("leader")
+                if lease is None or self._format == FORMAT:
+                    if not self._has_barrier:
+                        self._require_conditional_writes()
+                        barrier.put_up(self._files)
+                    self._has_barrier = True
+                    return
+                if watched not in (None, term := self._state.leases[lease]):  # So its holder lives.
+                    raise NotWrittenError(f"waiting for an earlier version's run in {self._files.url} to end")
+                watched = term
+            time.sleep(_WATCH_SECONDS)
 
     def _is_as(self, expect: Mapping[str, int]) -> bool:
         return all(self._state.revision_of(key) == revision for key, revision in expect.items())
@@ -206,6 +233,7 @@ class BucketCatalog:
     def begin_with(self, state: State) -> None:
         """Start a log, in a place that has none and has been prepared."""
         self._require_conditional_writes()
+        barrier.put_up(self._files)
         data = state.encode()
         for name in Names.of_checkpoint(state):
             self._files.create(f"{FOLDER}/{name}", data)
@@ -328,7 +356,7 @@ class BucketCatalog:
         raise OutcomeUnknownError(f"{self._files.url}/{path_of(revision)} can be neither written nor listed")
 
     def _require_conditional_writes(self) -> None:
-        if not self._has_probed and self._files.create(_PROBE, b"") and self._files.create(_PROBE, b""):
+        if not self._has_probed and self._files.create(PROBE, b"") and self._files.create(PROBE, b""):
             raise UsageError(f"{self._files.url} cannot be a home, because it ignores conditional writes")
         self._has_probed = True
 
@@ -362,6 +390,9 @@ class BucketCatalog:
             raise HomeRestoredError(
                 f"{self._files.url} was restored since this process began: start it again"
             )
+        self._format = barrier.format_of(reading.names)
+        require_format(self._format, self._files.url)
+        self._has_barrier = barrier.stands(reading.names)
         self._queue.note(reading.names, began)
         if self._state.revision == ABSENT or not self._goes_on_in(reading, may_mend=may_mend):
             if self._state.revision != ABSENT:

@@ -36,7 +36,7 @@ if TYPE_CHECKING:
 FOLDER: Final = "catalog"
 CHECKPOINT: Final = ".checkpoint"
 FENCE: Final = "999999999999"
-"""It ends a log for good, when the home is restored. See `generations`. Version 0.4 takes it for damage."""
+"""It ends a log for good, when the home is restored. See `generations`."""
 _NAME: Final = re.compile(r"([0-9]{12})(_[0-9]{10})?(\.checkpoint)?")
 
 Delete: TypeAlias = Callable[[Sequence[str]], None]
@@ -53,7 +53,7 @@ class Files(Protocol):
 
     def get(self, name: str, size: int = 0, options: "GetOptions | None" = None) -> memoryview | None: ...
 
-    def create(self, name: str, data: bytes) -> bool: ...
+    def create(self, name: str, data: bytes, *, through: str = "") -> bool: ...
 
     def list(self, folder: str, *, after: str = "") -> dict[str, Listed]: ...
 
@@ -75,7 +75,7 @@ class ReadOnly:
     def list(self, folder: str, *, after: str = "") -> dict[str, Listed]:
         return self._files.list(folder, after=after)
 
-    def create(self, name: str, data: bytes) -> NoReturn:
+    def create(self, name: str, data: bytes, *, through: str = "") -> NoReturn:
         self._refuse()
 
     def delete(self, names: Sequence[str]) -> NoReturn:
@@ -234,13 +234,18 @@ class Listing:
         """The names for each revision, with the original last."""
         self.checkpoints: dict[int, list[str]] = {}
         for name in sorted(self.names):
-            if match := _NAME.fullmatch(name):
+            if not is_reserved(name) and (match := _NAME.fullmatch(name)):
                 kind = self.checkpoints if match[3] else self.commits
                 kind.setdefault(int(match[1]) + is_copy(name), []).append(name)
 
     def before(self, revision: float) -> list[str]:
         groups = [*self.commits.items(), *self.checkpoints.items()]
         return [name for each, names in groups if each < revision for name in names]
+
+
+def is_reserved(name: str) -> bool:
+    """Those of the `barrier` and of the `tickets` lie around the fence, and are no part of the log."""
+    return name != FENCE and name.startswith((FENCE[:-1], name_of(int(FENCE) + 1)))
 
 
 def is_copy(name: str) -> bool:

@@ -41,12 +41,11 @@ class FolderCatalog(BucketCatalog):
 
     def __init__(self, home: Path, *, is_reader: bool = False) -> None:
         self._folder = FolderFiles(home)
-        super().__init__(self._folder)
+        super().__init__(self._folder, is_reader=is_reader)
         self._home = home
         self._old = OldCatalog(home)
         self._is_unmoved = False
         """Whether our state is that of the old file."""
-        self._is_reader = is_reader
         self._must_write = False
         self._has_probed = True
         self._is_tidy = False
@@ -74,6 +73,10 @@ class FolderCatalog(BucketCatalog):
         """Leave no thread writing to the folder. The catalog stays usable, since a home shares it."""
         if self._compactor:
             self._compactor.join()
+
+    def shut_out_older_releases(self) -> None:
+        self._must_write = not self._is_reader
+        super().shut_out_older_releases()
 
     def set_aside(self) -> None:
         aside = f"{FOLDER}-damaged-{secrets.token_hex(4)}"
@@ -128,8 +131,11 @@ class FolderCatalog(BucketCatalog):
         old = self._old.state_unless_moved(super().peek())
         if old and self._must_write:
             self._must_write = False  # If this fails, reads go on.
-            self._old.move(old)
-            return None
+            self._old.freeze(old)
+            # The earlier version may have made one more commit.
+            if old := self._old.state_unless_moved(super().peek()):
+                self._old.move(old)
+                return None
         if not old and not self._is_reader:
             with suppress(UnavailableError, AccessDeniedError):
                 self._old.remove()

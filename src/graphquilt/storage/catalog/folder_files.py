@@ -13,7 +13,14 @@ from typing import TYPE_CHECKING, Final
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.bucket import Listed
-from graphquilt.storage.catalog.commit_log import CHECKPOINT, FOLDER, Delete, NotWrittenError, name_of
+from graphquilt.storage.catalog.commit_log import (
+    CHECKPOINT,
+    FOLDER,
+    Delete,
+    NotWrittenError,
+    is_reserved,
+    name_of,
+)
 from graphquilt.storage.durable import sync_folder
 
 if TYPE_CHECKING:
@@ -46,9 +53,10 @@ class FolderFiles:
                 return memoryview(file.read())
         return None
 
-    def create(self, name: str, data: bytes) -> bool:
+    def create(self, name: str, data: bytes, *, through: str = "") -> bool:
+        """A file that goes `through` a folder is made only while that is there, however long we pause."""
         path = self._root / name
-        with self._draft(path.parent, data) as draft, self._errors():
+        with self._draft(self._root / through if through else path.parent, data) as draft, self._errors():
             is_new = _name_unless_taken(draft, path)
             sync_folder(path.parent)  # Whoever was first may not have done so yet.
         return is_new
@@ -71,7 +79,8 @@ class FolderFiles:
                     if listing.keys() <= later and not is_pruned:
                         break
             # A writer may not have synced its file yet. The revision that follows `after` is known.
-            if max(listing, default="") >= (name_of(int(after) + 2) if after else "0"):
+            newest = max((name for name in listing if not is_reserved(name)), default="")
+            if newest >= (name_of(int(after) + 2) if after else "0"):
                 with suppress(OSError):
                     sync_folder(path)
         return listing

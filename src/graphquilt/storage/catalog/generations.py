@@ -14,7 +14,7 @@ from itertools import pairwise
 from typing import Final
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import UnavailableError
+from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.storage.catalog import CatalogDamagedError, commit_log
 from graphquilt.storage.catalog.commit_log import FENCE, Files
 
@@ -64,7 +64,12 @@ def switch(home: Files, earlier: list[str], generation: str) -> bool:
     """Make this generation follow the `earlier` ones. Returns False if another restore was first."""
     fence = fence_of(earlier[-1])
     name = generation.encode()
-    if not home.create(fence, name) and bytes(home.get(fence) or b"") != name:
+    log = f"{prefix_of(generation)}{commit_log.FOLDER}"
+    if _successors(home.list(_POINTERS), earlier[-1]):
+        return False
+    if not home.list(log):
+        raise GraphquiltError(f"{home.url}/{log} was deleted while it was being written, so it is not used")
+    if not home.create(fence, name, through=log) and bytes(home.get(fence) or b"") != name:
         return False
     if set(_successors(home.list(_POINTERS), earlier[-1])) - {generation}:
         return False  # Its fence was deleted with the last generation, and its pointer outranks ours.
@@ -72,7 +77,7 @@ def switch(home: Files, earlier: list[str], generation: str) -> bool:
     try:
         home.make_folder(_POINTERS)
         for last, later in pairwise([*earlier, generation]):  # An earlier restore may have been killed here.
-            home.create(f"{_POINTERS}/{later}{_FOLLOWS}{last or 'first'}", b"")
+            home.create(f"{_POINTERS}/{later}{_FOLLOWS}{last or 'first'}", b"", through=log)
     except UnavailableError as error:
         raise UnavailableError(f"the home is restored, but delete nothing in it: {error}") from error
     return True

@@ -1,8 +1,8 @@
 """Moves a folder's catalog from `catalog.sqlite`, where it was up to version 0.3, to the log, for good.
 
 The file is the catalog until a note replaces it, which also keeps those versions from beginning another. Each
-step before that may be interrupted, raced and repeated. The move gives the catalog and its blobs a new
-identity, so a process of 0.3 that still has the file open can neither save nor delete a blob.
+step before that may be interrupted, raced and repeated. A process of 0.3 may still have the file open. So the
+move freezes it first, and gives the catalog and its blobs a new identity: that process can change neither.
 """
 
 import hashlib
@@ -21,7 +21,7 @@ from graphquilt.storage.catalog.ownership import IDENTITY_KEY, OF_A_HOME, Stamp
 FILE: Final = "catalog.sqlite"
 NOTE: Final = b"The catalog is in catalog/. This file keeps graphquilt 0.3, and earlier, out of this home.\n"
 MARKS: Final = f"{FOLDER}/readers"
-_JUST_MOVED: Final = "moved"
+JUST_MOVED: Final = "moved"
 """The nonce of the checkpoint that a move writes."""
 
 
@@ -35,7 +35,7 @@ class OldCatalog:
         try:
             with self._file.open("rb") as file:
                 return file.read(len(NOTE)) != NOTE
-        except (FileNotFoundError, NotADirectoryError):
+        except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
             return False
         except PermissionError as error:
             raise AccessDeniedError(f"{self._file}: access is denied") from error
@@ -49,7 +49,7 @@ class OldCatalog:
         """
         from graphquilt.storage.catalog import sqlite
 
-        has_log = log.revision != ABSENT and log.nonce != _JUST_MOVED and not log.is_given_back
+        has_log = log.revision != ABSENT and log.nonce != JUST_MOVED and not log.is_given_back
         try:
             state, is_frozen = sqlite.read(self._file, now=time.time())
         except UnavailableError as error:
@@ -70,18 +70,29 @@ class OldCatalog:
         if identity := state.entries.get(IDENTITY_KEY):
             successor = _successor(identity.value.decode())
             state.entries[IDENTITY_KEY] = identity._replace(value=successor.encode())
-        state.nonce = _JUST_MOVED
+        state.nonce = JUST_MOVED
         state.log = log.log or (identity.value.decode() if identity else "unnamed")
         return state
 
-    def move(self, state: State) -> None:
+    def freeze(self, state: State) -> None:
         """`state` is what `state_unless_moved` gave."""
+        from graphquilt.storage.catalog import sqlite
+
         if not all(os.access(path, os.W_OK, effective_ids=True) for path in (self._file, self._home)):
             raise AccessDeniedError(f"{self._file}: access is denied")
         if "leader" in state.entries:
             raise NotWrittenError(f"waiting for an earlier version's run in {self._home} to end")
         self._files.make_folder(FOLDER, like=self._file)
         self._files.create(MARKS, b"")
+        try:
+            if self.exists():
+                sqlite.freeze(self._file)
+        except NotWrittenError:
+            if self.exists():  # Otherwise another process has moved it.
+                raise
+
+    def move(self, state: State) -> None:
+        """`state` is what `state_unless_moved` gave once the file was frozen."""
         now = self._files.now()
         state.written = now
         state.leases = {lease: term._replace(renewed=now) for lease, term in state.leases.items()}
@@ -106,6 +117,21 @@ class OldCatalog:
         with suppress(UnavailableError, AccessDeniedError):
             if not self.exists():
                 self._files.delete([f"{FILE}-{part}" for part in ("wal", "shm", "open", "ballast")])
+
+    def retire(self) -> None:
+        """The home was restored. Every earlier release fails at a folder of the file's name, and so begins no
+        second catalog here, even if the first is deleted.
+        """
+        if self.exists():
+            from graphquilt.storage.catalog import sqlite
+
+            with suppress(NotWrittenError):  # It may be damaged.
+                sqlite.freeze(self._file)
+            self.set_aside("replaced")
+        with suppress(IsADirectoryError):
+            self._file.unlink(missing_ok=True)
+        self._files.make_folder(FILE)
+        self._files.create(f"{FILE}/README", b"This folder keeps earlier releases out of a restored home.\n")
 
     def set_aside(self, prefix: str) -> None:
         if self.exists():

@@ -1,4 +1,4 @@
-"""Reads the catalog that a folder home had up to version 0.3, which was one SQLite file."""
+"""Reads and freezes the catalog that a folder home had up to version 0.3, which was one SQLite file."""
 
 import sqlite3
 import time
@@ -9,9 +9,17 @@ from typing import Any, Final, NamedTuple
 
 from graphquilt.errors import FirstVersionError, UnavailableError
 from graphquilt.storage.catalog import CatalogDamagedError, Entry
-from graphquilt.storage.catalog.commit_log import State, Term
+from graphquilt.storage.catalog.commit_log import NotWrittenError, State, Term
 
 _FROZEN_LEASES: Final = "leases_when_frozen"
+_FREEZE: Final = f"""
+PRAGMA synchronous = FULL;
+BEGIN IMMEDIATE;
+ALTER TABLE leases RENAME TO {_FROZEN_LEASES};
+CREATE VIEW leases AS SELECT * FROM "a newer graphquilt has changed this home: upgrade this machine";
+COMMIT;
+"""
+_BUSY_SECONDS: Final = 2
 _IS_LIVE: Final = "ends - ? BETWEEN 0 AND seconds + 1"
 """As those versions judged it, by the monotonic clock."""
 
@@ -19,7 +27,7 @@ _IS_LIVE: Final = "ends - ? BETWEEN 0 AND seconds + 1"
 class Contents(NamedTuple):
     state: State
     is_frozen: bool
-    """Whether version 0.4 has shut the earlier ones out of it, as the first step of a move."""
+    """Whether those versions have been shut out of it, as the first step of a move."""
 
 
 def read(file: Path, now: float) -> Contents:
@@ -36,6 +44,25 @@ def read(file: Path, now: float) -> Contents:
         if version() == before:
             return found
     return _read(file, "mode=ro", now)
+
+
+def freeze(file: Path) -> None:
+    """Make every later call of those versions fail, even on an open connection. Each uses the table `leases`.
+
+    One that is inside a write would confirm it, whatever we did meanwhile. So that must end first.
+    """
+    try:
+        uri = f"{file.as_uri()}?mode=rw"
+        with closing(sqlite3.connect(uri, uri=True, timeout=_BUSY_SECONDS, isolation_level=None)) as db:
+            try:
+                db.executescript(_FREEZE)
+            except sqlite3.OperationalError:
+                db.rollback()
+                if not db.execute("SELECT 1 FROM sqlite_master WHERE name = ?", [_FROZEN_LEASES]).fetchall():
+                    raise
+            db.execute("PRAGMA wal_checkpoint")  # One may have opened the file, and not yet its log.
+    except sqlite3.DatabaseError as error:
+        raise NotWrittenError(f"waiting for an earlier version to let go of {file}: {error}") from error
 
 
 def _read(file: Path, how: str, now: float) -> Contents:

@@ -1,0 +1,24 @@
+# Keeping older releases out of a home
+
+**The problem.** One forgotten job of 0.4 [deleted the current run](bug-op1-an-old-run-deleted-the-current-refresh.md). No release looked for a version in a home, and released code cannot be changed.
+
+**The rule from now on.** A home states a format, and a release with a lower one refuses it. The next release that needs this raises `FORMAT`, and nothing else.
+
+## Folders and buckets
+
+The releases that do not look had to be stopped by what they already do.
+
+| Option | Why not |
+|---|---|
+| An object that they take for damage, like a restore's fence | Their message advises `adopt`, which sets the catalog aside, and with `--delete-unknown` deletes every blob |
+| Moving the catalog | The same: they find blobs without one |
+| A run's record that they cannot read | It has the best message, but they are built to work around such a record |
+| An unknown key in `graphquilt.toml` | The file is the user's, and many commands never read it |
+| Another stamp on the blobs | A bucket has none, and commits would go on |
+| **A decoy log that they cannot replay** | Chosen. They fail with an error that nothing catches, at their next listing, whether they are new or running. The price is a poor message |
+
+The decoy is a checkpoint that outranks the real log, and then a commit which renews a lease that does not exist. It has both copies of each, so that 0.4 has nothing to mend.
+The first try put it a little below a restore's fence. In a restored bucket, 0.4 then met the fence first, saw damage, and `adopt` went through. So it begins at the fence's own number.
+0.3 would try to fetch every commit up to that number, so the notice comes first, and has a name that 0.3 cannot parse.
+
+Readers put up no barrier, or they could not be upgraded first. A writer waits while an older driver renews its lease. A command that repeats a run which only the older release can finish writes nothing.

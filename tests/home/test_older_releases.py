@@ -1,0 +1,141 @@
+"""An older release cannot write to a folder or a bucket that a newer one has changed."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.home import Home
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.catalog import Lease, barrier
+from tests import earlier_homes
+from tests.earlier_homes import assert_whole, command
+from tests.earlier_releases import Release
+from tests.runs.commands import Commands
+from tests.runs.test_backups import contents, delete_all
+
+OPEN_CLIENT = """
+import sys
+from graphquilt.home import Home
+catalog = Home(sys.argv[1]).catalog()
+for _ in sys.stdin:
+    try:
+        print(bool(catalog.commit(expect={}, put={"old": b"1"})), flush=True)
+    except Exception:
+        print(False, flush=True)
+"""
+
+
+@pytest.fixture(params=["folder", "bucket"])
+def kind(request):
+    return request.param
+
+
+@pytest.fixture
+def scene(kind, tmp_path, request):
+    return earlier_homes.unpack(tmp_path, request.getfixturevalue("s3_url") if kind == "bucket" else None)
+
+
+def assert_shut_out(release, home, beside):
+    def stored():
+        return {name: data for name, data in contents(home).items() if "ballast" not in name and data}
+
+    before = stored()
+    for words in (["rollback"], ["upload", beside / "edges", "store://more"], ["adopt", "--delete-unknown"]):
+        code, said = release.command(home, *words)
+        assert code and "Usage:" not in said, said
+    assert stored() == before
+
+
+@pytest.mark.parametrize("version", ["0.3", "0.4", "0.4-late"])
+def test_the_first_change_shuts_every_older_release_out(scene, version, tmp_path):
+    home, beside = scene
+    command(home, "upload", beside / "edges", "store://new")
+    assert_shut_out(Release(version, tmp_path), home, beside)
+    assert_whole(home, beside)
+
+
+def test_readers_and_looks_and_backups_shut_nobody_out(scene, tmp_path):
+    home, beside = scene
+    assert_whole(home, beside)
+    for words in (
+        ["runs"],
+        ["status"],
+        ["graphs"],
+        ["export", tmp_path / "out"],
+        ["backup", tmp_path / "copy"],
+    ):
+        command(home, *words)
+    assert Release("0.4-late", tmp_path).command(home, "rollback")[0] == 0
+
+
+@pytest.mark.parametrize("version", ["0.3", "0.4", "0.4-late"])
+def test_an_older_process_that_is_already_running_confirms_nothing_more(kind, version, tmp_path, request):
+    home = request.getfixturevalue("s3_url") if kind == "bucket" else str(tmp_path / "home")
+    with Release(version, tmp_path).start("-c", OPEN_CLIENT, home) as old:
+
+        def commit():
+            print(file=old.stdin, flush=True)
+            return old.stdout.readline().strip()
+
+        assert commit() == "True"
+        assert Home(home).catalog().commit(expect={}, delete=["old"])
+        assert [commit() for _ in range(3)] == ["False"] * 3
+    assert Home(home).catalog().get("old") is None
+
+
+@pytest.mark.parametrize("version", ["0.3", "0.4", "0.4-late"])
+def test_no_older_release_begins_again_in_a_restored_home_that_was_tidied(scene, kind, version, tmp_path):
+    home, beside = scene
+    command(home, "backup", tmp_path / "backup")
+    command(home, "restore", tmp_path / "backup")
+    delete_all(home, but=("catalog", "pointers/", "restored/"))
+    for unused in ("catalog", "blobs") if kind == "folder" else ():
+        shutil.rmtree(Path(home, unused))
+    assert_shut_out(Release(version, tmp_path), home, beside)
+    assert_whole(home, beside)
+
+
+@pytest.mark.parametrize("made", range(1, 6))
+def test_half_a_barrier_is_not_taken_for_damage_and_is_finished(made, tmp_path):
+    home, beside = earlier_homes.unpack(tmp_path)
+    for name, content in list(barrier._OBJECTS.items())[:made]:
+        Path(home, "catalog", name).write_bytes(content)
+    (old := Release("0.4-late", tmp_path)).command(home, "adopt", "--delete-unknown")
+    assert_whole(home, beside)
+    command(home, "upload", beside / "edges", "store://new")
+    assert old.command(home, "rollback")[0]
+
+
+def test_this_release_is_shut_out_by_a_later_one(scene):
+    home, _ = scene
+    catalog = Home(home).catalog()
+    assert catalog.commit(expect={}, put={"key": b"1"})
+    Bucket(home).put("catalog/9999999999999-needs-format-999.checkpoint", b"")
+    with pytest.raises(UsageError, match="upgrade this machine"):
+        catalog.commit(expect={}, put={"key": b"2"})
+    for words in (["rollback"], ["adopt", "--delete-unknown"]):
+        with pytest.raises(UsageError, match="upgrade this machine"):
+            command(home, *words)
+
+
+def test_a_run_that_an_older_release_drives_is_left_to_end_unless_its_driver_is_dead(scene):
+    home, _ = scene
+    old = Home(home, is_reader=True).catalog()  # It puts up no barrier either.
+    lease = Lease(old, 5)
+    assert old.commit(expect={}, put={"leader": b"{}"}, lease=lease.id)
+    with pytest.raises(UnavailableError, match="earlier version's run"):
+        Home(home).catalog().commit(expect={}, put={"key": b"1"})
+    lease.let_lapse()
+    assert Home(home).catalog().commit(expect={}, put={"key": b"1"})
+
+
+def test_repeating_a_run_that_only_another_version_can_finish_writes_nothing(tmp_path):
+    cli = Commands(tmp_path)
+    cli.run("a", expect=-9, GRAPHQUILT_CRASH_AT="before-publication")
+    for name in barrier._OBJECTS:
+        (cli.home.path / "catalog" / name).unlink()
+    said = cli.run("a", expect=GraphquiltError.exit_code, TOY_VERSION="next")
+    assert "Finish it with code version toy" in said
+    assert not any(cli.home.path.glob("catalog/9*"))
