@@ -146,6 +146,8 @@ NODES_TO_TURN_BACK_BY = 65_536
 """At most so many fit the last rotation of a continued night. Its error is then a thousandth of the drift."""
 LEAST_FIT_OF_A_SETTLED_NODE = 0.75
 """Its cosine with the mean of its neighbours. With less, it does not sit out the first round."""
+LEAST_FIT_OF_A_NODE_THAT_DOES_NOT_SWAP = 0.6
+"""The same cosine, before the third round. With less, a node meets its neighbours halfway."""
 LEAST_COSINE_OF_A_QUIET_NODE = 0.9
 """With last night. A node that has moved farther had a reason, such as a spoiled vector, and is let go."""
 FURTHER_HOPS_OF_A_CHANGED_NODE = 2

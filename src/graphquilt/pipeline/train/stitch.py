@@ -5,7 +5,6 @@ judges what it hands on, and tries again if that fails.
 """
 
 from collections.abc import Callable
-from contextlib import nullcontext
 from functools import partial
 from typing import NamedTuple
 
@@ -196,7 +195,7 @@ def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objec
     is_last = turn == tuning.STITCHES
     early = tuning.EARLY_CONTINUED if flags else tuning.EARLY_STITCH
     phase = tuning.LAST_STITCH if is_last else early
-    moving = stitching.moving_rows(objective)
+    moving = stitching.moving_rows(objective, turn, flags.changed if flags else None)
     if flags and task.spec.is_incremental:
         phase = tuning.LAST_REFRESH if is_last else tuning.EARLY_REFRESH
         moving &= flags.touched if following is None else flags.changed
@@ -211,7 +210,7 @@ def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objec
         stitching.blend(model, objective, blended)
     phase = phase._replace(epochs=phase.epochs * attempt.effort)
     seed = derive(task.spec.settings.seed, attempt.seed, turn, task.index)
-    with nullcontext() if following is None else stitching.meeting_halfway(model, objective, following):
+    with stitching.meeting_halfway(model, objective, turn, moving, following):
         for part in stitching.halves(model, objective, seed) if attempt.recut else [True]:
             speeds = np.float32(attempt.speed) * (moving & part)
             training.train(model, objective, phase, speeds, seed, task.threads)
