@@ -76,6 +76,14 @@ def test_a_mark_that_cannot_be_the_delimiter_raises_no_doubt(graph, pairs_of, na
     assert pairs_of(write(graph / name, line), **BY_POSITION) == [("K17", "A1")]
 
 
+def test_a_space_after_each_comma_is_no_part_of_an_id_until_that_is_said(graph, pairs_of):
+    file = write(graph / "a.csv", "ann, bob\nbob, eve\n")
+    with pytest.raises(BadInputError, match="would be part of ' bob'"):
+        pairs_of(file, csv_header=False)
+    assert pairs_of(file, csv_header=False, csv_delimiter=",") == [("ann", " bob"), ("bob", " eve")]
+    assert pairs_of(write(graph / "b.txt", "1, 2, unread\n"), **BY_POSITION) == [(1, 2)]
+
+
 def test_a_password_in_a_file_of_tables_is_not_taken_for_a_path(graph, rows_of):
     file = write(graph / "graph.toml", '[[table]]\nsource = "jdbc:oracle:thin:scott/SECRET@db"')
     with pytest.raises(UsageError, match="takes no credentials") as refusal:

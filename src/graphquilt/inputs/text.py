@@ -47,6 +47,7 @@ _QUOTE_OR_ESCAPE = re.compile(rb'\\.|""?', re.DOTALL)
 _QUOTED_FIELD = re.compile(r'(?<![^,;\t|\x01 ])"(?:[^"]|"")*"')
 _HARMLESS_SPACES = re.compile(r"(?<=,) +|(?<=\d) (?=\d\d?:\d\d)| +$")
 """After a comma, within a time, and at the end."""
+_NUMERAL = re.compile(r" *-?[\d.]+([eE][+-]?\d+)? *")
 _NUMBER = re.compile(r"-?[\d.]+")
 
 
@@ -99,7 +100,23 @@ def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
             "Put a header above it if it is a row, or a space after the mark if it is a comment"
         )
     columns = [str(position + 1) for position in range(len(fields))]
+    _refuse_padded_names(file, dict(zip(columns, fields, strict=True)), settings)
     return _Layout(delimiter, columns, None, start)
+
+
+def _refuse_padded_names(file: SourceFile, row: dict[str, str], settings: InputSettings) -> None:
+    """In `ann, bob` the space would make a second node of bob. Before a number or a time it does no harm."""
+    later = list(row)[1:]
+    if settings.csv_delimiter or not all(row[column].startswith(" ") for column in later):
+        return
+    named = {name for column, name in settings.columns.items() if column not in ("weight", "time")}
+    for column in later:
+        if (column in named or len(row) == len(ENDS[file.holds])) and not _NUMERAL.fullmatch(row[column]):
+            key = settings.advice(flag="--csv-delimiter", key="csv_delimiter")
+            raise BadInputError(
+                f"{file.name}: a space follows each delimiter, and would be part of {row[column][:60]!r}. "
+                f"Remove those spaces, or if they are meant, give its {key}"
+            )
 
 
 def _is_numbered(lines: bytes) -> bool:
