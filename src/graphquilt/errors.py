@@ -18,6 +18,7 @@ GraphquiltError                 exit code 1
 """
 
 import errno
+import os
 import re
 from collections.abc import Iterable
 from typing import Final
@@ -150,3 +151,8 @@ class BlobUnreachedError(BlobLostError, UnavailableError):
 
 class BrokenPromiseError(GraphquiltError):
     """An invariant does not hold, so nothing may be published."""
+
+
+def tells_of_a_full_disk(message: str) -> bool:
+    """Another machine's error reaches us only as text, which quotes the system's own words."""
+    return any(os.strerror(code) in message for code in (errno.ENOSPC, errno.EDQUOT))

@@ -33,8 +33,8 @@ def connected(home: Home) -> Iterator[tuple[Ledger, Blobs]]:
 class _Connections:
     """One process's clients of a home. The catalog is opened on first use, since reads do not need it."""
 
-    def __init__(self, location: str | os.PathLike[str]) -> None:
-        self.home = Home(location, is_reader=True)
+    def __init__(self, location: str | os.PathLike[str], generation: str | None = None) -> None:
+        self.home = Home(location, is_reader=True, generation=generation)
         self._stack = ExitStack()
 
     @cached_property
@@ -98,7 +98,7 @@ class Pin:
         """Call this before each use. It does nothing, except the first time in a forked child."""
         with self._connecting:
             if self._is_inherited:
-                self._connections = _Connections(self.home.location)
+                self._connections = _Connections(self.home.location, self.home.generation)
                 self._open_blobs()
                 self._is_inherited = False
 
@@ -158,7 +158,9 @@ class Pin:
                     # The catalog may still honour the old one, so that goes only once we have another.
                     doubted = self._hold
                     try:
-                        self._hold = self.ledger.hold(self.record.id)
+                        # By its space: it may be retired by now, or a restore may have given away its ID.
+                        if not (hold := self.ledger.holds.take(self.record.space, {})):
+                            continue
                     except CatalogReplacedError:  # A restored catalog may still have the run.
                         if doubted:
                             doubted.let_lapse()
@@ -171,7 +173,7 @@ class Pin:
                         if earlier:
                             earlier.close()
                         continue
-                    self._hold_is_outdated = False
+                    self._hold, self._hold_is_outdated = hold, False
                     if doubted:
                         doubted.release()
                     self._leave_forebears()

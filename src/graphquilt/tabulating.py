@@ -88,7 +88,7 @@ def tabulate(
     progress: bool = True,
     reading: InputSettings | None = None,
 ) -> TableReport:
-    home = Home(pin.home.location)
+    home = Home(pin.home.location, generation=pin.home.generation)
     run, contents = pin.record, reader.manifest
     assert run.manifest and run.facts, "a published run has both"
     check_counts(k=wanted.k, workers=1 if workers is None else workers)
@@ -106,6 +106,7 @@ def tabulate(
 
     with ExitStack() as stack:
         ledger, blobs = stack.enter_context(connected(home))
+        patiently(partial(ledger.find_again, run.id, run.space))
         if home.log_file:
             stack.enter_context(logs.diverted_to(home.log_file))
         caller = None

@@ -197,7 +197,7 @@ def test_a_cluster_that_is_never_idle_is_still_scrubbed(ledger, elect, monkeypat
     """Even though no leader lasts as long as a scrub may be put off."""
     clock, blobs, scrubs = Mock(), Mock(repair=Mock(return_value=[])), []
     monkeypatch.setattr(upkeep, "time", clock)
-    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(refs=list))
+    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(all_kept=list))
     queue(ledger, 1)
     for _ in range(8):
         clock.monotonic = lambda: 0.0
@@ -321,7 +321,7 @@ def test_a_scrub_is_put_off_by_the_bytes_that_it_reads_and_not_by_its_waits(ledg
     blobs = Mock(repair=Mock(return_value=[]), copies=2, nodes="ab")
     large = BlobRef("run", "digest", 10**9, 0, 1, 0)
     monkeypatch.setattr(upkeep, "time", clock)
-    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(refs=lambda: [large]))
+    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(all_kept=lambda: [large]))
     monkeypatch.setattr(Jobs, "repeat", repeat)
     leader, scrubs = leader_duties(ledger, blobs, elect()), []
     for seconds in (300, 400, 600):
@@ -340,7 +340,7 @@ def test_the_leader_says_how_many_blobs_it_cannot_give_a_second_copy(ledger, ele
     blobs = MemoryBlobs()
     refs = [blobs.put_sections("graph", [b"one copy"])]
     blobs.examine = lambda refs, **_: [Copies(blobs.copies_found, 0) for _ in refs]
-    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(refs=lambda: refs))
+    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(all_kept=lambda: refs))
     leader = leader_duties(ledger, blobs, elect())
     for blobs.copies_found, short in ((1, b"1"), (2, b"0")):
         leader._upkeep._repairer._full_check_due = 0
@@ -352,7 +352,7 @@ def test_the_leader_says_how_many_blobs_it_cannot_give_a_second_copy(ledger, ele
 def test_a_leader_trims_only_once_its_predecessors_warrants_have_expired(ledger, elect, monkeypatch):
     clock, blobs = Mock(monotonic=lambda: 0.0), Mock(repair=Mock(return_value=[]))
     monkeypatch.setattr(upkeep, "time", clock)
-    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(refs=list))
+    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(all_kept=list))
     leader_duties(ledger, blobs, elect())._upkeep._scrub()
     _, may_trim = blobs.trim.call_args.args
     clock.monotonic = lambda: WARRANT_SECONDS
@@ -399,3 +399,18 @@ def test_a_leader_confirms_a_stored_graph_whose_confirmation_it_does_not_find(le
     finally:
         term.lease.release()
         thread.join()
+
+
+@pytest.mark.parametrize("waiting_for", [None, "waiting for 2 storage nodes"])
+def test_a_run_that_waits_has_leftovers_and_surplus_copies_freed(ledger, elect, monkeypatch, waiting_for):
+    monkeypatch.setattr(retention, "clean_up", clean_up := Mock())
+    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(all_kept=list))
+    run, term, blobs = queue(ledger, 1), elect(), Mock()
+    Recorder(ledger, run, term.fence).write([], [], Progress(waiting_for=waiting_for))
+    leader = leader_duties(ledger, blobs, term)
+    leader._driver = Mock()
+    leader._clean_up()
+    leader._clean_up()
+    leader._upkeep._scrub()
+    assert (clean_up.call_count, blobs.trim.call_count) == ((2, 1) if waiting_for else (1, 0))
+    assert not blobs.repair.called

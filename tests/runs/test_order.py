@@ -49,7 +49,7 @@ def test_input_that_is_mended_after_a_later_night_is_held(nights, keep):
 
 def test_a_client_whose_hold_lapsed_takes_its_snapshot_again(nights, pause):
     def stand_still():
-        for key in nights.ledger.catalog.scan("holds/"):
+        for key in nights.ledger.catalog.scan("holds/") | nights.ledger.catalog.scan("lasting/"):
             nights.ledger.catalog.revoke(int(key.rpartition("/")[2]))
         for space in nights.blobs.spaces():
             nights.blobs.sweep(space)

@@ -12,6 +12,7 @@ def paused(nights, monkeypatch):
 
     def after_a_pause(*arguments):
         nights.ledger.catalog.delete_prefix("holds/")
+        nights.ledger.catalog.delete_prefix("lasting/")
         nights.publish("b", "c")
         nights.clean_up(keep=1)
         return verify(*arguments)

@@ -56,6 +56,7 @@ def test_a_reader_that_is_paused_until_its_hold_has_ended_keeps_its_run_in_a_fol
     nights.publish("a")
     with closing(Pin(nights.folder / "home", None)):
         nights.ledger.catalog.delete_prefix("holds/")
+        nights.ledger.catalog.delete_prefix("lasting/")
         nights.publish("b", "c")
         assert nights.clean_up(keep=1) == ["a", "c"]
     assert nights.clean_up(keep=1) == ["c"]
@@ -116,13 +117,14 @@ def test_in_a_bucket_it_gets_an_error_once_retention_has_taken_its_run(s3_url, m
             run.vectors("shopper", [3])
 
 
-def test_a_paused_reader_that_can_lock_nothing_is_taken_for_dead(nights, monkeypatch):
+def test_a_reader_that_can_lock_nothing_is_taken_for_dead_after_a_day(nights, monkeypatch):
     """A bucket and a cluster have no marks."""
     monkeypatch.setattr(Holds, "mark", lambda *_: None)
     monkeypatch.setattr(Pin, "_keep_holding", lambda _: None)
     nights.publish("a")
     with closing(Pin(nights.folder / "home", None)):
         nights.ledger.catalog.delete_prefix("holds/")
+        nights.ledger.catalog.delete_prefix("lasting/")
         nights.publish("b", "c")
         assert nights.clean_up(keep=1) == ["c"]
 
@@ -132,7 +134,7 @@ def test_a_hold_that_the_catalog_still_honours_is_kept_until_there_is_another(ni
     monkeypatch.setattr(Holds, "mark", lambda *_: None)
     monkeypatch.setattr("graphquilt.pin._CHECK_SECONDS", 0.01)
     nights.publish("a")
-    hold, kept = ledger.Ledger.hold, []
+    hold, kept = Holds.take, []
 
     def after_retention(*args):
         kept.append(nights.clean_up(keep=1))
@@ -140,7 +142,7 @@ def test_a_hold_that_the_catalog_still_honours_is_kept_until_there_is_another(ni
 
     with closing(Pin(nights.folder / "home", None)) as pinned:
         nights.publish("b")
-        monkeypatch.setattr(ledger.Ledger, "hold", after_retention)
+        monkeypatch.setattr(Holds, "take", after_retention)
         pinned._hold._deadline = 0
         eventually(lambda: kept)
     assert kept[0] == ["a", "b"]

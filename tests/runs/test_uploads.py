@@ -53,9 +53,9 @@ def test_an_upload_under_way_is_swept_by_nobody(nights, graphs, upload):
     assert all(nights.blobs.audit(graphs.blobs(URL), deep=True))
 
 
-def test_an_upload_whose_hold_lapsed_fails_and_retention_frees_its_copies(nights, graphs, upload):
+def test_an_upload_whose_hold_ended_fails_and_retention_frees_its_copies(nights, graphs, upload):
     def stand_still():
-        for key in nights.ledger.catalog.scan("holds/"):
+        for key in nights.ledger.catalog.scan("holds/") | nights.ledger.catalog.scan("lasting/"):
             nights.ledger.catalog.revoke(int(key.rpartition("/")[2]))
 
     with pytest.raises(GraphquiltError, match="paused"):

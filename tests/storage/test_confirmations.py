@@ -1,12 +1,14 @@
 """The small blob which shows a restored catalog that an upload was finished after its backup."""
 
+import shutil
 import time
 from contextlib import closing
 
 import pytest
 
 from graphquilt.home import Home
-from graphquilt.inputs.stored import StoredGraphs, _confirmation
+from graphquilt.inputs.files import SourceFile
+from graphquilt.inputs.stored import Part, StoredGraphs, _confirmation
 from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.catalog import disk_list
@@ -81,3 +83,18 @@ def test_a_confirmation_outlasts_its_old_stores_after_many_were_added(tmp_path, 
             blobs.repair(Inventory(Ledger(catalog), blobs).refs(), deep=False)
             node.file(ref).unlink()
         assert graphs.confirmed_later({ref.space}, {ref.space: BEGUN}) == {ref.space}
+
+
+def test_an_upload_is_spared_though_all_but_one_of_its_stores_went_back_with_the_catalog(stores, catalog):
+    blobs = stores.client(timing=PATIENT)
+    graphs = StoredGraphs(catalog, blobs)
+    files = [SourceFile.of_bytes(f"{n}.csv", "edges", memoryview(b"src,dst\n1,%d\n" % n)) for n in range(40)]
+    graphs.add_part("store://g", Part(), lambda copy: [each for file in files for each in copy([file])])
+    [ref] = graphs.confirmations()
+    disk_list.reconcile(stores.catalog, blobs.disks, lambda: True)
+    for node in stores.nodes:
+        if node.folder.name in blobs._ring.likely_holders(ref)[:2]:
+            shutil.rmtree(node.file(ref).parent)
+    notes = dict.fromkeys([ref.space, "graph-6-killed-0-0"], BEGUN)
+    eventually(lambda: "graph-6-killed-0-0" not in graphs.confirmed_later(set(notes), notes))
+    assert graphs.confirmed_later(set(notes), notes) == {ref.space}

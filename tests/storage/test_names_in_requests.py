@@ -20,6 +20,7 @@ REST_OF_AN_ITEM = {
     "/delete": [[]],
     "/trim": [["warrant"]],
     "/sweep": [[]],
+    "/contents": [[]],
     "/holders": [["store"]],
 }
 WITHOUT_NAMES = {"/disk", "/spaces", "/warrant", "/leaving", "/release", "/adopt"}

@@ -328,16 +328,22 @@ def adopt(
 ) -> None:
     """Start over: give the stores to this home's catalog, after the one that they belonged to was lost."""
     from graphquilt.runs.ledger import Ledger
-    from graphquilt.runs.retention import sweeper, unknown_spaces
+    from graphquilt.runs.retention import free_abandoned, sweeper, unknown_spaces
+    from graphquilt.runs.unknown import give_up, preserve
 
     if not (home.exists() or Path(home.location).is_dir()):
         raise UsageError(f"there is no home at {home.location}")
     with closing(home.catalog(start_over=True)) as catalog, closing(home.blobs()) as blobs:
         missed = blobs.adopt()
-        sweep = sweeper(Ledger(catalog), blobs)
-        unknown = unknown_spaces(Ledger(catalog), blobs)
-        for space in unknown if delete_unknown else ():
-            sweep(space, ())
+        sweep = sweeper(ledger := Ledger(catalog), blobs)
+        unknown = unknown_spaces(ledger, blobs)
+        if delete_unknown:
+            for space in unknown:
+                sweep(space, ())
+            free_abandoned(ledger, blobs)
+            give_up(ledger)
+        else:
+            preserve(ledger, blobs)  # Now, so that it covers none of the runs to come.
     if unknown:
         fate = "were deleted" if delete_unknown else "are kept, and `--delete-unknown` would delete them"
         echo(f"{len(unknown)} space(s) that this catalog does not know {fate}: {', '.join(unknown[:3])}, ...")

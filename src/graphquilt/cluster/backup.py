@@ -21,13 +21,23 @@ from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog.etcd import FORMING, key_span
 from graphquilt.storage.catalog.head import HEAD_KEY, Head
-from graphquilt.storage.catalog.holds import BEGUN, HOLD_SECONDS, space_key
+from graphquilt.storage.catalog.holds import (
+    BEGUN,
+    HOLD_SECONDS,
+    LAPSED,
+    LASTING,
+    LASTING_SECONDS,
+    LIVE,
+    space_key,
+)
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 from graphquilt.storage.durable import replace_file
+from graphquilt.storage.grouping import grouped
 
 _PAGE: Final = 1000
 _PAGE_SECONDS: Final = 20
 _CONNECT_SECONDS: Final = 3
+_OF_HOLDS: Final = (LIVE.encode(), LASTING.encode(), LAPSED.encode())
 _OF_THE_MEMBERS: Final = (b"asking-witnesses", b"witnessed/", b"restarts/", b"passed-over/", b"era")
 """The keys that members keep for themselves, or did in version 0.4. They mean nothing in another epoch."""
 
@@ -39,6 +49,14 @@ class Key(NamedTuple):
     name: str
     value: str
     lease: int
+
+    @property
+    def is_a_hold(self) -> bool:
+        return b64decode(self.name).startswith(_OF_HOLDS)
+
+    @property
+    def lease_seconds(self) -> int:
+        return LASTING_SECONDS if b64decode(self.name).startswith(LASTING.encode()) else HOLD_SECONDS
 
     @property
     def notes_a_beginning(self) -> bool:
@@ -61,7 +79,7 @@ class Backup(Frozen):
             revision = revision or int(page["header"]["revision"])
             for pair in page.get("kvs", ()):
                 name, lease = b64decode(pair["key"]), int(pair.get("lease", 0))
-                if name.startswith(b"holds/") or not (lease or name.startswith(_OF_THE_MEMBERS)):
+                if name.startswith(_OF_HOLDS) or not (lease or name.startswith(_OF_THE_MEMBERS)):
                     keys.append(Key(int(pair["mod_revision"]), pair["key"], pair.get("value", ""), lease))
             if not page.get("more"):
                 break
@@ -115,6 +133,11 @@ class Backup(Frozen):
     def unleased(self) -> tuple[Key, ...]:
         return tuple(key for key in self.keys if not key.lease)
 
+    def with_holds_of(self, latest: "Backup") -> Self:
+        """Readers may have opened runs since the backup was made."""
+        keys = {key.name: key for key in self.keys} | {key.name: key for key in latest.keys if key.is_a_hold}
+        return self.model_copy(update={"keys": tuple(sorted(keys.values()))})
+
     def values(self, *prefixes: str) -> dict[bytes, str]:
         wanted = tuple(prefix.encode() for prefix in prefixes)
         return {name: key.value for key in self.keys if (name := b64decode(key.name)).startswith(wanted)}
@@ -135,13 +158,13 @@ class Founding(Frozen):
         own = {_text(IDENTITY_KEY): _text(str(self.epoch)), _text(FORMING): _text(" ".join(self.members))}
         keys = [Key(0, name, value, 0) for name, value in own.items()]
         keys += (key for key in self.backup.unleased() if key.name not in own and not key.notes_a_beginning)
-        holds = sorted((key for key in self.backup.keys if key.lease), key=lambda key: key.lease)
         with etcd_alone(home, node, folder, slot=slot, is_a_copy=False) as etcd:
             for _, together in groupby(keys, key=lambda key: key.revision):
                 puts = [{"key": key.name, "value": key.value} for key in together]
                 etcd.call("kv/txn", success=[{"request_put": put} for put in puts])
-            for lease, held in groupby(holds, key=lambda key: key.lease):  # Last, or they might run out.
-                etcd.call("lease/grant", ID=lease, TTL=HOLD_SECONDS)
+            # Last, or they might run out.
+            for lease, held in grouped((key.lease, key) for key in self.backup.keys if key.lease).items():
+                etcd.call("lease/grant", ID=lease, TTL=max(key.lease_seconds for key in held))
                 for key in held:
                     etcd.call("kv/put", key=key.name, value=key.value, lease=lease)
             etcd.probe()  # A log says that an entry was committed only with the next one.

@@ -3,8 +3,11 @@
 Readers never reach etcd itself, because etcd's permissions do not look inside a nested transaction. Each of
 their requests is parsed strictly and then written out again, so etcd sees nothing that we did not understand.
 What readers can add to etcd is limited in size, number and rate, to far below its quota.
+
+Any reader can see the IDs of all leases. So only whoever was granted one is told the *proof* that ends it.
 """
 
+import hmac
 import json
 import re
 import secrets
@@ -22,9 +25,10 @@ from graphquilt.home import Home
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog.etcd import key_span
 from graphquilt.storage.catalog.etcd_members import UNKNOWN, Json, LeaseEndedError, Members
+from graphquilt.storage.catalog.holds import LASTING, LASTING_SECONDS, LIVE
 
-LAST_READER_LEASE: Final = 2**32
-"""The IDs that etcd picks for nodes' leases are far larger, so a reader cannot name one of those."""
+LAST_READER_LEASE: Final = 2**46
+"""The IDs that etcd picks for nodes' leases are larger. Nobody can gather so many proofs beforehand."""
 _PATIENCE_SECONDS: Final = 3
 _LONGEST_LEASE_SECONDS: Final = 600
 _LARGEST_PAGE: Final = 5000
@@ -32,7 +36,8 @@ _WRITES_PER_SECOND: Final = 500
 """The limit on leases granted or renewed and holds taken. Requests beyond it wait their turn."""
 MAX_HOLDS: Final = 50_000
 
-_HOLD_KEY: Final = re.compile(rb"holds/[A-Za-z0-9][A-Za-z0-9._-]{0,127}/([0-9]+)")
+_SPACE: Final = "[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
+_HOLD_KEY: Final = re.compile(f"(?:{LIVE}{_SPACE}|{LASTING}{_SPACE}/[0-9]{{1,19}})/([0-9]+)".encode())
 
 
 class _TooManyHoldsError(Exception):
@@ -57,13 +62,22 @@ class _Range(Frozen):
     revision: int = 0
 
 
+def _allowed_seconds(asked: int) -> int:
+    return asked if asked == LASTING_SECONDS else min(asked, _LONGEST_LEASE_SECONDS)
+
+
 class _Grant(Frozen):
-    TTL: Annotated[int, Field(ge=1), AfterValidator(lambda asked: min(asked, _LONGEST_LEASE_SECONDS))]
+    TTL: Annotated[int, Field(ge=1), AfterValidator(_allowed_seconds)]
     ID: _Lease = Field(default_factory=lambda: 1 + secrets.randbelow(LAST_READER_LEASE))
 
 
-class _OwnLease(Frozen):
+class _Renewal(Frozen):
     ID: _Lease
+
+
+class _Revocation(Frozen):
+    ID: _Lease
+    proof: str = Field(exclude=True)
 
 
 class _Comparison(Frozen):
@@ -101,18 +115,20 @@ _ALLOWED: Final[dict[str, type[Frozen]]] = {
     "/v3/kv/range": _Range,
     "/v3/kv/txn": _Transaction,
     "/v3/lease/grant": _Grant,
-    "/v3/lease/keepalive": _OwnLease,
-    "/v3/lease/revoke": _OwnLease,
+    "/v3/lease/keepalive": _Renewal,
+    "/v3/lease/revoke": _Revocation,
 }
 
 
 class Gateway:
     """Passes a call on to `answer`, which takes its route and request, and raises as `Members` does.
 
-    Its errors use etcd's phrases, which the client recognises.
+    Its errors use etcd's phrases, which the client recognises. Gateways with the same `secret` accept each
+    other's proofs.
     """
 
-    def __init__(self, answer: Callable[[str, Json], Json], prefix: str = "") -> None:
+    def __init__(self, answer: Callable[[str, Json], Json], prefix: str = "", *, secret: bytes = b"") -> None:
+        self._secret = secret or secrets.token_bytes()
         self._answer = SharedReads(answer).answer
         self._prefix = prefix
         self._turn = threading.Lock()
@@ -122,7 +138,10 @@ class Gateway:
             return HTTPStatus.NOT_FOUND, b"no such call"
         try:
             request = json.loads(body) if is_from_node else self._admit(path, body)
-            return HTTPStatus.OK, json.dumps(self._answer(path.removeprefix("/v3/"), request)).encode()
+            reply = self._answer(path.removeprefix("/v3/"), request)
+            if _ALLOWED[path] is _Grant and not is_from_node:
+                reply = reply | {"proof": self._proof(request["ID"])}
+            return HTTPStatus.OK, json.dumps(reply).encode()
         except _TooManyHoldsError:
             return HTTPStatus.TOO_MANY_REQUESTS, b"too many requests: readers have too many runs open"
         except AccessDeniedError as error:
@@ -136,17 +155,26 @@ class Gateway:
         except (UsageError, ValueError) as error:
             return HTTPStatus.BAD_REQUEST, str(error).encode()
 
+    def _proof(self, lease: int) -> str:
+        return hmac.new(self._secret, b"lease %d" % lease, "sha256").hexdigest()
+
     def _admit(self, path: str, body: bytes) -> Json:
         """A reader's request, once it is its turn."""
         try:
             request = _ALLOWED[path].model_validate_json(body, extra="forbid", context=self._prefix.encode())
         except (KeyError, ValidationError):
             raise AccessDeniedError("a reader may only read, and hold a run") from None
+        if isinstance(request, _Revocation) and not hmac.compare_digest(
+            request.proof.encode(), self._proof(request.ID).encode()
+        ):
+            raise AccessDeniedError("a reader may end only its own hold")
         if not isinstance(request, _Range):
             with self._turn:
                 time.sleep(1 / _WRITES_PER_SECOND)
         if isinstance(request, _Transaction):
-            holds = self._answer("kv/range", {**key_span(f"{self._prefix}holds/"), "count_only": True})
+            is_live = request.success[0].request_put.key.startswith((self._prefix + LIVE).encode())
+            span = key_span(self._prefix + (LIVE if is_live else LASTING))
+            holds = self._answer("kv/range", {**span, "count_only": True})
             if int(holds.get("count", 0)) >= MAX_HOLDS:
                 raise _TooManyHoldsError
         return request.model_dump(mode="json")
@@ -164,4 +192,4 @@ def for_external_etcd(home: Home) -> Gateway:
             return {"result": {"TTL": int(members.renew(request["ID"], key=key_span(prefix)["key"]))}}
         return members.call(route, request, repeatable=False)
 
-    return Gateway(answer, prefix)
+    return Gateway(answer, prefix, secret=home.credentials.ca_key.read_bytes())

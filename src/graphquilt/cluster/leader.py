@@ -56,7 +56,7 @@ class Leader:
         self._fleet = fleet
         self._ledger = fleet.ledger
         self._driver: Driver | None = None
-        self._upkeep = Upkeep(home, fleet, is_busy=self._is_busy)
+        self._upkeep = Upkeep(home, fleet, is_busy=self._is_busy, is_waiting=self._is_waiting)
         self._jobs = Jobs()
         self._is_exporting = False
         self._set_aside: dict[str, float] = {}
@@ -176,9 +176,13 @@ class Leader:
     def _is_busy(self) -> bool:
         return bool(self._ledger.queue()) or time.monotonic() < self._quiet_at
 
+    def _is_waiting(self) -> bool:
+        """Whether a run stands still, perhaps for want of room that we could free."""
+        return any(self._ledger.progress(run).waiting_for for run in self._ledger.queue())
+
     def _clean_up(self) -> None:
-        """Apply retention. During a run, this happens only once, to delete what the previous run left."""
-        if (ended := self._runs_ended) != self._cleaned_up_after or not self._driver:
+        """Apply retention. During a run, this happens once for what the last run left, and if it waits."""
+        if (ended := self._runs_ended) != self._cleaned_up_after or not self._driver or self._is_waiting():
             if current := self._ledger.current():
                 self._ledger.note_old_rollback(current.id)
             fence = self._fleet.term.fence
@@ -189,6 +193,7 @@ class Leader:
                 fence,
                 keep_runs=keep_runs,
                 keep_hours=self._home.keep_hours,
+                hold_hours=self._home.config.hold_hours,
                 thorough=not self._is_busy(),
             )
             self._cleaned_up_after = ended

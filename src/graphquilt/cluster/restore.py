@@ -52,7 +52,7 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         epoch = _next_epoch(
             answers, [each.epoch for each in (chosen, *folders.values())], chosen.epoch.catalog
         )
-        steps.enter(epoch, chosen)
+        steps.enter(epoch, chosen.with_holds_of(best) if best else chosen)
     _await_forming(home, present, epoch)
     _fence(home, epoch)
     return epoch

@@ -99,7 +99,10 @@ class Supervisor:
         self._member_urls = {each.url(Port.SUPERVISOR) for each in home.require_cluster().having("catalog")}
         self._gateway: Gateway | None = None
         if node in home.require_cluster().gateways:
-            self._gateway = Gateway(self._member.answer) if self._member else for_external_etcd(home)
+            secret = home.credentials.ca_key.read_bytes()
+            self._gateway = (
+                Gateway(self._member.answer, secret=secret) if self._member else for_external_etcd(home)
+            )
         self._roles = {
             role: self._member
             if role == "catalog" and self._member

@@ -14,10 +14,10 @@ from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.home import Home, Port
-from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.inputs.stored import StoredGraphs, is_confirmation
 from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.ledger import COUNTED, LEADER, SCRUB, SHORT
-from graphquilt.storage.blobs import is_scratch
+from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.catalog import disk_list, value_of
 from graphquilt.storage.transport.surplus import WARRANT_SECONDS
 
@@ -38,15 +38,18 @@ BLOBS_SHORT = Gauge("graphquilt_blobs_short", "Precious blobs that the last repa
 
 
 class Upkeep:
-    def __init__(self, home: Home, fleet: Fleet, *, is_busy: Callable[[], bool]) -> None:
-        """While the cluster `is_busy`, scrubs wait."""
+    def __init__(
+        self, home: Home, fleet: Fleet, *, is_busy: Callable[[], bool], is_waiting: Callable[[], bool]
+    ) -> None:
+        """While the cluster `is_busy`, scrubs wait. But if a run `is_waiting`, surplus copies go at once."""
         self._home = home
         self._fleet = fleet
         self._ledger = fleet.ledger
         self._fenced = {LEADER: fleet.term.fence}
         self._is_busy = is_busy
+        self._is_waiting = is_waiting
         self._repairer = Repairer(
-            fleet, lasting=Inventory(fleet.ledger, fleet.blobs).refs, passing=fleet.at_risk
+            fleet, lasting=Inventory(fleet.ledger, fleet.blobs).all_kept, passing=fleet.at_risk
         )
         self._copies: dict[str, bytes] | None = None
         """What the catalog was last told about the copies of blobs."""
@@ -121,6 +124,8 @@ class Upkeep:
         unscrubbed = counted + time.monotonic() - self._scrub_counted_until
         self._note_unscrubbed(unscrubbed)
         if unscrubbed < SCRUB_OVERDUE_SECONDS and self._is_busy():
+            if self._is_waiting():
+                self._trim(self._repairer.wanted())
             return
         blobs = self._fleet.blobs
         wanted = self._repairer.wanted()
@@ -130,9 +135,13 @@ class Upkeep:
             return
         lost = set(blobs.repair(wanted, deep=True))
         self._note_unscrubbed(0)
-        blobs.trim(wanted, self._may_trim)
+        self._trim(wanted)
         if lost and (lost := lost.intersection(self._repairer.wanted())):
             log.error("the scrub found blobs with no sound copy", extra={"blobs": len(lost)})
+
+    def _trim(self, refs: list[BlobRef]) -> None:
+        """An upload's confirmation is meant to be on every store that has some of it."""
+        self._fleet.blobs.trim([ref for ref in refs if not is_confirmation(ref)], self._may_trim)
 
     def _may_trim(self) -> bool:
         """The last leader's warrants have expired. So have those of our last scrub, which is longer ago."""

@@ -306,6 +306,7 @@ class Caller:
                 fleet.term.fence,
                 keep_runs=self._home.config.keep_runs,
                 keep_hours=self._home.keep_hours,
+                hold_hours=self._home.config.hold_hours,
                 thorough=False,
             )
         except UnavailableError as error:

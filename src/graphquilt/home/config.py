@@ -7,6 +7,7 @@ from typing import Annotated, Self
 from pydantic import Field, ModelWrapValidatorHandler, field_validator, model_validator
 
 from graphquilt.settings import CheckSettings, Frozen, InputSettings, RunSettings, Seconds, validated
+from graphquilt.storage.catalog.holds import HOLD_HOURS
 
 _Port = Annotated[int, Field(ge=0, le=65_535)]
 _RETIRED = ("checkpoint_pairs", "refresh_nights", "start", "stitches")
@@ -43,6 +44,9 @@ class Config(Frozen):
     # Off, except in a bucket whose `keep_runs` is not set, because the runs take room. Set it if such readers
     # outlast `keep_runs`. See journal/bug-g21-a-reader-that-cannot-write.md.
     keep_hours: float | None = Field(default=None, ge=0, description="How long a replaced run stays as well.")
+    hold_hours: float = Field(
+        default=HOLD_HOURS, ge=0, le=HOLD_HOURS, description="How long a run stays for a silent reader."
+    )
     catalog_quota_mib: int = Field(default=8192, ge=1, description="The most that etcd may hold.")
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
     scratch: ScratchSettings = Field(default_factory=ScratchSettings.model_construct)

@@ -22,6 +22,7 @@ from graphquilt.errors import (
     OutcomeUnknownError,
     UnavailableError,
     UsageError,
+    tells_of_a_full_disk,
 )
 from graphquilt.inputs import parquet, sources
 from graphquilt.inputs.files import InputFile, Metadata, Put, SourceFile, copy_files, is_text
@@ -29,7 +30,7 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.catalog import ABSENT, Catalog
 from graphquilt.storage.catalog.decisions import Decision
-from graphquilt.storage.catalog.holds import BEGUN, Holds, hold_key, space_key
+from graphquilt.storage.catalog.holds import BEGUN, Holds, space_key
 from graphquilt.storage.formats import seal_sections
 
 SCHEME = "store://"
@@ -105,6 +106,13 @@ def _confirmation(space: str) -> Sealed:
     return seal_sections(space, [b"confirmed"])
 
 
+def is_confirmation(ref: BlobRef) -> bool:
+    return ref.digest == _CONFIRMATION_DIGEST and ref.space.startswith(SPACE_PREFIX)
+
+
+_CONFIRMATION_DIGEST = _confirmation(SPACE_PREFIX).ref.digest
+
+
 class StoredGraphs:
     def __init__(self, catalog: Catalog, blobs: Blobs) -> None:
         self._catalog = catalog
@@ -129,6 +137,7 @@ class StoredGraphs:
         key = f"{_key_prefix(url)}{part.index}"
         prefix = f"{_space_prefix(url)}{part.index}-"
         if (stored := self._catalog.get(key)) is None:
+            self._free_lapsed(prefix)
             files = self._attempt(key, prefix + secrets.token_hex(8), part, produce)
         elif self._is_intact(entry := _Entry.model_validate_json(stored.value)):
             files = produce(partial(_copy, put=None))
@@ -137,11 +146,12 @@ class StoredGraphs:
         # The spaces are listed first. If the key is taken after that, none but its own can ever be needed.
         decision = Decision(self._catalog)
         attempts = self._spaces_in(prefix)
-        attempts = attempts - self._holds.spaces() if len(attempts) > 1 else set()
+        attempts = attempts - self._holds.kept() if len(attempts) > 1 else set()
         if (stored := self._catalog.get(key)) is None:
             raise UsageError(f"{url} was removed while it was being stored")
         winner = _Entry.model_validate_json(stored.value)
-        self._blobs.put(_confirmation(winner.files.space))
+        # Whichever stores go back with the catalog, one that still has some of the part has this too.
+        self._blobs.put_beside(_confirmation(winner.files.space), [winner.files, *self._copies_of(winner)])
         self._sweep_known(attempts - {winner.files.space}, decision)
         if winner.part != part or _contents(self._files([winner])) != _contents(files):
             raise another
@@ -156,16 +166,18 @@ class StoredGraphs:
             self._holds.note_begun(space)
             try:
                 files, listing = self._write(space, produce)
-            except BaseException:
+            except BaseException as error:
                 self._blobs.sweep(space)
+                if tells_of_a_full_disk(str(error)):
+                    self._free_lapsed(SPACE_PREFIX)
                 raise
             put = {key: _Entry(part=part, files=listing).model_dump_json().encode()}
             while self._catalog.get(key) is None:
-                if not hold or not (held := self._catalog.get(hold_key(space, hold))):
+                if not hold or not (held := self._catalog.get(hold.key)):
                     raise GraphquiltError(
                         "this process was paused so long that its copies may be gone: repeat it"
                     )
-                expect = {key: ABSENT, hold_key(space, hold): held.revision}
+                expect = {key: ABSENT, hold.key: held.revision}
                 with suppress(OutcomeUnknownError):
                     self._catalog.commit(expect=expect, put=put, delete=[space_key(space)])
         return files
@@ -187,9 +199,18 @@ class StoredGraphs:
     def _is_intact(self, entry: _Entry) -> bool:
         """Whether all of the part is there, once what can be repaired has been."""
         try:
-            return not self._blobs.secure([entry.files, *_blobs_of(self._files([entry]))], deep=True)
+            return not self._blobs.secure([entry.files, *self._copies_of(entry)], deep=True)
         except BlobLostError:
             return False
+
+    def _copies_of(self, entry: _Entry) -> list[BlobRef]:
+        return _blobs_of(self._files([entry]))
+
+    def _free_lapsed(self, prefix: str) -> None:
+        """Attempts that show no sign of life give way to one that repeats them, or that needs their room."""
+        decision = Decision(self._catalog)
+        if ended := self._holds.end_lapsed(prefix):
+            self._sweep_known(ended - self.spaces(), decision)
 
     def _spaces_in(self, prefix: str) -> set[str]:
         return {space for space in self._blobs.spaces() if space.startswith(prefix)}
@@ -274,7 +295,8 @@ class StoredGraphs:
         """Notes come first, so that retention frees what a store that is down, or a crash, leaves behind."""
         require_unused()
         decision = Decision(self._catalog)
-        spaces = self._spaces_in(_space_prefix(url)) - self._holds.spaces()
+        self._free_lapsed(_space_prefix(url))
+        spaces = self._spaces_in(_space_prefix(url)) - self._holds.kept()
         parts = self._catalog.scan(_key_prefix(url))
         self._holds.note_freed(
             [_Entry.model_validate_json(part.value).files.space for part in parts.values()]

@@ -11,7 +11,7 @@ from graphquilt.errors import BlobLostError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs
-from graphquilt.runs import sharing
+from graphquilt.runs import sharing, unknown
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
@@ -82,10 +82,10 @@ def verify_the_rest(
 ) -> Verdict:
     """Likewise for all else that the home keeps."""
     inventory = Inventory(ledger, blobs, absent)
-    refs = sorted(set(inventory.refs()).difference(verified))
-    cached = sorted(set(refs).difference(inventory.refs(with_caches=False)))
+    refs = sorted(set(inventory.all_kept()).difference(verified))
+    cached = set(inventory.refs()).difference(inventory.refs(with_caches=False))
     problems = _problems(blobs, refs, absent)
-    still_kept = set(inventory.refs() if problems else ())  # Nothing was held, so some may have been freed.
+    still_kept = set(inventory.all_kept() if problems else ())  # Nothing was held, so some may be freed.
     notes = {digest: f" (run {run.id} did without it)" for run in ledger.runs() for digest in run.spec.lost}
     notes |= {ref.digest: " (it is only cached, and a run with --reread replaces it)" for ref in cached}
     return Verdict(refs, [text + notes.get(ref.digest, "") for ref, text in problems if ref in still_kept])
@@ -197,6 +197,11 @@ class Inventory:
         self._blobs = blobs
         self._lists: dict[object, list[BlobRef]] = {}
 
+    def all_kept(self) -> list[BlobRef]:
+        """The `refs`, and what stays for runs and uploads that the catalog does not know."""
+        named = self.refs()
+        return named + unknown.unnamed_blobs(self._ledger, self._blobs, named)
+
     def refs(self, *, with_caches: bool = True) -> list[BlobRef]:
         """All the precious blobs that the catalog names. A run's driver may already know of more."""
         lists: dict[object, list[BlobRef]] = {}
@@ -208,7 +213,7 @@ class Inventory:
                 lists[name] = self._lists.get(name) or read()
             return lists.get(name, [])
 
-        needed = self._ledger.holds.spaces()
+        needed = self._ledger.holds.kept()
         for run, _ in self._ledger.all_stored():
             if run.retired and run.space not in needed:
                 continue

@@ -28,7 +28,8 @@ receipts/SPACE/STEP/HASH       a batch of the Receipts that stay with the run, u
 scratch-receipts/...           likewise, those that go once the run is over
 history/SPACE/BATCH            a list of HistoryEntry
 spaces/SPACE                   a note that lets retention sweep a space that no run owns
-holds/SPACE/LEASE              someone needs the run's blobs; the only keys that readers may write
+holds/, lasting/, lapsed/      someone needs a run's blobs; see `storage.catalog.holds`
+preserved                      the runs whose blobs stay for others that we do not know; see `unknown`
 """
 
 import secrets
@@ -68,8 +69,8 @@ from graphquilt.runs.records import (
     State,
 )
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.catalog import ABSENT, Catalog, Lease, readable_values, value_of
-from graphquilt.storage.catalog.holds import FREED, Holds, space_key
+from graphquilt.storage.catalog import ABSENT, Catalog, readable_values, value_of
+from graphquilt.storage.catalog.holds import FREED, Hold, Holds, space_key
 
 CURRENT: Final = "current"
 SUCCESSION: Final = "succession"
@@ -206,6 +207,20 @@ class Ledger:
         """Every record that this version can read, oldest first, including the retired ones."""
         readable, _ = self.records()
         return readable
+
+    def spaces(self) -> set[str]:
+        """The `space` of every record, whether or not this version can read it."""
+        readable, unreadable = self.records()
+        return {run.space for run, _ in readable} | {outline.space for outline in unreadable.values()}
+
+    def find_again(self, run_id: str, space: str) -> Stored:
+        """A run that was found earlier. Once the catalog has been put back, its ID may be another run's."""
+        stored = self.stored(run_id)
+        if stored is None or stored.record.space != space:
+            raise UnknownRunError(
+                f"the catalog no longer has this run {run_id}: it was deleted, or the catalog was restored"
+            )
+        return stored
 
     def find(self, run_id: str) -> Stored:
         stored = self.stored(run_id)
@@ -692,8 +707,8 @@ class Ledger:
             for batch in batches
         )
 
-    def hold(self, run_id: str) -> Lease:
-        """Keep retention from deleting a run until the lease is released or its holder dies."""
+    def hold(self, run_id: str) -> Hold:
+        """Keep retention from deleting a run until the hold is released, or has lapsed for `hold_hours`."""
         while True:
             record, revision = self.find(run_id)
             if lease := self.holds.take(record.space, {run_key(run_id): revision}):

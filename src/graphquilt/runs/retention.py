@@ -5,7 +5,7 @@ rollback and a run that would continue it all expect that record to be unchanged
 Only after that do we look for holds again, so we see anyone who got in first, and then delete the run.
 
 Nothing is deleted that is needed and cannot be made again. So all of this is safe to interrupt, and is safe
-even when a leader that has been deposed does it.
+even when a leader that has been deposed does it. See `unknown` for what a restored catalog must not delete.
 """
 
 import logging
@@ -15,7 +15,7 @@ from typing import Final, TypeAlias
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.errors import BlobLostError, UnavailableError, tells_of_a_full_disk
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs import sharing
@@ -23,10 +23,11 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, run_key
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
+from graphquilt.runs.unknown import preserve
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog.decisions import Decision
-from graphquilt.storage.catalog.holds import FREED, space_key
+from graphquilt.storage.catalog.holds import BEGUN, FREED, HOLD_HOURS, space_key
 from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
 
 log = logging.getLogger(__name__)
@@ -48,15 +49,33 @@ def sweeper(ledger: Ledger, blobs: Blobs) -> Sweep:
     return lambda space, keep: blobs.sweep(space, keep, decided_by=decision)
 
 
+def _sweeper_of_work(ledger: Ledger, blobs: Blobs) -> Sweep:
+    """Like `sweeper`, but it leaves alone whatever a run that the catalog does not know may use."""
+    sweep = sweeper(ledger, blobs)
+    preserved = preserve(ledger, blobs)
+    return lambda space, keep: None if preserved.covers(space) else sweep(space, keep)
+
+
 def clean_up(
-    ledger: Ledger, blobs: Blobs, fence: int, *, keep_runs: int, keep_hours: float = 0, thorough: bool = True
+    ledger: Ledger,
+    blobs: Blobs,
+    fence: int,
+    *,
+    keep_runs: int,
+    keep_hours: float = 0,
+    hold_hours: float = HOLD_HOURS,
+    thorough: bool = True,
 ) -> None:
     """Make one pass over all runs and spaces, and delete whatever is no longer needed.
 
     Only a `thorough` pass sweeps again the runs that have been swept, for what a late task may have written.
     That sends their lists of kept blobs to every store, which comes to a gigabyte on a large cluster.
     """
-    sweep = sweeper(ledger, blobs)
+    sweep = _sweeper_of_work(ledger, blobs)
+    records = [record for record, _ in ledger.all_stored()]
+    ledger.holds.time_lapsed({record.space for record in records}, hold_hours)
+    if any(_lacks_room(ledger, record) for record in (*records[-1:], *ledger.queue()[:1])):
+        free_abandoned(ledger, blobs)
     _retire(ledger, fence, keep_runs=keep_runs, keep_hours=keep_hours)
     _give_up_caches(ledger, fence)
     if ledger.queue():
@@ -95,12 +114,31 @@ def clean_up(
     _sweep_orphans(ledger, blobs, sweep, orphans, shared)
 
 
+def _lacks_room(ledger: Ledger, record: RunRecord) -> bool:
+    trouble = ledger.progress(record).waiting_for if record.state == "running" else record.reason
+    return tells_of_a_full_disk(trouble or "")
+
+
+def free_abandoned(ledger: Ledger, blobs: Blobs) -> None:
+    """Delete the uploads and snapshots whose writers show no sign of life, because their room is needed.
+
+    Nothing of them was confirmed. A writer that was only paused notices, and copies again or says to.
+    """
+    sweep = sweeper(ledger, blobs)
+    begun = {space for space, note in ledger.holds.notes().items() if note == BEGUN}
+    ledger.holds.end_lapsed(among=begun - ledger.spaces())
+    spaces, runs, needed = _take_stock(ledger, blobs)
+    notes = ledger.holds.notes()
+    left = {space for space in spaces - needed - {run.space for run, _ in runs} if notes.get(space) == BEGUN}
+    _empty(sweep, left - StoredGraphs(ledger.catalog, blobs).confirmed_later(left, notes))
+
+
 def _sparing(shared: Mapping[str, Sequence[BlobRef]], sweep: Sweep) -> Sweep:
     return lambda space, keep: sweep(space, [*keep, *shared.get(space, ())])
 
 
 def _is_read(ledger: Ledger, record: RunRecord, needed: set[str], runs: Sequence[Stored]) -> bool:
-    return ledger.holds.is_marked(record.space) or _is_wanted(record, needed | ledger.holds.spaces(), runs)
+    return ledger.holds.is_marked(record.space) or _is_wanted(record, needed | ledger.holds.kept(), runs)
 
 
 def _give_up_caches(ledger: Ledger, fence: int) -> None:
@@ -143,7 +181,7 @@ def _take_stock(ledger: Ledger, blobs: Blobs) -> tuple[set[str], list[Stored], s
 
 def _runs_and_holds(ledger: Ledger) -> tuple[list[Stored], set[str]]:
     """The records, and the spaces that are needed. An unreadable one holds its own run and the one before."""
-    needed = ledger.holds.spaces() | Exports(ledger).spaces_in_use()
+    needed = ledger.holds.kept() | Exports(ledger).spaces_in_use()
     runs, unreadable = ledger.records()
     continued = {outline.continues for outline in unreadable.values()}
     needed |= {outline.space for outline in unreadable.values()}
@@ -155,7 +193,7 @@ def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
 
     Its tasks may still write a few more, which `clean_up` deletes later.
     """
-    sweep = sweeper(ledger, blobs)
+    sweep = _sweeper_of_work(ledger, blobs)
     spaces = {space for space in blobs.spaces() if record.owns(space)}
     stored = ledger.stored(record.id)
     if stored and (stored.record.space, stored.record.state) == (record.space, "cancelled"):

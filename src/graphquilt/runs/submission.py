@@ -15,7 +15,13 @@ from typing import Final, TypeVar
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Continuation, RunSpec
-from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError
+from graphquilt.errors import (
+    BlobLostError,
+    GraphquiltError,
+    UnavailableError,
+    UsageError,
+    tells_of_a_full_disk,
+)
 from graphquilt.home.config import Config
 from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
@@ -30,12 +36,12 @@ from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, past_key, 
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import SPACE_PREFIX, PastRun, RecordChanges, RunOptions, RunRecord, Stopwatch
-from graphquilt.runs.retention import make_room
+from graphquilt.runs.retention import free_abandoned, make_room
 from graphquilt.runs.windows import Input, bounded, find_end
 from graphquilt.settings import CheckSettings, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.catalog import ABSENT, Lease
-from graphquilt.storage.catalog.holds import hold_key
+from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.catalog.holds import Hold
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -125,7 +131,7 @@ class Submitter:
         self._stopwatch = Stopwatch()
         self._deadline = math.inf
         self._reminder_due = 0.0
-        self._hold: Lease | None = None
+        self._hold: Hold | None = None
 
     @contextmanager
     def submitted(self, request: Submission) -> Iterator[RunRecord]:
@@ -155,7 +161,7 @@ class Submitter:
         """Take the hold again whenever it has run out, as it does while we are paused or cut off."""
         done = threading.Event()
 
-        def keep(hold: Lease) -> None:
+        def keep(hold: Hold) -> None:
             with ExitStack() as later_holds:
                 while not done.wait(_CHECK_HOLD_SECONDS):
                     with suppress(GraphquiltError):
@@ -205,6 +211,9 @@ class Submitter:
             with suppress(UnavailableError):
                 self._on_full_disk()
                 make_room(self._ledger, self._blobs)
+        if tells_of_a_full_disk(str(error)):
+            with suppress(UnavailableError):
+                free_abandoned(self._ledger, self._blobs)
         if now >= self._reminder_due:
             self._say(str(error))
             self._reminder_due = now + REMINDER_SECONDS
@@ -338,13 +347,13 @@ class Submitter:
             raise UnavailableError(f"{len(lost)} blob(s) of the snapshot were lost, so it is taken again")
         return snapshot
 
-    def _queue(self, draft: RunRecord, hold: Lease, request: Submission) -> RunRecord:
+    def _queue(self, draft: RunRecord, hold: Hold, request: Submission) -> RunRecord:
         """Record the run, with the one that it sets out from. Returns whichever run then has its ID."""
         while not (stored := self._ledger.stored(draft.id)):
-            if (entry := self._ledger.catalog.get(hold_key(draft.space, hold))) is None:
+            if (entry := self._ledger.catalog.get(hold.key)) is None:
                 raise _SnapshotLostError
             expect = {
-                hold_key(draft.space, hold): entry.revision,
+                hold.key: entry.revision,
                 past_key(draft.id): self._refuse_spent_id(draft.id),
             }
             changes = RecordChanges()

@@ -68,6 +68,11 @@ class BlobRef(NamedTuple):
     affinity: int | None = None
     """The number of the task that wrote it, which decides the machine that holds its first copy."""
 
+    @classmethod
+    def listed(cls, space: str, digest: str, size: int) -> "BlobRef":
+        """As much as a file's name and size tell: enough to check and copy it, but not to read parts."""
+        return cls(space, digest, size, salt=0, count=0, width=0)
+
 
 class Sealed(NamedTuple):
     """A blob that is ready to be stored."""

@@ -82,6 +82,7 @@ class ExportClient:
     ) -> ExportRecord:
         """Record an export, or join the same one if it is open."""
         export = ExportRecord.of(run, options, with_run=with_run).model_copy(update={"inputs": inputs})
+        self._run_of(export)
         earlier = patiently(lambda: self._exports.latest(export))
         # A run that may not be exported any more must not lose the record that it once was.
         if earlier and (earlier.state in OPEN or (earlier.state == "complete" and not export.is_due(run))):
@@ -91,11 +92,11 @@ class ExportClient:
 
     def wait(self, export: ExportRecord) -> ExportStatus:
         """Return how the export stands once it has ended, or at once if its run ended unpublished."""
-        run = patiently(lambda: self._ledger.run(export.run_id))
+        run = self._run_of(export)
         if export.state == "complete" or not export.is_due(run):
             return export.status(run)
         export = self._follow(export, run)
-        run = patiently(lambda: self._ledger.run(export.run_id))
+        run = self._run_of(export)
         if not export.is_due(run):
             return export.status(run)
         if export.state in ("refused", "failed") or (export.state == "complete" and _sees_mark(export)):
@@ -106,7 +107,10 @@ class ExportClient:
             ending = self._write(export, run)
         except GraphquiltError as error:
             ending = exporter.failure(error)
-        return self._record(export, ending).status(patiently(lambda: self._ledger.run(run.id)))
+        return self._record(export, ending).status(self._run_of(export))
+
+    def _run_of(self, export: ExportRecord) -> RunRecord:
+        return patiently(lambda: self._ledger.find_again(export.run_id, export.space)).record
 
     def _follow(self, export: ExportRecord, run: RunRecord) -> ExportRecord:
         """Wait while a leader is responsible for the export. Helping it is safe, since writes repeat."""
@@ -119,7 +123,7 @@ class ExportClient:
                 return export.model_copy(update={"reason": "the run was given another export meanwhile"})
             if latest.state not in OPEN or not self._has_fleet:
                 return latest
-            if not export.is_due(patiently(lambda: self._ledger.run(run.id))):
+            if not export.is_due(self._run_of(export)):
                 return latest
             if latest.progress and latest.progress != progress:
                 self._say(progress := latest.progress)

@@ -129,7 +129,7 @@ class Exports:
     def require_due(self, export: ExportRecord, *, to_mark: bool) -> None:
         """Before a run's own export is marked, this commits its delivery, unless a rollback comes first."""
         while True:
-            run, revision = self._ledger.find(export.run_id)
+            run, revision = self._ledger.find_again(export.run_id, export.space)
             if not export.is_due(run):
                 raise NotDueError(f"run {run.id} was rolled back")
             if not (to_mark and export.with_run):

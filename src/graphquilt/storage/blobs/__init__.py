@@ -96,6 +96,13 @@ class Blobs(Protocol):
 
     def spaces(self) -> set[str]: ...
 
+    def contents(self, spaces: Collection[str]) -> list[BlobRef]:
+        """The blobs in these precious spaces, on the nodes that answer. See `BlobRef.listed`."""
+
+    def put_beside(self, blob: Sealed, others: Sequence[BlobRef]) -> None:
+        """Like `put`, but every node that has one of the `others` is offered a copy too."""
+        self.put(blob)
+
     def unreachable(self, seconds: float) -> list[str]:
         """The nodes that do not answer within this time."""
         return []

@@ -58,6 +58,13 @@ class BucketBlobs(Blobs):
     def spaces(self) -> set[str]:
         return self._bucket.folders(FOLDER)
 
+    def contents(self, spaces: Collection[str]) -> list[BlobRef]:
+        return [
+            BlobRef.listed(space, digest, listed.size)
+            for space in spaces
+            for digest, listed in self._bucket.list(f"{FOLDER}/{space}").items()
+        ]
+
     def examine(
         self,
         refs: Sequence[BlobRef],

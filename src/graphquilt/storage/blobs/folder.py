@@ -124,6 +124,13 @@ class FolderBlobs(Blobs):
     def spaces(self) -> set[str]:
         return self._disk.spaces()
 
+    def contents(self, spaces: Collection[str]) -> list[BlobRef]:
+        return [
+            BlobRef.listed(space, digest, size)
+            for space in spaces
+            for digest, size in removal.sizes_in(self._disk.root / space).items()
+        ]
+
     def examine(
         self,
         refs: Sequence[BlobRef],

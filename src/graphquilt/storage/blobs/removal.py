@@ -5,6 +5,7 @@ once the catalog has been seen not to have gone back. Whoever misses a file mean
 long the deleter is paused, and if it dies, it takes no copy that anyone has seen or written since a restore.
 """
 
+import re
 import secrets
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
@@ -41,6 +42,16 @@ def remove_all_but(folder: Path, keep: Collection[str], confirm: Callable[[], No
 
 def put_back(folder: Path, digests: Collection[str]) -> None:
     _restore_names(file for file in _files_in(folder) if file.suffix and file.stem in digests)
+
+
+def sizes_in(folder: Path) -> dict[str, int]:
+    """The size of each blob of a space, by its digest. One that has been set aside may yet be put back."""
+    sizes = {}
+    for file in _files_in(folder):
+        with suppress(OSError):
+            if re.fullmatch("[0-9a-f]{64}", file.stem):
+                sizes[file.stem] = file.stat().st_size
+    return sizes
 
 
 class Finder:

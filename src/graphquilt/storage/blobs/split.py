@@ -94,6 +94,9 @@ class SplitBlobs(Blobs):
     def spaces(self) -> set[str]:
         return self._home.spaces() | {space.removesuffix(CACHED) for space in self._scratch.spaces()}
 
+    def contents(self, spaces: Collection[str]) -> list[BlobRef]:
+        return self._home.contents(spaces)
+
     def unreachable(self, seconds: float) -> list[str]:
         return self._scratch.unreachable(seconds)
 

@@ -89,9 +89,10 @@ def readable_values(catalog: Catalog, prefix: str, parse: Callable[[bytes], T]) 
 class Lease:
     """A lease that a background thread keeps renewing until it is released."""
 
-    def __init__(self, catalog: Catalog, seconds: int) -> None:
+    def __init__(self, catalog: Catalog, seconds: int, renewals: int = RENEWALS) -> None:
         self._catalog = catalog
         self._seconds = seconds
+        self._renewals = renewals
         self._deadline = time.monotonic() + seconds
         self.id = catalog.grant(seconds)
         self._released = threading.Event()
@@ -113,7 +114,7 @@ class Lease:
             self._catalog.revoke(self.id)
 
     def _renew(self) -> None:
-        while not self._released.wait(self._seconds / RENEWALS):
+        while not self._released.wait(self._seconds / self._renewals):
             asked = time.monotonic()
             with suppress(UnavailableError):
                 if not self._catalog.renew(self.id):

@@ -43,6 +43,8 @@ class EtcdCatalog:
         )
         self._confirms = confirms
         self._prefix = prefix
+        self._proofs: dict[int, Json] = {}
+        """What a gateway asks of a reader that would end each of its leases."""
 
     def get(self, key: str) -> Entry | None:
         return self._entries(self._read({"key": self._key(key)})).get(key)
@@ -103,14 +105,17 @@ class EtcdCatalog:
 
     def grant(self, seconds: int) -> int:
         # This is safe to repeat, because a lease that nobody heard about holds no keys and soon expires.
-        return int(self._members.call("lease/grant", {"TTL": seconds})["ID"])
+        reply = self._members.call("lease/grant", {"TTL": seconds})
+        if "proof" in reply:
+            self._proofs[int(reply["ID"])] = {"proof": reply["proof"]}
+        return int(reply["ID"])
 
     def renew(self, lease: int) -> bool:
         return self._members.renew(lease, key=self._key(FORMING))
 
     def revoke(self, lease: int) -> None:
         with suppress(LeaseEndedError):
-            self._members.call("lease/revoke", {"ID": lease})
+            self._members.call("lease/revoke", {"ID": lease} | self._proofs.get(lease, {}))
 
     def close(self) -> None:
         self._members.close()

@@ -1,12 +1,22 @@
 """Holds and notes, which tell retention what it may do with a space that no record in the catalog owns.
 
-A writer holds its space and notes that it has begun. If it dies, the hold ends with its lease, and the note
+A writer holds its space and notes that it has begun. If it dies, its hold ends in time, and the note
 proves that the space is a leftover and not something that the catalog has merely never heard of.
+
+A hold has two leases. The short one shows that its holder is alive. Without that the hold has *lapsed*, which
+proves nothing: the holder may be paused or cut off, and etcd may end a short lease by mistake. So it is the
+long one that keeps the space. These are the keys.
+
+holds/SPACE/SHORT          under the short lease
+lasting/SPACE/SHORT/LONG   under the long one
+lapsed/SPACE               when retention last found a lapsed hold on this run, by the wall clock
 """
 
-from collections.abc import Mapping, Sequence
+import re
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import ExitStack, suppress
-from typing import Final
+from datetime import datetime
+from typing import Final, NamedTuple
 
 from graphquilt.errors import OutcomeUnknownError
 from graphquilt.storage.catalog import ABSENT, Catalog, Lease
@@ -15,16 +25,58 @@ from graphquilt.storage.catalog.marks import Marks
 BEGUN: Final = b"begun"
 FREED: Final = b"freed"
 HOLD_SECONDS: Final = 120
+LASTING_SECONDS: Final = 25 * 3600
+_LASTING_RENEWALS: Final = 100
+"""So a whole day is left of it when its holder falls silent, even if some renewals have failed."""
+HOLD_HOURS: Final = 24
 HOLD_TRIES: Final = 3
+LIVE: Final = "holds/"
+LASTING: Final = "lasting/"
+LAPSED: Final = "lapsed/"
+_LASTING_KEY: Final = re.compile(rf"{LASTING}([^/]+)/([0-9]+)/([0-9]+)")
 _NOTES_AT_ONCE: Final = 100
-
-
-def hold_key(space: str, lease: Lease) -> str:
-    return f"holds/{space}/{lease.id}"
 
 
 def space_key(space: str) -> str:
     return f"spaces/{space}"
+
+
+def _now() -> float:
+    return datetime.now().timestamp()  # On a cluster's coordinator, `time.time` is not the wall clock.
+
+
+class Hold(Lease):
+    """The short lease, which takes the long one along."""
+
+    def __init__(self, catalog: Catalog, space: str) -> None:
+        self.lasting = Lease(catalog, LASTING_SECONDS, _LASTING_RENEWALS)
+        try:
+            super().__init__(catalog, HOLD_SECONDS)
+        except BaseException:
+            self.lasting.release()
+            raise
+        self.live_key = f"{LIVE}{space}/{self.id}"
+        self.key = f"{LASTING}{space}/{self.id}/{self.lasting.id}"
+        """While this is there, nothing in the space has been freed."""
+
+    @property
+    def alive(self) -> bool:
+        return super().alive and self.lasting.alive
+
+    def let_lapse(self) -> None:
+        self.lasting.let_lapse()
+        super().let_lapse()
+
+    def release(self) -> None:
+        self.lasting.release()  # It goes first, or the hold would seem to have lapsed.
+        super().release()
+
+
+class _Lapsed(NamedTuple):
+    space: str
+    lease: int
+    key: str
+    revision: int
 
 
 class Holds:
@@ -33,16 +85,17 @@ class Holds:
         self._marks: Marks | None = getattr(catalog, "marks", None)
         """Only a folder has them."""
 
-    def take(self, space: str, expect: Mapping[str, int]) -> Lease | None:
-        """Hold a space until the lease is released or its holder dies. Returns None if `expect` fails."""
-        lease = Lease(self._catalog, HOLD_SECONDS)
+    def take(self, space: str, expect: Mapping[str, int]) -> Hold | None:
+        """Hold a space until that is released, or has lapsed for a day. Returns None if `expect` fails."""
+        hold = Hold(self._catalog, space)
         held = None
         try:
-            held = self._commit(expect, {hold_key(space, lease): b"1"}, lease.id)
+            if self._commit(expect, {hold.live_key: b"1"}, hold.id):
+                held = self._commit(expect, {hold.key: b"1"}, hold.lasting.id)
         finally:
             if held is None:
-                lease.release()
-        return None if held is None else lease
+                hold.release()
+        return None if held is None else hold
 
     def _commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], lease: int | None = None
@@ -54,8 +107,45 @@ class Holds:
         return self._catalog.commit(expect=expect, put=put, lease=lease)
 
     def spaces(self) -> set[str]:
-        """The spaces that someone holds. Readers write these keys, so their form is not trusted."""
-        return {key.removeprefix("holds/").partition("/")[0] for key in self._catalog.scan("holds/")}
+        """The spaces whose holders are seen to be alive."""
+        return self._spaces_under(LIVE)
+
+    def kept(self) -> set[str]:
+        """The spaces that must not be freed. A hold only moves on through these, so none is missed."""
+        return self.spaces() | self._spaces_under(LASTING) | self._spaces_under(LAPSED)
+
+    def _spaces_under(self, prefix: str) -> set[str]:
+        """Readers write these keys, so their form is not trusted."""
+        return {key.removeprefix(prefix).partition("/")[0] for key in self._catalog.scan(prefix)}
+
+    def _lapsed(self, prefix: str = "") -> list[_Lapsed]:
+        lasting = self._catalog.scan(LASTING + prefix)
+        live = self._catalog.scan(LIVE + prefix) if lasting else {}
+        return [
+            _Lapsed(match[1], int(match[3]), key, entry.revision)
+            for key, entry in lasting.items()
+            if (match := _LASTING_KEY.fullmatch(key)) and f"{LIVE}{match[1]}/{match[2]}" not in live
+        ]
+
+    def time_lapsed(self, runs: Collection[str], hours: float) -> None:
+        """Replace the lapsed holds on each of these spaces by one note, which keeps it for so many hours.
+
+        Dead readers' leases would pile up, and might never end: etcd renews them all at each election.
+        """
+        for hold in self._lapsed():
+            note = {LAPSED + hold.space: b"%f" % _now()}
+            if hold.space in runs and self._commit({hold.key: hold.revision}, note):
+                self._catalog.revoke(hold.lease)
+        for key, entry in self._catalog.scan(LAPSED).items():
+            if abs(_now() - float(entry.value)) >= hours * 3600:
+                self._catalog.commit(expect={key: entry.revision}, delete=[key])
+
+    def end_lapsed(self, prefix: str = "", *, among: Collection[str] | None = None) -> set[str]:
+        """End the lapsed holds on some writers' spaces, and return those. If one wakes, it cannot commit."""
+        ended = [hold for hold in self._lapsed(prefix) if among is None or hold.space in among]
+        for hold in ended:
+            self._catalog.revoke(hold.lease)
+        return {hold.space for hold in ended}
 
     def mark(self, space: str) -> ExitStack | None:
         """Keep a space without writing, until the result is closed. Returns None if that cannot be done."""

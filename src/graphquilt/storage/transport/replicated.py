@@ -1,6 +1,7 @@
 """The cluster's blob store: the client writes each blob to two nodes or more, and reads from any."""
 
 import functools
+import json
 import logging
 import shutil
 import socket
@@ -266,6 +267,28 @@ class ReplicatedBlobs(Blobs):
         )
         self._tell((node, request) for node in self._ring.everyone)
         return found
+
+    def contents(self, spaces: Collection[str]) -> list[BlobRef]:
+        sizes = defaultdict[tuple[str, str], list[int]](list)
+
+        def note(space: str, part: memoryview) -> None:
+            for digest, size in json.loads(bytes(part)).items():
+                sizes[space, digest].append(size)
+
+        if names := sorted(spaces):
+            body = wire.request_body(names)
+            self._tell(
+                (node, HttpRequest("POST", "/contents", body, wire.in_turn(names, note)))
+                for node in self.nodes
+            )
+        # Where the copies differ, one has probably been cut short.
+        return [BlobRef.listed(*name, max(statistics.multimode(found))) for name, found in sizes.items()]
+
+    def put_beside(self, blob: Sealed, others: Sequence[BlobRef]) -> None:
+        self.put(blob)
+        surveyed = survey(self._stores, self._ring, others, deep=False, patient=False)
+        request = self._put_request(blob)
+        self._tell((node, request) for node in {node for each in surveyed for node in each.sound})
 
     def unreachable(self, seconds: float) -> list[str]:
         return self._stores.ping(self.nodes, seconds)

@@ -24,7 +24,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.storage.blobs.disk import DIGEST, OVERLOADED, SPACE, Condition, Disk, Fill
 from graphquilt.storage.blobs.parts import NOTHING, PartReader
-from graphquilt.storage.blobs.removal import Finder
+from graphquilt.storage.blobs.removal import Finder, sizes_in
 from graphquilt.storage.catalog.disk_list import OwnDisk
 from graphquilt.storage.catalog.ownership import IDENTITY_PATTERN, WrongOwnerError, check_epoch
 from graphquilt.storage.formats import BlobRef, is_scratch
@@ -43,7 +43,18 @@ _MOST_VALUES = 600_000
 """In the listing of a read, which is twice what our client sends. Parsing takes memory for each value."""
 _PLAIN_ASCII = bytes(range(0x20, 0x7F)).replace(b"\\", b"") + b"\t\n\r"
 _DISK_FULL = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
-_READING_ROUTES = ("GET", "/sections", "/rows", "/blobs", "/audit", "/scrub", "/losses", "/disk", "/spaces")
+_READING_ROUTES = (
+    "GET",
+    "/sections",
+    "/rows",
+    "/blobs",
+    "/audit",
+    "/scrub",
+    "/losses",
+    "/disk",
+    "/spaces",
+    "/contents",
+)
 _COUNTERS = {
     "requests": "Requests received.",
     "refusals": "Requests answered with an error.",
@@ -227,6 +238,9 @@ class _Answer:
             case "/spaces":
                 for space in self._disk.spaces():
                     yield space.encode()
+            case "/contents":
+                for space in _NAMES.validate_json(listing):
+                    yield to_json(sizes_in(self._disk.root / space))
             case "/delete":
                 blobs = _BLOBS.validate_json(listing)
                 for start in range(0, len(blobs), _DELETED_AT_ONCE):

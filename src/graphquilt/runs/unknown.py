@@ -1,0 +1,121 @@
+"""What the stores keep for runs and uploads that the catalog does not know, as after it has been put back.
+
+Such a run may share the blobs of any run that was there before it, and nothing here says which. So when one
+is first seen, the work of all the runs so far is *preserved*. Retention drops their records as usual, but
+their blobs stay, and are repaired and verified, until `adopt --delete-unknown`. Later runs are not affected.
+"""
+
+import re
+from collections.abc import Collection, Iterable
+from typing import Final
+
+from graphquilt.errors import UnavailableError
+from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
+from graphquilt.inputs.stored import StoredGraphs, is_confirmation
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import SPACE_PREFIX
+from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.catalog import ABSENT, value_of
+from graphquilt.storage.catalog.holds import FREED
+from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
+
+_KEY: Final = "preserved"
+_OF_A_STEP: Final = re.compile(rf"{SPACE_PREFIX}[^-]+-")
+_OF_THE_LAST_STEP: Final = "-manifest"
+
+
+class Preserved(Frozen):
+    """Each run is given by a prefix of its spaces."""
+
+    runs: tuple[str, ...] = ()
+    in_doubt: tuple[str, ...] = ()
+    """The runs from before a `cluster restore`, until enough stores have said what else they hold."""
+    epoch: str = ""
+    """The last restore that was noticed."""
+
+    def covers(self, space: str) -> bool:
+        return _is_work(space) and _is_under(space, self.runs + self.in_doubt)
+
+
+def _is_work(space: str) -> bool:
+    """Whether it may hold saved partitions or published blobs. A run's other spaces can be made again."""
+    return bool(_OF_A_STEP.match(space)) and not space.endswith((SCRATCH, FOR_NEXT_RUN))
+
+
+def _is_under(space: str, prefixes: Iterable[str]) -> bool:
+    return any(f"{space}-".startswith(f"{prefix}-") for prefix in prefixes)
+
+
+def _recorded(ledger: Ledger) -> tuple[Preserved, int]:
+    entry = ledger.catalog.get(_KEY)
+    return (Preserved.model_validate_json(entry.value), entry.revision) if entry else (Preserved(), ABSENT)
+
+
+def _known_runs(ledger: Ledger) -> set[str]:
+    """Ask after listing the spaces. A run has a record before it has work, and gets a note as that goes."""
+    return ledger.spaces() | {
+        space
+        for space, note in ledger.holds.notes().items()
+        if note == FREED and space.startswith(SPACE_PREFIX)
+    }
+
+
+def preserve(ledger: Ledger, blobs: Blobs) -> Preserved:
+    """Look for unknown runs, and record what must stay for them. Call this before deleting any run's work."""
+    was, revision = _recorded(ledger)
+    epoch = Epoch.parse(value_of(ledger.catalog, IDENTITY_KEY).decode())
+    is_restored = epoch.number > 1 and str(epoch) != was.epoch
+    disks = blobs.disks() if is_restored or was.in_doubt else {}
+    work = set(filter(_is_work, blobs.spaces()))
+    unheard = disks and [node for node, disk in blobs.disks().items() if not disk or disk != disks.get(node)]
+    known = _known_runs(ledger)
+
+    in_doubt = known.union(was.in_doubt) if is_restored else set(was.in_doubt)
+    unknown = {space for space in work if not (_is_under(space, known) or _is_under(space, was.runs))}
+    # The backup may have been made in the middle of a run that went on to be published.
+    unfinished = [run.space for run, _ in ledger.all_stored() if run.space in in_doubt and not run.manifest]
+    unknown |= {space for space in work if space.endswith(_OF_THE_LAST_STEP) and _is_under(space, unfinished)}
+    now = Preserved(
+        runs=tuple(sorted({*was.runs, *unknown, *(in_doubt or known)})) if unknown else was.runs,
+        in_doubt=tuple(sorted(in_doubt)) if len(unheard) >= blobs.copies else (),
+        epoch=str(epoch) if is_restored else was.epoch,
+    )
+    if now != was and not _record(ledger, now, revision):
+        return preserve(ledger, blobs)
+    return now
+
+
+def give_up(ledger: Ledger) -> None:
+    """From now on, nothing is kept for the unknown runs that have been seen so far."""
+    was, revision = _recorded(ledger)
+    if revision != ABSENT and not _record(ledger, Preserved(epoch=was.epoch), revision):
+        raise UnavailableError("more unknown runs were found meanwhile, so repeat this")
+
+
+def _record(ledger: Ledger, preserved: Preserved, revision: int) -> bool:
+    put = {_KEY: preserved.model_dump_json().encode()}
+    return ledger.catalog.commit(expect={_KEY: revision}, put=put) is not None
+
+
+def unnamed_blobs(ledger: Ledger, blobs: Blobs, named: Collection[BlobRef]) -> list[BlobRef]:
+    """What is kept for unknown runs and uploads, beyond the `named` blobs. Only the stores can list it."""
+    spaces = blobs.spaces()
+    preserved, _ = _recorded(ledger)
+    known = _known_runs(ledger)
+    under_way = [run.space for run in ledger.queue()]
+    work = {
+        space
+        for space in filter(_is_work, spaces)
+        if not _is_under(space, under_way) and (preserved.covers(space) or not _is_under(space, known))
+    }
+    notes = ledger.holds.notes()  # These come first, since an upload's note goes as its record comes.
+    uploads = {
+        space for space in spaces if space.startswith(GRAPH_SPACE_PREFIX) and notes.get(space) != FREED
+    }
+    uploads -= StoredGraphs(ledger.catalog, blobs).spaces()
+    found = blobs.contents(work | uploads)
+    kept = work | (uploads - notes.keys()) | {ref.space for ref in found if is_confirmation(ref)}
+    names = {(ref.space, ref.digest) for ref in named}
+    return [ref for ref in found if ref.space in kept and (ref.space, ref.digest) not in names]
