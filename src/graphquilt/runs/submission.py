@@ -52,6 +52,8 @@ REMINDER_SECONDS: Final = 60.0
 OVERDUE_SECONDS: Final = 60.0
 SNAPSHOT_TRIES: Final = 3
 _CHECK_HOLD_SECONDS: Final = 1.0
+_UNREADABLE_SECONDS: Final = 900.0
+"""How long disks that answer may fail to read a file before it counts as lost."""
 _LAYOUT_SLACK: Final = 0.1
 """A graph whose size wavers by this share keeps its layout, and so its cut and its cache."""
 
@@ -131,6 +133,7 @@ class Submitter:
         self._stopwatch = Stopwatch()
         self._deadline = math.inf
         self._reminder_due = 0.0
+        self._manifest_missed = math.inf
         self._hold: Hold | None = None
 
     @contextmanager
@@ -318,17 +321,25 @@ class Submitter:
         return bounded(Input(request.source, self._config.input), terms)
 
     def _published_strings(self) -> set[str]:
-        """The types whose ids are strings in the current run."""
+        """The types whose ids are strings in the current run. One that is lost for good has none."""
         from graphquilt.published.format import Manifest  # Numba must not delay the task processes' start.
 
-        if (current := self._ledger.current()) and current.manifest:
-            with suppress(BlobLostError):
-                return {
-                    kind.name for kind in Manifest.read(self._blobs, current.manifest).types if kind.textual
-                }
-        return set()
+        if not ((current := self._ledger.current()) and current.manifest):
+            return set()
+        try:
+            return {kind.name for kind in Manifest.read(self._blobs, current.manifest).types if kind.textual}
+        except BlobLostError as error:
+            self._manifest_missed = min(self._manifest_missed, now := time.monotonic())
+            is_overdue = now - self._manifest_missed > _UNREADABLE_SECONDS
+            if self._blobs.surely_lost([current.manifest], overdue=is_overdue):
+                return set()
+            raise UnavailableError(
+                f"waiting to learn which ids of run {current.id} are strings: {error}"
+            ) from error
 
-    def _snapshot(self, source: Input, space: str, known_files: BlobRef | None = None) -> Snapshot:
+    def _snapshot(
+        self, source: Input, space: str, known_files: BlobRef | None = None, earlier: Snapshot | None = None
+    ) -> Snapshot:
         """This may take hours, in which stores may be replaced. So the copies are counted at the end."""
         snapshot = take_snapshot(
             source.graph,
@@ -338,6 +349,8 @@ class Submitter:
             self._ledger.catalog,
             self._published_strings,
             known_files,
+            None,
+            earlier,
         )
         try:
             lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])
@@ -393,7 +406,7 @@ class Submitter:
         _check_settings(request, settings, self._config.run.model_fields_set, record)
         _check_dates(request, record)
         source = self._input(request, record.terms)
-        found = fingerprint(*source, self._blobs, self._ledger.catalog)
+        found = fingerprint(*source, self._blobs, self._ledger.catalog, record.spec.snapshot)
         if found != record.spec.snapshot.fingerprint:
             raise UsageError(
                 f"{name_of(request.source)} has changed since run {record.id} began: use a new run ID"
@@ -427,8 +440,9 @@ class Submitter:
                 log.warning("the snapshot's listing is lost")
         # A space that was given up is never used again, since a sweep of it may still be on its way.
         space = record.next_snapshot_space if record.made_room else record.snapshot_space
-        snapshot = self._snapshot(source, space)
-        if _outline(snapshot) != _outline(old):
+        snapshot = self._snapshot(source, space, earlier=old)
+        has_same_names = old.origins or snapshot.source == old.source  # The tasks' results name the tables.
+        if not has_same_names or _outline(snapshot) != _outline(old):
             raise GraphquiltError(f"the snapshot of run {record.id} is lost: use a new run ID")
         snapshot = old.model_copy(update={"listing": snapshot.listing, "known_files": snapshot.known_files})
         refs = snapshot_blobs(self._blobs, snapshot)
@@ -464,7 +478,7 @@ def continuing(run: RunRecord, start: promotion.Start) -> RecordChanges:
 
 def _outline(snapshot: Snapshot) -> tuple[object, ...]:
     """What two snapshots of one input have in common, wherever they lie."""
-    return snapshot.source, snapshot.fingerprint, snapshot.splits, snapshot.edge_rows, snapshot.node_rows
+    return snapshot.fingerprint, snapshot.splits, snapshot.edge_rows, snapshot.node_rows
 
 
 def _with_economies(run: RunRecord, settings: RunSettings) -> RunRecord:
