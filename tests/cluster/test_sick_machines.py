@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 from contextlib import closing
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -24,10 +25,13 @@ from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import LONGEST_MESSAGE, UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.patience import patiently
 from graphquilt.runs.records import TaskId
 from graphquilt.storage.formats import seal_sections
 from graphquilt.storage.transport import connections
 from graphquilt.storage.transport.wire import Keys
+from support.services import flip_in_place
+from tests.cluster.members import slot_of
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.local_cluster import eventually
 from tests.runs import toy
@@ -142,23 +146,28 @@ def test_a_task_process_that_wakes_to_an_old_request_does_not_start_the_partitio
     assert not (tmp_path / "task-starts.jsonl").exists()
 
 
-def test_one_member_permits_a_partition_only_while_it_has_a_majority(cluster, monkeypatch):
-    monkeypatch.setattr("graphquilt.driver.permits.LARGE_FLEET", 1)
+def test_only_a_quorum_permits_a_partition_however_large_the_fleet(cluster, tmp_path):
     cluster.kill(*cluster.names("coordinator"))
-    tasks = [Permits(cluster.home) for _ in range(8)]
+    large = Home(tmp_path / "large")
+    shutil.copytree(cluster.home.credentials.folder, large.credentials.folder)
+    entry = '\n[[nodes]]\nname = "w{0}"\nroles = ["worker"]\nhost = "127.0.1.{0}"\n'
+    more = "".join(map(entry.format, range(1, 100)))
+    large.description_file.write_text(cluster.home.description_file.read_text() + more)
+    tasks = [Permits(Home(large.path)) for _ in range(32)]
     with closing(cluster.home.catalog()) as catalog:
         term = campaign(catalog, "ours", "", seconds=600, is_dead=lambda _: True)
         for unsaved in ([0, 1], [1], [0]):
             Permits(cluster.home).post(Ledger(catalog), term.fence, "run-0", unsaved)
             assert {task.allow("run-0", 0) for task in tasks} == {0 in unsaved}
         term.lease.release()
-    monkeypatch.setattr(Permits, "_read", Mock(side_effect=AssertionError("it asked a quorum")))
-    assert tasks[0].allow("run-0", 0)
+
+    flip_in_place(slot_of(cluster, cluster.names("catalog")[0]) / "member/snap/db", b"run-0")
+    assert {patiently(partial(task.allow, "run-1", 0), 120) for task in tasks} == {False}
+
     cluster.kill(*cluster.names("catalog")[1:])
     with pytest.raises(UnavailableError):
         tasks[0].allow("run-0", 0)
     for task in tasks:
-        task._one_member.close()
         task._catalog.close()
 
 

@@ -6,7 +6,6 @@ the list before its receipt is written. A task that trains a partition reads the
 """
 
 import itertools
-import random
 from collections.abc import Collection
 from functools import cached_property
 from typing import Final
@@ -18,9 +17,7 @@ from graphquilt.runs.ledger import UNSAVED, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import Catalog
-from graphquilt.storage.catalog.etcd import EtcdCatalog
 
-LARGE_FLEET: Final = 32
 _FOLDER: Final = "unsaved"
 
 
@@ -42,19 +39,11 @@ class Permits:
         self._numbers = itertools.count()
 
     def allow(self, work_space: str, partition: int) -> bool:
-        """In a task: whether this partition may be trained.
-
-        A quorum answers only about 150 tasks a second. So in a large fleet, one member's yes is enough.
-        """
-
-        def lists(posted: bytes | None) -> bool:
-            unsaved = _Unsaved.model_validate_json(posted) if posted else None
-            return bool(
-                unsaved and unsaved.work_space == work_space and int(unsaved.partitions, 16) >> partition & 1
-            )
-
-        entry = self._one_member.get_from_one(UNSAVED) if self._one_member else None
-        return lists(entry.value if entry else None) or lists(self._read())
+        """In a task: whether this partition may be trained."""
+        if not (posted := self._read()):
+            return False
+        unsaved = _Unsaved.model_validate_json(posted)
+        return unsaved.work_space == work_space and bool(int(unsaved.partitions, 16) >> partition & 1)
 
     def post(self, ledger: Ledger, fence: int, work_space: str, partitions: Collection[int]) -> None:
         """In the driver: replace the list. This has no effect if another driver leads."""
@@ -84,12 +73,3 @@ class Permits:
     @cached_property
     def _catalog(self) -> Catalog:
         return self._home.catalog()
-
-    @cached_property
-    def _one_member(self) -> EtcdCatalog | None:
-        cluster = self._home.cluster
-        if not cluster or len(cluster.having("worker")) < LARGE_FLEET:
-            return None
-        return self._home.clients.catalog(
-            random.sample(cluster.gateways, len(cluster.gateways)), believes_one=True
-        )
