@@ -90,6 +90,31 @@ def test_a_day_and_its_hours_are_in_no_order(nights):
     assert states == ["published", "published", "held", "held", "published"]
 
 
+@pytest.mark.parametrize(
+    "time", ["09-15", "09-05", "09-00", "09-05-30", "09-0530", "09.15", "09:15.30", "0915-30"]
+)
+def test_minutes_are_never_taken_for_a_zone_or_dropped(time):
+    assert date_of_id(f"2027-01-05T{time}") is None
+    with pytest.raises(UsageError, match="expected a time such as"):
+        parse_date(f"2027-01-05T{time}")
+
+
+@pytest.mark.parametrize(
+    "time", ["14", "14Z", "1400", "140000Z", "09-05:00", "09:00-05", "0900-0500", "09:00:00.0-0500", "16+02"]
+)
+def test_a_moment_with_one_reading_has_it(time):
+    assert str(date_of_id(f"2027-01-05T{time}")) == "2027-01-05T14:00:00Z"
+
+
+def test_a_day_is_not_before_the_midnight_that_ends_it(nights):
+    assert night(nights, "2027-01-04") == "published"
+    assert night(nights, "2027-01-06T00:00", incremental=True) == "published"
+    assert night(nights, "2027-01-05") == "published"
+    assert nights.ledger.current().continues == "2027-01-06T00:00"
+    assert night(nights, "2027-01-06T01:00", incremental=True) == "published"
+    assert night(nights, "again", date=(parse_date("2027-01-05").first // DAY)) == "held"
+
+
 def test_a_refresh_without_a_date_is_ordered_by_its_edges_and_hides_no_date(nights):
     assert night(nights, "night", date=5, end=5.01) == "published"
     assert night(nights, "refresh", end=5.3, incremental=True) == "published"

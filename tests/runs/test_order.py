@@ -303,6 +303,18 @@ def test_a_run_under_way_does_not_undo_the_promotion_of_a_change(nights):
     assert "promoted meanwhile" in nights.ledger.run("wed").reason
 
 
+@pytest.mark.parametrize("incremental", [False, True])
+def test_a_run_under_way_does_not_undo_a_sound_night_that_is_promoted(nights, incremental):
+    nights.publish("mon")
+    assert nights.complete(nights.submit("tue", promote=False)) == "held"
+    wed = nights.submit("wed", incremental=incremental)
+    nights.report(wed, "census", FULL.model_dump())
+    nights.ledger.promote("tue")
+    assert nights.complete(wed) == "held"
+    assert "would undo run tue" in nights.ledger.run("wed").reason
+    assert nights.complete(nights.submit("thu", incremental=incremental)) == "published"
+
+
 def test_a_night_of_over_a_week_ago_excuses_nothing(nights):
     nights.complete(nights.submit("small"), HALF)
     nights.publish(*"abcdefgh")

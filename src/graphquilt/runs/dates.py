@@ -14,14 +14,14 @@ _LONGEST_WINDOW: Final = 1000 * 365 * DAY
 
 
 class Date(NamedTuple):
-    """A whole day, or a moment. Two that overlap, such as a day and one of its hours, are in no order."""
+    """A whole day, or a moment. A day and its moments are in no order, up to the midnight that ends it."""
 
     first: int
     end: int
     """The edges before this time belong to it."""
 
     def is_before(self, other: "Date") -> bool:
-        return self.end <= other.first and self != other
+        return self.end <= other.first and self.end < other.end
 
     def __str__(self) -> str:
         moment = as_datetime(self.first)

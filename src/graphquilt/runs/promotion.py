@@ -230,8 +230,12 @@ def census(ledger: Ledger, run: RunRecord) -> Census | None:
 
 
 def _content_concerns(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterator[str]:
-    if current.concerns and run.continues != current.id and not new_start(ledger, run):
-        yield f"run {current.id} was promoted meanwhile, and its rows were not compared with that run's"
+    has_branched = run.continues != current.id and run.shares_lineage_with(current)
+    if has_branched and not new_start(ledger, run):
+        yield (
+            f"it continues run {run.continues}, so it would undo run {current.id}, "
+            "which ends later or was promoted meanwhile"
+        )
     yield from checks.concerns(*comparison(ledger, run, current), run.terms.checks)
 
 
