@@ -4,6 +4,7 @@ import os
 import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from typing import NamedTuple
 
 from graphquilt.errors import (
     AccessDeniedError,
@@ -28,6 +29,18 @@ _LATE_LOOKUP_SECONDS = 0.1
 def connected(home: Home) -> Iterator[tuple[Ledger, Blobs]]:
     with closing(home.existing_catalog()) as catalog, closing(home.blobs()) as blobs:
         yield Ledger(catalog), blobs
+
+
+class Chosen(NamedTuple):
+    """A run that one process holds open. By this, another can open the very same without the catalog."""
+
+    record: RunRecord
+    generation: str
+
+    @property
+    def key(self) -> tuple[str, str]:
+        """After a restore, a run's blobs are in another place, and another run may get its ID."""
+        return self.record.work_space, self.generation
 
 
 class _Connections:
@@ -65,19 +78,26 @@ class Pin:
     A forked child leaves all that it inherits alone, and gets connections and a hold of its own.
     """
 
-    def __init__(self, home: str | os.PathLike[str], run_id: str | None) -> None:
+    def __init__(self, home: str | os.PathLike[str], run: str | Chosen | None) -> None:
         self.closed = threading.Event()
         self._connecting = threading.Lock()
         self._changing = threading.Lock()
-        self._connections = _Connections(home)
+        self._connections = _Connections(home, run.generation if isinstance(run, Chosen) else None)
+        self._is_held_by_another = isinstance(run, Chosen)
         self._is_inherited = False
         self._hold_is_outdated = False
         """Whether it is renewed by an earlier cluster.toml, whose addresses may all be gone."""
         with ExitStack() as undo:
             undo.callback(self._connections.close)
-            ledger = self.ledger
-            self._open_blobs()
-            self.record, self._hold, self._mark = _hold_published(ledger, run_id)
+            self._hold: Lease | None = None
+            self._mark: ExitStack | None = None
+            if isinstance(run, Chosen):
+                self._open_blobs()
+                self.record = run.record
+            else:
+                ledger = self.ledger
+                self._open_blobs()
+                self.record, self._hold, self._mark = _hold_published(ledger, run)
             undo.pop_all()
         self._heirs = Heirs()
         """The forked children that still count on our hold."""
@@ -151,6 +171,8 @@ class Pin:
         """Take a lease if there is none, or if it ran out while this reader was paused or cut off."""
         while not self.closed.wait(_CHECK_SECONDS):
             self._follow_the_cluster()
+            if self._is_held_by_another:
+                continue
             with self._changing, suppress(UnavailableError, UsageError):
                 is_held = self._hold and self._hold.alive and not self._hold_is_outdated
                 if not self.closed.is_set() and not is_held:

@@ -26,7 +26,7 @@ from graphquilt.inputs.tables import Graph, Source
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
-from graphquilt.pin import Pin
+from graphquilt.pin import Chosen, Pin
 from graphquilt.published import index, lookup
 from graphquilt.published.axes import Axes
 from graphquilt.published.export.options import (
@@ -98,11 +98,12 @@ class Run(Analyses):
     Wherever a method takes a `relation`, biases and degrees are for that relation, and otherwise for all.
     """
 
-    def __init__(self, home: str | os.PathLike[str], run_id: str | None = None) -> None:
+    def __init__(self, home: str | os.PathLike[str], run_id: str | Chosen | None = None) -> None:
         self._pin = Pin(home, run_id)
         self._release = weakref.finalize(self, self._pin.close)
         record = self._pin.record
         assert record.manifest and record.facts, "a published run has both"
+        self.chosen = Chosen(record, self._pin.home.generation)
         self.id = record.id
         self.digest = record.facts.digest
         self.manifest = Manifest.read(self.blobs, record.manifest)

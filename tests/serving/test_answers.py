@@ -6,6 +6,7 @@ import socket
 import threading
 from contextlib import suppress
 
+import httpx
 import numpy as np
 import pytest
 
@@ -125,6 +126,23 @@ def test_a_large_request_is_refused_however_it_is_sent(client):
         connection.sendall(b"GET /healthz HTTP/1.1\r\nHost: localhost\r\nA: " + b"a" * 2**20 + b"\r\n\r\n")
         assert connection.recv(100) == b""
     assert client.get("/healthz").status_code == 200
+
+
+def test_headers_over_the_limit_close_the_connection_though_they_are_complete(client):
+    assert client.get("/healthz", headers={"Cookie": "a" * 60_000}).status_code == 200
+    with pytest.raises(httpx.TransportError):
+        client.get("/healthz", headers={"Cookie": "a" * 66_000})
+
+
+def test_an_offer_of_http_2_is_declined_and_the_request_is_answered(client):
+    offer = {"Connection": "Upgrade, HTTP2-Settings", "Upgrade": "h2c", "HTTP2-Settings": "AAMAAABkAAQCAAAA"}
+    answer = client.post("/v1/recommend", json=RECOMMEND, headers=offer)
+    assert answer.json() == client.post("/v1/recommend", json=RECOMMEND).json()
+
+
+def test_a_path_that_needs_no_token_names_no_run_in_its_errors(client):
+    for path in "/healthz", "/readyz", "/docs", "/openapi.json", "/":
+        assert client.post(path).json() == {"run": None, "error": "Method Not Allowed"}
 
 
 def test_a_page_that_points_its_own_name_at_loopback_gets_nothing(client):

@@ -6,7 +6,7 @@ import ssl
 import subprocess
 import sys
 import traceback
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import httpx
 import pytest
@@ -19,11 +19,11 @@ TOKEN = "a-token-for-this-test-alone"
 
 
 @contextmanager
-def command(home, *flags):
+def command(home, *flags, through=()):
     words = [sys.executable, "-m", "graphquilt", "serve", "--home", home, "--port", "0", *flags]
     environment = os.environ | {"GRAPHQUILT_LOG_LEVEL": "DEBUG", "TMPDIR": str(home)}
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-    with subprocess.Popen(words, env=environment, text=True, **pipes) as process:
+    with subprocess.Popen([*through, *words], env=environment, text=True, **pipes) as process:
         try:
             yield process, process.stdout.readline().split()[-1]
         finally:
@@ -54,6 +54,26 @@ def test_only_a_client_with_the_token_is_answered_and_the_token_is_shown_nowhere
         process.terminate()
         assert TOKEN not in "".join(process.communicate())
         assert (process.returncode, worker.is_running()) == (0, False)
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+def test_idle_strangers_make_room_and_cost_no_client_its_connection(tmp_path, has_tls):
+    publish_night(tmp_path, 1)
+    pem = tmp_path / "both.pem"
+    request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run([*request.split(), "-keyout", pem, "-out", pem], check=True, capture_output=True)
+    flags, trust = ["--tls-certificate", pem] * has_tls, ssl.create_default_context(cafile=pem)
+    with (
+        command(tmp_path, *flags, through=["prlimit", "--nofile=256"]) as (_, url),
+        client_of(url, verify=trust, limits=httpx.Limits(keepalive_expiry=60)) as early,
+        client_of(url, verify=trust) as late,
+        ExitStack() as strangers,
+    ):
+        connection = early.get("/v1/run").extensions["network_stream"]
+        for _ in range(400):
+            strangers.enter_context(socket.create_connection(("127.0.0.1", early.base_url.port)))
+        assert late.get("/v1/run", timeout=60).status_code == 200
+        assert early.get("/v1/run").extensions["network_stream"] is connection
 
 
 def test_workers_do_not_outlive_a_server_that_is_killed(tmp_path):

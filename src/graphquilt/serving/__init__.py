@@ -4,17 +4,21 @@ An *edition* is one run with one version of each stock list. Every answer comes 
 process watches for a new one, has every worker process load it, and then switches them all with one write to
 shared memory. So no request waits for a load, and none goes back to an edition that an earlier one had left.
 
-options    what the user asks for
-server     the server's process: it owns the port, keeps the workers alive, and switches them
-watcher    which edition should be served
-stock      reading a stock list, though someone may be writing it
-editions   a worker's loaded editions, and which of them is served
-answers    the answers of one edition, from the reader's calls
-batching   merging the requests that wait into one call of the reader
-api        the JSON of requests and answers, and their limits
-app        the routes, and how errors are answered
-guard      who may ask, and how much
-worker     a worker's process
+options      what the user asks for
+server       the server's process: it owns the port, keeps the workers alive, and logs what is amiss
+watcher      which run and which stock lists should be served
+stock        reading a stock list, though someone may be writing it
+rollout      which editions the workers load, and when they switch
+crew         the workers, as the server's process knows them
+shared       the memory that they all share
+editions     a worker's loaded editions, and which of them is served
+answers      the answers of one edition, from the reader's calls
+batching     merging the requests that wait into one call of the reader
+api          the JSON of requests and answers, and their limits
+app          the routes, and how errors are answered
+guard        who may ask, and how much
+connections  taking connections, and their limits
+worker       a worker's process
 
-Only the last three import the web framework.
+Only the last four import the web framework.
 """

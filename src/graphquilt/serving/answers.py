@@ -52,12 +52,22 @@ class RecentNodes:
 class Answers:
     """Threads may share it."""
 
-    def __init__(self, run: Run, stock: Mapping[str, pa.Array]) -> None:
+    def __init__(self, run: Run, stock: Mapping[str, pa.Array], alike: "Answers | None" = None) -> None:
+        """From an edition of the same run, it takes over the lists that are unchanged, already warmed."""
         self.run = run
         self.recent = RecentNodes()
         self.searched: set[Searched] = set()
-        self._stock = {
-            type: run.stock(type, as_ids(run.kind(type), ids))
+        self._texts: Mapping[str, pa.Array] = stock
+        kept = (
+            {type: each for type, each in alike._stock.items() if alike._texts[type] == stock[type]}
+            if alike
+            else {}
+        )
+        changed = stock.keys() - kept.keys()
+        tried = alike.searched.copy() if alike else set()
+        self._warmed = {each for each in tried if not (each.in_stock and each.among in changed)}
+        self._stock: dict[str, Stock] = {
+            type: kept[type] if type in kept else run.stock(type, as_ids(run.kind(type), ids))
             for type, ids in stock.items()
             if type in run.types
         }
@@ -80,6 +90,8 @@ class Answers:
         for among, relation, in_stock in sorted(possible, key=lambda each: self.run.kind(each.among).nodes):
             nodes += self.run.kind(among).nodes
             only = self._only(among, relation, in_stock)
+            if (among, relation, in_stock) in self._warmed:
+                continue
             if among in preload or nodes <= _ALWAYS_PRELOADED:
                 self.run.preload(among, relation, only=only)
             [found] = self.run.nearest(np.ones(DIMENSION), among, relation=relation)

@@ -2,15 +2,16 @@
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from importlib.metadata import version
 
 from fastapi import FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from fastapi.responses import RedirectResponse
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, Metric, generate_latest
-from prometheus_client.core import GaugeMetricFamily, InfoMetricFamily
-from prometheus_client.multiprocess import MultiProcessCollector
+from prometheus_client.core import GaugeMetricFamily, HistogramMetricFamily, InfoMetricFamily
 from prometheus_client.registry import Collector
 from starlette.exceptions import HTTPException
 
@@ -18,10 +19,12 @@ from graphquilt.errors import AccessDeniedError, GraphquiltError, UnknownNodeErr
 from graphquilt.serving import api
 from graphquilt.serving.batching import Batcher
 from graphquilt.serving.editions import Editions
-from graphquilt.serving.guard import as_json, failure
+from graphquilt.serving.guard import WITHOUT_DATA, as_json, counted_paths, failure
+from graphquilt.serving.shared import BUCKET_SECONDS, Shared
 
 log = logging.getLogger(__name__)
 
+THREADS = 32
 _MISTAKES_NAMED = 3
 
 
@@ -39,8 +42,9 @@ def make_app(editions: Editions) -> FastAPI:
     _add_questions(app, editions)
     _add_monitoring(app, editions)
 
-    async def answer_error(_: Request, error: Exception) -> Response:
-        return failure(*_status_and_message(error), run_id=editions.run_id)
+    async def answer_error(request: Request, error: Exception) -> Response:
+        run_id = None if request.scope["path"] in WITHOUT_DATA else editions.run_id
+        return failure(*_status_and_message(error), run_id=run_id)
 
     for kind in GraphquiltError, OSError, HTTPException, RequestValidationError:
         app.add_exception_handler(kind, answer_error)
@@ -52,6 +56,8 @@ def make_app(editions: Editions) -> FastAPI:
 
 def _add_questions(app: FastAPI, editions: Editions) -> None:
     batcher = Batcher()
+    # `nearest` needs no store if its type is in memory, so it shares no thread with requests that may wait.
+    threads = defaultdict[str | None, ThreadPoolExecutor](lambda: ThreadPoolExecutor(THREADS))
 
     @app.post("/v1/lookup", response_model=api.Nodes)
     async def lookup(asked: api.Lookup) -> Response:
@@ -84,7 +90,8 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
     async def nearest(asked: api.Nearest) -> Response:
         """For each of any vectors, the nodes with the highest cosine. A result's `id` is its position."""
         edition = editions.served()
-        results = await asyncio.to_thread(edition.nearest, asked)
+        own = threads[asked.among if asked.among in edition.run.types else None]
+        results = await asyncio.wrap_future(own.submit(edition.nearest, asked))
         return as_json(api.Rankings(run=edition.run.id, results=results))
 
     @app.post("/v1/fold-in", response_model=api.FoldedIn)
@@ -102,7 +109,7 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
 
 def _add_monitoring(app: FastAPI, editions: Editions) -> None:
     registry = CollectorRegistry()
-    MultiProcessCollector(registry)  # type: ignore[no-untyped-call]
+    registry.register(_RequestMetrics(app, editions.shared))
     registry.register(_EditionMetrics(editions))
 
     @app.get("/healthz")
@@ -126,6 +133,25 @@ def _add_monitoring(app: FastAPI, editions: Editions) -> None:
         return RedirectResponse("docs")
 
 
+class _RequestMetrics(Collector):
+    """The library would add the workers up through files in the temporary folder, which may be cleaned."""
+
+    def __init__(self, app: FastAPI, shared: Shared) -> None:
+        self._app = app
+        self._shared = shared
+
+    def collect(self) -> Iterator[Metric]:
+        histogram = HistogramMetricFamily(
+            "graphquilt_serve_request_seconds", "How long requests took.", labels=["path", "status"]
+        )
+        paths, seconds = counted_paths(self._app), self._shared.seconds.sum(axis=0)
+        for path, status in zip(*seconds.nonzero(), strict=True):
+            counts = self._shared.counts[:, path, status].sum(axis=0).cumsum().tolist()
+            buckets = list(zip([*map(str, BUCKET_SECONDS), "+Inf"], counts, strict=True))
+            histogram.add_metric([paths[path], str(status)], buckets, seconds[path, status])
+        yield histogram
+
+
 class _EditionMetrics(Collector):
     def __init__(self, editions: Editions) -> None:
         self._editions = editions
@@ -134,7 +160,7 @@ class _EditionMetrics(Collector):
         yield GaugeMetricFamily(
             "graphquilt_serve_up_to_date_timestamp_seconds",
             "When the server last knew that it had the current run and stock lists.",
-            self._editions.shared.up_to_date_at,
+            float(self._editions.shared.up_to_date_at),
         )
         if self._editions.run_id is None:
             return

@@ -1,97 +1,101 @@
 """A worker's loaded editions, and which of them is served."""
 
-import ctypes
-import json
+import logging
 import mmap
+import os
 import threading
-from pathlib import Path
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Final, NamedTuple, Self
 
 import pyarrow as pa
 
-from graphquilt.errors import UnavailableError
+from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.pin import Chosen
 from graphquilt.reader import Run
+from graphquilt.runs.records import RunRecord
 from graphquilt.serving.answers import Answers
 from graphquilt.serving.options import ServerOptions
+from graphquilt.serving.shared import Shared
+
+log = logging.getLogger(__name__)
 
 _LINGERING_SECONDS: Final = 5
-"""Whoever last lets go of a run waits for the catalog to release it. That should not be a request."""
-
-
-class RunKey(NamedTuple):
-    """After a restore, a run's blobs are in another place, and another run may get its ID."""
-
-    id: str
-    space: str
-    generation: str
 
 
 class Edition(NamedTuple):
-    number: int
-    run: RunKey
+    run: Chosen
     stock: dict[str, pa.Array]
 
-    def write(self, file: str) -> None:
-        """As an Arrow table of one row, which has a list for each type."""
+    @contextmanager
+    def written(self) -> Iterator[int]:
+        """The descriptor of a file in memory, which holds an Arrow table of one row of lists."""
         lists = {type: pa.LargeListArray.from_arrays([0, len(ids)], ids) for type, ids in self.stock.items()}
-        table = pa.table(lists, metadata={"edition": json.dumps([self.number, *self.run])})
-        with pa.OSFile(file, "wb") as sink, pa.ipc.new_file(sink, table.schema) as writer:
-            writer.write_table(table)
+        run = {"record": self.run.record.model_dump_json(), "generation": self.run.generation}
+        table = pa.table(lists, metadata=run)
+        with os.fdopen(os.memfd_create("edition"), "wb") as file:
+            with pa.ipc.new_file(file, table.schema) as writer:
+                writer.write_table(table)
+            file.flush()
+            yield file.fileno()
 
     @classmethod
-    def read(cls, file: str) -> Self:
-        with pa.OSFile(file) as source:
-            table = pa.ipc.open_file(source).read_all()
-        number, *run = json.loads(table.schema.metadata[b"edition"])
-        return cls(number, RunKey(*run), {type: table[type][0].values for type in table.column_names})
+    def read(cls, descriptor: int) -> Self:
+        """It closes the descriptor."""
+        with os.fdopen(descriptor, "rb"):
+            table = pa.ipc.open_file(pa.py_buffer(mmap.mmap(descriptor, 0))).read_all()
+        run = table.schema.metadata
+        chosen = Chosen(RunRecord.model_validate_json(run[b"record"]), run[b"generation"].decode())
+        return cls(chosen, {type: table[type][0].values for type in table.column_names})
 
 
-class Shared(ctypes.Structure):
-    """What the server's process writes, and all its workers see at once."""
-
-    _fields_ = (("edition", ctypes.c_int64), ("up_to_date_at", ctypes.c_double))
-
-    @classmethod
-    def in_folder(cls, folder: Path) -> Self:
-        with (folder / "shared").open("a+b") as file:
-            file.truncate(ctypes.sizeof(cls))
-            return cls.from_buffer(mmap.mmap(file.fileno(), 0))
+def let_go_later(run: Run) -> None:
+    """Whoever last lets go of a run waits for the catalog to release it, so a thread of its own does that."""
+    timer = threading.Timer(_LINGERING_SECONDS, [run].clear)
+    timer.daemon = True
+    timer.start()
 
 
 class Editions:
+    """Several may be loading at once, each in a thread."""
+
     def __init__(self, options: ServerOptions, shared: Shared) -> None:
         self.shared = shared
         self._options = options
-        self._loaded: dict[int, tuple[RunKey, Answers]] = {}
+        self._loaded: dict[int, Answers] = {}
 
     def served(self) -> Answers:
         """A request asks once, and keeps to what it gets."""
-        if not (number := self.shared.edition):
-            raise UnavailableError("no run is loaded yet; the server's log says what it is waiting for")
-        return self._loaded[number][1]
+        tried = None
+        while (number := int(self.shared.edition)) != tried:  # It may be dropped just as we look.
+            if answers := self._loaded.get(number):
+                return answers
+            tried = number
+        raise UnavailableError("no run is loaded yet; the server's log says what it is waiting for")
 
     @property
     def run_id(self) -> str | None:
-        return self.served().run.id if self.shared.edition else None
+        with suppress(UnavailableError):
+            return self.served().run.id
+        return None
 
-    def load(self, edition: Edition) -> None:
-        """Warm it with every kind of search that the served one has been asked for."""
-        for number in list(self._loaded):
-            if self.shared.edition < number < edition.number:  # It was outdated before it was served.
-                del self._loaded[number]
-        if edition.number in self._loaded:
-            return
-        key, served = self._loaded.get(self.shared.edition, (None, None))
-        run = served.run if served and key == edition.run else Run(self._options.home, edition.run.id)
-        answers = Answers(run, edition.stock)
-        answers.warm(self._options.preload, served.searched.copy() if served else set())
-        self._loaded[edition.number] = edition.run, answers
+    def load(self, number: int, edition: Edition, *, despite_losses: bool) -> None:
+        """Warm it with every kind of search that this worker has been asked for."""
+        others = list(self._loaded.values())
+        alike = next((each for each in others[::-1] if each.run.chosen.key == edition.run.key), None)
+        answers = Answers(alike.run if alike else Run(self._options.home, edition.run), edition.stock, alike)
+        served = self._loaded.get(int(self.shared.edition))
+        try:
+            answers.warm(self._options.preload, served.searched.copy() if served else set())
+        except BlobLostError as error:
+            if error.unreached or not despite_losses:
+                raise
+            log.warning("some searches will fail: %s", error)
+        self._loaded[number] = answers
 
-    def drop_earlier(self) -> None:
-        for number in list(self._loaded):
-            if number < self.shared.edition:
-                threading.Timer(_LINGERING_SECONDS, self._loaded.pop, (number, None)).start()
+    def drop(self, number: int) -> None:
+        let_go_later(self._loaded.pop(number).run)
 
     def close(self) -> None:
-        for _, answers in list(self._loaded.values()):
+        for answers in list(self._loaded.values()):
             answers.run.close()

@@ -2,6 +2,7 @@
 
 import ipaddress
 import re
+from enum import StrEnum, auto
 from pathlib import Path
 from typing import Annotated, Final, Self
 
@@ -20,8 +21,16 @@ from graphquilt.paths import local_path
 from graphquilt.settings import Frozen
 
 TOKEN_VARIABLE: Final = "GRAPHQUILT_TOKEN"
-SETTLE: Final = "settle"
-"""Any other order to a worker names the file of an edition to load, or is empty if there is none yet."""
+
+
+class Order(StrEnum):
+    """What a worker is told. All but the last name an edition's number, and a load brings its descriptor."""
+
+    LOAD = auto()
+    LOAD_WHAT_IS_LEFT = auto()
+    DROP = auto()
+    ANSWER = auto()
+
 
 _File = Annotated[
     Path, AfterValidator(lambda path: local_path(path, "it must be a file").expanduser().absolute())

@@ -5,71 +5,29 @@ import math
 import os
 import socket
 import ssl
-import subprocess
-import tempfile
 import threading
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, closing, suppress
-from multiprocessing import Pipe
-from multiprocessing.connection import wait
-from pathlib import Path
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing
 from typing import Any, Final, Self
 
-from graphquilt.errors import GraphquiltError, UnavailableError, UsageError, describe
-from graphquilt.paths import PYTHON
-from graphquilt.reader import Run
-from graphquilt.serving.editions import Edition, Shared
-from graphquilt.serving.options import SETTLE, TOKEN_VARIABLE, ServerOptions, is_loopback
-from graphquilt.serving.watcher import Watcher
+from graphquilt.errors import GraphquiltError, UsageError, describe
+from graphquilt.serving.crew import Worker
+from graphquilt.serving.options import ServerOptions, is_loopback
+from graphquilt.serving.rollout import Rollout
+from graphquilt.serving.shared import Shared
+from graphquilt.serving.stock import StockWatcher
+from graphquilt.serving.watcher import LOOK_SECONDS, RunWatcher, Watcher
 
 log = logging.getLogger(__name__)
 
-_LOOK_SECONDS: Final = 1
+_STEP_SECONDS: Final = 0.1
 _STRAGGLER_SECONDS: Final = 30
-"""A worker is replaced if it is so much slower to load than twice the first, since all wait for it."""
+"""A worker that has something to load is replaced if it shows no sign of life for so long."""
+_HOPELESS_SECONDS: Final = 600
+"""So is one that takes so long to start, or so much longer to load than ten times the first."""
+_STALE_SECONDS: Final = 60
 _ENDING_SECONDS: Final = 15
-
-
-class _Worker:
-    """`serving.worker` is the other end. It ends when its pipe does, and so cannot outlive us."""
-
-    def __init__(self, options: ServerOptions, listener: socket.socket, folder: Path) -> None:
-        self.pipe, theirs = Pipe()
-        self.is_serving = False
-        descriptors = theirs.fileno(), listener.fileno()
-        environment = {name: value for name, value in os.environ.items() if name != TOKEN_VARIABLE}
-        with theirs:
-            self.process = subprocess.Popen(
-                [*PYTHON, "-m", "graphquilt.serving.worker", *map(str, descriptors), folder],
-                stdin=subprocess.DEVNULL,
-                pass_fds=descriptors,
-                env=environment | {"OPENBLAS_NUM_THREADS": "1", "PROMETHEUS_MULTIPROC_DIR": str(folder)},
-            )
-        self.tell(options.model_dump_json())
-
-    def tell(self, message: str) -> None:
-        with suppress(ConnectionError):  # We notice its death when we read from it, or next look at it.
-            self.pipe.send_bytes(os.fsencode(message))
-
-    def settle(self) -> None:
-        """Have it take requests, and drop every edition but the one that is served."""
-        self.tell(SETTLE)
-        self.is_serving = True
-
-    def outcome(self) -> str | None:
-        """Why it could not load an edition, if it could not."""
-        try:
-            return self.pipe.recv_bytes().decode() or None
-        except (EOFError, ConnectionError):
-            return f"a worker ended with status {self.process.wait()}"
-
-    def end(self, patience: float) -> None:
-        self.pipe.close()
-        with suppress(subprocess.TimeoutExpired):
-            self.process.wait(patience)
-        self.process.kill()
-        self.process.wait()
 
 
 class Server:
@@ -78,116 +36,111 @@ class Server:
     def __init__(self, options: ServerOptions) -> None:
         self._options = options
         self._closed = threading.Event()
-        self._workers: list[_Worker] = []
-        self._served: Edition | None = None
-        self._held: Run | None = None
-        """The run that is served, which retention must leave even while no worker is alive."""
+        self._workers: dict[int, Worker] = {}
+        """By slot."""
         self._problems: set[str] = set()
         _check_tls(options)
         with ExitStack() as stack:
             self._listener = stack.enter_context(_listen(options))
             self.url = _url(options, self._listener)
-            self._folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="graphquilt-serve-")))
-            self._shared = Shared.in_folder(self._folder)
-            self._watcher = stack.enter_context(closing(Watcher(options)))
+            memory = stack.enter_context(os.fdopen(os.memfd_create("shared"), "rb"))
+            self._shared = Shared(memory.fileno(), options.workers)
+            self._runs = stack.enter_context(closing(RunWatcher(options.home)))
+            self._stock = {
+                type: stack.enter_context(closing(StockWatcher(type, path, self._runs)))
+                for type, path in options.only.items()
+            }
+            self._watchers: list[Watcher[Any]] = [self._runs, *self._stock.values()]
+            self._rollout = Rollout(self._runs, self._stock, self._shared)
             stack.callback(self._end_workers)
             self._start()
             self._stack = stack.pop_all()
         self._follower = threading.Thread(target=self._follow, name="server", daemon=True)
-        self._follower.start()
+        self._lookers = [
+            threading.Thread(target=watcher.keep_looking, args=[self._closed], name="watcher", daemon=True)
+            for watcher in self._watchers
+        ]
+        for thread in self._follower, *self._lookers:
+            thread.start()
 
     def _start(self) -> None:
         """A mistake of the user's is raised now. Later, it only keeps us on the edition that we have."""
         self._replace_workers()
-        problems = self._watcher.look()
-        while self._watcher.run and not (self._watcher.edition or problems):  # A stock list is settling.
-            time.sleep(_LOOK_SECONDS / 4)
-            problems = self._watcher.look()
-        for problem in problems:
-            if isinstance(problem, UsageError | PermissionError):
-                raise problem
-        if self._watcher.run:
+        for watcher in self._watchers:
+            try:
+                watcher.look()
+                while self._runs.run and not watcher.latest:  # A stock list is settling.
+                    time.sleep(LOOK_SECONDS / 4)
+                    watcher.look()
+            except (UsageError, PermissionError):
+                raise
+            except (GraphquiltError, OSError) as error:
+                watcher.problem = describe(error)
+        if run := self._runs.run:
             for type in self._options.preload:
-                self._watcher.run.kind(type)
+                run.kind(type)
         else:
             log.info("waiting for a run to be published", extra={"home": self._options.home})
-        self._load(self._workers, self._watcher.edition)
-        self._switch()
+        self._step_until(lambda: all(worker.is_serving for worker in self._workers.values()))
+        if all(watcher.latest for watcher in self._watchers):
+            self._step_until(lambda: self._rollout.served)
+
+    def _step_until(self, is_done: Callable[[], object]) -> None:
+        while not is_done():
+            time.sleep(_STEP_SECONDS)
+            self._step()
+            for worker in self._workers.values():
+                if worker.process.poll() is not None:
+                    raise GraphquiltError(f"a worker ended with status {worker.process.returncode}")
+                for failure in worker.failures.values():
+                    raise GraphquiltError(failure.reason)
 
     def _follow(self) -> None:
-        while not self._closed.wait(_LOOK_SECONDS):
-            problems: list[Exception] = []
-            for duty in self._restore_workers, self._catch_up:
+        """This thread never waits for the home, for a file or for a worker."""
+        while not self._closed.wait(_STEP_SECONDS):
+            problems = set(self._known_problems())
+            for duty in self._replace_workers, self._step:
                 try:
-                    problems += duty() or ()
+                    duty()
                 except Exception as error:  # Whatever it is, answering goes on, and we try again.
-                    problems.append(error)
-            if not problems:
-                self._shared.up_to_date_at = time.time()
-            if not self._closed.is_set():
-                self._report(set(map(describe, problems)))
+                    problems.add(describe(error))
+            self._report(problems)
 
-    def _restore_workers(self) -> None:
-        self._replace_workers()
-        if new := [worker for worker in self._workers if not worker.is_serving]:
-            self._load(new, self._served)
-            for worker in new:
-                worker.settle()
+    def _step(self) -> None:
+        for worker in self._workers.values():
+            worker.hear(_STEP_SECONDS)
+        self._rollout.advance(list(self._workers.values()))
+        for worker in filter(self._is_stuck, self._workers.values()):
+            worker.kill()
 
-    def _catch_up(self) -> list[Exception]:
-        problems = self._watcher.look()
-        if (wanted := self._watcher.edition) is not self._served:
-            self._load(self._workers, wanted)
-            # A new run may have been rolled back meanwhile.
-            if self._watcher.run is self._held or self._watcher.is_still_current():
-                self._switch()
-        return problems
+    def _is_stuck(self, worker: Worker) -> bool:
+        """One that is merely slow is left alone, since it may have more to warm, and it has connections."""
+        if not worker.heard_at:
+            return worker.silence > _HOPELESS_SECONDS
+        for number, load in worker.loading.items():
+            first = min(other.loaded.get(number, math.inf) for other in self._workers.values())
+            is_late = worker.is_serving and time.monotonic() - load.began > 10 * first + _HOPELESS_SECONDS
+            if is_late or worker.silence > _STRAGGLER_SECONDS:
+                return True
+        return False
 
     def _replace_workers(self) -> None:
-        for worker in [worker for worker in self._workers if worker.process.poll() is not None]:
-            log.warning("replacing a worker", extra={"status": worker.process.returncode})
-            worker.end(patience=0)
-            self._workers.remove(worker)
-        while len(self._workers) < self._options.workers:
-            self._workers.append(_Worker(self._options, self._listener, self._folder))
+        for slot, worker in list(self._workers.items()):
+            if worker.process.poll() is not None:
+                log.warning("replacing a worker", extra={"status": worker.process.returncode})
+                self._workers.pop(slot).end(patience=0)
+        for slot in range(self._options.workers):
+            if slot not in self._workers:
+                self._workers[slot] = Worker(self._options, self._listener, self._shared, slot)
 
-    def _load(self, workers: Sequence[_Worker], edition: Edition | None) -> None:
-        """An edition goes by a file, since a paused worker's pipe would block us."""
-        with tempfile.NamedTemporaryFile(dir=self._folder) as file:
-            if edition:
-                edition.write(file.name)
-            for worker in workers:
-                worker.tell(file.name if edition else "")
-            failures = list(filter(None, self._outcomes(workers)))
-        if failures:
-            raise GraphquiltError(
-                f"cannot load run {edition.run.id}: {failures[0]}" if edition else failures[0]
-            )
-
-    def _outcomes(self, workers: Sequence[_Worker]) -> Iterator[str | None]:
-        began, deadline = time.monotonic(), math.inf
-        loading: dict[Any, _Worker] = {worker.pipe: worker for worker in workers}
-        while loading and time.monotonic() < deadline:
-            if self._closed.is_set():
-                raise UnavailableError("the server is closing")
-            for pipe in wait(loading, _LOOK_SECONDS):
-                failure = loading.pop(pipe).outcome()
-                if failure is None:
-                    deadline = min(deadline, 2 * time.monotonic() - began + _STRAGGLER_SECONDS)
-                yield failure
-        for straggler in loading.values():
-            straggler.process.kill()
-            straggler.process.wait()
-
-    def _switch(self) -> None:
-        self._served, self._held = self._watcher.edition, self._watcher.run
-        if self._served:
-            self._shared.edition = self._served.number
-            self._shared.up_to_date_at = self._shared.up_to_date_at or time.time()
-            stock = {type: len(ids) for type, ids in self._served.stock.items()}
-            log.info("serving", extra={"run": self._served.run.id, "stock": stock})
-        for worker in self._workers:
-            worker.settle()
+    def _known_problems(self) -> Iterator[str]:
+        yield from filter(None, (watcher.problem for watcher in self._watchers))
+        yield from (each.reason for worker in self._workers.values() for each in worker.failures.values())
+        if served := self._rollout.served:
+            for watcher, version in zip(self._watchers, [served.run, *served.stock.values()], strict=True):
+                if time.time() - version.current_at > _STALE_SECONDS and not watcher.problem:
+                    step = "loading" if watcher.latest not in (None, version) else "looking at"
+                    yield f"we are still {step} {watcher.name}"
 
     def _report(self, problems: set[str]) -> None:
         for problem in problems - self._problems:
@@ -198,12 +151,10 @@ class Server:
 
     def _end_workers(self) -> None:
         self._listener.close()
-        for worker in self._workers:
+        for worker in self._workers.values():
             worker.pipe.close()
-        for worker in self._workers:
+        for worker in self._workers.values():
             worker.end(patience=_ENDING_SECONDS if worker.is_serving else 0)
-        if self._held:
-            self._held.close()
 
     def wait(self) -> None:
         """Block until another thread closes the server."""
@@ -213,6 +164,9 @@ class Server:
         """Answer the requests that are under way, and stop."""
         self._closed.set()
         self._follower.join()
+        self._end_workers()
+        for thread in self._lookers:
+            thread.join(_ENDING_SECONDS)
         self._stack.close()
 
     def __enter__(self) -> Self:

@@ -1,84 +1,152 @@
 """Reading a stock list, though someone may be writing it."""
 
 import logging
+import os
+import stat
 import time
+from contextlib import suppress
 from pathlib import Path
-from typing import Final
+from typing import BinaryIO, Final, NamedTuple
 
-import psutil
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from graphquilt.errors import BadInputError, UnavailableError
+from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.values import integers_in
 from graphquilt.published.filters import read_ids
 from graphquilt.published.format import NodeType
 from graphquilt.reader import Run
+from graphquilt.serving.watcher import RunWatcher, Version, Watcher
 from graphquilt.settings import InputSettings
 
 log = logging.getLogger(__name__)
 
 _SETTLING_SECONDS: Final = 2
+_MOST_CHANGES: Final = 30
+"""A file that has been written to between so many looks in a row will hardly settle."""
 
 
-class StockFile:
-    def __init__(self, type: str, path: Path) -> None:
-        self.type = type
-        self.ids: pa.Array | None = None
-        """The last sound list."""
+class _Stamp(NamedTuple):
+    inode: int
+    size: int
+    modified: int
+    changed: int
+
+    @classmethod
+    def of(cls, found: os.stat_result) -> "_Stamp":
+        return cls(found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns)
+
+
+class _Settling(NamedTuple):
+    """We keep it open, so that we can read it even if another file has taken its name by then."""
+
+    file: BinaryIO
+    stamp: _Stamp
+    since: float
+    """By the monotonic clock."""
+    current_at: float
+
+
+class StockWatcher(Watcher[pa.Array]):
+    """Its `latest` is the last sound list."""
+
+    def __init__(self, type: str, path: Path, runs: RunWatcher) -> None:
+        super().__init__(f"the stock list {path}")
+        self._type = type
         self._path = path
-        self._seen: tuple[int, ...] = ()
-        self._seen_since = 0.0
+        self._runs = runs
+        self._settling: _Settling | None = None
+        self._changes = 0
         self._judged: tuple[object, ...] = ()
         self._mistake: str | None = None
+        self._stamp()  # A mistyped name is refused even if there is no run yet.
 
-    def refresh(self, run: Run) -> None:
-        """Take the file's ids once it has stopped changing. After an error we keep those that we had."""
-        version = self.version()
-        if version != self._seen:
-            self._seen, self._seen_since = version, time.monotonic()
-        if (version, run.digest) != self._judged:
-            if time.monotonic() - self._seen_since < _SETTLING_SECONDS and not self._is_old():
-                return
-            if _is_open_for_writing(self._path):
-                raise UnavailableError(f"waiting for the program that is writing {self._path}")
-            try:
-                ids = self._read(run)
-                if self.version() != version:
-                    return
-                self.ids, self._mistake = ids, None
-            except BadInputError as error:
-                self._mistake = str(error)
-            self._judged = version, run.digest
+    def look(self) -> None:
+        if not (run := self._runs.run):
+            return
+        now, stamp = time.time(), self._stamp()
+        if (stamp, run.digest) != self._judged and (settled := self._settled(now, stamp)):
+            self._judge(settled, run)
         if self._mistake:
             raise BadInputError(self._mistake)
+        if self.latest and (stamp, run.digest) == self._judged:
+            self.latest.current_at = now
 
-    def version(self) -> tuple[int, ...]:
+    def _settled(self, now: float, stamp: _Stamp) -> _Settling | None:
+        if self._settling and self._has_changed(self._settling, stamp):
+            self.close()
+            self._changes += 1
+        if not self._settling:
+            file = self._path.open("rb")
+            self._settling = _Settling(file, _Stamp.of(os.fstat(file.fileno())), time.monotonic(), now)
+        # Only a server that is starting goes by the file's own time, which may be another machine's.
+        is_old = not self.latest and now - self._settling.stamp.changed / 1e9 > _SETTLING_SECONDS
+        if not is_old and time.monotonic() - self._settling.since < _SETTLING_SECONDS:
+            if self._changes >= _MOST_CHANGES:
+                raise UnavailableError(
+                    f"{self.name} keeps changing. Write a new file beside it, and rename it"
+                )
+            return None
+        if _is_open_for_writing(self._settling.file):
+            if stamp.inode != self._settling.stamp.inode:
+                self.close()
+            raise UnavailableError(f"waiting for the program that is writing {self._path}")
+        return self._settling
+
+    def _has_changed(self, settling: _Settling, named: _Stamp) -> bool:
+        """A file that only lost its name has not."""
+        if named.inode == settling.stamp.inode:
+            return named != settling.stamp
+        with suppress(OSError):  # A file server may have forgotten it.
+            own = _Stamp.of(os.fstat(settling.file.fileno()))
+            return own._replace(changed=settling.stamp.changed) != settling.stamp
+        return True
+
+    def _judge(self, settled: _Settling, run: Run) -> None:
+        try:
+            content = settled.file.read()
+            if self._has_changed(settled, self._stamp()):
+                return
+        finally:
+            self.close()
+        self._changes = 0
+        try:
+            ids, self._mistake = self._read(content, run), None
+        except BadInputError as error:
+            self._mistake = str(error)
+        else:
+            if not (self.latest and self.latest.value == ids):
+                self.latest = Version(ids, settled.current_at)
+            self.latest.current_at = settled.current_at
+        self._judged = settled.stamp, run.digest
+
+    def _stamp(self) -> _Stamp:
         if not self._path.is_file():
-            raise BadInputError(f"the stock list {self._path} is not a file")
-        found = self._path.stat()
-        return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
+            raise BadInputError(f"{self.name} is not a file")
+        return _Stamp.of(self._path.stat())
 
-    def _is_old(self) -> bool:
-        """Only a server that is starting goes by the file's own time, which may be another machine's."""
-        return self.ids is None and time.time() - self._path.stat().st_ctime > _SETTLING_SECONDS
-
-    def _read(self, run: Run) -> pa.Array:
-        kind = run.kind(self.type)
+    def _read(self, content: bytes, run: Run) -> pa.Array:
+        kind = run.kind(self._type)
+        file = SourceFile.of_bytes(self._path.name, "nodes", memoryview(content))
         as_text = kind.model_copy(update={"textual": True})
         try:
-            texts = read_ids(run, self._path, InputSettings.model_construct(), as_text, log.warning)
+            texts = read_ids(run, file, InputSettings.model_construct(), as_text, log.warning)
         except BadInputError as error:
-            advice = "The server takes no options for its stock lists, so change the file itself"
+            advice = f"The server takes no options for its stock lists, so change {self._path} itself"
             raise BadInputError(f"{error}. {advice}") from error
         texts = texts.filter(pc.not_equal(texts, ""))
         if not len(texts):
-            raise BadInputError(f"the stock list {self._path} is empty")
-        ids = as_ids(kind, texts)
+            raise BadInputError(f"{self.name} is empty")
         # The first line may be a header. A later one may be the last words of a writer that failed.
-        if len(odd := texts[1:].filter(ids[1:].is_null())):
-            raise BadInputError(f"{self._path}: the ids of {self.type} are int64, found {odd[0].as_py()!r}")
+        if len(odd := texts[1:].filter(as_ids(kind, texts)[1:].is_null())):
+            raise BadInputError(f"{self._path}: the ids of {self._type} are int64, found {odd[0].as_py()!r}")
         return texts
+
+    def close(self) -> None:
+        settling, self._settling = self._settling, None
+        if settling:
+            settling.file.close()
 
 
 def as_ids(kind: NodeType, texts: pa.Array) -> pa.Array:
@@ -86,10 +154,16 @@ def as_ids(kind: NodeType, texts: pa.Array) -> pa.Array:
     return texts if kind.textual else integers_in(texts, padded=True)
 
 
-def _is_open_for_writing(path: Path) -> bool:
-    """By a process that we may inspect, such as `query > file` while the query is slow."""
-    name = str(path.resolve())
-    files = (
-        file for process in psutil.process_iter(["open_files"]) for file in process.info["open_files"] or ()
-    )
-    return any(file.path == name and file.mode != "r" for file in files)
+def _is_open_for_writing(file: BinaryIO) -> bool:
+    """By a process that we may inspect, such as `query > file` while the query is slow.
+
+    psutil would touch every open file of every process, and so wait for any mount that hangs.
+    """
+    name = Path(f"/proc/self/fd/{file.fileno()}").readlink()
+    for process in Path("/proc").iterdir():
+        with suppress(OSError):
+            for link in (process / "fd").iterdir():
+                with suppress(OSError):
+                    if link.readlink() == name and link.lstat().st_mode & stat.S_IWUSR:
+                        return True
+    return False

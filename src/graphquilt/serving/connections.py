@@ -1,0 +1,120 @@
+"""Taking connections, within limits that keep any client from using up a worker's memory or descriptors."""
+
+import asyncio
+import logging
+import resource
+import socket
+from functools import partial
+from http import HTTPStatus
+from typing import Any, Final
+
+import h11
+import uvicorn
+from uvicorn.protocols.http.h11_impl import H11Protocol
+
+from graphquilt.serving import api
+
+log = logging.getLogger(__name__)
+
+KEEP_ALIVE_SECONDS: Final = 75
+"""Longer than load balancers wait by default, or they would send requests into connections that we close."""
+ADMIT: Final = "admit"
+"""Under this key, a request's state has what to call once its client is known to be no stranger."""
+_SENDING_SECONDS: Final = KEEP_ALIVE_SECONDS + 30
+_MOST_HEADER_BYTES: Final = 1 << 16
+_MOST_BODY_BYTES: Final = 8 * api.MOST_BODY_BYTES
+"""Many clients read our refusal of a large body only once they have sent it."""
+_MOST_STRANGERS: Final = 4096
+_RETRY_SECONDS: Final = 0.1
+
+
+async def accept(server: uvicorn.Server, listener: socket.socket) -> None:
+    """The oldest stranger makes room for a new one, even in the midst of its TLS handshake."""
+    loop = asyncio.get_running_loop()
+    room = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2, _MOST_STRANGERS)
+    tasks: set[asyncio.Task[None]] = set()
+    strangers: dict[socket.socket, asyncio.Task[None]] = {}
+
+    async def converse(connection: socket.socket) -> None:
+        forget = partial(strangers.pop, connection, None)
+        protocol = _Protocol(server.config, server.server_state, {ADMIT: forget})
+        try:
+            await loop.connect_accepted_socket(lambda: protocol, connection, ssl=server.config.ssl)
+            await protocol.lost.wait()
+        except OSError as error:
+            log.debug("a handshake failed: %s", error)
+        finally:
+            forget()
+            if protocol.transport:
+                protocol.transport.abort()
+
+    while True:
+        try:
+            connection, _ = await loop.sock_accept(listener)
+        except OSError as error:
+            log.warning("cannot take a connection: %s", error)
+            await asyncio.sleep(_RETRY_SECONDS)
+            continue
+        if len(strangers) >= room:
+            strangers.pop(next(iter(strangers))).cancel()
+        strangers[connection] = task = asyncio.create_task(converse(connection))
+        tasks.add(task)
+        task.add_done_callback(tasks.discard)
+
+
+class _Protocol(H11Protocol):
+    """Uvicorn's faster parser drops the body of a request that offers HTTP/2, as Java's do by default."""
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self.lost = asyncio.Event()
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        self.conn = self._parser = _BoundedParser(transport)
+
+    def _should_upgrade(self) -> bool:
+        """Uvicorn would log each offer that it declines."""
+        return False
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._parser.hanging_up.cancel()
+        self.lost.set()
+        super().connection_lost(exc)
+
+
+class _BoundedParser(h11.Connection):
+    """It hangs up on a request that is too large, or that takes too long to arrive."""
+
+    def __init__(self, transport: asyncio.Transport) -> None:
+        super().__init__(h11.SERVER, _MOST_HEADER_BYTES)
+        self._transport = transport
+        self._expect_request()
+
+    def _expect_request(self) -> None:
+        self._body_bytes = 0
+        self.hanging_up = asyncio.get_running_loop().call_later(_SENDING_SECONDS, self._transport.abort)
+
+    def next_event(self) -> Any:
+        try:
+            event = super().next_event()
+        except h11.RemoteProtocolError as error:
+            if error.error_status_hint != HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE:
+                raise
+            return self._hang_up()
+        if isinstance(event, h11.Request):
+            lines = (len(name) + len(value) + len(": \r\n") for name, value in event.headers)
+            if len(event.target) + sum(lines) > _MOST_HEADER_BYTES:
+                return self._hang_up()
+        elif isinstance(event, h11.Data):
+            self._body_bytes += len(event.data)
+            if self._body_bytes > _MOST_BODY_BYTES:
+                return self._hang_up()
+        elif isinstance(event, h11.EndOfMessage):
+            self.hanging_up.cancel()
+            self._expect_request()
+        return event
+
+    def _hang_up(self) -> type[h11.NEED_DATA]:
+        self._transport.close()
+        return h11.NEED_DATA

@@ -1,0 +1,134 @@
+"""Deciding which editions the workers load, and when they all switch.
+
+A new run may take minutes to load, so it is *prepared* on the side, while new stock lists go on reaching the
+run that is served. Once it is ready, it joins the newest lists in the *next* edition.
+"""
+
+import logging
+import time
+from collections.abc import Mapping, Sequence
+from itertools import count
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from graphquilt.reader import Run
+from graphquilt.serving.crew import Worker
+from graphquilt.serving.editions import Edition, let_go_later
+from graphquilt.serving.shared import Shared
+from graphquilt.serving.watcher import RunWatcher, Version, Watcher
+
+log = logging.getLogger(__name__)
+
+
+class Planned(NamedTuple):
+    """An edition, by the versions that it is made of."""
+
+    number: int
+    run: Version[Run]
+    stock: dict[str, Version[pa.Array]]
+
+    @property
+    def edition(self) -> Edition:
+        return Edition(self.run.value.chosen, {type: each.value for type, each in self.stock.items()})
+
+
+class Rollout:
+    def __init__(self, runs: RunWatcher, stock: Mapping[str, Watcher[pa.Array]], shared: Shared) -> None:
+        self.served: Planned | None = None
+        self._next: Planned | None = None
+        self._prepared: Planned | None = None
+        self._ready_at: float | None = None
+        """When the workers had loaded the prepared one."""
+        self._runs = runs
+        self._stock = stock
+        self._shared = shared
+        self._numbers = count(1)
+
+    def advance(self, workers: Sequence[Worker]) -> None:
+        """Only the workers that are serving are waited for. The others join once they have caught up."""
+        run = self._runs.latest
+        stock = {type: latest for type, watcher in self._stock.items() if (latest := watcher.latest)}
+        if len(stock) == len(self._stock):
+            self._abandon(run, stock, workers)
+            self._plan(run, stock, workers)
+        if self._next and _have(workers, self._next):
+            self._switch(self._next, workers)
+        if self.served:
+            versions = self.served.run, *self.served.stock.values()
+            self._shared.up_to_date_at[...] = min(each.current_at for each in versions)
+        self._instruct(workers)
+
+    def _abandon(
+        self, run: Version[Run] | None, stock: dict[str, Version[pa.Array]], workers: Sequence[Worker]
+    ) -> None:
+        """Give up a run that is no longer current, and a failing edition that stands in another's way."""
+        has_failed = self._next and _has_failed(workers, self._next)
+        brings_a_run = self._next and self._prepared and self._next.run is self._prepared.run
+        if self._prepared and (self._prepared.run is not run or (has_failed and brings_a_run)):
+            let_go_later(self._prepared.run.value)
+            self._prepared = self._ready_at = None
+            if brings_a_run:
+                self._next = None
+        elif (
+            self._next
+            and not brings_a_run
+            and (self._is_confirmed or (has_failed and self._next.stock != stock))
+        ):
+            self._next = None
+
+    def _plan(
+        self, run: Version[Run] | None, stock: dict[str, Version[pa.Array]], workers: Sequence[Worker]
+    ) -> None:
+        if run and not self._prepared and not (self.served and run is self.served.run):
+            self._prepared = Planned(next(self._numbers), run, stock)
+        elif self._prepared and _have(workers, self._prepared):
+            self._ready_at = self._ready_at or time.monotonic()
+        elif self._prepared and self._prepared.stock != stock and _has_failed(workers, self._prepared):
+            self._prepared = Planned(next(self._numbers), self._prepared.run, stock)
+        if self._next:
+            return
+        if (basis := self._prepared if self._is_confirmed else self.served) and basis.stock != stock:
+            self._next = Planned(next(self._numbers), basis.run, stock)
+        elif basis is not self.served:
+            self._next = basis
+
+    @property
+    def _is_confirmed(self) -> bool:
+        """Whether the prepared run is ready, and was not rolled back while it loaded."""
+        return self._ready_at is not None and (not self.served or self._runs.looked_at > self._ready_at)
+
+    def _switch(self, planned: Planned, workers: Sequence[Worker]) -> None:
+        if self.served and self.served.run is not planned.run:
+            let_go_later(self.served.run.value)
+            for worker in workers:
+                if not (worker.is_serving or planned.number in worker.loaded):
+                    worker.kill()  # It has no answer to lose, and would go on loading the run that we leave.
+        self._shared.edition[...] = planned.number
+        self.served, self._runs.served, self._next = planned, planned.run, None
+        if self._prepared and self._prepared.run is planned.run:
+            self._prepared = self._ready_at = None
+        sizes = {type: len(each.value) for type, each in planned.stock.items()}
+        log.info("serving", extra={"run": planned.run.value.id, "stock": sizes})
+
+    def _instruct(self, workers: Sequence[Worker]) -> None:
+        for worker in workers:
+            worker.is_serving = self.served.number in worker.loaded if self.served else bool(worker.heard_at)
+        is_answering = self.served and any(worker.is_serving for worker in workers)
+        wanted = {each.number: each.edition for each in (self._next, self.served, self._prepared) if each}
+        # While nobody answers, a run that has lost a blob is better than none.
+        despite_losses = [] if is_answering else [self.served.number] if self.served else list(wanted)
+        for worker in workers:
+            worker.work_towards(wanted, despite_losses)
+            if worker.is_serving or (worker.failures and not is_answering):  # A 503 is better than silence.
+                worker.take_requests()
+
+
+def _have(workers: Sequence[Worker], planned: Planned) -> bool:
+    having = {worker for worker in workers if planned.number in worker.loaded}
+    return bool(having) and having >= {worker for worker in workers if worker.is_serving}
+
+
+def _has_failed(workers: Sequence[Worker], planned: Planned) -> bool:
+    deciding = [worker for worker in workers if worker.is_serving] or workers
+    return any(planned.number in worker.failures for worker in deciding)
