@@ -87,3 +87,21 @@ def test_a_blob_that_a_refresh_publishes_again_is_kept_and_verified_with_that_ru
     nights.publish("next")
     assert nights.clean_up(keep=1) == ["next"]
     assert not is_there(nights, shared)
+
+
+def test_a_refreshs_lost_manifest_keeps_what_came_before_it_and_not_what_came_after(nights):
+    night = nights.submit("night")
+    shared = nights.blobs.put_sections(night.space_of("publish"), [b"vectors"])
+    nights.complete(night)
+    nights.complete(nights.submit("refresh", incremental=True))
+    nights.complete(later := nights.submit("later"))
+    nights.blobs.delete([nights.ledger.run("refresh").manifest])
+    assert nights.clean_up(keep=2) == ["refresh", "later"]
+    assert is_there(nights, shared) and not is_there(nights, later.spec.snapshot.listing)
+
+
+def test_verify_tells_of_a_part_of_the_cache_that_is_gone(nights, lent):
+    assert "cache" not in nights.command("verify").stdout
+    nights.blobs.delete([lent])
+    verified = nights.command("verify")
+    assert verified.exit_code == 0 and "part of the cache of run lender is gone" in verified.stdout

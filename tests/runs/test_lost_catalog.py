@@ -99,6 +99,15 @@ def test_the_notes_on_spaces_do_not_pile_up(home: Home) -> None:
         assert list(ledger.holds.notes()) == [f"run-x{number}" for number in range(2, NOTES_KEPT + 2)]
 
 
+def test_the_notes_stay_while_a_store_is_away_that_may_have_leftovers(home: Home, monkeypatch) -> None:
+    monkeypatch.setattr(type(home.blobs()), "disks", lambda _: {"away": ""})
+    with closing(home.catalog()) as catalog:
+        ledger = Ledger(catalog)
+        ledger.holds.note_freed([f"run-x{number}" for number in range(NOTES_KEPT + 2)])
+        tidy_up(home)
+        assert len(ledger.holds.notes()) == NOTES_KEPT + 2
+
+
 def test_what_one_catalog_decided_is_not_deleted_in_the_name_of_another(home: Home, tmp_path: Path) -> None:
     with closing(Home(tmp_path / "other").catalog()) as other:
         sweep = sweeper(Ledger(other), home.blobs())

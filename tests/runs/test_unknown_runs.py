@@ -69,7 +69,8 @@ def test_what_an_unknown_refresh_may_share_stays_until_it_is_given_up(nights, sh
 def test_verify_reads_what_stays_for_an_unknown_run(nights, shared):
     nights.publish("tuesday")
     nights.clean_up(keep=1)
-    assert nights.command("verify").exit_code == 0
+    sound = nights.command("verify")
+    assert sound.exit_code == 0 and "--delete-unknown" in sound.stdout
     (nights.folder / "home/blobs" / shared.space / shared.digest).write_bytes(b"rotten")
     verified = nights.command("verify")
     assert verified.exit_code == 1 and shared.digest in verified.stdout

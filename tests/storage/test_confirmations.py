@@ -8,7 +8,7 @@ import pytest
 
 from graphquilt.home import Home
 from graphquilt.inputs.files import SourceFile
-from graphquilt.inputs.stored import Part, StoredGraphs, _confirmation
+from graphquilt.inputs.stored import Part, StoredGraphs, _confirmation, _local_confirmation
 from graphquilt.runs.copies import Inventory, short_of_copies
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.catalog import disk_list
@@ -74,6 +74,8 @@ def test_a_confirmation_outlasts_its_old_stores_after_many_were_added(tmp_path, 
         [ref] = graphs.confirmations()
         content = stores.holders(ref)[0].file(ref).read_bytes()
         blobs.delete([ref])
+        for node in stores.nodes:
+            node.file(_local_confirmation(ref.space).ref).unlink(missing_ok=True)
         old = [node for node in stores.nodes if node.folder.name not in blobs._ring.likely_holders(ref)]
         for node in old:
             node.file(ref).parent.mkdir(exist_ok=True)

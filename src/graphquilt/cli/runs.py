@@ -283,6 +283,8 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
             verified = verdict.refs
         if run_id is None and (verdict := copies.verify_the_rest(ledger, blobs, verified, absent)).refs:
             verdicts["the rest of the home"] = verdict
+        for remark in copies.remarks(ledger, blobs, absent) if run_id is None else ():
+            echo(f"note: {remark}")
         each = "one copy" if blobs.copies == 1 else f"{blobs.copies} copies"
     uncounted = f", not counting any on {', '.join(absent)}, which gave no answer" if absent else ""
     failures = []

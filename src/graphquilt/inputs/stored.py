@@ -106,11 +106,16 @@ def _confirmation(space: str) -> Sealed:
     return seal_sections(space, [b"confirmed"])
 
 
+def _local_confirmation(space: str) -> Sealed:
+    """The same for each store that holds some of the part, in case the others go back. It is not repaired."""
+    return seal_sections(space, [b"committed"])
+
+
+_CONFIRMATIONS = (_confirmation(SPACE_PREFIX).ref, _local_confirmation(SPACE_PREFIX).ref)
+
+
 def is_confirmation(ref: BlobRef) -> bool:
-    return ref.digest == _CONFIRMATION_DIGEST and ref.space.startswith(SPACE_PREFIX)
-
-
-_CONFIRMATION_DIGEST = _confirmation(SPACE_PREFIX).ref.digest
+    return ref.space.startswith(SPACE_PREFIX) and any(ref.digest == each.digest for each in _CONFIRMATIONS)
 
 
 class StoredGraphs:
@@ -150,8 +155,10 @@ class StoredGraphs:
         if (stored := self._catalog.get(key)) is None:
             raise UsageError(f"{url} was removed while it was being stored")
         winner = _Entry.model_validate_json(stored.value)
-        # Whichever stores go back with the catalog, one that still has some of the part has this too.
-        self._blobs.put_beside(_confirmation(winner.files.space), [winner.files, *self._copies_of(winner)])
+        self._blobs.put(_confirmation(winner.files.space))
+        self._blobs.offer_beside(
+            _local_confirmation(winner.files.space), [winner.files, *self._copies_of(winner)]
+        )
         self._sweep_known(attempts - {winner.files.space}, decision)
         if winner.part != part or _contents(self._files([winner])) != _contents(files):
             raise another
@@ -229,12 +236,11 @@ class StoredGraphs:
         begun = [space for space in spaces if space.startswith(SPACE_PREFIX) and notes.get(space) == BEGUN]
         if not begun or self._blobs.unreachable(_PING_SECONDS):
             return set(begun)
-        refs = [_confirmation(space).ref for space in begun]
+        refs = [ref._replace(space=space) for space in begun for ref in _CONFIRMATIONS]
         found = self._blobs.examine(refs, deep=False)
         unfound = [ref for ref, copies in zip(refs, found, strict=True) if not any(copies)]
-        return set(begun) - {
-            ref.space for ref in self._blobs.surely_lost(unfound, overdue=False, were_stored=False)
-        }
+        absent = self._blobs.surely_lost(unfound, overdue=False, were_stored=False)
+        return {ref.space for ref in set(refs).difference(absent)}
 
     def confirmations(self) -> list[BlobRef]:
         """Those that are there to be repaired. A part has none if 0.3 stored it, or its upload was killed."""

@@ -9,6 +9,7 @@ from graphquilt.dataflow.tasks import Replan, Result, RunSpec, Step
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.known import known_blobs
 from graphquilt.pipeline.index.origins import cache_use
+from graphquilt.runs import sharing
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
@@ -25,7 +26,8 @@ def offered_to(run: RunRecord, ledger: Ledger, blobs: Blobs) -> RunSpec:
     previous = ledger.stored(run.continues) if run.continues and run.spec.continues else None
     if previous and (index := previous.record.cache) and _suits(previous.record, run):
         with suppress(BlobLostError):
-            if all(blobs.audit(cache.outputs(blobs, index), deep=False, quick=True)):
+            refs = cache.outputs(blobs, index)
+            if sharing.still_there(blobs, refs) == refs and all(blobs.audit(refs, deep=False)):
                 use = cache_use(run.spec, blobs, index)
     return run.spec.model_copy(update={"cache": use})
 

@@ -91,6 +91,21 @@ def verify_the_rest(
     return Verdict(refs, [text + notes.get(ref.digest, "") for ref, text in problems if ref in still_kept])
 
 
+def remarks(ledger: Ledger, blobs: Blobs, absent: Collection[str] = ()) -> list[str]:
+    """What is no problem, but costs time or room."""
+    found = []
+    for run in ledger.runs():
+        with suppress(BlobLostError):
+            cached = sharing.cached(blobs, run)
+            if sharing.still_there(blobs, cached, absent) == cached:
+                continue
+        if (now := ledger.stored(run.id)) and now.record.cache:
+            found.append(f"part of the cache of run {run.id} is gone, so the next run reads its input again")
+    if unknown.is_any_preserved(ledger):
+        found.append("blobs are kept for runs that the catalog does not know, until `adopt --delete-unknown`")
+    return found
+
+
 def _problems(blobs: Blobs, refs: list[BlobRef], absent: Collection[str]) -> list[tuple[BlobRef, str]]:
     examined = dict(zip(refs, blobs.examine(refs, without=absent), strict=True))
     short = [ref for ref in examined if examined[ref].sound < copies_wanted(ref.space, blobs.copies)]
@@ -231,9 +246,7 @@ class Inventory:
                 cached += listed(run.cache, partial(sharing.cached, self._blobs, run))
         self._lists = lists
         # A part of a cache that has no copy left is no loss, and must raise no alarm.
-        refs += compress(
-            cached, map(any, self._blobs.examine(cached, deep=False, quick=True, without=self._absent))
-        )
+        refs += sharing.still_there(self._blobs, cached, self._absent)
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
         for url in graphs.urls():
             refs += graphs.blobs(url)

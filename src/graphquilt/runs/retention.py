@@ -33,7 +33,8 @@ from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
 log = logging.getLogger(__name__)
 
 NOTES_KEPT: Final = 200
-"""A store that is down for more runs than this keeps its leftovers until `adopt --delete-unknown`."""
+NOTES_KEPT_FOR_ABSENT_STORES: Final = 10_000
+"""If a store is down for more runs than this, its leftovers are taken for runs that the catalog has lost."""
 GRAPH_NOTES_KEPT: Final = 10_000
 """Removing one stored graph leaves a note for each of its parts."""
 _PRUNED_AT_ONCE: Final = 100
@@ -84,11 +85,12 @@ def clean_up(
     doomed = {
         record.id for record, _ in runs if record.retired and not _is_read(ledger, record, needed, runs)
     }
-    try:
-        shared = sharing.by_space(blobs, (record for record, _ in runs if record.id not in doomed))
-    except (BlobLostError, UnavailableError):
-        log.warning("freeing only scratch, since what the runs share cannot be read")
-        shared, doomed, spaces = {}, set(), set(filter(is_scratch, spaces))
+    shared, unread = sharing.as_far_as_known(blobs, [record for record, _ in runs if record.id not in doomed])
+    if unread:
+        log.warning("keeping what a run may share, since that cannot be read", extra={"run": unread[0].id})
+        later = _later_than(unread, [record for record, _ in runs])
+        doomed = set()
+        spaces = {each for each in spaces if is_scratch(each) or any(run.owns(each) for run in later)}
     sweep = _sparing(shared, sweep)
     # A run's tasks leave cached copies of the run that it continues, and `spaces` does not show those.
     unswept = {record.id for record, _ in runs if _remakeable(record, spaces - shared.keys())}
@@ -112,6 +114,20 @@ def clean_up(
             _drop_scratch(ledger, blobs, sweep, stored, own, fence={LEADER: fence})
     orphans = {space for space in spaces if not any(_is_within(space, held) for held in needed)}
     _sweep_orphans(ledger, blobs, sweep, orphans, shared)
+    if not unread:
+        _prune_notes(ledger, blobs, shared)
+
+
+def _later_than(earlier: Sequence[RunRecord], runs: Sequence[RunRecord]) -> list[RunRecord]:
+    """The runs that descend from each of the `earlier` ones, which therefore share none of their blobs."""
+    later = list(runs)
+    for ancestor in earlier:
+        line = {ancestor.id}
+        for run in runs:
+            if run.continues in line:
+                line.add(run.id)
+        later = [run for run in later if run.id in line - {ancestor.id}]
+    return later
 
 
 def _lacks_room(ledger: Ledger, record: RunRecord) -> bool:
@@ -358,11 +374,18 @@ def _sweep_orphans(
     in_parallel(lambda space: sweep(space, ()), (orphans - unknown).intersection(shared))
     if unknown:
         log.warning("keeping spaces that this catalog knows nothing of", extra={"spaces": len(unknown)})
+
+
+def _prune_notes(ledger: Ledger, blobs: Blobs, shared: Collection[str]) -> None:
+    notes = ledger.holds.notes()
     of_runs = [space for space in notes if not space.startswith(GRAPH_SPACE_PREFIX)]
     # A deleted run's note is needed until the last blob goes that a later run shares.
     of_runs = [space for space in of_runs if not any(other.startswith(space) for other in shared)]
     of_graphs = [space for space in notes if space.startswith(GRAPH_SPACE_PREFIX)]
-    if old := (of_runs[:-NOTES_KEPT] + of_graphs[:-GRAPH_NOTES_KEPT])[:_PRUNED_AT_ONCE]:
+    kept = NOTES_KEPT
+    if len(of_runs) > kept and not all(blobs.disks().values()):
+        kept = NOTES_KEPT_FOR_ABSENT_STORES
+    if old := (of_runs[:-kept] + of_graphs[:-GRAPH_NOTES_KEPT])[:_PRUNED_AT_ONCE]:
         ledger.catalog.commit(expect={}, delete=[space_key(space) for space in old])
 
 

@@ -5,16 +5,16 @@ files, and a complete run's cache hands those on. A run takes over only blobs th
 that one is kept meanwhile. So a blob that no run names will never be named again, however late it is deleted.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from pydantic import ValidationError
 
 from graphquilt.dataflow import cache
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.grouping import grouped
 
 
 def named_by_manifest(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
@@ -46,14 +46,33 @@ def cached(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
         raise
 
 
+def still_there(blobs: Blobs, cached: list[BlobRef], absent: Collection[str] = ()) -> list[BlobRef]:
+    """Those of which a node that answers has a copy. Once nodes have been added, that may be any of them."""
+    examined = blobs.examine(cached, deep=False, quick=True, without=absent)
+    unfound = {ref for ref, copies in zip(cached, examined, strict=True) if not any(copies)}
+    listed = {(ref.space, ref.digest) for ref in blobs.contents({ref.space for ref in unfound})}
+    return [ref for ref in cached if ref not in unfound or (ref.space, ref.digest) in listed]
+
+
 def by_space(blobs: Blobs, runs: Iterable[RunRecord]) -> dict[str, list[BlobRef]]:
     """All of them, for these runs. Raises `BlobLostError` if that cannot be known now."""
+    return grouped((ref.space, ref) for ref in {ref for run in runs for ref in _of_run(blobs, run)})
+
+
+def as_far_as_known(
+    blobs: Blobs, runs: Iterable[RunRecord]
+) -> tuple[dict[str, list[BlobRef]], list[RunRecord]]:
+    """Like `by_space`, but it also returns the runs for which that cannot be known now."""
     refs: set[BlobRef] = set()
+    unread = []
     for run in runs:
-        refs.update(published_again(blobs, run), cached(blobs, run))
-        if run.borrows_from and run.has_snapshot:
-            refs.update(snapshot_blobs(blobs, run.spec.snapshot))
-    found = defaultdict(list)
-    for ref in refs:
-        found[ref.space].append(ref)
-    return dict(found)
+        try:
+            refs.update(_of_run(blobs, run))
+        except (BlobLostError, UnavailableError):
+            unread.append(run)
+    return grouped((ref.space, ref) for ref in refs), unread
+
+
+def _of_run(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
+    borrowed = snapshot_blobs(blobs, run.spec.snapshot) if run.borrows_from and run.has_snapshot else []
+    return [*published_again(blobs, run), *cached(blobs, run), *borrowed]

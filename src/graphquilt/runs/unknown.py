@@ -6,7 +6,7 @@ their blobs stay, and are repaired and verified, until `adopt --delete-unknown`.
 """
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from typing import Final
 
 from graphquilt.errors import UnavailableError
@@ -44,8 +44,8 @@ def _is_work(space: str) -> bool:
     return bool(_OF_A_STEP.match(space)) and not space.endswith((SCRATCH, FOR_NEXT_RUN))
 
 
-def _is_under(space: str, prefixes: Iterable[str]) -> bool:
-    return any(f"{space}-".startswith(f"{prefix}-") for prefix in prefixes)
+def _is_under(space: str, prefixes: Collection[str]) -> bool:
+    return any(space[: end.start()] in prefixes for end in re.finditer("-|$", space))
 
 
 def _recorded(ledger: Ledger) -> tuple[Preserved, int]:
@@ -85,6 +85,10 @@ def preserve(ledger: Ledger, blobs: Blobs) -> Preserved:
     if now != was and not _record(ledger, now, revision):
         return preserve(ledger, blobs)
     return now
+
+
+def is_any_preserved(ledger: Ledger) -> bool:
+    return bool(_recorded(ledger)[0].runs)
 
 
 def give_up(ledger: Ledger) -> None:

@@ -99,9 +99,9 @@ class Blobs(Protocol):
     def contents(self, spaces: Collection[str]) -> list[BlobRef]:
         """The blobs in these precious spaces, on the nodes that answer. See `BlobRef.listed`."""
 
-    def put_beside(self, blob: Sealed, others: Sequence[BlobRef]) -> None:
-        """Like `put`, but every node that has one of the `others` is offered a copy too."""
-        self.put(blob)
+    def offer_beside(self, blob: Sealed, others: Sequence[BlobRef]) -> None:
+        """Offer a copy to every node that has one of the `others`. Any of them may fail to take it."""
+        return
 
     def unreachable(self, seconds: float) -> list[str]:
         """The nodes that do not answer within this time."""

@@ -284,8 +284,7 @@ class ReplicatedBlobs(Blobs):
         # Where the copies differ, one has probably been cut short.
         return [BlobRef.listed(*name, max(statistics.multimode(found))) for name, found in sizes.items()]
 
-    def put_beside(self, blob: Sealed, others: Sequence[BlobRef]) -> None:
-        self.put(blob)
+    def offer_beside(self, blob: Sealed, others: Sequence[BlobRef]) -> None:
         surveyed = survey(self._stores, self._ring, others, deep=False, patient=False)
         request = self._put_request(blob)
         self._tell((node, request) for node in {node for each in surveyed for node in each.sound})
