@@ -14,7 +14,7 @@ from graphquilt.cluster.health import cluster_status
 from graphquilt.cluster.marks import highest_head
 from graphquilt.cluster.membership import checkup
 from graphquilt.cluster.membership.etcd import Admin
-from graphquilt.errors import OutcomeUnknownError, UnavailableError
+from graphquilt.errors import OutcomeUnknownError, RefusedError, UnavailableError
 from graphquilt.home import Port
 from graphquilt.runs.patience import patiently
 from graphquilt.storage.catalog import etcd
@@ -229,6 +229,33 @@ def test_a_snapshot_from_the_moment_of_anothers_death_does_not_vote_with_that_on
     three.wait_until_ready(*MEMBERS)
     with closing(three.home.catalog()) as catalog:
         assert catalog.get("runs/two")
+
+
+@pytest.mark.parametrize("absence", ["kill", "pause"])
+def test_an_empty_machine_does_not_vouch_for_a_snapshot(three: LocalCluster, absence: str) -> None:
+    await_listeners(three, *MEMBERS)
+    three.pause(A)
+    getattr(three, absence)(C)
+    take_snapshot(three, A)
+    three.resume(A)
+    write(three, "known to A and B alone", through=B)
+    three.kill(A, B)
+    take_snapshot(three, B)
+    three.wipe(B)
+    roll_back(three, A)
+    three.start(A, B)
+    (three.start if absence == "kill" else three.resume)(C)
+    eventually(lambda: all(map(three.report, MEMBERS)))
+
+    with pytest.raises(UnavailableError):
+        keys(three, A, patience=25)
+    with pytest.raises(RefusedError):
+        restore.restore(three.home)
+
+    three.kill(B)
+    roll_back(three, B)
+    three.start(B)
+    assert_whole(three, {"known to A and B alone"})
 
 
 def test_a_snapshot_from_just_before_a_commit_is_known_to_be_old(members: LocalCluster) -> None:

@@ -78,10 +78,13 @@ def _too_few(
 ) -> str | None:
     """Some member that answers must have shown each commit, and we must know if its disk has lost one."""
     members = cluster.member_addresses.keys()
-    knowing = {name for name, report in answers.items() if _marks_of(epoch, {name: report})}
-    panels = (Panel.of(cluster, cluster.node(name)) for name in folders)
-    vouched_for = sum(panel.can_vouch(knowing & panel.names, panel.members) for panel in panels)
-    if vouched_for > len(members) - cluster.quorum:
+
+    def is_vouched_for(member: str) -> bool:
+        panel = Panel.of(cluster, cluster.node(member))
+        knowing = {name for name, report in answers.items() if report.has_heard(member, str(epoch))}
+        return panel.can_vouch(knowing & panel.names, panel.members)
+
+    if sum(map(is_vouched_for, folders)) > len(members) - cluster.quorum:
         return None
     # Version 0.4 left no marks. Its commits are on most members, and we allow for one to have gone back.
     if len(folders) > len(members) - len(members) // 2:

@@ -90,6 +90,10 @@ class NodeReport(Frozen):
     loss: float = 0
     """The share of its TCP segments that were lately sent again."""
 
+    def has_heard(self, member: str, epoch: str) -> bool:
+        """Only then can it vouch for that member. A new disk in its place soon hears of those that run."""
+        return any((mark.member, mark.epoch) == (member, epoch) for mark in self.marks)
+
     def epochs(self) -> list[Epoch]:
         """Those that its member and its store are in."""
         return [Epoch.parse(identity) for identity in (self.catalog_epoch, self.store_catalog) if identity]

@@ -69,9 +69,7 @@ class Evidence:
         state = "outdated" if self.is_outdated() else state
         silent = self._silent
         if own and state == "sound":
-            # An empty disk knows nothing. So after a power cut the stores must vouch, if there are any apart.
-            has_run_on = any(report.catalog_has_run for report in self._answers.values())
-            if not silent and (has_run_on or self._panel.names_listeners):
+            if not silent and (self._disk.is_as_we_left_it() or self._do_all_members_vouch(own.mark)):
                 return None
             # An etcd that ran and waited in vain might be found by a machine that is resumed with its memory.
             fit = set(filter(self._is_fit, self._panel.members & self._answers.keys()))
@@ -130,6 +128,12 @@ class Evidence:
         name = self._node.name
         marks = (mark for report in self._answers.values() if report.name != name for mark in report.marks)
         return [mark for mark in marks if (mark.member, mark.epoch) == (name, epoch)]
+
+    def _do_all_members_vouch(self, own: Mark) -> bool:
+        """An empty disk knows nothing. So after a power cut the stores must vouch, if there are any apart."""
+        if self._panel.names_listeners:
+            return all(self._answers[name].has_heard(own.member, own.epoch) for name in self._panel.members)
+        return any(report.catalog_has_run for report in self._answers.values())
 
     def _marks_of(self, member: str, epoch: str) -> Iterator[Mark]:
         marks = (mark for report in self._answers.values() for mark in report.marks)
