@@ -126,10 +126,10 @@ def restore(
 
 @app.command()
 def write_off(
-    stores: Annotated[list[str], Argument(help="The stores whose earlier disks will never return.")],
+    stores: Annotated[list[str], Argument(help="The nodes whose earlier disks will never return.")],
     home: FolderOption,
 ) -> None:
-    """Stop waiting for these stores' earlier disks. Runs then do without whatever only those held."""
+    """Stop waiting for these nodes' earlier disks. Runs then do without whatever only those held."""
     from graphquilt.runs.copies import LONG_PING_SECONDS, Inventory
     from graphquilt.runs.ledger import Ledger
     from graphquilt.storage.catalog import disk_list
@@ -138,15 +138,18 @@ def write_off(
         silent = blobs.unreachable(LONG_PING_SECONDS)
         present = blobs.disks()
         known = present.keys() | {disk.store for disk in disk_list.listed_disks(catalog)}
+        members = [name for name in stores if name in home.require_cluster().member_addresses]
+        named, stores = stores, [name for name in stores if name in known or name not in members]
         for store in stores:
             if store not in known:
-                raise UsageError(f"{store} is not a store of this cluster")
+                raise UsageError(f"{store} is not a store of this cluster, nor a catalog member")
             if store in silent:
                 raise UnavailableError(f"{store} does not answer: start it, or take it out of cluster.toml")
         for store in stores:
             disk_list.write_off(catalog, store, present=present.get(store, ""))
         blobs.write_off(stores, Inventory(Ledger(catalog), blobs).refs())
-    echo(f"Nothing waits for an earlier disk of {', '.join(stores)}.")
+        catalog.commit(expect={}, delete=list(map(disk_list.member_mount_key, members)))
+    echo(f"Nothing waits for an earlier disk of {', '.join(named)}.")
 
 
 @app.command()

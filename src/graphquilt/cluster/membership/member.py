@@ -25,9 +25,12 @@ from graphquilt.cluster.reports import RoleState
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
+from graphquilt.storage.catalog import disk_list
+from graphquilt.storage.catalog.etcd import FORMING
 from graphquilt.storage.catalog.etcd_members import Json
 from graphquilt.storage.catalog.ownership import Epoch
 from graphquilt.storage.durable import sync_folder
+from graphquilt.storage.volume import Volume
 
 log = logging.getLogger(__name__)
 
@@ -45,6 +48,7 @@ class Member:
         find_etcd()
         self.disk = MemberDisk(folder, node.address)
         self.panel = Panel.of(home.require_cluster(), node)
+        self._volume = Volume(folder)
         self._home = home
         self._node = node
         self._others = [member for member in home.require_cluster().having("catalog") if member != node]
@@ -117,7 +121,7 @@ class Member:
         self._process = None
         while not self._is_halted():
             evidence = Evidence(self._home, self._node, self.disk)
-            if objection := evidence.objection_to_its_host():
+            if objection := evidence.objection_to_its_host() or self._awaited_volume():
                 self.state.waiting_for = objection
                 time.sleep(_POLL_SECONDS)
                 continue
@@ -132,7 +136,7 @@ class Member:
             leader = find_leader(self._http, ours_first) if needs_a_copy else None
             if leader and (report := evidence.sealed_report(leader.node)):
                 joining = Joining(self._home, self._node, self.disk, self._http, leader)
-                obstacle = evidence.objection_to_joining(report)
+                obstacle = evidence.objection_to_joining(report) or self._awaited_volume(leader)
                 if not (obstacle := obstacle or joining.prepare(evidence.witnessed(report.catalog_epoch))):
                     return self._join(joining, report.catalog_epoch)
                 objection = objection and obstacle
@@ -141,6 +145,20 @@ class Member:
             self.state.waiting_for = objection
             time.sleep(_POLL_SECONDS)
         return None
+
+    def _awaited_volume(self, leader: Admin | None = None) -> str | None:
+        """An empty folder may be a bare mount point. A catalog that is being formed takes no write-off."""
+        if self.disk.slot():
+            return None
+        return self._volume.awaited(self._last_mount(leader) if leader and not leader.has(FORMING) else "")
+
+    def _last_mount(self, member: Admin) -> str:
+        return member.get(disk_list.member_mount_key(self._node.name))
+
+    def _note_mount(self) -> None:
+        if (mount := self._volume.mount()) != self._last_mount(self._me):
+            with closing(self._home.clients.catalog([self._node, *self._others])) as catalog:
+                catalog.commit(expect={}, put={disk_list.member_mount_key(self._node.name): mount.encode()})
 
     def _found(self, founding: Founding) -> None:
         """Start a new epoch with this member alone. The others join once its disk is sealed."""
@@ -243,6 +261,7 @@ class Member:
         quota = self._home.config.catalog_quota_mib << 20
         checkup = Checkup(self._home, self._node, self.disk, self._http, answers)
         has_room = True
+        is_mount_noted = False
         checked_at = 0.0
         for _ in self._while_sound(etcd, pause=0.5):
             with suppress(UnavailableError):
@@ -253,6 +272,10 @@ class Member:
                     self._stop_if_alone()
                 elif trouble and trouble.startswith(WITNESSES):
                     self._stop_unless_vouched_for()  # If it has gone back, it must not overwrite the others.
+                elif not (trouble or is_mount_noted):
+                    with suppress(UnavailableError):
+                        self._note_mount()
+                        is_mount_noted = True
                 self.voters = checkup.voters
                 with suppress(UnavailableError):
                     has_room = self._me.make_room(quota)
@@ -268,7 +291,10 @@ class Member:
 
     @contextmanager
     def _etcd(self, slot: str, peers: Mapping[str, str]) -> Iterator[Process]:
-        with running_etcd(self._home, self._node, self.disk.folder, slot=slot, peers=peers) as (etcd, url):
+        with (
+            self.disk.using(slot),
+            running_etcd(self._home, self._node, self.disk.folder, slot=slot, peers=peers) as (etcd, url),
+        ):
             self._process, self._etcd_url = etcd, url
             if self._is_halted():
                 raise UnavailableError("it was halted for a restore")

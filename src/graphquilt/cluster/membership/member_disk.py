@@ -6,9 +6,12 @@ address, and runs in no other. One that may hold what the catalog lacks is set a
 """
 
 import errno
+import os
 import shutil
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -59,6 +62,20 @@ class MemberDisk:
         self._marking = threading.Lock()
         """The mark is overwritten in place, and a read at that moment may see half of each."""
         self._last_written: OwnMark | None = None
+        self._in_use: dict[str, Path] = {}
+        """The slot that etcd has open, by a path that leads to it even beneath a later mount."""
+
+    @contextmanager
+    def using(self, slot: str) -> Iterator[None]:
+        """Meanwhile the slot's marks go where its data does, and another folder in its place is a change."""
+        descriptor = os.open(self.folder / slot, os.O_RDONLY | os.O_DIRECTORY)
+        self._in_use = {slot: Path(f"/proc/self/fd/{descriptor}")}
+        try:
+            yield
+        finally:
+            with self._marking:
+                self._in_use = {}
+                os.close(descriptor)
 
     def slot(self) -> str | None:
         """The sealed slot, if it has a log. Without a log, etcd would start empty under the old identity."""
@@ -112,13 +129,14 @@ class MemberDisk:
     def has_changed(self) -> bool:
         """Whether a disk that was sound no longer is. That we are short of something says nothing of it."""
         try:
-            return self.state() != "sound"
+            return self._is_hidden() or self.state() != "sound"
         except OSError as error:
             return error.errno not in _SHORTAGES
 
     def seal(self, slot: str, own: OwnMark) -> None:
         """Make this slot the one to resume from."""
-        write_checked(self.folder / slot / "mark", _OWN_MARK.dump_json(own).decode())
+        write_checked(self._mark_file(slot), _OWN_MARK.dump_json(own).decode())
+        self._require_in_view()
         replace_file(self._empty_file, b"")
         replace_file(self._seal, self._imprint(slot).encode())
         for folder in (self.folder / slot, self.folder, self.folder.parent, self.folder.parent.parent):
@@ -140,7 +158,9 @@ class MemberDisk:
         if (slot := self.slot()) is None:
             raise FileNotFoundError(f"{self.folder} has lost its data")
         with self._marking:
-            overwrite_checked(self.folder / slot / "mark", _OWN_MARK.dump_json(own).decode())
+            self._require_in_view()  # Otherwise `slot` is another disk's.
+            overwrite_checked(self._mark_file(slot), _OWN_MARK.dump_json(own).decode())
+            self._require_in_view()
             self._last_written = own
 
     def is_as_we_left_it(self) -> bool:
@@ -153,6 +173,16 @@ class MemberDisk:
 
     def folders_set_aside(self) -> list[str]:
         return sorted(map(str, self.folder.glob(f"{_SET_ASIDE}*")))
+
+    def _mark_file(self, slot: str) -> Path:
+        return self._in_use.get(slot, self.folder / slot) / "mark"
+
+    def _is_hidden(self) -> bool:
+        return not all(held.samefile(self.folder / slot) for slot, held in self._in_use.items())
+
+    def _require_in_view(self) -> None:
+        if self._is_hidden():
+            raise OSError(errno.ENODEV, f"{self.folder} is now on another disk")
 
     def _origin(self, slot: str) -> tuple[str, str]:
         epoch, _, address = (read_checked(self.folder / slot / "origin") or "").partition(" ")

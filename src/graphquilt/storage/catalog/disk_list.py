@@ -85,6 +85,11 @@ def write_off(catalog: Catalog, store: str, *, present: str) -> None:
     _change(catalog, [store], without_others)
 
 
+def member_mount_key(member: str) -> str:
+    """Its value is the mount on which that catalog member last ran. It waits for that until a write-off."""
+    return f"mounts/{member}"
+
+
 def _edit(
     catalog: Catalog, disks: set[ListedDisk], combine: Callable[[frozenset[str], list[str]], frozenset[str]]
 ) -> None:
