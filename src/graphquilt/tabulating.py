@@ -37,12 +37,13 @@ from graphquilt.published.export.options import (
     TableReport,
     place_named,
 )
-from graphquilt.published.export.tasks import write_export
+from graphquilt.published.export.tasks import Exported, write_export
 from graphquilt.published.filters import Given, given_edges, given_ids, rows_of_split
 from graphquilt.published.format import Manifest, NodeType
 from graphquilt.published.ids import Ids, check_counts
 from graphquilt.published.lookup import Published
 from graphquilt.runs.exporting.client import ExportClient
+from graphquilt.runs.exporting.exporter import in_this_process
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently
@@ -148,12 +149,17 @@ def tabulate(
             inputs=inputs,
         )
 
-        def lead(fleet: Fleet) -> TableReport:
-            report = write(partial(exports.perform_all, fleet, lambda _, news: say(news))).report
-            assert report
-            return report
+        def lead(fleet: Fleet) -> Exported:
+            on_workers = partial(exports.perform_all, fleet, lambda _, news: say(news))
+            return write(on_workers, stamp=places.open_place(place).stamp())
 
-        return _told(caller.with_fleet(lead))
+        try:
+            report = caller.with_fleet(lead).report
+        except places.OutOfReachError as error:
+            say(f"this machine is writing {place} alone, because the fleet cannot write there: {error}")
+            report = write(in_this_process(blobs)).report
+        assert report
+        return _told(report)
 
 
 def _told(report: TableReport) -> TableReport:

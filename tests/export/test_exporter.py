@@ -1,6 +1,7 @@
 """The leader's and the client's sides of an export, with a fleet that is a function in this process."""
 
 import itertools
+import os
 import shutil
 import threading
 from contextlib import closing, contextmanager
@@ -213,6 +214,25 @@ def test_the_client_notices_workers_whose_folder_is_not_its_own(fleet, tmp_path,
     assert waiting.wait(export).state == "complete"
     assert exported_run(tmp_path / "place") == "run"
     assert (tmp_path / "theirs").exists() == exists
+
+
+def test_workers_claim_no_folder_of_their_own_though_the_client_has_gone(fleet, tmp_path):
+    (tmp_path / "theirs").mkdir()
+    for name in "place", "theirs":  # Both may come from one image.
+        os.utime(tmp_path / name, ns=(1, 1))
+    fleet.before = lambda task: task.model_copy(update={"place": f"{tmp_path}/theirs"})
+    export = fleet.request("run", tmp_path / "place")
+    fleet.end_due()
+    assert fleet.exports.latest(export).state == "left to the client"
+    assert not list((tmp_path / "theirs").iterdir())
+
+
+def test_a_claim_that_a_killed_worker_began_needs_no_client(fleet, tmp_path):
+    fleet.request("run", tmp_path / "place")
+    (tmp_path / "place" / ".graphquilt-partial-0").touch()
+    os.utime(tmp_path / "place", ns=(1, 1))
+    fleet.end_due()
+    assert exported_run(tmp_path / "place") == "run"
 
 
 def test_a_worker_writes_no_file_where_it_does_not_see_the_claim(fleet, tmp_path):

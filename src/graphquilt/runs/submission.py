@@ -491,7 +491,7 @@ def _with_economies(run: RunRecord, settings: RunSettings) -> RunRecord:
 
 def _export_entry(run: RunRecord, request: Submission) -> dict[str, bytes]:
     """This goes in the commit that queues the run, since the run goes on if its client then dies."""
-    return ExportRecord.of(run, request.export, with_run=True).entry() if request.export else {}
+    return ExportRecord.of(run, request.export, with_run=True).stamped().entry() if request.export else {}
 
 
 def _amended(terms: RunOptions, request: Submission, checks: CheckSettings) -> RunOptions:

@@ -4,6 +4,9 @@ The file `_EXPORT` holds the *claim*, which says whose place it is. It is made o
 is never changed, so of two exports that race for a place exactly one may write there. Every file appears
 whole or not at all, and has the same contents whoever writes it, so any write may be repeated or run late.
 
+A worker may have a folder of its own under the client's path, such as a bare mount point. So a client that
+leaves the claim to others *stamps* its folder, and they claim only a folder that bears that stamp.
+
 `_SUCCESS` is the exception, since it must not appear after a rollback. It is made from a *draft*, an empty
 file with a name of its own, in one step that fails if the draft is gone. A rollback deletes the drafts.
 """
@@ -49,6 +52,7 @@ from graphquilt.storage.object_stores import (
 
 CLAIM: Final = "_EXPORT"
 SUCCESS: Final = "_SUCCESS"
+NO_STAMP: Final = -1
 _PARTIAL: Final = ".graphquilt-partial-"
 """A file has such a name until it is whole. Spark and PyArrow skip names that begin with a dot."""
 _DRAFT: Final = f"{_PARTIAL}mark-"
@@ -121,6 +125,18 @@ class Folder:
             make_folder(self._path)
             if not os.access(self._path, os.W_OK):
                 raise OutOfReachError(f"cannot export to {self.name}: it is not writable")
+
+    def stamp(self) -> int:
+        """The stamp is a new time of modification, since the place stays empty until its export is due."""
+        with suppress(OSError):
+            os.utime(self._path)
+            return self._path.stat().st_mtime_ns
+        return NO_STAMP
+
+    def bears(self, stamp: int) -> bool:
+        """A writer that was stopped in its claim has changed the time, but had seen the stamp before."""
+        with self._our_errors():
+            return self._path.stat().st_mtime_ns == stamp or any(self._path.glob(f"{_PARTIAL}*"))
 
     def sizes(self) -> dict[str, int]:
         with self._our_errors():
@@ -243,6 +259,13 @@ class Bucket:
 
     def create(self) -> None:
         """A prefix needs no making."""
+
+    def stamp(self) -> int:
+        return NO_STAMP
+
+    def bears(self, stamp: int) -> bool:
+        """A URL means the same place everywhere."""
+        return True
 
     def sizes(self) -> dict[str, int]:
         with self._our_errors():
@@ -379,9 +402,9 @@ def prepare(options: ExportOptions, run_id: str) -> None:
         require_same(place, found, Claim.of(options, run_id=run_id, digest=found.digest))
 
 
-def take(place: Place, claim: Claim) -> None:
-    """Claim the place, or make sure that it has been claimed for the same export."""
-    if find_claim(place) is None:
+def take(place: Place, claim: Claim, stamp: int | None = None) -> None:
+    """Claim the place, or see that it is claimed for the same export. Only the client needs no stamp."""
+    if find_claim(place) is None and (stamp is None or place.bears(stamp)):
         refuse_nesting(place)
         place.write_if_absent(CLAIM, claim.model_dump_json(indent=1).encode())
     require_claim(place, claim)

@@ -41,6 +41,8 @@ class ExportTask(Frozen):
     place: str
     claim: Claim
     action: Literal["claim", "draft"] | File | TableJob | Mark
+    stamp: int | None = None
+    """That of the client's folder, unless the client performs the task itself."""
 
     @property
     def marks(self) -> bool:
@@ -76,6 +78,7 @@ def write_export(
     digest: str,
     manifest: BlobRef,
     may_claim: bool = True,
+    stamp: int | None = None,
     baseline: Manifest | None = None,
     inputs: TableInputs | None = None,
 ) -> Exported:
@@ -88,7 +91,7 @@ def write_export(
     files = [] if table else formats.list_files(contents, manifest, claim, baseline)
     task = partial(ExportTask, place=options.place, claim=claim)
     if may_claim:
-        perform_all([task(action="claim")])
+        perform_all([task(action="claim", stamp=stamp)])
     written = perform_all([task(action=table)] if table else [task(action=file) for file in files])
     crash_point("before-marking-export")
     names = table.names if table else tuple(file.name for file in files)
@@ -122,7 +125,7 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
     place = places.open_place(task.place)
     match task.action:
         case "claim":
-            places.take(place, task.claim)
+            places.take(place, task.claim, task.stamp)
         case File() as file:
             if not places.require_claim(place, task.claim).has_run_column:
                 file = file.model_copy(update={"run_id": None})

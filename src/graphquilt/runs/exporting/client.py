@@ -87,6 +87,7 @@ class ExportClient:
         # A run that may not be exported any more must not lose the record that it once was.
         if earlier and (earlier.state in OPEN or (earlier.state == "complete" and not export.is_due(run))):
             return earlier
+        export = export.stamped()
         patiently(lambda: self._exports.put(export, run))
         return export
 

@@ -44,8 +44,9 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
     for export, run in exports.due():
         # If a claim that was made has gone, the place was emptied, perhaps for the next night.
         may_claim = export.state != "writing" and not export.client_has_claimed
+        stamp = patiently(partial(exports.stamp_of, export))
         try:
-            ending = write(blobs, export, run, partial(perform_for, export), may_claim=may_claim)
+            ending = write(blobs, export, run, partial(perform_for, export), may_claim=may_claim, stamp=stamp)
         except OutOfReachError as error:
             ending = {"state": "left to the client", "reason": f"the fleet cannot write there: {error}"}
         except GraphquiltError as error:
@@ -76,7 +77,13 @@ def in_this_process(blobs: Blobs) -> "PerformAll":
 
 
 def write(
-    blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: "PerformAll", *, may_claim: bool = True
+    blobs: Blobs,
+    export: ExportRecord,
+    run: RunRecord,
+    perform_all: "PerformAll",
+    *,
+    may_claim: bool = True,
+    stamp: int | None = None,
 ) -> dict[str, Any]:
     """Write an export, and return the fields that record it as complete."""
     from graphquilt.published.export.tasks import write_export  # These load the compiler, which is slow.
@@ -105,6 +112,7 @@ def write(
         digest=run.facts.digest,
         manifest=run.manifest,
         may_claim=may_claim,
+        stamp=stamp,
         baseline=baseline,
         inputs=export.inputs,
     )

@@ -13,6 +13,7 @@ from typing import Any, Final, Literal, NamedTuple, Self, TypeAlias
 
 from graphquilt.errors import RefusedError, UnreadableRecordError, UsageError
 from graphquilt.pipeline.facts import short_name
+from graphquilt.published.export import places
 from graphquilt.published.export.options import ExportOptions, OfATable, TableInputs, TableReport
 from graphquilt.runs.ledger import LEADER, Ledger, run_key
 from graphquilt.runs.records import RunRecord
@@ -57,10 +58,15 @@ class ExportRecord(ExportStatus):
     client_has_claimed: bool = False
     """Whether a client has claimed the place by itself. The state "writing" says that of a leader."""
     inputs: OfATable[TableInputs] = None
+    stamp: int = places.NO_STAMP
 
     @classmethod
     def of(cls, run: RunRecord, options: ExportOptions, *, with_run: bool) -> Self:
         return cls(options=options, with_run=with_run, run_id=run.id, space=run.space, requested=time.time())
+
+    def stamped(self) -> Self:
+        """On the client, just before the record is stored."""
+        return self.model_copy(update={"stamp": places.open_place(self.options.place).stamp()})
 
     def entry(self) -> dict[str, bytes]:
         return {self.key: self.model_dump_json().encode()}
@@ -117,6 +123,11 @@ class Exports:
         prefix = f"{_PREFIX}{run.space}/" if run else _PREFIX
         found = readable_values(self._catalog, prefix, ExportRecord.model_validate_json)
         return sorted(found.values(), key=lambda export: export.requested)
+
+    def stamp_of(self, export: ExportRecord) -> int:
+        """The last that any client gave its place."""
+        there = [each for each in self.all() if each.options.place == export.options.place]
+        return [export, *there][-1].stamp
 
     def own(self, run: RunRecord) -> ExportRecord | None:
         return next((export for export in self.all(run) if export.with_run), None)
