@@ -20,6 +20,7 @@ import pytest
 from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.home import DATA_DIR_VARIABLE, Home
 from graphquilt.home.guest import invite
+from tests.engines.offline_ray import offline_ray
 from tests.local_cluster import eventually
 from tests.runs.calm_run import DIGEST, PARTITIONS, starts_before_the_stitch, train_starts
 from tests.runs.commands import Commands, toy_environment
@@ -39,7 +40,7 @@ class StockRay:
     def __init__(self, folder, environment):
         self.nodes = []
         self.folder = folder
-        self._environment = os.environ | environment | {"RAY_USAGE_STATS_ENABLED": "0"}
+        self._environment = os.environ | environment | offline_ray(folder)
         with socket.create_server((HOST, 0)) as one, socket.create_server((HOST, 0)) as other:
             self.head = f"{HOST}:{one.getsockname()[1]}"
             self.client = f"{HOST}:{other.getsockname()[1]}"
