@@ -118,6 +118,9 @@ written, so the older ones describe code that has since changed, in words that h
 | [Checking epochs and dates](checking-epochs-and-dates.md) | The promises of restores and backfills, and the histories that were recorded against them |
 | [Checking a lake](checking-a-lake.md) | The promises of the cache, the histories that were recorded against them, and why all scratch has two copies again |
 | [Checking zones, spot machines, tables and the server from outside](checking-zones-and-the-server.md) | Their promises, every record, and why the loser of a race has its 5 s again |
+| [Checking Dask, Ray and backups from outside](checking-dask-ray-and-backups.md) | 28 records, and a second reading of the checker's rules |
+| [The seconds after a zone is lost](the-seconds-after-a-zone-is-lost.md) | How much of that wait is ours |
+| [Three members and a zone](three-members-and-a-zone.md) | Why three cannot outlast every loss of a zone and a store |
 | [A refusal is no outage](refusals-and-slow-links.md) | Which of a bucket's errors last, and slow transfers |
 
 ## Input, publishing and reading
@@ -170,6 +173,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The time before a small run starts](start-up.md) | Loading kernels and libraries |
 | [Where a fleet's time goes](where-a-fleets-time-goes.md) | Nights on 30 to 240 machines, and the designs that did not shorten their tails |
 | [Rehearsing the full size](rehearsing-the-full-size.md) | Its disk and memory on 8 and 40 machines, the stashed halo, and `low_disk` |
+| [The full size](the-full-size.md) | A fresh night of 40 B edges, and the continued one that lost a blob |
 | [Six bugs from a cold review](six-bugs-from-a-cold-review.md) | Their causes, and where we departed from its advice |
 
 ## Bugs of 3bd8dba

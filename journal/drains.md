@@ -33,3 +33,20 @@ Running tasks are cancelled and not awaited. Dask does that anyway when it retir
 The same command gave 892 tasks on both nights. On a local cluster of eight machines that were stores and workers, two left 2.7 s after SIGTERM in `stitch-1`, and no task was redone.
 With 30 M edges and 2 GB of scratch, draining two of five workers in `link` gave 1,510 tasks against 1,508 (`python -m benchmarks spot --edges 30e6 --workers 5 calm drain:0.4:link`).
 No drain has run on real machines.
+
+## Two drains that handed nothing over
+
+This and its fixes were on a branch that was never merged. Records of faults showed both. The vectors were right, and only time was lost.
+
+**Every worker had notice, and no new one came for 20 s.** They were released with the last copies, and 31 finished tasks ran again.
+Keeping them longer would help only until the notice ends. So the driver now *parks* those copies in the home, in rounds, and releases the workers when none is left.
+The first repair that finds a blob lost puts them all back on the new workers. Readers know nothing of it, so a calm night pays nothing.
+The bytes pass through the driver, whose speed at that was not measured, and only that driver knows what it has parked.
+
+**The leader died as two workers got notice.** The next asked only the workers that had joined it, and those two never did. They left after 10 s, and 137 tasks ran again.
+A new leader now asks every worker of the cluster at once, and a node waits 30 s for that question.
+A node that already has no leader when its notice comes still leaves at once.
+**This is only a part of the cure.** In a record of three such faults afterwards, the third still sent its run back to `parse`, and 152 tasks ran again.
+
+**Both fixes were taken back** in cb96bb2a, with their two tests: parking (97d32a1a) and the longer wait for a leader (67fab65b). Five tests that use mocks failed with them. Both breaches are open.
+That commit also took back a floor of .075 under the usual bias. It had raised gowalla-50's third night from .1868 to .1913, but gave unsold products 2% of the places in `test_unsold`.

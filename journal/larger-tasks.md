@@ -19,3 +19,18 @@ run also met cold memory.
 
 **Where it ended.** On the market of 300 M edges, whose ids are integers, one fresh night of each commit took 119 s and 2,955 CPU s at 6f955a3, and 84 s and 2,192 with all of today's changes.
 That is .71 and .74, so **the aim of .6 is missed**. Training and the stitch went from 1,866 CPU s to 836. The index, which now keeps the arcs for the next night, went from 610 to 871.
+
+## The partitions went back, on a branch that was never merged
+
+In 128 partitions that market's `seam_label` was .883, under its floor of .920. In 512 it was .944. We had timed the larger tasks, and had not scored them.
+So partitions have 680,000 rows again, up to 512 of them, and only the shards stay larger. That gives back some of the gain in the first table. We did not try 256.
+
+We looked for that time in the gathers, since a task maps each table of a folder anew. These are CPU µs for 400 rows of one table of 31,000, in three alternating runs on a busy Xeon.
+
+| | µs for each pair of partitions |
+|---|---|
+| A new map for each gather, as now | 79, 74, 71 |
+| ... with `MAP_POPULATE` | 73, 76, 74 |
+| Maps kept from task to task, as a store keeps them | 55, 48, 56 |
+
+By arithmetic, kept maps would save 1% of a night of 300 M rows. They would also hold deleted scratch on the disk, so they were not built.
