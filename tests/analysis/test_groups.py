@@ -7,7 +7,9 @@ import pandas as pd
 import pytest
 
 import graphquilt
+from graphquilt.analysis.groups import Group, Groups, Member
 from graphquilt.errors import UsageError
+from graphquilt.published.format import NodeType
 from graphquilt.tools.synth import Recipe, write_graph
 from tests.published_runs import publish, random_nodes, unit
 
@@ -87,6 +89,23 @@ def test_a_type_of_three_nodes_has_no_group_and_bad_limits_are_refused(tmp_path)
         assert run.groups("account", []).to_arrow().num_rows == 0
         with pytest.raises(UsageError, match="min_score"):
             run.groups("account", min_score=0)
+
+
+def test_a_ring_outlasts_its_tighter_core_and_a_group_that_overlaps_it():
+    def group(score, ids):
+        return Group(score, 1, 0, [Member(id, 1, 9) for id in ids], Member(-1, 0, 9))
+
+    core, ring = group(0.5, range(12)), group(0.3, range(60))
+    one, again, neighbour = (
+        group(0.4, range(100, 120)),
+        group(0.35, range(99, 120)),
+        group(0.2, range(119, 130)),
+    )
+    found = Groups(
+        NodeType(name="shopper", textual=False, nodes=200), [core, ring, one, again, neighbour], [0, 59, 129]
+    )
+    assert [each.ids for each in found] == [one.ids, ring.ids, neighbour.ids[1:]]
+    assert not found.alone
 
 
 def test_the_command_names_every_seed_that_is_in_no_group(command, tmp_path):

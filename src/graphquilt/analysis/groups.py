@@ -36,6 +36,8 @@ _MOST_PASSED_OVER: Final = 32
 """For each of those, so many may have too few edges."""
 _SAME_VECTOR: Final = 0.99
 _HOPELESS: Final = 0.7
+_LEAST_REST: Final = 1 / 4
+"""A group of which better ones leave less is one of those, found again with a few outsiders."""
 _MOST_MOVES: Final = 4
 _PROGRESS_SECONDS: Final = 5
 
@@ -67,12 +69,32 @@ class Groups(list[Group]):
 
     def __init__(self, kind: NodeType, found: Iterable[Group], seeds: Sequence[Id] = ()) -> None:
         taken: set[Id] = set()
-        for group in sorted(found, key=lambda group: (-group.score, group.ids)):
-            if taken.isdisjoint(group.ids):
-                taken.update(group.ids)
+        wanted = set(seeds)
+        for group in sorted(found, key=_rank):
+            rest = [member for member in group.members if member.id not in taken]
+            is_much = len(rest) >= max(isolation.SMALLEST, _LEAST_REST * len(group.members))
+            if len(rest) == len(group.members):
                 self.append(group)
+            elif not (is_much or any(member.id in wanted for member in rest)) or not self._add_around(
+                group, rest
+            ):
+                continue
+            taken.update(group.ids)
+        self.sort(key=_rank)
         self.alone = [seed for seed in seeds if seed not in taken]
         self._kind = kind
+
+    def _add_around(self, group: Group, rest: list[Member]) -> bool:
+        """A ring replaces its tighter cores. If another group reaches beyond it, it keeps the rest."""
+        ids = set(group.ids)
+        met = [other for other in self if not ids.isdisjoint(other.ids)]
+        if all(ids.issuperset(other.ids) for other in met):
+            self[:] = [*(other for other in self if other not in met), group]
+        elif len(rest) >= isolation.SMALLEST:
+            self.append(group._replace(members=rest))
+        else:
+            return False
+        return True
 
     def to_arrow(self) -> pa.Table:
         """A row for each member. Groups are numbered from 1."""
@@ -95,6 +117,10 @@ class Groups(list[Group]):
         places.take(place, claim)
         write_file(place, claim, "groups.parquet", partial(iter, [sink.getvalue().to_pybytes()]))
         place.write_if_absent(places.SUCCESS, b"")
+
+
+def _rank(group: Group) -> tuple[float, list[Id]]:
+    return -group.score, group.ids
 
 
 def read_suspects(place: places.Place) -> list[Id]:
