@@ -4,11 +4,10 @@
 
 The catalogue is made of copies of the run's products, each with its dimensions shuffled and negated at
 random. A copy's cell is read from the home, and turned, whenever the reader's cache lacks it. That tests the
-index of the centres, the bound on the cache and the reads at full size, but not how such a graph would train.
+scan of the centres, the bound on the cache and the reads at full size, but not how such a graph would train.
 """
 
 import resource
-import time
 
 import numpy as np
 
@@ -73,9 +72,7 @@ def main() -> None:
 
     bounds = bounds_of(np.tile(listed.sizes, copies))
     centres = np.vstack([turned(listed.centres, copy) for copy in range(copies)])
-    started = time.perf_counter()
     router = Router(centres, np.minimum.outer(ceilings, listed.top_bias(None)).ravel())
-    print(f"Grouping {len(centres):,} centres took {time.perf_counter() - started:.1f} s.")
     del centres
     cells = Cells(bounds, router, lambda some: cache.fetch("copies", bounds, some, read))
 

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 
 import graphquilt
+from graphquilt.kernels.quantization import decode, encode
 from graphquilt.published import index, router, search, stock
 from graphquilt.published.scan import vectors_of
 from graphquilt.storage.blobs.folder import FolderBlobs
@@ -134,14 +135,13 @@ def ids_of(rankings):
     return {(source, one.id) for source, ranking in enumerate(rankings) for one in ranking}
 
 
-def test_groups_of_centres_lead_to_nearly_all_of_the_exact_answer(run, monkeypatch):
-    monkeypatch.setattr(router, "_FEW_CENTRES", 0)
-    monkeypatch.setattr(router, "_GROUP_SIZE", 3)
-    monkeypatch.setattr(router, "_GROUPED_TOGETHER", 50)
-    monkeypatch.setattr(router, "_GROUPS_FOR_A_CELL", 1)
-    monkeypatch.setattr(search, "_MOST_NODES", 0)
-    found, exact = (run.similar("shopper", range(100), "product", 20, exact=exact) for exact in (False, True))
-    assert len(ids_of(found) & ids_of(exact)) >= 0.95 * 100 * 20
+def test_the_most_promising_cells_are_found_however_many_there_are():
+    rng = np.random.default_rng(0)
+    centres = encode(rng.standard_normal((160_000, 128), np.float32))
+    queries = rng.standard_normal((10, 128), np.float32)
+    chosen = router.Router(centres, np.zeros(len(centres), np.float32)).route(queries, 20, with_bias=False)
+    best = np.argsort(-queries @ decode(centres).T)[:, :10]
+    assert all(set(some) <= set(found) for some, found in zip(best, chosen, strict=True))
 
 
 def test_a_search_of_a_vast_type_gives_up_on_a_query_that_is_near_nothing(run, monkeypatch):
