@@ -114,6 +114,14 @@ def test_a_window_drops_only_the_exclusions_that_are_known_to_be_outside(home, f
     assert set(pd.read_parquet(tmp_path / "out").query("source == 1").id) == {left, 4}
 
 
+def test_one_tables_window_costs_another_no_exclusion(home, file, tmp_path):
+    orders = Table(file("src,dst,time\n1,1,2026-03-01\n"), since="2026-02-01")
+    returns = file("src,dst,time\n1,2,\n1,3,2026-01-01\n", "returns.csv")
+    with graphquilt.open(home) as run:
+        run.recommend_all("shopper", "product", tmp_path / "out", exclude_edges=[orders, returns], **QUIETLY)
+    assert set(pd.read_parquet(tmp_path / "out").query("source == 1").id) == {4}
+
+
 def test_python_is_warned_of_skipped_rows_too(home, file, tmp_path, capsys):
     edges = file("src,dst\n1,1\n1,\n")
     with graphquilt.open(home) as run:

@@ -56,12 +56,28 @@ def test_only_a_client_with_the_token_is_answered_and_the_token_is_shown_nowhere
         assert (process.returncode, worker.is_running()) == (0, False)
 
 
+def certificate_with_key(folder):
+    pem = folder / "both.pem"
+    request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run([*request.split(), "-keyout", pem, "-out", pem], check=True, capture_output=True)
+    return pem
+
+
+def test_a_worker_is_replaced_though_the_tls_key_has_gone(tmp_path):
+    publish_night(tmp_path, 1)
+    trust = ssl.create_default_context(cafile=(pem := certificate_with_key(tmp_path)))
+    with command(tmp_path, "--tls-certificate", pem) as (_, url), client_of(url, verify=trust) as client:
+        pem.unlink()
+        [worker] = workers_of(client)
+        worker.kill()
+        worker.wait(120)
+        assert client.get("/v1/run").status_code == 200
+
+
 @pytest.mark.parametrize("has_tls", [False, True])
 def test_idle_strangers_make_room_and_cost_no_client_its_connection(tmp_path, has_tls):
     publish_night(tmp_path, 1)
-    pem = tmp_path / "both.pem"
-    request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
-    subprocess.run([*request.split(), "-keyout", pem, "-out", pem], check=True, capture_output=True)
+    pem = certificate_with_key(tmp_path)
     flags, trust = ["--tls-certificate", pem] * has_tls, ssl.create_default_context(cafile=pem)
     with (
         command(tmp_path, *flags, through=["prlimit", "--nofile=256"]) as (_, url),

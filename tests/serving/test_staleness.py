@@ -193,6 +193,21 @@ def test_a_stock_list_that_is_replaced_faster_than_it_settles_is_read(home, stoc
         eventually(lambda: put(stock, 1002) and metric(client, "up_to_date_timestamp_seconds") > since)
 
 
+def test_nothing_sold_out_is_offered_while_the_stores_are_away(home, stock, tmp_path):
+    def nearest():
+        answer = client.post("/v1/nearest", json={"vectors": [[1] * 128], "among": "product"})
+        return answer.is_success and {item["id"] for item in answer.json()["results"][0]["items"]}
+
+    with serving(home, only={"product": put(stock, "1001\n1002\n1003")}) as client:
+        (home / "blobs").rename(tmp_path / "away")
+        put(stock, "1002\n1003")
+        eventually(lambda: nearest() == {"1002", "1003"})
+        put(stock, "1003\n1004")
+        eventually(lambda: not nearest())
+        (tmp_path / "away").rename(home / "blobs")
+        eventually(lambda: nearest() == {"1003", "1004"})
+
+
 def test_a_stock_list_that_never_settles_is_not_called_up_to_date(home, stock):
     with serving(home, only={"product": stock}) as client:
         stock.write_text("1002\n")

@@ -56,6 +56,8 @@ class Given(NamedTuple):
     settings: InputSettings
     kinds: tuple[NodeType, ...]
     """One for a list of nodes, and two for edges."""
+    presumed: pa.Array | None = None
+    """If the run cannot be asked, the ids that it is taken to have."""
 
     def read(self, blobs: Blobs | None = None, catalog: Catalog | None = None) -> Iterator[UsableIds]:
         """In this process. A mistake may be raised only after the last."""
@@ -88,6 +90,9 @@ class Given(NamedTuple):
         first, last = self.kinds[0].name, self.kinds[-1].name
         return {"src_type": first, "relation": "any", "dst_type": last, "type": last}
 
+    def _knows(self, type: str, ids: pa.Array) -> Mask:
+        return are_known(self.run, type, ids, self.presumed)
+
     def _checked(self, rows: CheckedRows) -> UsableIds:
         found = ids_in(rows, self.kinds)
         if len(self.kinds) == 1 and rows.excerpt.file.holds == "nodes":
@@ -104,7 +109,7 @@ class Given(NamedTuple):
         types = rows.columns["type"]
         is_foreign = pc.invert(pc.is_in(types.dictionary, pa.array(self.run.manifest.type_names)))
         foreign = pa.table(rows.columns).filter(is_foreign.take(types.indices))
-        if len(doubtful := foreign.filter(are_known(self.run, kind.name, foreign["id"]))):
+        if len(doubtful := foreign.filter(self._knows(kind.name, foreign["id"]))):
             raise BadInputError(
                 f"{self.name}: the run has the {kind.name} {doubtful['id'][0].as_py()!r}, but the column "
                 f"'type' calls that id a {doubtful['type'][0].as_py()!r}, which is no type of the run. "
@@ -117,7 +122,7 @@ class Given(NamedTuple):
         [kind] = self.kinds
         if kind.textual:
             padded = ids.filter(pc.not_equal(ids, pc.utf8_trim(ids, SPACES)))
-            knows = partial(are_known, self.run, kind.name)
+            knows = partial(self._knows, kind.name)
             if len(lost := padded.filter(knows(pc.utf8_trim(padded, SPACES)) & ~knows(padded))):
                 raise BadInputError(
                     f"{self.name}: the run has the {kind.name} {lost[0].as_py()!r} only without the spaces "
@@ -128,7 +133,7 @@ class Given(NamedTuple):
         rows = np.arange(len(found.columns[0]))
         for some in rows[:_FIRST_ROWS], rows[_FIRST_ROWS:]:
             for kind, ids in zip(self.kinds[::-1], found.columns[::-1], strict=True):
-                some = some[are_known(self.run, kind.name, ids.take(some))]
+                some = some[self._knows(kind.name, ids.take(some))]
             if len(some):
                 return True
         return False
@@ -182,7 +187,9 @@ def _bare(table: Table, time: str | None) -> Table:
     return replace(table, time_unit=None, since=None, until=None) if time is None else table
 
 
-def given_ids(run: Published, ids: Any, settings: InputSettings, kind: NodeType) -> Given:
+def given_ids(
+    run: Published, ids: Any, settings: InputSettings, kind: NodeType, presumed: pa.Array | None = None
+) -> Given:
     """`ids` is a file with one on each line, a table of nodes in any form that a run reads, or a list."""
 
     def just(listed: pa.Array) -> Table:
@@ -195,20 +202,25 @@ def given_ids(run: Published, ids: Any, settings: InputSettings, kind: NodeType)
         if (lines := lines_of(ids if isinstance(ids, SourceFile) else os.fspath(ids), column)) is None:
             table = FlaggedTable(ids, id=column)
         else:
-            table = just(as_meant(lines, partial(are_known, run, kind.name)))
+            table = just(as_meant(lines, partial(are_known, run, kind.name, presumed=presumed)))
     elif hasattr(ids, "columns") or isinstance(ids, pa.RecordBatchReader):
         table = Table(ids, id=column)
     else:
         table = just(id_column(kind, ids.of(kind).ids if isinstance(ids, Stock) else ids).sort())
     name = ids.name if isinstance(ids, SourceFile) else name_of(ids)
-    return Given(run, name, rereadable(table), _lenient(settings, defaults={}), (kind,))
+    return Given(run, name, rereadable(table), _lenient(settings, defaults={}), (kind,), presumed)
 
 
 def read_ids(
-    run: Published, ids: Any, settings: InputSettings, kind: NodeType, say: Callable[[str], None]
+    run: Published,
+    ids: Any,
+    settings: InputSettings,
+    kind: NodeType,
+    say: Callable[[str], None],
+    presumed: pa.Array | None = None,
 ) -> pa.Array:
     """All that `given_ids` takes, in this process."""
-    given = given_ids(run, ids, settings, kind)
+    given = given_ids(run, ids, settings, kind, presumed)
     assert isinstance(given.graph, Table)
     if isinstance(given.graph.source, pa.Table) and not given.graph.source.num_rows:
         say(f"warning: {given.name} is empty")
@@ -218,8 +230,10 @@ def read_ids(
     return pa.concat_arrays([part.columns[0] for part in parts])
 
 
-def are_known(run: Published, type: str, ids: pa.Array | pa.ChunkedArray) -> Mask:
+def are_known(run: Published, type: str, ids: pa.Array | pa.ChunkedArray, presumed: pa.Array | None) -> Mask:
     """Whether the run has each of these ids from a file, where an integer may be text."""
+    if presumed is not None:
+        return np.array(pc.is_in(ids.cast(presumed.type), presumed), np.bool_)
     code = run.manifest.type_names.index(type)
     usable = as_ids_of(run.manifest.types[code], pa.chunked_array(ids)).combine_chunks()
     distinct = usable.drop_null().unique()

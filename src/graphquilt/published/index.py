@@ -72,7 +72,7 @@ class TypeIndex:
         """What a search among all the type's nodes, or among those in stock, goes through."""
         if stock is not None and self._is_gathered(stock):
             if stock not in self._gathered:
-                self._gathered[stock] = _in_memory(self._look_up(stock.ids))
+                self._gathered[stock] = _in_memory(self._nodes_of(stock))
             return self._gathered[stock]
         bounds, _, _, router = self._listing
         if stock is None:
@@ -154,6 +154,16 @@ class TypeIndex:
             return False
         counts = (count(ids[start : start + SMALL_TYPE + 1]) for start in range(0, len(ids), SMALL_TYPE + 1))
         return all(total <= SMALL_TYPE for total in accumulate(counts))
+
+    def _nodes_of(self, stock: Stock) -> Candidates:
+        """A stock that has only shrunk needs no store."""
+        for earlier in filter(None, (reference() for reference in self._gathered.keyrefs())):
+            cells = self._gathered[earlier]
+            if len(cells.every) == 1 and earlier.contains(stock.ids).all():
+                targets, degrees, _, ids = cells.fetch(cells.every)
+                nodes = Candidates(ids[0], targets.codes, targets.biases, degrees)
+                return nodes.take(np.flatnonzero(stock.contains(nodes.ids)))
+        return self._look_up(stock.ids)
 
     def _ids_of_shard(self, shard: int) -> pa.Array:
         keys = read_shard(self.blobs, self._manifest.shards[shard], shard).keys

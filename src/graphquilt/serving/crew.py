@@ -8,6 +8,7 @@ from collections.abc import Container, Mapping
 from contextlib import suppress
 from multiprocessing import Pipe
 from multiprocessing.reduction import send_handle
+from pathlib import Path
 from typing import Final, NamedTuple
 
 from graphquilt.paths import PYTHON
@@ -32,7 +33,15 @@ class Failure(NamedTuple):
 class Worker:
     """`serving.worker` is the other end. It ends when its pipe does, and so cannot outlive us."""
 
-    def __init__(self, options: ServerOptions, listener: socket.socket, shared: Shared, slot: int) -> None:
+    def __init__(
+        self,
+        options: ServerOptions,
+        listener: socket.socket,
+        shared: Shared,
+        slot: int,
+        files: Mapping[str, int],
+    ) -> None:
+        """`files` has descriptors that stand in for some of the options' paths."""
         self.is_serving = False
         """Whether it takes requests from the edition that is served, and so must have the next one."""
         self.loading: dict[int, Load] = {}
@@ -52,10 +61,11 @@ class Worker:
             self.process = subprocess.Popen(
                 [*PYTHON, "-m", "graphquilt.serving.worker", *map(str, (*descriptors, slot))],
                 stdin=subprocess.DEVNULL,
-                pass_fds=descriptors,
+                pass_fds=[*descriptors, *files.values()],
                 env=environment | {"OPENBLAS_NUM_THREADS": "1"},
             )
-        self._send(options.model_dump_json())
+        paths = {name: Path(f"/proc/self/fd/{descriptor}") for name, descriptor in files.items()}
+        self._send(options.model_copy(update=paths).model_dump_json())
 
     def hear(self, seconds_passed: float) -> None:
         now = time.monotonic()

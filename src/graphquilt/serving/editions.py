@@ -87,10 +87,12 @@ class Editions:
         served = self._loaded.get(int(self.shared.edition))
         try:
             answers.warm(self._options.preload, served.searched.copy() if served else set())
-        except BlobLostError as error:
-            if error.unreached or not despite_losses:
+        except (BlobLostError, UnavailableError) as error:
+            is_for_good = isinstance(error, BlobLostError) and not error.unreached
+            is_new_stock = served and served.run is answers.run  # A 503 is better than what is sold out.
+            if not (is_new_stock or (is_for_good and despite_losses)):
                 raise
-            log.warning("some searches will fail: %s", error)
+            log.warning("some searches may fail: %s", error)
         self._loaded[number] = answers
 
     def drop(self, number: int) -> None:

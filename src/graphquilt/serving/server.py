@@ -9,7 +9,8 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
-from typing import Any, Final, Self
+from pathlib import Path
+from typing import Any, BinaryIO, Final, Self
 
 from graphquilt.errors import GraphquiltError, UsageError, describe
 from graphquilt.serving.crew import Worker
@@ -45,6 +46,8 @@ class Server:
             self.url = _url(options, self._listener)
             memory = stack.enter_context(os.fdopen(os.memfd_create("shared"), "rb"))
             self._shared = Shared(memory.fileno(), options.workers)
+            files = {name: path for name, path in options if name.startswith("tls_") and path}
+            self._tls = {name: stack.enter_context(_in_memory(path)).fileno() for name, path in files.items()}
             self._runs = stack.enter_context(closing(RunWatcher(options.home)))
             self._stock = {
                 type: stack.enter_context(closing(StockWatcher(type, path, self._runs)))
@@ -131,7 +134,7 @@ class Server:
                 self._workers.pop(slot).end(patience=0)
         for slot in range(self._options.workers):
             if slot not in self._workers:
-                self._workers[slot] = Worker(self._options, self._listener, self._shared, slot)
+                self._workers[slot] = Worker(self._options, self._listener, self._shared, slot, self._tls)
 
     def _known_problems(self) -> Iterator[str]:
         yield from filter(None, (watcher.problem for watcher in self._watchers))
@@ -177,6 +180,13 @@ class Server:
 
     def __repr__(self) -> str:
         return f"<server of {self._options.home} at {self.url}>"
+
+
+def _in_memory(path: Path) -> BinaryIO:
+    """A copy for the workers, since the file may be gone or half renewed by the time one is replaced."""
+    copy = os.fdopen(os.memfd_create("tls"), "wb", buffering=0)
+    copy.write(path.read_bytes())
+    return copy
 
 
 def _listen(options: ServerOptions) -> socket.socket:

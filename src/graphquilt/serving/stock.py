@@ -11,7 +11,7 @@ from typing import BinaryIO, Final, NamedTuple
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from graphquilt.errors import BadInputError, UnavailableError
+from graphquilt.errors import BadInputError, BlobLostError, UnavailableError
 from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.values import integers_in
 from graphquilt.published.filters import read_ids
@@ -112,7 +112,7 @@ class StockWatcher(Watcher[pa.Array]):
             self.close()
         self._changes = 0
         try:
-            ids, self._mistake = self._read(content, run), None
+            ids, self._mistake = self._read_despite_outage(content, run), None
         except BadInputError as error:
             self._mistake = str(error)
         else:
@@ -126,12 +126,22 @@ class StockWatcher(Watcher[pa.Array]):
             raise BadInputError(f"{self.name} is not a file")
         return _Stamp.of(self._path.stat())
 
-    def _read(self, content: bytes, run: Run) -> pa.Array:
+    def _read_despite_outage(self, content: bytes, run: Run) -> pa.Array:
+        """Without the stores, a list is sound if it shares an id with the last sound one."""
+        try:
+            return self._read(content, run)
+        except (UnavailableError, BlobLostError):
+            if self.latest:
+                with suppress(BadInputError):  # The run may judge otherwise, once it answers.
+                    return self._read(content, run, presumed=self.latest.value)
+            raise
+
+    def _read(self, content: bytes, run: Run, presumed: pa.Array | None = None) -> pa.Array:
         kind = run.kind(self._type)
         file = SourceFile.of_bytes(self._path.name, "nodes", memoryview(content))
         as_text = kind.model_copy(update={"textual": True})
         try:
-            texts = read_ids(run, file, InputSettings.model_construct(), as_text, log.warning)
+            texts = read_ids(run, file, InputSettings.model_construct(), as_text, log.warning, presumed)
         except BadInputError as error:
             advice = f"The server takes no options for its stock lists, so change {self._path} itself"
             raise BadInputError(f"{error}. {advice}") from error
