@@ -38,6 +38,18 @@ Counting the unsold nodes would not have done, since one odd node may be replace
 Fitting every lift anew would change every unsold node's row in each `--changed-since`. So a lift stays while it gives from a quarter of the share to 2% of the places.
 In the test's shop the share fell from 50% to between 0.3 and 1.7%, as a night's is. The cost is the judges' scan in each refresh of a graph that has unsold nodes, which was not timed.
 
+## Exact lists
+
+Five outside tests then got shares from 0.01% to 49%. In each, the judges' lists differed from the real ones, or a case was not tried at all.
+
+| Option | Why not |
+|---|---|
+| Mend each estimate, such as a list's length | A degree says neither how many distinct targets a source has had, nor where they rank |
+| Let readers give one place in a hundred to an unsold node | An export has only a bias, so it would no longer agree with `recommend` |
+| **Make the judges' lists exactly, and let a case that is not fitted come last** | Chosen. The others were not built |
+
+So judges are drawn when nodes are numbered, their holders hand over their edges, and they ask with their queries. What is left is the chance of the sample.
+
 ## What else the tester tried
 
 Single queries and tables agreed with NumPy on the export, to 1e-6, after a continued night that added attributes, after a refresh, on a home of 0.4 and on 52 products.

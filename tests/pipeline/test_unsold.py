@@ -97,7 +97,7 @@ def test_a_refresh_fits_a_lift_anew_if_other_products_would_flood_the_lists_with
     refresh = embed([*graph_of(orders, SOLD + 200), odd], tmp_path / "home", incremental=True)
     assert len(refresh.manifest.parts) == 2 * len(night.manifest.parts), "it shares the night's"
     for relation in None, "viewed", "bought":
-        assert 0.002 < (lists_of(refresh, orders, relation).id >= SOLD).mean() < 0.03
+        assert 0.002 < (lists_of(refresh, orders, relation).id >= SOLD).mean() < 0.02
     refresh.export(tmp_path / "changes", types=["product"], changed_since=night.id)
     changed = pd.read_parquet(tmp_path / "changes").set_index("id").bias
     assert changed[-1] == refresh.biases("product", [-1]) < night.biases("product", [-1])

@@ -39,6 +39,8 @@ class Base(Frozen):
             return None
         if last.relations != tuple(labels.relations_with_edges):
             return None
+        if not last.ranking.suits({name: edges.count for name, edges in labels.relations.items()}):
+            return None
         longest = _HALF_LIVES_OF_A_BASE * last.ranking.half_life_days * DAY
         if then is not None and abs(labels.period.now - then) > longest:
             return None
@@ -61,7 +63,7 @@ class Extent(Frozen):
     def needs_arcs_of(self, task: Task, nodes: Marked) -> Mask:
         if self.is_scored or not task.spec.borrows_cache:
             return np.ones(len(nodes.marks), np.bool_)
-        return nodes.has(Mark.STALE) | self.renews(nodes)
+        return nodes.has(Mark.STALE) | nodes.has(Mark.VOLUNTEER) | self.renews(nodes)
 
 
 class LastScore(Frozen):

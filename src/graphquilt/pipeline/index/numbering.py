@@ -28,6 +28,7 @@ from graphquilt.pipeline.index.parse import SplitKeys
 from graphquilt.pipeline.index.reserve import unseen_last_night
 from graphquilt.pipeline.index.route import announce
 from graphquilt.pipeline.index.summaries import HAS_NEW_TEST_EDGE, IS_SAMPLED
+from graphquilt.pipeline.index.volunteers import Catalogues, Volunteers
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Returning, can_drift, sample_of_all, with_codes
 from graphquilt.pipeline.survivors import Survey
@@ -60,6 +61,8 @@ class Numbered(Outputs):
     for_turning: Returning
     for_forecast: Returning
     """The drawn nodes, as they were before their newest edges. It is empty in a fresh run."""
+    volunteers: Volunteers
+    catalogues: Catalogues
     marked: Marked
     """With local handles."""
     replies: Shuffle[Marked]
@@ -93,10 +96,10 @@ def number(
     degrees = all_degrees - merged.reserved_degrees
 
     # The landmarks get the first ranks, and the other nodes follow in a random order.
-    order = random_order(keys)
+    at_random = random_order(keys)
     quota = landmarks.quota(len(keys), shards, task.spec.settings.nodes_per_landmark)
-    chosen = landmarks.choose(degrees[order], keys.types[order], quota)
-    order = np.concatenate([order[chosen], order[~chosen]])
+    chosen = landmarks.choose(degrees[at_random], keys.types[at_random], quota)
+    order = np.concatenate([at_random[chosen], at_random[~chosen]])
     ranks = np.append(inverse(order), np.int32(-1))
     keys = keys.take(order)
     local = handles.make(np.arange(len(keys)), keys.types, degrees[order])
@@ -118,6 +121,8 @@ def number(
         if task.spec.continues:
             drawn &= merged.flags[order] & HAS_NEW_TEST_EDGE > 0
             drawn &= can_drift(history, is_trained)
+    shuffled = ranks[at_random]
+    volunteers = Volunteers.of_shard(task, keys.types, by_relation, labels, shuffled[is_trained[shuffled]])
     flags = {
         Mark.LOOSE: has_edges & ~is_trained,
         Mark.SAMPLED: (merged.flags[order] & IS_SAMPLED > 0) & is_trained,
@@ -126,6 +131,7 @@ def number(
         Mark.STALE: history.stale,
         Mark.RENEWED: history.renewed,
         Mark.GIANT: are_giants(task.spec, by_relation.of()),
+        Mark.VOLUNTEER: np.bincount(volunteers.numbers // shards, minlength=len(keys)) > 0,
     }
     marked = Marked.of(task.spec, local, history.partitions, flags)
     return Numbered(
@@ -138,6 +144,8 @@ def number(
         last_imprints=Imprints.from_bytes(survey.last_imprints),
         for_turning=sample_of_all(task, history, is_trained),
         for_forecast=with_codes(task, history, np.flatnonzero(drawn & task.spec.continues)),
+        volunteers=volunteers,
+        catalogues=Catalogues.of_shard(keys.types, by_relation, labels),
         marked=marked,
         replies=Shuffle(marked.take(take(ranks, found.of_sent)), sent.bounds),
         renumbered=Rows(ranks[found.of_kept]),

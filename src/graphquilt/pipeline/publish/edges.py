@@ -15,6 +15,7 @@ from graphquilt.pipeline.index.holdout import Edges, TestEdges
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.weighing import final_weights, hidden_newest
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.publish.judges import Past
 from graphquilt.pipeline.publish.queries import LatestEdges
 
 T = TypeVar("T", bound=Columns)
@@ -51,6 +52,8 @@ class SetAside(Outputs):
     dated_before: Shuffle[DatedEdges]
     latest_before: LatestEdges
     """These two are as of the cutoff. The second is only for the drawn sources."""
+    past_of_volunteers: Past
+    latest_of_volunteers: LatestEdges
 
 
 class _Holder(NamedTuple):
@@ -181,6 +184,8 @@ def set_aside(
         latest=holder.latest(is_renewed, ages, cutoff=0),
         dated_before=holder.dated(is_examined, ages, period.cutoff),
         latest_before=holder.latest(is_drawn, trained_ages, period.cutoff).rows,
+        past_of_volunteers=Past.of_holder(nodes, raw),
+        latest_of_volunteers=holder.latest(nodes.tails.has(Mark.VOLUNTEER), ages, cutoff=0).rows,
     )
 
 

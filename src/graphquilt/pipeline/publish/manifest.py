@@ -10,11 +10,13 @@ from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts,
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.extent import Extent, LastScore
 from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.index.volunteers import Catalogues
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import Likeness
 from graphquilt.pipeline.publish.inspection import ProbeCounts
+from graphquilt.pipeline.publish.judges import Judges
 from graphquilt.pipeline.publish.sharing import BasePart, shared_parts
-from graphquilt.pipeline.publish.unsold import BestScores, Judges
+from graphquilt.pipeline.publish.unsold import Needs, fit_lifts
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.axes import Axes
 from graphquilt.published.format import Manifest, NodeType, Part, Shard
@@ -44,7 +46,8 @@ def write_manifest(
     bases: Sequence[BasePart],
     ranking: Ranking,
     judges: Judges,
-    tried: BestScores,
+    needs: Needs,
+    catalogues: Catalogues,
     likeness: Likeness,
     trained: PartitionFacts,
     census: Census,
@@ -87,7 +90,7 @@ def write_manifest(
         ),
         relations=tuple(labels.relations_with_edges),
         ranking=ranking,
-        lifts=tried.lifts(judges, labels, extent.base.lifts if extent.base else ()),
+        lifts=fit_lifts(needs, judges, catalogues, labels, extent.base.lifts if extent.base else ()),
         shards=tuple(
             Shard(
                 keys=keys[shard],

@@ -17,7 +17,6 @@ from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import DriftSample
 from graphquilt.pipeline.publish.sharing import BasePart, Unchanged
-from graphquilt.pipeline.publish.unsold import Volunteers
 from graphquilt.pipeline.returning import can_drift
 from graphquilt.published.format import read_parts_of
 from graphquilt.storage.blobs import BlobRef
@@ -44,13 +43,10 @@ class Introduced(Outputs):
     keys: Shuffle[Keys]
     """They are `without_hashes`."""
     history: Shuffle[History]
-    volunteers: Volunteers
 
 
 @step("pack", per="shard")
-def introduce(
-    task: Task, owners: Owners, keys: Keys, degrees: Degrees, history: History, labels: Labels
-) -> Introduced:
+def introduce(task: Task, owners: Owners, keys: Keys, degrees: Degrees, history: History) -> Introduced:
     """Send what the shard knows of each node to its owner."""
     shape = layout(task.spec)
     order, bounds = group(owners.partitions, shape.partitions)
@@ -64,7 +60,6 @@ def introduce(
         members=Shuffle(members, bounds),
         keys=Shuffle(keys.take(order).without_hashes(), bounds),
         history=Shuffle(history.take(order), bounds),
-        volunteers=Volunteers.of_shard(task, keys.types, degrees, labels),
     )
 
 

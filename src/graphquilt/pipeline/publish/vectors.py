@@ -25,15 +25,17 @@ from graphquilt.pipeline.common import (
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.imprints import Sample
 from graphquilt.pipeline.index.labels import Labels, with_relation
+from graphquilt.pipeline.index.volunteers import are_unsold
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import DriftSample, Likeness
 from graphquilt.pipeline.publish.edges import DatedEdges
 from graphquilt.pipeline.publish.folding import Placed
+from graphquilt.pipeline.publish.judges import Judges
 from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
 from graphquilt.pipeline.publish.sharing import BasePart, Unchanged
 from graphquilt.pipeline.publish.turning import Turn
-from graphquilt.pipeline.publish.unsold import BestScores, Judges, are_unsold
+from graphquilt.pipeline.publish.unsold import BestScores
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.parts import PartNodes, write_part
 from graphquilt.storage.blobs import BlobRef
@@ -61,7 +63,7 @@ class Published(Outputs):
     places: Lookup[Addresses]
     """Each member's part, and its row there."""
     likeness: Likeness
-    tried: BestScores
+    tried: Lookup[BestScores]
 
 
 @step("publish", per="partition")
@@ -97,7 +99,7 @@ def publish(
         popularity = unchanged.among(popularity)
     nodes = PartNodes.of(keys.rows, embedding.base_bias, own.degrees, popularity)
     unsold = are_unsold(own.types, own.degrees, labels)
-    tried = BestScores.of(task, judges, nodes, codes, unsold, ranking, labels)
+    tried = BestScores.of(judges, nodes, own.numbers, codes, unsold, ranking, labels)
     if turn:
         turn.apply(codes, has_edges=own.relation_counts > 0)
     likeness = drift.compare(codes, labels.types) if drift else Likeness()
@@ -157,7 +159,7 @@ def publish(
         listings=Shuffle(listings, members.bounds),
         places=Lookup.write(task, Addresses(tables, rows)),
         likeness=likeness,
-        tried=tried,
+        tried=Lookup.write(task, tried),
     )
 
 

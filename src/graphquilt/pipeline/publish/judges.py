@@ -1,0 +1,104 @@
+"""Making the volunteers into *judges*, who ask for their lists just as users will: see `unsold`."""
+
+from typing import Self
+
+import numpy as np
+
+from graphquilt.dataflow import Lookup, Task, step
+from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask, Ragged
+from graphquilt.kernels.grouping import ranges
+from graphquilt.kernels.quantization import WIDTH_8, Codes8
+from graphquilt.method import handles
+from graphquilt.pipeline.common import Addresses, CoarseVectors, Embedding, locate
+from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
+from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.index.volunteers import Catalogues, Panel, Trial, Volunteers, size_of_a_panel, trials
+from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
+
+_NOBODY = -1
+"""The number of the judge who stands for the nodes without edges."""
+
+
+class Past(Columns):
+    """The distinct arcs of the volunteers, from their numbers to handles. `kinds` are as in `RawArcs`."""
+
+    tails: I64
+    kinds: I32
+    heads: I64
+
+    @classmethod
+    def of_holder(cls, nodes: HeldNodes, raw: RawArcs) -> Self:
+        arcs, tails = raw.leaving(nodes.tails.has(Mark.VOLUNTEER))
+        rows = np.stack([tails, raw.kinds[arcs], raw.heads[arcs]])
+        tails, kinds, heads = rows.compress(np.diff(rows, prepend=-1).any(axis=0), axis=1)
+        return cls(handles.numbers(nodes.own[tails]), kinds, nodes.handles[heads])
+
+    def matter_to(self, trial: Trial) -> Mask:
+        is_of_type = handles.types(self.heads) == trial.type % handles.TYPES
+        return np.asarray(is_of_type & (trial.relation is None or self.kinds >> 1 == trial.relation))
+
+
+class Judges(Columns):
+    """In order of trial."""
+
+    trials: I64
+    panels: I64
+    """The sum of those that each sits on."""
+    queries: Codes8
+    lengths: I64
+    had: Ragged[I64]
+    """The sorted numbers of the nodes that its list leaves out."""
+
+
+@step("publish", per="run")
+def choose_judges(
+    task: Task,
+    volunteers: Volunteers,
+    catalogues: Catalogues,
+    past: Past,
+    latest: LatestEdges,
+    addresses: Lookup[Addresses],
+    finished: Lookup[Embedding],
+    targets: Lookup[CoarseVectors],
+    labels: Labels,
+) -> Judges:
+    """A type without unsold nodes has none."""
+
+    def fetch(numbers: I64, table: Lookup[Embedding] | Lookup[CoarseVectors] = targets) -> U8:
+        at = addresses.gather(*locate(numbers, len(addresses.parts)))
+        return table.gather(at.partitions, at.rows).codes
+
+    def queries_of(numbers: I64) -> U8:
+        codes = np.zeros((len(numbers), WIDTH_8), np.uint8)
+        codes[numbers != _NOBODY] = fetch(numbers[numbers != _NOBODY], finished)
+        if not task.spec.snapshot.has_times:
+            return codes
+        theirs = latest.where(np.isin(latest.sources, numbers))
+        return make_queries(codes, numbers.searchsorted(theirs.sources).astype(np.int32), theirs, fetch)
+
+    found = [Judges.empty()]
+    for at, trial in enumerate(trials(labels)):
+        catalogue = catalogues.of_type(trial.type, labels)
+        if not catalogue.unsold.any() or at not in volunteers.trials:
+            continue
+        arcs = past.where(past.matter_to(trial))
+        arcs = arcs.take(np.lexsort((arcs.heads, arcs.tails)))
+        count = size_of_a_panel(int(catalogue.sold.sum() + catalogue.unsold.sum()))
+        numbers, panels = _seat(volunteers.where(volunteers.trials == at), arcs, count)
+        if catalogues.idle.any():
+            numbers, panels = np.append(_NOBODY, numbers), np.append(Panel.IDLE, panels)
+        firsts = arcs.tails.searchsorted(numbers)
+        lengths = arcs.tails.searchsorted(numbers, side="right") - firsts
+        had = handles.numbers(arcs.heads[ranges(firsts, lengths)])
+        found.append(Judges(np.full_like(numbers, at), panels, queries_of(numbers), lengths, had))
+    return Judges.concatenated(found)
+
+
+def _seat(volunteers: Volunteers, arcs: Past, count: int) -> tuple[I64, I64]:
+    """The sorted numbers of a trial's judges, and their panels. A relation's other targets do not judge."""
+    are_sources = np.isin(volunteers.numbers, arcs.tails[arcs.kinds & 1 == 0])
+    volunteers = volunteers.where(np.isin(volunteers.types, volunteers.types[are_sources]))
+    volunteers = volunteers.take(np.argsort(volunteers.turns, kind="stable"))
+    seated = {panel: volunteers.numbers[volunteers.panels == panel][:count] for panel in Panel}
+    numbers = np.unique(np.concatenate([*seated.values()]))
+    return numbers, np.sum([np.isin(numbers, some) * int(panel) for panel, some in seated.items()], axis=0)
