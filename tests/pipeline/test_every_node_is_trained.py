@@ -75,3 +75,9 @@ def test_a_refresh_puts_a_listed_node_where_its_first_edges_lead(tmp_path):
     means = vectors[:NODES].reshape(-1, 100, 128).mean(axis=1)
     fits = vectors[centres] @ (means / np.linalg.norm(means, axis=1, keepdims=True)).T
     assert fits.diagonal().min() > 0.6
+
+
+def test_a_market_that_was_only_listed_is_as_new_as_any(tmp_path):
+    first = night(tmp_path, "first", [], listed=2000)
+    second = night(tmp_path, "second", [NODES + communities(2000)], first.manifest, "incremental")
+    assert not second.spec.is_incremental and not second.spec.keeps_cut

@@ -105,10 +105,10 @@ def test_for_shoppers_who_have_had_hundreds_of_products(tmp_path):
 
 def test_with_times_and_in_a_small_refresh_that_reads_the_cache(tmp_path, monkeypatch):
     monkeypatch.setattr("graphquilt.inputs.splits.split_rows", lambda _: 1500)
-    orders = sales()
+    orders = sales(rows=20_000)
     orders["time"] = pd.to_datetime(50 * YEAR + np.arange(len(orders)) * YEAR // len(orders), unit="s")
     night = embed(tmp_path, orders)
-    assert_fair(night, orders)
+    assert are_new(night, orders).mean() == pytest.approx(0.01, rel=0.1)
     refresh = embed(tmp_path, orders, unsold=400, last=night)
     assert refresh.spec.borrows_cache and not refresh.output("measure_changes", 0, "extent").is_scored
     assert_fair(refresh, orders)
@@ -127,7 +127,7 @@ def test_with_best_sellers_in_one_of_many_partitions(tmp_path):
 @pytest.mark.parametrize("have_edges", [False, True])
 def test_shoppers_who_have_bought_nothing_are_not_flooded(tmp_path, have_edges):
     """The new products are like no others, so it takes a great lift to bring them into a buyer's list."""
-    orders, newcomers = sales(), SHOPPERS + np.arange(1000)
+    orders, newcomers = sales(rows=20_000), SHOPPERS + np.arange(1000)
     listed = node_table(newcomers, "shopper")
     if have_edges:
         listed = edge_table(newcomers, newcomers, src_type="shopper", relation="at", dst_type="address")

@@ -119,10 +119,25 @@ def baselines(signatures: U8, degrees: I64) -> I64:
     return np.asarray(words << 32 | degrees.clip(max=(1 << 31) - 1) << 1 | 1)
 
 
+def degrees_of(baselines: I64) -> I64:
+    return (baselines & 0xFFFFFFFF) >> 1
+
+
+def _signatures_of(baselines: I64) -> U8:
+    return (baselines >> 32).astype(np.int32).view(np.uint8).reshape(-1, LANES)
+
+
+def without_lost_edges(baselines: I64, signatures: U8) -> I64:
+    """A signature that is not tonight's may be an erased edge's hash. Only that it differs is kept of it."""
+    differs = (baselines != 0) & (agreeing_lanes(_signatures_of(baselines), signatures) < LANES)
+    return np.where(differs, baselines | -1 << 32, baselines)
+
+
 def have_left(baselines: I64, signatures: U8, degrees: I64) -> Mask:
     """Whether each node has a baseline, and has changed since then."""
-    before = (baselines >> 32).astype(np.int32).view(np.uint8).reshape(-1, LANES)
-    changed = have_changed(agreeing_lanes(before, signatures), (baselines & 0xFFFFFFFF) >> 1, degrees)
+    changed = have_changed(
+        agreeing_lanes(_signatures_of(baselines), signatures), degrees_of(baselines), degrees
+    )
     return np.asarray(changed & (baselines != 0) & (degrees > 0))
 
 

@@ -14,6 +14,7 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures, tuning
+from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
@@ -31,6 +32,8 @@ from graphquilt.published.format import (
 from graphquilt.settings import Frozen
 
 NEW = -1
+_UPROOTED = -1
+"""The baseline of such a node. No node's edges agree with it."""
 _MOST_CONTROLS = 256
 _FEWEST_CONTROLS = 96
 """For each partition. With fewer, too few of them could be held out."""
@@ -54,12 +57,18 @@ class History(Columns):
     """Whether it is new, or they differ in more than their weights."""
     displaced: Mask
     """Whether it is new, or has changed so much that last night's vector is no guide to its neighbours."""
+    bereft: Mask
+    """Whether it has edges, and has surely lost some, since last night or since the last full night."""
+    uprooted: Mask
+    """Whether those were half of its edges, or all of a relation, and so may have tied it to the graph."""
     shrunken: Mask
     """Whether it has lost most of its edges."""
     settled: Mask
     """Whether it had several edges last night."""
     was_idle: Mask
     """Whether it had no edges last night, or only reserved ones, so that training made nothing of it."""
+    awakened: Mask
+    """Whether it was only listed last night, and has edges tonight."""
     stale: Mask
     """Whether it is trained tonight, as every node is unless the run is incremental.
 
@@ -111,6 +120,7 @@ class _Before(NamedTuple):
     partitions: I32
     base_bias: F32
     degrees: I64
+    relation_counts: I64
     signatures: U8
     checksums: I64
     timings: I32
@@ -126,6 +136,7 @@ class _Before(NamedTuple):
             partitions=np.full(count, NEW, np.int32),
             base_bias=np.zeros(count, np.float32),
             degrees=np.zeros(count, np.int64),
+            relation_counts=np.zeros(count, np.int64),
             signatures=np.zeros((count, signatures.LANES), np.uint8),
             checksums=np.zeros(count, np.int64),
             timings=np.zeros(count, np.int32),
@@ -166,9 +177,10 @@ class Night(Facts):
 
 
 def compare_with_last_run(
-    task: Task, keys: Keys, types: dict[str, bool], degrees: I64, signed: Signed, survey: Survey
+    task: Task, keys: Keys, types: dict[str, bool], by_relation: Degrees, signed: Signed, survey: Survey
 ) -> tuple[History, Changes]:
     """For the nodes of one shard, which have these degrees and signatures tonight."""
+    degrees = by_relation.of()
     before = _find(task, keys, types, survey)
     new = before.rows == NEW
     rewired = new | (degrees != before.degrees)
@@ -179,11 +191,16 @@ def compare_with_last_run(
     changed = signatures.have_changed(agreeing, before.degrees, degrees)
     touched = changed | (signed.checksums != before.checksums)
     is_overdue = signatures.have_left(before.baselines, signed.signatures, degrees)
+    bereft = rewired & (degrees <= before.degrees)
+    uprooted = (2 * degrees <= before.degrees) & (agreeing < signatures.LANES) & (before.degrees > 0)
+    uprooted |= by_relation.relation_counts < before.relation_counts
     baselines = np.zeros(len(keys), np.int64)
     if task.spec.is_incremental:
         changed |= is_overdue & rewired
         baselines = signatures.baselines(before.signatures, before.degrees) * rewired
         baselines = np.where(before.baselines != 0, before.baselines, baselines)
+        baselines = signatures.without_lost_edges(baselines, signed.signatures)
+        baselines[uprooted] = _UPROOTED
         stale = touched.copy()
         is_untrained = signatures.are_untrained(signed.signatures)
         stale[_controls(task, np.flatnonzero(~touched & ~is_untrained))] = True
@@ -192,6 +209,8 @@ def compare_with_last_run(
         rewired |= before.baselines != 0
         touched |= rewired
         stale = np.ones(len(keys), np.bool_)
+    bereft |= touched & (degrees <= signatures.degrees_of(before.baselines))
+    uprooted |= touched & (before.baselines == _UPROOTED)
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
         nodes=len(keys),
@@ -213,9 +232,12 @@ def compare_with_last_run(
         renewed=touched | (signed.timings != before.timings),
         rewired=rewired,
         displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
+        bereft=(bereft | uprooted) & (degrees > 0),
+        uprooted=uprooted & (degrees > 0),
         shrunken=2 * degrees < before.degrees,
         settled=before.degrees >= SEVERAL_EDGES,
         was_idle=before.was_idle,
+        awakened=before.was_idle & (before.degrees == 0) & (degrees > 0),
         stale=stale,
         baselines=baselines,
     )
@@ -260,6 +282,7 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
             signed, *summed = task.blobs.read_sections(sections)
             found.base_bias[known] = base_bias[rows]
             found.degrees[known] = degrees.of()[rows]
+            found.relation_counts[known] = degrees.relation_counts[rows]
             found.signatures[known] = np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)[rows]
             found.was_idle[known] = signatures.are_untrained(found.signatures[known])
             if summed:

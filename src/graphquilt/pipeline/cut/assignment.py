@@ -91,6 +91,8 @@ class Rewired(Columns):
     changed: Mask
     touched: Mask
     rewired: Mask
+    bereft: Mask
+    uprooted: Mask
     base_bias: F32
     arcs: I64
     """These two are zero, but for the members that an incremental run does not train."""
@@ -111,5 +113,7 @@ def note_owners(task: Task, own: Marked, told: Shuffle[Owners], history: History
     arcs = np.zeros(len(owners), np.int64)
     if task.spec.is_incremental:
         arcs = np.minimum(degrees.of(), MOST_ARCS) * ~history.stale
-    flags = Rewired(history.changed, history.touched, history.rewired, kept, arcs)
+    flags = Rewired(
+        history.changed, history.touched, history.rewired, history.bereft, history.uprooted, kept, arcs
+    )
     return Noted(Owners(owners), Shuffle(flags.take(order), bounds))

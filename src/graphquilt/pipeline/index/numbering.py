@@ -92,8 +92,7 @@ def number(
         merged.imprints, merged.degrees, keys, list(labels.types), surveyed, shards
     )
     # Training must learn nothing of a reserved edge, even from a handle's grade or the choice of landmarks.
-    all_degrees = merged.degrees.of()
-    degrees = all_degrees - merged.reserved_degrees
+    degrees = merged.degrees.of() - merged.reserved_degrees
 
     # The landmarks get the first ranks, and the other nodes follow in a random order.
     at_random = random_order(keys)
@@ -110,7 +109,7 @@ def number(
     signed.signatures[~is_trained] = signatures.NO_EDGES
     survey = Survey(by_relation, labels.relations_with_edges, _surveyed(labels))
     history, changes = compare_with_last_run(
-        task, keys, labels.types, degrees=all_degrees[order], signed=signed, survey=survey
+        task, keys, labels.types, by_relation, signed=signed, survey=survey
     )
 
     established = np.zeros(len(keys), np.bool_)
@@ -133,6 +132,7 @@ def number(
         Mark.GIANT: are_giants(task.spec, by_relation.of()),
         Mark.VOLUNTEER: np.bincount(volunteers.numbers // shards, minlength=len(keys)) > 0,
     }
+    is_new = (history.partitions < 0) | history.awakened
     marked = Marked.of(task.spec, local, history.partitions, flags)
     return Numbered(
         keys=keys,
@@ -151,7 +151,7 @@ def number(
         renumbered=Rows(ranks[found.of_kept]),
         mentions=replace(found.mentions, nodes=take(ranks, found.mentions.nodes)),
         announced=announce(task, marked),
-        counts=_count(keys.types, by_relation, labels, changes, survey, is_new=history.partitions < 0),
+        counts=_count(keys.types, by_relation, labels, changes, survey, is_new),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
     )
 

@@ -14,7 +14,7 @@ from graphquilt.dataflow import Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I32, U8
 from graphquilt.kernels.randomness import derive
-from graphquilt.method import gate, steadying, stitching, training, tuning
+from graphquilt.method import echoes, gate, steadying, stitching, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
 from graphquilt.method.witnesses import Witnesses
@@ -170,6 +170,12 @@ def _train_until_passed(
         judged = judged[flags.touched]
     for attempt in ATTEMPTS[len(errors) :]:
         model = gather()
+        # A refresh publishes no node that is untouched, and so it hears the old echoes in every round.
+        if flags and flags.bereft.any():
+            if turn == 1 or task.spec.is_incremental:
+                echoes.silence(model, graph.handles, arcs, flags.bereft, restart=turn == 1)
+            seed = derive(task.spec.settings.seed, "stranded")
+            echoes.scatter_stranded(model, graph.handles, arcs, flags.uprooted, seed)
         witnesses = Witnesses.of(model, graph.handles, arcs, among=judged)
         _train(task, this_round, attempt, model, objective)
         codes = finish(model)
@@ -205,8 +211,8 @@ def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objec
         # An untouched node that suits its neighbours could only wander.
         moving &= flags.touched | stitching.misfits(model, objective)
     if turn == 1 and not attempt.recut:
-        # A refresh is too short to train a vector anew for the sake of a small change.
-        blended = moving & flags.changed if flags and task.spec.is_incremental else moving
+        # Any node with other edges may have had one erased, of which its old vector would still tell.
+        blended = moving & (flags.changed | flags.rewired) if flags and task.spec.is_incremental else moving
         stitching.blend(model, objective, blended)
     phase = phase._replace(epochs=phase.epochs * attempt.effort)
     seed = derive(task.spec.settings.seed, attempt.seed, turn, task.index)

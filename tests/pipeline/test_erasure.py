@@ -1,0 +1,86 @@
+"""After the next run, a person's vector says nothing of their erased edges, and no hash of those is kept."""
+
+import numpy as np
+import pytest
+
+from support.inprocess import prepare, run
+from support.shapes import communities, edge_table, node_table, write_graph
+from tests.pipeline.embedding import by_id
+
+NODES, COMMUNITIES, COUNT = 4000, 40, 80
+PEOPLE = NODES + np.arange(COUNT)
+SECRETS = np.arange(COUNT) % COMMUNITIES
+ADDRESSES = np.stack([PEOPLE, PEOPLE + COUNT])
+
+
+def purchases(each, shift):
+    """Of each person, in the community that lies so far from that of their secret."""
+    items = np.random.default_rng([each, shift]).integers(100, size=COUNT * each)
+    return np.stack([PEOPLE.repeat(each), (SECRETS.repeat(each) + shift) % COMMUNITIES * 100 + items])
+
+
+def night(folder, name, edges, *previous, secret=0):
+    tables = [edge_table(*np.hstack([communities(NODES), *edges])), node_table(PEOPLE)]
+    if secret:
+        tables.append(edge_table(*purchases(secret, 0), relation="bought"))
+    graph = write_graph(folder / name, *tables, edge_table([0], [1], relation="bought"))
+    return run(*prepare(graph, folder / "blobs", *previous, partitions=4))
+
+
+def leaning(done, kept):
+    """How much nearer the people are to their secret communities than what they have kept explains."""
+    vectors, _ = by_id(done)
+    means = vectors[:NODES].reshape(COMMUNITIES, 100, -1).mean(axis=1)
+    people, items = np.hstack(kept)
+    explained = np.zeros((COUNT, vectors.shape[1]))
+    np.add.at(explained, people[items < NODES] - NODES, vectors[items[items < NODES]])
+    explained /= np.linalg.norm(explained, axis=1, keepdims=True).clip(min=1e-9)
+    return ((vectors[PEOPLE] - explained) * (means - means.mean(axis=0))[SECRETS]).sum() / COUNT
+
+
+KEPT = {
+    "an address": [ADDRESSES],
+    "an address, many times": [ADDRESSES] * 5,
+    "an address and one purchase": [ADDRESSES, purchases(1, 1)],
+    "a household": [ADDRESSES, ADDRESSES + COUNT],
+}
+
+
+@pytest.mark.parametrize("continuation", ["incremental", "full"])
+@pytest.mark.parametrize("kept", KEPT)
+def test_private_neighbours_do_not_hand_the_old_vector_back(tmp_path, kept, continuation):
+    before = night(tmp_path, "before", KEPT[kept], secret=2)
+    after = night(tmp_path, "after", KEPT[kept], before.manifest, continuation)
+    assert after.spec.continuation == continuation
+    later = night(tmp_path, "later", KEPT[kept], after.manifest)
+    first, *others = (leaning(done, KEPT[kept]) for done in (before, after, later))
+    assert max(others) < 0.1 * first
+
+
+@pytest.mark.parametrize("gained", [0, 3])
+def test_a_refresh_does_not_start_from_the_old_vector_of_one_who_has_lost_few_edges(tmp_path, gained):
+    """What is left comes from the kept neighbours, which the refresh does not train."""
+    kept = [purchases(30, 1), purchases(gained, 1)]
+    before = night(tmp_path, "before", kept[:1], secret=2)
+    after = night(tmp_path, "after", kept, before.manifest, "incremental")
+    assert after.spec.is_incremental
+    assert leaning(after, kept) < leaning(before, kept[:1]) / 3
+
+
+def test_refreshes_hand_on_the_same_baselines_whichever_pairs_were_erased(tmp_path):
+    def baselines(shift):
+        done = night(tmp_path / str(shift), "before", [purchases(1, shift)])
+        for name in "first", "second":
+            done = night(tmp_path / str(shift), name, [], done.manifest, "incremental")
+        published = done.published()
+        [section] = done.blobs.read_sections([(published.manifest.shards[0].signatures, 3)])
+        return np.frombuffer(section, np.int64)[published.keys.words >= NODES].tolist()
+
+    assert baselines(0) == baselines(1)
+
+
+def test_a_small_component_that_has_lost_only_a_few_of_its_edges_stays_where_it_was(tmp_path):
+    leaves = np.stack([PEOPLE.repeat(6), NODES + COUNT + np.arange(6 * COUNT)])
+    before = night(tmp_path, "before", [leaves])
+    after = night(tmp_path, "after", [leaves[:, leaves[1] % 6 > 0]], before.manifest)
+    assert np.median((by_id(before)[0][PEOPLE] * by_id(after)[0][PEOPLE]).sum(axis=1)) > 0.7
