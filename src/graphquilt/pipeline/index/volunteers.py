@@ -76,10 +76,10 @@ class Volunteers(Columns):
         rows = [np.empty((5, 0), np.int64)]
         if tried := trials(labels)[:_MOST_TRIED]:
             ranks = ranks[degrees.of()[ranks] <= _MOST_EDGES]
-        their_types = types[ranks]
+        their_types, sales = types[ranks], labels.sales
         for at, (type, relation) in enumerate(tried):
             count = -(-size_of_a_panel(shards * int(np.count_nonzero(their_types == type))) // shards)
-            relations = labels.sales[type] if relation is None else [relation]
+            relations = sales[type] if relation is None else [relation]
             buyers = ~degrees.have_only_others(relations)[ranks] & (their_types != type)
             everyone = np.isin(their_types, their_types[buyers])
             for panel, are_in in (Panel.BUYERS, buyers), (Panel.EVERYONE, everyone):
@@ -104,13 +104,12 @@ class Catalogues(Columns):
     def of_shard(cls, types: I32, degrees: Degrees, labels: Labels) -> Self:
         has_edges = degrees.relation_counts > 0
         rows = np.zeros((5, len(labels.types)), np.int64)
-        for type in {trial.type for trial in trials(labels)}:
-            sales = labels.sales[type]
+        counts = degrees.of()
+        for type, sales in labels.sales.items():
             unsold = (types == type) & degrees.have_only_others(sales)
             sold = (types == type) & has_edges & ~unsold
             signed = np.where(np.isin(degrees.relations, sales), degrees.edge_counts, -degrees.edge_counts)
             surplus = signed[sold.repeat(degrees.relation_counts)].sum()
-            counts = degrees.of()
             tops = (counts[some].max(initial=0) for some in (sold, unsold))
             rows[:, type] = sold.sum(), unsold.sum(), surplus, *tops
         return cls(np.bincount(types[~has_edges], minlength=len(labels.types)), *rows)

@@ -77,9 +77,11 @@ def choose_judges(
         return make_queries(codes, numbers.searchsorted(theirs.sources).astype(np.int32), theirs, fetch)
 
     found = [Judges.empty()]
-    for at, trial in enumerate(trials(labels)):
+    every_trial = trials(labels)
+    for at in np.unique(volunteers.trials):
+        trial = every_trial[at]
         catalogue = catalogues.of_type(trial.type, labels)
-        if not catalogue.unsold.any() or at not in volunteers.trials:
+        if not catalogue.unsold.any():
             continue
         arcs = past.where(past.matter_to(trial))
         arcs = arcs.take(np.lexsort((arcs.heads, arcs.tails)))

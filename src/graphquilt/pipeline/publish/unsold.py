@@ -64,7 +64,9 @@ class BestScores(Columns):
             its = judges.trials == at
             queries = published_vectors(judges.queries[its])
             had = bounds_of(judges.lengths[its]), judges.had[its.repeat(judges.lengths)]
-            biases = nodes.biases(BiasFormula(ranking, _name(relation, labels), relation))
+            biases = nodes.biases(
+                BiasFormula(ranking, _name(relation, labels.relations_with_edges), relation)
+            )
             offered = (nodes.types == type) & (nodes.relation_counts > 0)
             for scores, chosen in zip(found, (offered & ~unsold, offered & unsold), strict=True):
                 lists = TopK(queries, _PLACES, excluded=had)
@@ -110,15 +112,20 @@ def fit_lifts(
 ) -> tuple[Lift, ...]:
     kept = {(lift.type, lift.sales, lift.relation): lift.amount for lift in earlier}
     lifts = []
-    every_sales = labels.sales
+    every_sales, names = labels.sales, labels.relations_with_edges
+    by_type = {type: catalogues.of_type(type, labels) for type in every_sales}
+    tried = set(judges.trials.tolist())
     for at, (type, relation) in enumerate(trials(labels)):
-        catalogue = catalogues.of_type(type, labels)
+        catalogue = by_type[type]
         if not (unsold := catalogue.unsold.sum()):
             continue
-        sales, name = every_sales[type], _name(relation, labels)
-        heard = {panel: needs.where((judges.trials == at) & (judges.panels & panel > 0)) for panel in Panel}
-        share = min(unsold / (unsold + catalogue.sold.sum()), SHARE)
-        amount = _fit(heard, share, kept.get((type, sales, name)))
+        sales, name = every_sales[type], _name(relation, names)
+        amount = _UNFITTED
+        if at in tried:
+            panels = judges.panels * (judges.trials == at)
+            heard = {panel: needs.where(panels & panel > 0) for panel in Panel}
+            share = min(unsold / (unsold + catalogue.sold.sum()), SHARE)
+            amount = _fit(heard, share, kept.get((type, sales, name)))
         if amount > 0 or name is not None or not catalogue.has_sales_that_lead_away:
             lifts.append(Lift(type=type, sales=sales, relation=name, amount=amount))
     return tuple(lifts)
@@ -137,5 +144,5 @@ def _fit(heard: dict[Panel, Needs], share: float, last: float | None) -> float:
     return last if buyers.places_at(last) >= buyers.places_at(amount) // 4 else amount
 
 
-def _name(relation: int | None, labels: Labels) -> str | None:
-    return None if relation is None else labels.relations_with_edges[relation]
+def _name(relation: int | None, names: list[str]) -> str | None:
+    return None if relation is None else names[relation]
