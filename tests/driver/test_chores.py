@@ -77,6 +77,24 @@ def test_a_lost_zone_is_repaired_by_the_workers_in_rounds_and_the_precious_blobs
     assert not any(call.kwargs["patient"] for call in workers._blobs.repair.call_args_list)
 
 
+def test_published_blobs_have_their_copies_before_any_time_or_room_goes_to_others(monkeypatch):
+    blobs = MemoryBlobs()
+    published, of_input, cache, scratch = (
+        [blobs.put_sections(f"run-0-{space}", [b"%d" % number]) for number in range(20)]
+        for space in ("publish", "snapshot", "index.cache", "pack.scratch")
+    )
+    turns = []
+    monkeypatch.setattr(blobs, "examine", lambda refs, **_: [(1, 0)] * len(refs))
+    monkeypatch.setattr(blobs, "repair", lambda refs, **_: turns.append(set(refs)) or [])
+    chores.Repairer(
+        toy_fleet(Mock(machines=dict), blobs, Health()),
+        lasting=lambda: cache + of_input + published,
+        passing=lambda: scratch,
+        is_cached=of_input.__contains__,
+    ).repair()
+    assert turns == [set(published), {*of_input, *cache, *scratch}]
+
+
 def test_the_leader_checks_every_blob_whatever_becomes_of_the_workers(tmp_path, monkeypatch):
     monkeypatch.setattr(chores, "SHARED_REPAIR_SECONDS", 0)
     for workers in (Workers(tmp_path), Workers(tmp_path, "dies", "hangs")):

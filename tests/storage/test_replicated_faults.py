@@ -12,6 +12,7 @@ import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.transport import replicated
 from graphquilt.storage.transport.connections import RequestGroup, Timing
 from graphquilt.storage.transport.placement import Ring
 from support.services import Authority, Stores, eventually, flip_byte
@@ -119,6 +120,32 @@ def test_repair_does_not_wait_for_a_dead_node(stores: Stores) -> None:
     assert blobs.repair(refs, deep=False) == []
     stores.nodes[1].kill()
     assert read_back(blobs, refs)
+
+
+def test_blobs_that_are_freed_during_a_repair_make_it_wait_for_no_silent_node(stores, monkeypatch) -> None:
+    blobs = stores.client()
+    refs = put_some(blobs)
+    gone = stores.nodes[0]
+    gone.kill()
+    survey, start, asked = replicated.survey, RequestGroup.start, []
+
+    def survey_and_free(*arguments, **options):
+        found = survey(*arguments, **options)
+        for node in stores.nodes:
+            shutil.rmtree(node.folder / "run", ignore_errors=True)
+        return found
+
+    def noting(group, node, request, *rest, **options):
+        asked.extend([node] * (request.path == "/blobs"))
+        return start(group, node, request, *rest, **options)
+
+    monkeypatch.setattr(replicated, "survey", survey_and_free)
+    monkeypatch.setattr(RequestGroup, "start", noting)
+
+    assert blobs.repair(refs, deep=False, patient=False)
+    assert asked
+    assert gone.folder.name not in asked
+    assert set(asked) < {node.folder.name for node in stores.nodes}
 
 
 def test_a_rotten_copy_is_read_around_and_replaced_even_if_it_is_a_spare(stores: Stores) -> None:

@@ -48,8 +48,9 @@ class Upkeep:
         self._fenced = {LEADER: fleet.term.fence}
         self._is_busy = is_busy
         self._is_waiting = is_waiting
+        inventory = Inventory(fleet.ledger, fleet.blobs)
         self._repairer = Repairer(
-            fleet, lasting=Inventory(fleet.ledger, fleet.blobs).all_kept, passing=fleet.at_risk
+            fleet, lasting=inventory.all_kept, passing=fleet.at_risk, is_cached=inventory.is_only_cached
         )
         self._copies: dict[str, bytes] | None = None
         """What the catalog was last told about the copies of blobs."""

@@ -4,7 +4,7 @@ import itertools
 import math
 import random
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
 from typing import TYPE_CHECKING, Final
 
@@ -59,6 +59,7 @@ def repair(
     *,
     without: tuple[str, ...] = (),
     still_wanted: Callable[[list[BlobRef]], list[BlobRef]] = list,
+    is_cached: Callable[[BlobRef], bool] = lambda _: False,
 ) -> list[BlobRef]:
     """Bring the blobs back to all their copies if possible, and return those that have none.
 
@@ -66,7 +67,7 @@ def repair(
     which a second loss might take the last copies. So the workers do it in rounds, and we check each.
     """
     lost = []
-    for some in map(still_wanted, _rounds(refs)):
+    for some in map(still_wanted, _rounds(refs, is_cached)):
         count = min(len(some), MOST_REPAIRS, math.ceil(sum(ref.size for ref in some) / BYTES_PER_REPAIR))
         # After a failover all the workers are loading. Only those that are leaving cannot wait for that.
         machines = fleet.engine.machines().values()
@@ -80,11 +81,14 @@ def repair(
     return lost and fleet.blobs.repair(lost, deep=False, without=without)
 
 
-def _rounds(refs: list[BlobRef]) -> Collection[list[BlobRef]]:
-    """What cannot be made again goes first."""
-    refs = sorted(refs, key=lambda ref: ref.space.endswith((SCRATCH, FOR_NEXT_RUN)))
-    ends = itertools.accumulate(ref.size for ref in refs)
-    return grouped((end // BYTES_PER_ROUND, ref) for end, ref in zip(ends, refs, strict=True)).values()
+def _rounds(refs: list[BlobRef], is_cached: Callable[[BlobRef], bool]) -> Iterator[list[BlobRef]]:
+    """What cannot be made again goes first, and shares no round with what can."""
+    kinds = grouped((ref.space.endswith((SCRATCH, FOR_NEXT_RUN)) or is_cached(ref), ref) for ref in refs)
+    for _, some in sorted(kinds.items()):
+        ends = itertools.accumulate(ref.size for ref in some)
+        yield from grouped(
+            (end // BYTES_PER_ROUND, ref) for end, ref in zip(ends, some, strict=True)
+        ).values()
 
 
 def short_to_the_workers(fleet: Fleet, refs: list[BlobRef]) -> list[BlobRef]:
@@ -148,12 +152,18 @@ class Repairer:
     """Copies again the blobs that are short of copies. It asks what the stores have, and reads no data."""
 
     def __init__(
-        self, fleet: Fleet, *, lasting: Callable[[], list[BlobRef]], passing: Callable[[], list[BlobRef]]
+        self,
+        fleet: Fleet,
+        *,
+        lasting: Callable[[], list[BlobRef]],
+        passing: Callable[[], list[BlobRef]],
+        is_cached: Callable[[BlobRef], bool] = lambda _: False,
     ) -> None:
         """`lasting` lists the blobs that are slow to list, and `passing` those of the run under way."""
         self._fleet = fleet
         self._list_lasting = lasting
         self._passing = passing
+        self._is_cached = is_cached
         self._lasting: list[BlobRef] = []
         self._full_check_due = 0.0
         self.lost = 0
@@ -182,7 +192,7 @@ class Repairer:
         precious = [ref for ref in damaged if not is_scratch(ref.space)]
         if not self._left.issuperset(precious):
             self.counted = {}
-        lost = set(repair(self._fleet, damaged, still_wanted=self._still_wanted))
+        lost = set(repair(self._fleet, damaged, still_wanted=self._still_wanted, is_cached=self._is_cached))
         short = set(short_of_copies(self._fleet.blobs, [ref for ref in precious if ref not in lost]))
         self._left = set(in_need_of_repair(self._fleet.blobs, precious))
         self._full_check_due = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE

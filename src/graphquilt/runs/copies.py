@@ -13,7 +13,7 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs import sharing, unknown
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import RunRecord
+from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 from graphquilt.storage.formats import copies_wanted
 
@@ -211,6 +211,11 @@ class Inventory:
         self._ledger = ledger
         self._blobs = blobs
         self._lists: dict[object, list[BlobRef]] = {}
+        self._only_cached: set[BlobRef] = set()
+
+    def is_only_cached(self, ref: BlobRef) -> bool:
+        """As of the last listing. A cache's copies of input files lie in the space of a snapshot."""
+        return ref in self._only_cached
 
     def all_kept(self) -> list[BlobRef]:
         """The `refs`, and what stays for runs and uploads that the catalog does not know."""
@@ -245,6 +250,7 @@ class Inventory:
             if with_caches:
                 cached += listed(run.cache, partial(sharing.cached, self._blobs, run))
         self._lists = lists
+        self._only_cached = {ref for ref in cached if ref.space.startswith(SPACE_PREFIX)}.difference(refs)
         # A part of a cache that has no copy left is no loss, and must raise no alarm.
         refs += sharing.still_there(self._blobs, cached, self._absent)
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)

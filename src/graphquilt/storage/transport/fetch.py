@@ -2,7 +2,7 @@
 
 import random
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 
 import numpy as np
@@ -24,11 +24,13 @@ def fetch(
     ring: Ring,
     on_bad_part: Callable[[tuple[str, BlobRef]], None],
     group: Calls,
+    among: Collection[str] = (),
 ) -> None:
     """Each item tries its blob's nodes in order, and moves on when one lacks it, fails or is late.
 
     The items for a node gather until it has answered what it was asked before, and a node that has failed is
     asked nothing more. So a silent node costs one request, however many items turn to it.
+    If `among` names any nodes, no other is asked.
     """
     suspects = stores.suspects()
     tries = [0] * len(reading.refs)
@@ -60,6 +62,7 @@ def fetch(
     def move_on(items: Iterable[int]) -> None:
         for item in items:
             while item in reading.missing and (nodes := next_nodes(item)):
+                nodes = [node for node in nodes if node in among] if among else nodes
                 for node in nodes:
                     if node not in failures:
                         gathered[node].append(item)

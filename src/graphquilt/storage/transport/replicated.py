@@ -19,7 +19,7 @@ from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableErro
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, check_space
 from graphquilt.storage.blobs.holders import WRITTEN_OFF
-from graphquilt.storage.blobs.readings import Reading
+from graphquilt.storage.blobs.readings import Reading, Whole
 from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.catalog.disk_list import ListedDisk
 from graphquilt.storage.catalog.ownership import WrongOwnerError
@@ -159,11 +159,11 @@ class ReplicatedBlobs(Blobs):
         crash_point("put-before-return")
         return blob.ref
 
-    def read(self, reading: Reading) -> None:
+    def read(self, reading: Reading, among: Collection[str] = ()) -> None:
         failed = self._read_here(self._here, reading) if self._here else set()
         try:
             if reading.missing:
-                self._fetch(reading, on_bad_part=failed.add)
+                self._fetch(reading, among, on_bad_part=failed.add)
         except BlobLostError as error:
             if self._is_reader and error.unreached:
                 raise BlobUnreachedError(error.digests, error.unreached) from None
@@ -171,7 +171,9 @@ class ReplicatedBlobs(Blobs):
         finally:
             report(self._stores, failed)
 
-    def _fetch(self, reading: Reading, on_bad_part: Callable[[tuple[str, BlobRef]], None]) -> None:
+    def _fetch(
+        self, reading: Reading, among: Collection[str], on_bad_part: Callable[[tuple[str, BlobRef]], None]
+    ) -> None:
         """What our stores lack may lie on some that were added since we began, or on their new machines."""
         ring = self._ring
         # A few large parts would only hold up the other tasks' small ones.
@@ -180,7 +182,7 @@ class ReplicatedBlobs(Blobs):
         )
 
         def attempt() -> None:
-            work = functools.partial(fetch, reading, self._stores, self._ring, on_bad_part)
+            work = functools.partial(fetch, reading, self._stores, self._ring, on_bad_part, among=among)
             self._entrance.run(work, is_worthwhile=is_worthwhile)
 
         try:
@@ -513,7 +515,9 @@ class ReplicatedBlobs(Blobs):
         if (sound or leaving) and not corrupt and not (is_short and spares):
             return True
         try:
-            blob = self.read_whole(ref)
+            # It may have been freed since. A wider search would wait for a silent node, blob after blob.
+            self.read(whole := Whole([ref]), among=sound and sound | findings.corrupt | set(leaving))
+            blob = Sealed(ref, whole.data)
             mended = findings._replace(sound=sound | self._overwrite(blob, corrupt))
             if (lacking := mended.lacking(ring)) > 0:
                 added = self._store(blob, spares, lacking, besides=mended.sound)
