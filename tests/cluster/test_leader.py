@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from collections import Counter
 from contextlib import closing, suppress
 from unittest.mock import Mock
@@ -22,6 +23,7 @@ from graphquilt.driver.recorder import EndedError, Recorder
 from graphquilt.driver.requests import TaskRequest
 from graphquilt.driver.schedule import Schedule
 from graphquilt.engines import Machine, Report
+from graphquilt.errors import GraphquiltError
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs import retention
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
@@ -414,3 +416,19 @@ def test_a_run_that_waits_has_leftovers_and_surplus_copies_freed(ledger, elect, 
     leader._upkeep._scrub()
     assert (clean_up.call_count, blobs.trim.call_count) == ((2, 1) if waiting_for else (1, 0))
     assert not blobs.repair.called
+
+
+def test_a_driver_that_waits_for_room_frees_what_dead_writers_left(ledger, elect, monkeypatch):
+    def advance(schedule):
+        schedule.waiting_for = "waiting for 2 storage nodes; store-0: 507 No space left on device"
+        if free.called or time.monotonic() > give_up:
+            raise GraphquiltError("that will do")
+
+    give_up = time.monotonic() + 60
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
+    monkeypatch.setattr(driver, "ROOM_SECONDS", 0.01)
+    monkeypatch.setattr(driver, "free_abandoned", free := Mock())
+    monkeypatch.setattr(Schedule, "advance", advance)
+    run = queue(ledger, 1)
+    driver.Driver(run, Fleet(Mock(machines=dict), ledger, MemoryBlobs(), Mock(), elect(), Health())).drive()
+    assert free.called

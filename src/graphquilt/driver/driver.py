@@ -16,18 +16,19 @@ from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
 from graphquilt.driver.schedule import Retraction, Schedule
-from graphquilt.errors import GraphquiltError, UnavailableError, describe
+from graphquilt.errors import GraphquiltError, UnavailableError, describe, tells_of_a_full_disk
 from graphquilt.runs import caches, promotion
 from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State, TaskId
-from graphquilt.runs.retention import INTERRUPTED, free_cache
+from graphquilt.runs.retention import INTERRUPTED, free_abandoned, free_cache
 from graphquilt.storage.blobs import BlobRef
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
+ROOM_SECONDS: Final = 10.0
 WATCH_SECONDS: Final = 0.5
 TRIES: Final = 3
 """How often to try driving a run when an unexpected error stops the driver."""
@@ -218,6 +219,7 @@ class Driver:
         bookkeeper.flush(self._patiently)  # This posts the permits, without which no partition can start.
         bookkeeper.start()
         loop.repeat(self._watch, WATCH_SECONDS)
+        loop.repeat(partial(self._free_room, schedule), ROOM_SECONDS)
         if self._run.spec.settings.low_disk and not self._run.spec.is_incremental:
             loop.repeat(partial(self._free_last_cache, schedule), WATCH_SECONDS)
         with closing(loop), closing(schedule.dispatcher):
@@ -231,6 +233,12 @@ class Driver:
                     schedule.end = End.by(error)
         bookkeeper.flush(self._patiently)
         return schedule.end
+
+    def _free_room(self, schedule: Schedule) -> None:
+        """Retention may not pass again for hours, and without a cluster not until this run has ended."""
+        if tells_of_a_full_disk(schedule.waiting_for or ""):
+            with suppress(UnavailableError):
+                free_abandoned(self._fleet.ledger, self._fleet.blobs)
 
     def _free_last_cache(self, schedule: Schedule) -> None:
         is_read = not any(each.due for each in schedule.backlog.steps.values() if each.step.stage == "index")

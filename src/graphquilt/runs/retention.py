@@ -73,9 +73,8 @@ def clean_up(
     That sends their lists of kept blobs to every store, which comes to a gigabyte on a large cluster.
     """
     sweep = _sweeper_of_work(ledger, blobs)
-    records = [record for record, _ in ledger.all_stored()]
-    ledger.holds.time_lapsed({record.space for record in records}, hold_hours)
-    if any(_lacks_room(ledger, record) for record in (*records[-1:], *ledger.queue()[:1])):
+    ledger.holds.time_lapsed(ledger.spaces(), hold_hours)
+    if any(_lacks_room(ledger, record) for record in ledger.runs()[-1:]):
         free_abandoned(ledger, blobs)
     _retire(ledger, fence, keep_runs=keep_runs, keep_hours=keep_hours)
     _give_up_caches(ledger, fence)
