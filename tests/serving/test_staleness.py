@@ -112,7 +112,8 @@ def test_a_server_needs_nothing_in_the_temporary_folder(home, tmp_path, monkeypa
 def test_a_successor_that_is_stuck_holds_up_neither_a_stock_list_nor_a_run(home, stock):
     with serving(home, workers=2, only={"product": stock}) as client:
         others = set(psutil.Process().children())
-        workers_of(client)[0].kill()
+        (dead := workers_of(client)[0]).kill()
+        eventually(lambda: not dead.is_running())
         eventually(lambda: set(workers_of(client)) - others)
         [successor] = set(workers_of(client)) - others
         successor.suspend()
