@@ -22,3 +22,14 @@ The first try put it a little below a restore's fence. In a restored bucket, 0.4
 0.3 would try to fetch every commit up to that number, so the notice comes first, and has a name that 0.3 cannot parse.
 
 Readers put up no barrier, or they could not be upgraded first. A writer waits while an older driver renews its lease. A command that repeats a run which only the older release can finish writes nothing.
+
+## Clusters
+
+A check in the gateways would miss 0.4.0, which calls etcd itself, and every cluster with an etcd of the user's own. But each commit since 0.4 expects that the key `forming` is absent. So that key now holds the format, and a new client expects its revision.
+The check is then part of each transaction. The key `format` says the same, outlasts a restore, and is what the stores ask for before an older client's deletion.
+
+A gateway of 0.4 that starts while that key is there says "no" to every commit, which a client would take for a lost race. So a commit past the key has a route that such a gateway declines.
+
+Setting the key at a node's first write would break an upgrade that goes one machine at a time. So the leader sets it, once no gateway that answers is older, the next run needs no other version, and most workers or all nodes are upgraded.
+
+**Not stopped.** A client of 0.2 or 0.3 that has a node's credentials calls etcd itself, and expects nothing of ours. It can delete no blob, but its commits still pass. Only new certificates for etcd would stop it.

@@ -18,13 +18,13 @@ class Release:
             pytest.skip(f"this checkout lacks the history of {version}")
         (folder := folder / f"release-{version}").mkdir()
         subprocess.run(["tar", "-x", "-C", folder], input=archive.stdout, check=True)
-        self._environment = {"PYTHONPATH": str(folder / "src")}
+        self.path = str(folder / "src")
 
     def start(self, *words: object) -> subprocess.Popen[str]:
         """Python, with these arguments."""
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
         line = [sys.executable, *map(str, words)]
-        return subprocess.Popen(line, env=os.environ | self._environment, text=True, **pipes)
+        return subprocess.Popen(line, env=os.environ | {"PYTHONPATH": self.path}, text=True, **pipes)
 
     def command(self, home: object, *words: object) -> tuple[int, str]:
         process = self.start("-m", "graphquilt", *words, "--home", home)

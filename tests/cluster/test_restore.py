@@ -1,6 +1,7 @@
 """`cluster backup` and `cluster restore`, with real etcd processes."""
 
 import gzip
+import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -112,6 +113,22 @@ def test_a_restore_forgets_which_uploads_were_under_way_since_they_may_have_been
         with closing(catalog.home.catalog()) as client:
             _sweep_orphans(Ledger(client), blobs, lambda space, *_: swept.append(space), {later, removed}, ())
     assert swept == [removed]
+
+
+def test_a_backup_is_its_makers_alone_whatever_lay_in_its_place(
+    catalog: LocalCluster, tmp_path: Path
+) -> None:
+    for planted in (file := tmp_path / "backup", beside := tmp_path / "backup.new"):
+        planted.write_text("theirs")
+        planted.chmod(0o666)
+        if os.geteuid() == 0:
+            os.chown(planted, 1234, 1234)
+    back_up(catalog.home, file)
+    assert (file.stat().st_uid, file.stat().st_mode & 0o777) == (os.geteuid(), 0o600)
+    (link := tmp_path / "latest").symlink_to(beside)
+    with pytest.raises(UsageError, match="link"):
+        back_up(catalog.home, link)
+    assert link.is_symlink() and beside.read_text() == "theirs"
 
 
 def test_a_restore_from_a_file_can_be_repeated(catalog: LocalCluster, tmp_path: Path) -> None:

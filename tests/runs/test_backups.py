@@ -422,16 +422,16 @@ def test_a_plain_copy_that_was_cut_short_in_its_log_is_refused(home, kind, old, 
 
 @pytest.mark.parametrize("paused_at", [generations.FENCE, ".follows."])
 def test_a_restore_that_wakes_in_a_folder_that_was_put_back_does_not_switch_it(old, monkeypatch, paused_at):
-    def put_back_first(draft, path, name=folder_files._name_unless_taken):
-        if paused_at in path.name:
+    def put_back_first(files, name, data, create=folder_files.FolderFiles.create, **options):
+        if paused_at in name and (old / "copy").exists() and files.url == str(home):
             shutil.rmtree(home)
             (old / "copy").rename(home)
-        return name(draft, path)
+        return create(files, name, data, **options)
 
     command(home := old / "folder", "restore", old / "bucket")
     shutil.copytree(home, old / "copy")
     with monkeypatch.context() as patch, pytest.raises(UnavailableError):
-        patch.setattr(folder_files, "_name_unless_taken", put_back_first)
+        patch.setattr(folder_files.FolderFiles, "create", put_back_first)
         command(home, "restore", old / "bucket")
     assert_is_as_0_4_left_it(home, old / "export-bucket")
 

@@ -19,7 +19,7 @@ from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog.etcd import FORMING, key_span
+from graphquilt.storage.catalog.etcd import FORMING, is_forming, key_span
 from graphquilt.storage.catalog.head import HEAD_KEY, Head
 from graphquilt.storage.catalog.holds import (
     BEGUN,
@@ -79,6 +79,8 @@ class Backup(Frozen):
             revision = revision or int(page["header"]["revision"])
             for pair in page.get("kvs", ()):
                 name, lease = b64decode(pair["key"]), int(pair.get("lease", 0))
+                if name == FORMING.encode() and not is_forming(b64decode(pair.get("value", ""))):
+                    continue  # A new epoch gets its bolt once it has formed.
                 if name.startswith(_OF_HOLDS) or not (lease or name.startswith(_OF_THE_MEMBERS)):
                     keys.append(Key(int(pair["mod_revision"]), pair["key"], pair.get("value", ""), lease))
             if not page.get("more"):
@@ -180,6 +182,8 @@ def our_members(home: Home) -> list[Node]:
 def back_up(home: Home, file: Path) -> Backup:
     """Write what most members give alike. This asks only their etcd, so they may be of any version."""
     members = our_members(home)
+    if file.is_symlink() or (file.exists() and not file.is_file()):
+        raise UsageError(f"cannot write {file}: it is a link, a folder or a device. Name a plain file")
     found: Counter[Backup] = Counter()
     revision = 0
     with reports.client(home, _CONNECT_SECONDS) as http:
@@ -194,7 +198,9 @@ def back_up(home: Home, file: Path) -> Backup:
         else:
             raise UnavailableError("too few members gave the same catalog: see `graphquilt cluster status`")
     try:
-        replace_file(file, gzip.compress(backup.model_dump_json().encode(), compresslevel=1))
+        replace_file(
+            file, gzip.compress(backup.model_dump_json().encode(), compresslevel=1), keeps_owner=False
+        )
     except OSError as error:
         raise UsageError(f"cannot write {file}: {error.strerror}") from error
     return backup

@@ -23,7 +23,7 @@ from graphquilt.cluster.shared_reads import SharedReads
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog.etcd import key_span
+from graphquilt.storage.catalog.etcd import PAST_THE_BOLT, key_span
 from graphquilt.storage.catalog.etcd_members import UNKNOWN, Json, LeaseEndedError, Members
 from graphquilt.storage.catalog.holds import LASTING, LASTING_SECONDS, LIVE
 
@@ -134,6 +134,7 @@ class Gateway:
         self._turn = threading.Lock()
 
     def forward(self, path: str, body: bytes, *, is_from_node: bool = False) -> tuple[int, bytes]:
+        path = path.removesuffix(PAST_THE_BOLT)
         if is_from_node and path not in _ALLOWED:
             return HTTPStatus.NOT_FOUND, b"no such call"
         try:

@@ -24,9 +24,11 @@ from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs import retention
 from graphquilt.runs.exporting.exporter import end_due
-from graphquilt.runs.ledger import FAILING, REASONS
+from graphquilt.runs.ledger import FAILING, LEADER, REASONS
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.records import RunRecord
+from graphquilt.storage.catalog import etcd, value_of
+from graphquilt.storage.catalog.versions import FORMAT
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, Written
@@ -68,6 +70,7 @@ class Leader:
         self._quiet_at = 0.0
         """After a run, the disks are left to its readers, such as `verify`, for as long as the run took."""
         self._runs_ended = 0
+        self._is_bolted = False
         self._cleaned_up_after: int | None = None
         """How many runs had ended when the last clean-up that succeeded began."""
 
@@ -147,6 +150,7 @@ class Leader:
             if run.code_version != needed and self._ledger.keeps_its_version(run):
                 needed = run.code_version
         if needed == ours:
+            self._is_bolted = self._is_bolted or self._shut_out_older_releases()
             return
         coordinators = self._home.require_cluster().having("coordinator")
         answers = reports.ask(self._home, coordinators).values()
@@ -154,6 +158,21 @@ class Leader:
             log.warning("standing aside for a standby", extra={"code_version": needed})
             self.stood_aside = True
             self._fleet.term.lease.release()
+
+    def _shut_out_older_releases(self) -> bool:
+        """Do so once the upgrade has gone so far that no older node is needed. Returns whether it is done."""
+        catalog = self._ledger.catalog
+        if value_of(catalog, etcd.FORMING) == etcd.bolt_for(FORMAT):
+            return True
+        cluster = self._home.require_cluster()
+        older = {
+            name for name, each in reports.ask(self._home, cluster.nodes).items() if each.format < FORMAT
+        }
+        if any(node.name in older for node in cluster.gateways) or (
+            older and not self._workers_have_our_version()
+        ):
+            return False
+        return etcd.shut_out_older_releases(catalog, {LEADER: self._fleet.term.fence})
 
     def _workers_have_our_version(self) -> bool:
         return set(self._versions_seen) == {self._fleet.code_version}

@@ -14,6 +14,7 @@ from graphquilt.cluster.marks import Mark
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog.ownership import Epoch
+from graphquilt.storage.catalog.versions import UNSTATED
 
 REPORT_PATH: Final = "/report"
 NO_CATALOG: Final = (
@@ -62,6 +63,7 @@ class NodeReport(Frozen):
     """It tells a supervisor from that of a clone of its machine, whose name, paths and pids are the same."""
     version: str | None = None
     """The release of graphquilt that it runs."""
+    format: int = UNSTATED
     code_version: str | None = None
     """The version of its pipeline, if it is a worker or a coordinator."""
     waiting: dict[Role, str] = Field(default_factory=dict)

@@ -84,6 +84,7 @@ def main() -> None:
             tls,
             cores=cores,
             own_catalog=home.catalog_identity,
+            own_format=home.clients.cluster_format,
             own_disk=own_disk if "store" in node.roles else None,
         )
     elif role == "coordinator":

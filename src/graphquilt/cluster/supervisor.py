@@ -36,6 +36,7 @@ from graphquilt.paths import close_to_others
 from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.catalog.etcd_members import ALIKE_HEADER, MEMBERS_HEADER
 from graphquilt.storage.catalog.ownership import Stamp
+from graphquilt.storage.catalog.versions import FORMAT
 from graphquilt.storage.transport import handshakes, wire
 
 log = logging.getLogger(__name__)
@@ -155,6 +156,7 @@ class Supervisor:
             data_dir=str(self._data_dir),
             process=THIS_PROCESS,
             version=self._version,
+            format=FORMAT,
             code_version=next((state.code_version for state in states.values() if state.code_version), None),
             waiting={role: reason for role, reason in reasons.items() if reason},
             catalog_disk=self._member.disk.state() if self._member else None,

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from graphquilt.errors import UsageError
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port
+from graphquilt.storage.catalog import versions
 from graphquilt.storage.catalog.disk_list import ListedDisk, listed_disks
 from graphquilt.storage.catalog.etcd import EtcdCatalog
 
@@ -77,6 +78,10 @@ class Clients(NamedTuple):
             multiplexer=multiplexer,
             is_reader=self.is_reader,
         )
+
+    def cluster_format(self) -> int:
+        with closing(self.catalog()) as catalog:
+            return versions.cluster_format(catalog)
 
     def _listed_disks(self) -> set[ListedDisk]:
         with closing(self.catalog()) as catalog:

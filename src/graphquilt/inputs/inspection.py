@@ -162,7 +162,9 @@ def _open_file(file: SourceFile, table: FoundTable, known: KnownFiles, spool: Sp
 def _readable(file: SourceFile, settings: InputSettings, known: KnownFiles, spool: Spool) -> SourceFile:
     if file.pinned and file.pinned.extents:  # It is of a stored graph, whose times version 0.4 did not note.
         lacks_times = settings.has_window and file.metadata and not file.metadata.times
-        return replace(file, metadata=None) if lacks_times else file
+        kinds = file.metadata.columns.values() if file.metadata else ()
+        is_of_0_2 = any(kind.startswith(("timestamp[", "date")) for kind in kinds)  # It had no use for times.
+        return replace(file, metadata=None) if lacks_times or is_of_0_2 else file
     if recalled := known.recall(file, settings):
         return recalled
     file = text.decompressed(file, spool)

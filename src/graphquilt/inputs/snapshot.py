@@ -123,6 +123,7 @@ def take_snapshot(
         place=brief(", ".join(table.place for table in tables)),
         asked=brief(", ".join(table.asked for table in tables)),
         fingerprint=_fingerprint(files, originals, earlier),
+        fingerprint_in_0_2=_fingerprint_in_0_2(files, originals),
         content=_content(files, originals),
         edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, files, divided, splits),
         node_rows=_rows(files, "nodes"),
@@ -153,7 +154,10 @@ def fingerprint(
 ) -> str:
     """Return the fingerprint that a snapshot would have now. Only a stored graph needs the storage."""
     files = inspect(graph, settings, blobs, catalog, earlier=earlier).files
-    return _fingerprint(files, _pin(files, put=None), earlier)
+    pinned = _pin(files, put=None)
+    if earlier and earlier.fingerprint == _fingerprint_in_0_2(files, pinned):
+        return earlier.fingerprint
+    return _fingerprint(files, pinned, earlier)
 
 
 def count_rows(
@@ -262,6 +266,17 @@ def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile], earlie
     facts += sorted(
         {repr(each) for file in files if file.source.names for each in file.source.names.defaults}
     )
+    return hashlib.sha256(json.dumps(facts, sort_keys=True).encode()).hexdigest()
+
+
+def _fingerprint_in_0_2(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
+    table, *others = {file.table for file in files}
+    if others or table.versions or table.settings.has_window:
+        return ""
+    settings = table.settings.model_dump(
+        include={"columns", "defaults", "csv_ids", "csv_header", "csv_delimiter"}
+    )
+    facts = [settings, [(file.name, file.size, file.checksum) for file in pinned]]
     return hashlib.sha256(json.dumps(facts, sort_keys=True).encode()).hexdigest()
 
 

@@ -44,6 +44,8 @@ class Snapshot(Frozen):
     source: str
     fingerprint: str
     """A hash of the files' names, sizes and checksums, and of the settings for reading them."""
+    fingerprint_in_0_2: str = ""
+    """By this, a home of that version knows the input. It is empty if that could not have read it so."""
     content: str = ""
     """A hash of the files' bytes and of which are read as what, whatever the files are called."""
     place: str = ""

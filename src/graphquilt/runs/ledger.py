@@ -297,7 +297,8 @@ class Ledger:
 
     def _rejections(self, run: RunRecord) -> list[str]:
         """Version 0.4 added a hash of the files' footers to the key of the rows."""
-        return [key for prefix in _rejected_keys(run.marks()) for key in self.catalog.scan(prefix)]
+        marks = run.marks() | {run.spec.snapshot.fingerprint_in_0_2} - {""}
+        return [key for prefix in _rejected_keys(marks) for key in self.catalog.scan(prefix)]
 
     def take_order(self, run_id: str, source: str) -> int:
         """Take the next number from the counter that puts runs in order.

@@ -32,18 +32,22 @@ def make_folder(folder: Path) -> None:
         sync_folder(folder.parent)
 
 
-def replace_file(path: Path, content: bytes) -> None:
-    """Write a file atomically, readable by its owner alone. Only one writer may do so at a time."""
-    draft = path.with_name(f"{path.name}.new")
-    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags | os.O_NOFOLLOW, 0o600)) as file:
-        if os.geteuid() == 0:  # Or the user whose file this was could no longer read it.
-            with suppress(OSError):
-                old = path.stat()
-                os.fchown(file.fileno(), old.st_uid, old.st_gid)
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
+def replace_file(path: Path, content: bytes, *, keeps_owner: bool = True) -> None:
+    """Write a file atomically, readable by its owner alone. Its draft is new, so nobody can prepare that."""
+    draft = path.with_name(f".{secrets.token_hex(8)}.new")
+    try:
+        with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+            if keeps_owner and os.geteuid() == 0:  # Or the user whose file this was could no longer read it.
+                with suppress(OSError):
+                    old = path.stat()
+                    os.fchown(file.fileno(), old.st_uid, old.st_gid)
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(path)
+    finally:
+        with suppress(OSError):
+            draft.unlink()
     sync_folder(path.parent)
 
 

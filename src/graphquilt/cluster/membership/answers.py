@@ -1,12 +1,13 @@
 """What a member's gateway answers. Each read first has the member's mark cover whatever it shows."""
 
+from base64 import b64decode
 from contextlib import closing
 from typing import Final
 
 from graphquilt.cluster.chain import HEAD, NO_KEY, Chain, Link
 from graphquilt.cluster.membership.witnesses import Marker
 from graphquilt.home import Home, Node, Port
-from graphquilt.storage.catalog.etcd import FORMING, as_text
+from graphquilt.storage.catalog.etcd import FORMING, as_text, is_forming
 from graphquilt.storage.catalog.etcd_members import Json, Members
 from graphquilt.storage.catalog.head import Head
 from graphquilt.storage.catalog.ownership import Epoch
@@ -38,7 +39,7 @@ class Answers:
             return self._etcd.call(route, request)
         if not self._is_formed:
             forming = self._read({"key": as_text(FORMING.encode())})
-            if "kvs" in forming:
+            if any(is_forming(b64decode(pair.get("value", ""))) for pair in forming.get("kvs", ())):
                 return {"header": forming["header"]}
             self._is_formed = True
         return self._chain.commit(request)

@@ -15,7 +15,8 @@ from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
 from graphquilt.cluster.membership.witnesses import UnheardError
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
-from graphquilt.storage.catalog.etcd import FORMING
+from graphquilt.storage.catalog.etcd import FORMING, bolt_for
+from graphquilt.storage.catalog.versions import FORMAT_KEY
 
 log = logging.getLogger(__name__)
 
@@ -97,11 +98,14 @@ class Checkup:
 
     def _count_voters(self) -> None:
         """With fewer voters than members, the loss of one machine could be the end of a new catalog."""
-        awaited = self._awaited = self._me.get(FORMING).split()  # This read takes a quorum.
+        awaited = self._awaited = self._me.awaited()  # This read takes a quorum.
         voters = {each.node for each in self._me.identities() if not each.is_learner}
         self.voters = [name for name in self._names if name in voters]
         if awaited and voters.issuperset(awaited):
-            self._me.delete(FORMING)
+            if restored := self._me.get(FORMAT_KEY):
+                self._me.put(FORMING, bolt_for(int(restored)).decode())
+            else:
+                self._me.delete_if(FORMING, " ".join(awaited))  # The leader may have put the bolt there.
         self._is_formed = voters.issuperset(awaited)
 
     def _leads_in_vain(self) -> bool:

@@ -23,6 +23,7 @@ from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
 from graphquilt.home.authority import issue_for_host
+from graphquilt.storage.catalog.etcd import FORMING, is_forming
 
 log = logging.getLogger(__name__)
 
@@ -260,6 +261,11 @@ class Admin:
     def has(self, key: str) -> bool:
         return "kvs" in self.call("kv/range", key=_text(key))
 
+    def awaited(self) -> list[str]:
+        """The members that a new catalog began with, until it has formed."""
+        value = self.get(FORMING)
+        return value.split() if is_forming(value.encode()) else []
+
     def get(self, key: str) -> str:
         found = self.call("kv/range", key=_text(key)).get("kvs", [{}])
         return b64decode(found[0].get("value", "")).decode()
@@ -269,6 +275,11 @@ class Admin:
 
     def delete(self, key: str) -> None:
         self.call("kv/deleterange", _COMMIT_SECONDS, key=_text(key))
+
+    def delete_if(self, key: str, value: str) -> None:
+        is_same = {"key": _text(key), "target": "VALUE", "result": "EQUAL", "value": _text(value)}
+        deletion = {"request_delete_range": {"key": _text(key)}}
+        self.call("kv/txn", _COMMIT_SECONDS, compare=[is_same], success=[deletion])
 
     def identities(self) -> list[Identity]:
         return _identities(self.call("cluster/member/list"))

@@ -17,7 +17,6 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
 from graphquilt.storage.catalog import value_of
-from graphquilt.storage.catalog.etcd import FORMING
 from graphquilt.storage.catalog.head import HEAD_KEY, Head
 
 CATCHING_UP: Final = "its copy to catch up"
@@ -53,7 +52,7 @@ class Joining:
             self._disk.keep(slot)  # It may be later than a catalog that went back with all its witnesses.
         self._serial = 1 + max((mark.serial for mark in witnessed), default=0)
         try:
-            if not self._leader.has(FORMING):
+            if not self._leader.awaited():
                 self._commit_beyond(max((mark.head.number for mark in witnessed), default=0))
             return None if self._learner_place_is_free() else "another member to join first"
         except UnavailableError:

@@ -8,11 +8,18 @@ from contextlib import suppress
 from typing import Final
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
-from graphquilt.storage.catalog import ABSENT, Entry
+from graphquilt.storage.catalog import ABSENT, Catalog, Entry
 from graphquilt.storage.catalog.etcd_members import Json, LeaseEndedError, Members, UnconfirmedError
+from graphquilt.storage.catalog.versions import FORMAT, FORMAT_KEY, require_format
 
 FORMING: Final = "forming"
-"""This key is there until every member of a new catalog votes. Meanwhile nothing can be committed."""
+"""This key is there until every member of a new catalog votes. Meanwhile nothing can be committed.
+
+Every commit since 0.4 depends on it. So it later holds the *bolt*, a format, and keeps older releases out.
+"""
+PAST_THE_BOLT: Final = "?bolt"
+"""Added to a commit's route. etcd ignores it. A gateway of 0.4 declines, where it would have said "no"."""
+_BOLT: Final = b"format="
 _LASTING: Final = ("runs/", "receipts/", "graphs/", "identity")
 """The keys whose loss would undo something that a user was told. Any other is made again."""
 _FORMING_SECONDS: Final = 60
@@ -43,6 +50,8 @@ class EtcdCatalog:
         )
         self._confirms = confirms
         self._prefix = prefix
+        self._bolt: int | None = None if confirms else ABSENT
+        """Its revision as far as we know. In a gateway, a wrong guess would hold up others' commits."""
         self._proofs: dict[int, Json] = {}
         """What a gateway asks of a reader that would end each of its leases."""
 
@@ -77,7 +86,7 @@ class EtcdCatalog:
         delete: Sequence[str] = (),
         lease: int | None = None,
     ) -> int | None:
-        compare = self._comparisons({**expect, FORMING: ABSENT})
+        compare = self._comparisons(expect)
         put = put or {}
         # etcd refuses a transaction that touches a key twice.
         deletions = [{"request_delete_range": {"key": self._key(key)}} for key in delete if key not in put]
@@ -125,7 +134,7 @@ class EtcdCatalog:
             try:
                 return self._members.read(request)
             except UnconfirmedError:
-                self._wait_if_forming()
+                self._bolt_once_formed()
         return self._members.read(request)
 
     def _transact_for_good(self, request: Json, key: str) -> int | None:
@@ -141,24 +150,39 @@ class EtcdCatalog:
         return revision
 
     def _transact(self, request: Json) -> int | None:
-        reply = self._members.call("kv/txn", request, repeatable=False)
-        if not reply.get("succeeded") and self._wait_if_forming(at=reply["header"]["revision"]):
-            reply = self._members.call("kv/txn", request, repeatable=False)
-        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
+        bolt = self._bolt = self._bolt_once_formed() if self._bolt is None else self._bolt
+        while True:
+            compare = [*request["compare"], *self._comparisons({FORMING: bolt})]
+            route = "kv/txn" + (PAST_THE_BOLT if bolt else "")
+            reply = self._members.call(route, request | {"compare": compare}, repeatable=False)
+            revision = int(reply["header"]["revision"])
+            if reply.get("succeeded"):
+                return revision
+            then = self._forming(at=revision)
+            if (then.revision if then else ABSENT) == bolt:
+                return None
+            bolt = self._bolt = self._bolt_once_formed()
 
-    def _wait_if_forming(self, at: int = 0) -> bool:
-        """Whether the catalog was forming at this revision, or else now. If so, it has since formed."""
-        request = {"key": self._key(FORMING)}
-        if "kvs" not in self._members.call("kv/range", request | {"revision": at}):
-            return False
+    def _forming(self, at: int = 0) -> Entry | None:
+        """That key at this revision, or else now, which is a read that a gateway's callers share."""
+        reply = self._members.call(
+            "kv/range", {"key": self._key(FORMING), **({"revision": at} if at else {})}
+        )
+        return self._entries(reply).get(FORMING)
+
+    def _bolt_once_formed(self) -> int:
+        """Raises `OutdatedError` if it keeps this release out."""
         deadline = time.monotonic() + _FORMING_SECONDS
-        while "kvs" in self._members.call("kv/range", request):
+        while (entry := self._forming()) and is_forming(entry.value):
             if time.monotonic() > deadline:
                 raise UnavailableError(
                     "waiting for every member to join the new catalog: see `graphquilt cluster status`"
                 )
             time.sleep(0.2)
-        return True
+        if entry is None:
+            return ABSENT
+        require_format(int(entry.value.removeprefix(_BOLT)), "the cluster")
+        return entry.revision
 
     def _key(self, key: str) -> str:
         return as_text((self._prefix + key).encode())
@@ -171,6 +195,20 @@ class EtcdCatalog:
             )
             for pair in reply.get("kvs", ())
         }
+
+
+def is_forming(value: bytes | None) -> bool:
+    """By the value of the key `FORMING`, if it has one."""
+    return value is not None and not value.startswith(_BOLT)
+
+
+def bolt_for(format: int) -> bytes:
+    return b"%s%d" % (_BOLT, format)
+
+
+def shut_out_older_releases(catalog: Catalog, expect: Mapping[str, int]) -> bool:
+    put = {FORMAT_KEY: b"%d" % FORMAT, FORMING: bolt_for(FORMAT)}
+    return catalog.commit(expect=expect, put=put) is not None
 
 
 def key_span(prefix: str) -> Json:

@@ -6,15 +6,22 @@
 from typing import Final
 
 from graphquilt.errors import AccessDeniedError
+from graphquilt.storage.catalog import Catalog, value_of
 
 FORMAT: Final = 5
 """Raise it whenever the last release could do harm with what this one stores. Nothing else is needed."""
 UNSTATED: Final = 4
 """That of every release before 0.5."""
+FORMAT_KEY: Final = "format"
+"""A cluster's catalog has its format under this key."""
 
 
 class OutdatedError(AccessDeniedError):
     """A newer release has changed the home."""
+
+
+def cluster_format(catalog: Catalog) -> int:
+    return int(value_of(catalog, FORMAT_KEY) or UNSTATED)
 
 
 def require_format(needed: int, home: str, ours: int = FORMAT) -> None:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import pycurl
 
+from graphquilt.storage.catalog.versions import FORMAT
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.wire import Keys
 
@@ -137,6 +138,7 @@ class Links:
         headers = [
             f"{wire.STORE_HEADER}: {node.name}",
             f"{wire.CATALOG_HEADER}: {request.catalog}",
+            f"{wire.FORMAT_HEADER}: {FORMAT}",
             f"{wire.BATCH_HEADER}:{' 1' * request.is_batch}",
             "Accept:",
             "Expect:",

@@ -39,6 +39,7 @@ def serve(
     fill: Fill | None = None,
     own_catalog: Callable[[], str] | None = None,
     own_disk: OwnDisk | None = None,
+    own_format: Callable[[], int] | None = None,
 ) -> NoReturn:
     """Serve until killed, as there is nothing to flush. A store that caches a home's blobs has a `fill`.
 
@@ -52,7 +53,7 @@ def serve(
     with suppress(OSError):  # A disk that cannot be written can still be read.
         close_to_others(Path(data_dir))
     disk = Disk(Path(data_dir), name, cache_tables=True, volume=own_disk.volume if own_disk else None)
-    store = Store(disk, fill, own_catalog, own_disk)
+    store = Store(disk, fill, own_catalog, own_disk, own_format)
     with suppress(OSError):  # A disk too full for a stamp can still be read.
         store.disk.stamp.claim()
         disk.holders.renew(disk.precious())

@@ -27,6 +27,7 @@ from graphquilt.storage.blobs.parts import NOTHING, PartReader
 from graphquilt.storage.blobs.removal import Finder, sizes_in
 from graphquilt.storage.catalog.disk_list import OwnDisk
 from graphquilt.storage.catalog.ownership import IDENTITY_PATTERN, WrongOwnerError, check_epoch
+from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, OutdatedError, require_format
 from graphquilt.storage.formats import BlobRef, is_scratch
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.doubts import Doubts
@@ -55,6 +56,7 @@ _READING_ROUTES = (
     "/spaces",
     "/contents",
 )
+_DESTRUCTIVE_ROUTES = ("/delete", "/trim", "/sweep", "/adopt")
 _COUNTERS = {
     "requests": "Requests received.",
     "refusals": "Requests answered with an error.",
@@ -82,7 +84,12 @@ class Store:
     """What the node's processes share. It is also a Prometheus collector."""
 
     def __init__(
-        self, disk: Disk, fill: Fill | None, own_catalog: Callable[[], str] | None, own_disk: OwnDisk | None
+        self,
+        disk: Disk,
+        fill: Fill | None,
+        own_catalog: Callable[[], str] | None,
+        own_disk: OwnDisk | None,
+        own_format: Callable[[], int] | None = None,
     ) -> None:
         self.disk = disk
         self.own_disk = own_disk
@@ -90,6 +97,7 @@ class Store:
         self.warrants = Warrants()
         self.fill = fill
         self.own_catalog = own_catalog
+        self.own_format = own_format
         self.process = 0
         """Each process counts in a slot of its own, in memory that stays shared after the fork."""
         self._counts = {name: memoryview(mmap.mmap(-1, 8 * MAX_PROCESSES)).cast("Q") for name in _COUNTERS}
@@ -173,7 +181,20 @@ class _Answer:
         catalog = self._catalog = headers.get(wire.CATALOG_HEADER, "")
         if not re.fullmatch(IDENTITY_PATTERN, catalog):
             raise WrongOwnerError(f"{route} needs the identity of a catalog")
+        if route in _DESTRUCTIVE_ROUTES:
+            self._check_format(headers.get(wire.FORMAT_HEADER, ""))
         self._check_owner(is_adoption=route == "/adopt")
+
+    def _check_format(self, stated: str) -> None:
+        """An older release cannot tell what a newer one's runs need."""
+        theirs = int(stated) if re.fullmatch("[0-9]{1,6}", stated) else UNSTATED
+        try:
+            if theirs < FORMAT and self._store.own_format:
+                require_format(self._store.own_format(), "the cluster", theirs)
+        except OutdatedError as error:
+            raise RefusalError(HTTPStatus.FORBIDDEN, error) from error
+        except (UnavailableError, AccessDeniedError) as error:
+            raise RefusalError(HTTPStatus.SERVICE_UNAVAILABLE, error) from error
 
     def _check_deletion(self) -> None:
         self._check_owner(is_deletion=True)

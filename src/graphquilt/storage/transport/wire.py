@@ -29,6 +29,8 @@ STORE_HEADER = "Graphquilt-Store"
 """The name of the store that the client means to reach. Any other store refuses the request."""
 CATALOG_HEADER = "Graphquilt-Catalog"
 """The identity of the catalog on whose behalf the client writes or deletes."""
+FORMAT_HEADER = "Graphquilt-Format"
+"""The client's format. It may delete nothing in a cluster that has a later one."""
 BATCH_HEADER = "Graphquilt-Batch"
 """The body's parts are the bodies of several requests, which are answered in turn."""
 

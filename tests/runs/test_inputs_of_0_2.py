@@ -1,0 +1,43 @@
+"""What version 0.2 knew of its inputs still counts.
+
+In the fixture, commit 2985486 stored timed.parquet as store://timed, ran monday.parquet and tuesday.parquet
+under those names with `--partitions 1`, and rolled back to `monday`.
+"""
+
+import tarfile
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+import graphquilt
+from graphquilt.errors import HeldError
+from graphquilt.home import Home
+from graphquilt.runs.ledger import Ledger
+
+
+@pytest.fixture
+def embed(tmp_path):
+    with tarfile.open(Path(__file__).parents[1] / "fixtures/inputs-0.2.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    return partial(graphquilt.embed, home=tmp_path / "home", partitions=1, progress=False)
+
+
+def test_a_stored_graph_with_times_is_run_as_its_files_are(embed, tmp_path):
+    def digest(graph):
+        with embed(graph, fresh=True, promote=False) as run:
+            record = Ledger(Home(tmp_path / "home").catalog()).run(run.id)
+        assert record.spec.snapshot.has_times
+        return record.facts.digest
+
+    assert digest("store://timed") == digest(tmp_path / "timed.parquet")
+
+
+@pytest.mark.parametrize(
+    ("run_id", "why"), [("again", "a rollback rejected"), ("tuesday", "was rolled back")]
+)
+def test_input_that_it_rolled_back_does_not_return(embed, tmp_path, run_id, why):
+    with pytest.raises(HeldError, match=why):
+        embed(tmp_path / "tuesday.parquet", run_id=run_id)
+    with graphquilt.open(tmp_path / "home") as run:
+        assert run.id == "monday"
