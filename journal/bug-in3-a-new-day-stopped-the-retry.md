@@ -11,3 +11,5 @@
 **Cost.** The client reads the times of each such file outside the window: once, and again for a retry or without the cache. Of a file inside, it reads one batch. This was not timed on a large lake.
 
 **Test.** `test_days_may_come_and_go_outside_the_window_however_times_are_written`, `test_a_window_that_moves_over_known_files_keeps_exactly_its_rows`, `test_a_snapshot_of_a_version_that_surveyed_no_times_is_still_known`.
+
+A fresh night with a window of 7 days, on 365 local files of 200,000 rows with INT96 times, took 9.3 s (9.1 to 9.8), where it took 9.2 (8.3 to 9.5). Those are three alternating runs each of ba93399c and 9a4aec29, on an idle machine of 32 cores. A lake in a bucket was not timed.

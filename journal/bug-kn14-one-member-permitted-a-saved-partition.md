@@ -8,6 +8,7 @@
 
 **The fix.** The shortcut is removed, so every task asks a quorum.
 
-**The cost** is what the shortcut had gained: with 240 tasks at once, `train` took 8.4 s where its work took 2.5. A quorum answers about 150 tasks a second, which by arithmetic is under a minute for 8,192 partitions. No fleet has been timed since.
+**The cost.** 240 new processes that ask at once have their permits in 0.64 s (0.57 to 0.66), where it was 0.19 (0.18 to 0.21). Those are three alternating runs each of ba93399c and 9a4aec29, with four members on one idle machine of 32 cores.
+On 240 real machines, before the shortcut, `train` took 8.4 s where its work took 2.5. No fleet has been timed since.
 
 **The test** is `test_only_a_quorum_permits_a_partition_however_large_the_fleet`. It flips a bit in a real member, and needs no luck in timing. It replaces the test that required the shortcut.

@@ -63,10 +63,6 @@ class EtcdCatalog:
         reply = self._members.call("kv/range", {"key": self._key(key), "serializable": True})
         return self._entries(reply).get(key)
 
-    def get_from_one(self, key: str) -> Entry | None:
-        """On the word of one member, which asks a majority whether it is up to date. Callers share that."""
-        return self._entries(self._members.call("kv/range", {"key": self._key(key)})).get(key)
-
     def scan(self, prefix: str) -> dict[str, Entry]:
         request: Json = {**key_span(self._prefix + prefix), "limit": _PAGE}
         found: dict[str, Entry] = {}
