@@ -1,10 +1,10 @@
 """Checks that blobs have all their copies, and finds out what is lost."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import compress
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, cast
 
 from graphquilt.dataflow.tasks import Replan
 from graphquilt.errors import BlobLostError
@@ -43,8 +43,40 @@ def are_readable(blobs: Blobs, refs: list[BlobRef]) -> bool:
     return all(copies.sound and not copies.corrupt for copies in found)
 
 
+class _Watched:
+    """A blob store that remembers which blobs it could not read."""
+
+    def __init__(self, blobs: Blobs) -> None:
+        self._blobs = blobs
+        self.unread: set[str] = set()
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._blobs, name)
+
+    def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
+        try:
+            return self._blobs.read_sections(wanted)
+        except BlobLostError as error:
+            self.unread.update(error.digests)
+            raise
+
+
+def _with_unread_lists(blobs: Blobs, check: Callable[[Blobs], Verdict]) -> Verdict:
+    """A list that could not be read may be sound a moment later, but what it names has not been checked."""
+    watched = _Watched(blobs)
+    refs, problems = check(cast(Blobs, watched))
+    unread = [ref for ref in refs if ref.digest in watched.unread and ref.digest not in " ".join(problems)]
+    for ref in compress(unread, blobs.audit(unread, deep=False)):  # The others have been freed meanwhile.
+        problems.append(f"{ref.space}/{ref.digest} failed to read, so what it lists is unchecked")
+    return Verdict(refs, problems)
+
+
 def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str] = ()) -> Verdict:
     """Read every copy of every blob that the run keeps. Copies on the `absent` nodes do not count."""
+    return _with_unread_lists(blobs, lambda watched: _verify(ledger, watched, run, absent))
+
+
+def _verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]) -> Verdict:
     kept = _lasting(ledger, blobs, run)
     snapshot = _kept_snapshot(blobs, run)
     problems = _problems(blobs, kept, absent)
@@ -81,6 +113,12 @@ def verify_the_rest(
     ledger: Ledger, blobs: Blobs, verified: Collection[BlobRef], absent: Collection[str] = ()
 ) -> Verdict:
     """Likewise for all else that the home keeps."""
+    return _with_unread_lists(blobs, lambda watched: _verify_the_rest(ledger, watched, verified, absent))
+
+
+def _verify_the_rest(
+    ledger: Ledger, blobs: Blobs, verified: Collection[BlobRef], absent: Collection[str]
+) -> Verdict:
     inventory = Inventory(ledger, blobs, absent)
     refs = sorted(set(inventory.all_kept()).difference(verified))
     cached = set(inventory.refs()).difference(inventory.refs(with_caches=False))
