@@ -113,7 +113,7 @@ def test_this_release_is_shut_out_by_a_later_one(scene):
     catalog = Home(home).catalog()
     assert catalog.commit(expect={}, put={"key": b"1"})
     Bucket(home).put("catalog/9999999999999-needs-format-999.checkpoint", b"")
-    with pytest.raises(UsageError, match="upgrade this machine"):
+    with pytest.raises(GraphquiltError, match="upgrade this machine"):
         catalog.commit(expect={}, put={"key": b"2"})
     for words in (["rollback"], ["adopt", "--delete-unknown"]):
         with pytest.raises(UsageError, match="upgrade this machine"):

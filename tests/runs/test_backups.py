@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tarfile
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -24,8 +25,9 @@ import graphquilt
 from graphquilt.cli import app
 from graphquilt.cluster import local
 from graphquilt.driver.caller import Caller
-from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
+from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.published.scan import vectors_of
 from graphquilt.runs import backups
 from graphquilt.runs.ledger import Ledger
@@ -454,3 +456,35 @@ def test_a_blob_on_a_bad_sector_counts_as_damaged(old, tmp_path, monkeypatch):
 def test_a_copy_of_a_bucket_is_not_made_a_clusters_home(old):
     with pytest.raises(UsageError, match="already holds"):
         local.create(Home(old / "bucket"), 1, 3)
+
+
+def test_a_list_that_cannot_be_read_for_a_moment_leaves_nothing_out(old, tmp_path, monkeypatch):
+    def fail_once(_, entries):
+        monkeypatch.undo()
+        raise BlobLostError(entry.files.digest for entry in entries)
+
+    monkeypatch.setattr(StoredGraphs, "_files", fail_once)
+    command(old / "folder", "backup", tmp_path / "backup")
+    assert_is_as_0_4_left_it(tmp_path / "backup", old / "export-folder")
+
+
+@pytest.mark.parametrize("point", ["restore-before-switch", "restore-after-switch"])
+def test_a_backups_settings_count_from_the_switch(home, kind, old, point):
+    (old / kind / "graphquilt.toml").write_text("keep_runs = 9\n")
+    be_killed(point, "restore", old / kind, "--home", home)
+    assert (Home(home).config.keep_runs == 9) == (point == "restore-after-switch")
+
+
+def test_a_rollback_that_is_denied_after_its_write_names_its_run(old, monkeypatch):
+    def create_and_expire(files, name, data, create=folder_files.FolderFiles.create):
+        if re.fullmatch(r"catalog/0\d+", name):
+            monkeypatch.setattr(
+                folder_files.FolderFiles, "list", Mock(side_effect=AccessDeniedError("denied"))
+            )
+        return create(files, name, data)
+
+    runs = ledger(old / "folder")
+    runs.catalog.commit(expect={}, put={"upgraded": b"1"})
+    monkeypatch.setattr(folder_files.FolderFiles, "create", create_and_expire)
+    with pytest.raises(UnavailableError, match=r"may have taken effect.*rollback first"):
+        runs.roll_back()

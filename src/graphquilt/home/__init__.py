@@ -102,11 +102,19 @@ class Home:
 
     @cached_property
     def config(self) -> Config:
-        if self._bucket:
-            content = bytes(self._bucket.get(SETTINGS_FILE) or b"")
-            return parse_toml(content, Config, source=f"{self.location}/{SETTINGS_FILE}")
-        file = self.path / SETTINGS_FILE
-        return read_toml(file, Config) if file.exists() else Config()
+        if not self._bucket and (file := self.path / SETTINGS_FILE).exists():
+            return read_toml(file, Config)
+        own = self._bucket.get(SETTINGS_FILE) if self._bucket else None
+        content = self.restored_settings() if own is None else bytes(own)
+        return parse_toml(content, Config, source=f"{self.location}/{SETTINGS_FILE}")
+
+    def restored_settings(self) -> bytes:
+        """A backup's settings lie in the new generation until the switch, and then move to the top."""
+        if not self.generation:
+            return b""
+        from graphquilt.storage.catalog.generations import prefix_of
+
+        return bytes(self.top().get(prefix_of(self.generation) + SETTINGS_FILE) or b"")
 
     @cached_property
     def generation(self) -> str:

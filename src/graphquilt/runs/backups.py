@@ -15,8 +15,9 @@ from itertools import compress
 from typing import Final, NamedTuple, cast
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import SETTINGS_FILE, Home
+from graphquilt.runs import sharing
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed, bucket_blobs, is_scratch
@@ -101,6 +102,9 @@ def _copy_and_switch(source: Home, target: Home, earlier: list[str], *, allow_mi
         raise GraphquiltError(
             f"another restore or backup to {target.location} was first, so this one did nothing"
         )
+    if settings := new.restored_settings():
+        target.top().create(SETTINGS_FILE, settings)
+        target.top().delete([generations.prefix_of(new.generation) + SETTINGS_FILE])
     new.storage.close_the_top()
     return copied
 
@@ -116,10 +120,9 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
     identity = state.entries[IDENTITY_KEY].value.decode()
     ledger = Ledger(cast(Catalog, _Moment(state)))
     blobs = source.storage.blobs()
-    inventory = Inventory(ledger, blobs)
-    lasting = inventory.refs(with_caches=False)
+    lasting = Inventory(ledger, blobs).refs(with_caches=False)
     needed = _needed(ledger, lasting)
-    cached = set(map(_name, set(inventory.refs()).difference(lasting)))
+    cached = _cached(ledger, blobs).difference(map(_name, lasting))
     files = {
         name: file
         for name, file in _precious_files(source.storage.files(), blobs).items()
@@ -134,6 +137,8 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
     with ThreadPoolExecutor(_BLOBS_AT_ONCE) as pool:
         copy = partial(_copy_blob, source.storage.files(), copies)
         sound = set(compress(files, pool.map(copy, files.values())))
+    # A list of blobs that could not be read just then may have been copied since.
+    needed |= _needed(ledger, Inventory(ledger, copies).refs(with_caches=False))
     if needed - sound and not allow_missing:
         for space in copies.spaces():
             copies.sweep(space)
@@ -142,11 +147,20 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
         raise GraphquiltError(
             f"{target.storage.root} was deleted while it was being written, so it is not used"
         )
-    if (settings := source.top().get(SETTINGS_FILE)) is not None:
-        target.top().create(SETTINGS_FILE, bytes(settings))
+    if settings := source.top().get(SETTINGS_FILE) or source.restored_settings():
+        target.top().create(generations.prefix_of(target.generation) + SETTINGS_FILE, bytes(settings))
     log.begin_with(state)
     current = ledger.current()
     return Copied(current.id if current else None, blobs=len(sound), missing=len(needed - sound))
+
+
+def _cached(ledger: Ledger, blobs: Blobs) -> set[str]:
+    """Only what a cache names may be left out."""
+    names: set[str] = set()
+    for run in ledger.runs():
+        with suppress(BlobLostError):
+            names.update(map(_name, sharing.cached(blobs, run)))
+    return names
 
 
 def _needed(ledger: Ledger, lasting: list[BlobRef]) -> set[str]:

@@ -43,6 +43,7 @@ from pydantic import TypeAdapter, ValidationError
 
 from graphquilt.dataflow.tasks import PARTITION_STEP, RunSpec
 from graphquilt.errors import (
+    AccessDeniedError,
     FirstVersionError,
     OutcomeUnknownError,
     RefusedError,
@@ -647,7 +648,7 @@ class Ledger:
 
         try:
             return patiently(settle)
-        except UnavailableError as error:
+        except (UnavailableError, AccessDeniedError) as error:
             advice = f"To be sure, use `graphquilt rollback {run_id}`: a plain one might go back once more"
             raise UnavailableError(f"the rollback may have taken effect ({error}). {advice}") from error
 

@@ -339,8 +339,8 @@ class BucketCatalog:
                 applied = self._catch_up({name_of(revision): data} if created else {})
                 if time.monotonic() - self._listed_at > self._pause_seconds:
                     self._catch_up()  # The copy came so long after that listing that it may be void.
-            except UnavailableError as error:
-                if created is None and isinstance(error, NotWrittenError):
+            except (UnavailableError, AccessDeniedError) as error:
+                if created is None and isinstance(error, NotWrittenError | AccessDeniedError):
                     raise
                 raise OutcomeUnknownError(str(error)) from error
             if (found := applied.get(revision)) and not _is_void(revision, self._checkpoint):
