@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from graphquilt.home import Home
+from graphquilt.pipeline.plan import plan
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch, catalog_identity
 
@@ -102,3 +103,11 @@ def test_after_a_restore_old_runs_stay_until_enough_stores_have_said_what_they_h
         assert is_there(nights, vectors) and not is_there(nights, later)
     nights.clean_up(keep=1)
     assert not is_there(nights, vectors)
+
+
+def test_the_real_pipelines_manifest_shows_that_a_run_went_on(nights):
+    vectors = write(nights, run := nights.submit("monday"))
+    write(nights, run, step=plan(run.spec)[-1].name)
+    begin_an_epoch(nights)
+    assert nights.command("cancel", "monday").exit_code == 0
+    assert is_there(nights, vectors)

@@ -23,7 +23,7 @@ from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
 
 _KEY: Final = "preserved"
 _OF_A_STEP: Final = re.compile(rf"{SPACE_PREFIX}[^-]+-")
-_OF_THE_LAST_STEP: Final = "-manifest"
+_OF_THE_LAST_STEP: Final = "manifest"
 
 
 class Preserved(Frozen):
