@@ -25,6 +25,8 @@ _HASH_DIGITS = 12
 _CUT = "…"
 FEWEST_NODES = 6
 """Fewer may be erased, merged or given another id on any sound night."""
+EDGES_PER_HUB = 100
+"""A hub has more than one in so many of a relation's edges."""
 
 
 def short_name(name: str) -> str:
@@ -104,6 +106,8 @@ class Log(Frozen):
     """The time of the latest whose date is believed, in seconds since the epoch."""
     tables: "list[Log]" = Field(default_factory=list)
     """The same for each of the relation's tables, if it has a few."""
+    lull: int | None = None
+    """The seconds over which its last few rows came, if it has so many. A silence as long may be chance."""
 
 
 class LostRows(Frozen):
@@ -138,6 +142,10 @@ class CommonDays(Frozen):
     """As a share of the rows."""
     expired_nodes: dict[str, float]
     """By the `short_name` of their type, the share of the relation's nodes that had no other rows."""
+    sampled_nodes: dict[str, int] = Field(default_factory=dict)
+    """How many nodes each of those shares rests on."""
+    sampled_share: float = 0
+    """Of the rows. Versions up to 0.4 recorded neither."""
 
 
 class Overlap(Frozen):
@@ -145,6 +153,8 @@ class Overlap(Frozen):
 
     days: int
     """How many have passed, by the newest edges or by a stated window. It is at least one."""
+    thin_days: int = 0
+    """The new days at its end that have some rows, but under a quarter of those of a usual day before."""
     lost: LostRows | None
     """The worst loss of any table."""
     gone_back: str | None

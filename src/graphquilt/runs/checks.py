@@ -21,7 +21,7 @@ from graphquilt.pipeline.facts import (
     short_name,
     with_short_names,
 )
-from graphquilt.runs.recall import lower_recall
+from graphquilt.runs.recall import lower_forecast, lower_recall
 from graphquilt.settings import CheckSettings
 
 _LONGEST_NAME: Final = 60
@@ -70,6 +70,7 @@ def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> li
         found = []
     if tonight.holdout and last_night.holdout and not tonight.holdout.inherited:
         found += lower_recall(tonight.holdout, last_night.holdout, limits.max_recall_loss)
+        found += lower_forecast(tonight.holdout, last_night.holdout, limits.max_recall_loss)
     return [*found, *_drift(tonight, limits)]
 
 
@@ -79,23 +80,28 @@ def _common_days(tonight: Census, relation: str) -> CommonDays | None:
     return overlap.common if overlap else None
 
 
-def _expired(tonight: Census, relation: str, kind: str) -> float:
-    """The share of the relation's nodes of that type whose rows have all left a window."""
+def _expired(tonight: Census, relation: str, kind: str, nodes: int) -> float:
+    """Of the relation's `nodes` of that type, the most that can have had only rows that left a window."""
     common = _common_days(tonight, relation)
-    return common.expired_nodes.get(short_name(kind), 0) if common else 0
+    if not common or not (share := common.expired_nodes.get(short_name(kind))):
+        return 0
+    sampled = common.sampled_nodes.get(short_name(kind), nodes)
+    if sampled < nodes:
+        share += _STANDARD_ERRORS * math.sqrt(share * (1 - share) * (1 / sampled - 1 / nodes))
+    return min(share, 1) * nodes
 
 
 def _fewer_nodes(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
     for kind, count in before.nodes.items():
         expired = sum(
-            _expired(tonight, name, kind) * each.get(kind, 0) for name, each in before.connected.items()
+            _expired(tonight, name, kind, each.get(kind, 0)) for name, each in before.connected.items()
         )
         what = f"nodes of type {_quoted(kind)}"
         yield from _shrinkage(what, limits, before=count, after=tonight.nodes.get(kind, 0), expired=expired)
     for relation, by_type in tonight.connected.items():
         for kind, count in before.connected.get(relation, {}).items():
             what = f"nodes of type {_quoted(kind)} with edges of relation {_quoted(relation)}"
-            expired = _expired(tonight, relation, kind) * count
+            expired = _expired(tonight, relation, kind, count)
             yield from _shrinkage(what, limits, before=count, after=by_type.get(kind, 0), expired=expired)
 
 
@@ -142,21 +148,48 @@ def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator
     for relation, rows in tonight.edges.items():
         if not rows or not (rows_before := before.edges.get(relation)):
             continue
-        common = _common_days(tonight, relation)
-        if common:  # An edge that recurs at another time is no repeat.
+        growth = rows / rows_before
+        noise = math.hypot(tonight.distinct.error(relation), growth * before.distinct.error(relation))
+        estimates = [
+            (tonight.distinct.by_relation[relation], growth * before.distinct.by_relation[relation], noise)
+        ]
+        if common := _common_days(tonight, relation):  # An edge that recurs at another time is no repeat.
             share_before = common.distinct_before / max(rows_before - common.expired, common.distinct_before)
             if common.distinct / rows >= (1 - limits.max_shrink) * share_before:
                 continue
-        growth = rows / rows_before
-        found = tonight.distinct.by_relation[relation]
-        expected = growth * before.distinct.by_relation[relation]
-        noise = math.hypot(tonight.distinct.error(relation), growth * before.distinct.error(relation))
-        allowed = max(limits.max_shrink * expected, limits.ignored_loss, _STANDARD_ERRORS * noise)
-        if expected - found > allowed:
+            if (
+                share := common.sampled_share
+            ):  # The sample of the whole graph may have none of a small relation.
+                expected = rows * min(share_before, common.distinct_before / common.rows_before)
+                noise = math.sqrt(
+                    (expected**2 / common.distinct_before + common.distinct) * (1 - share) / share
+                )
+                estimates.append((common.distinct, expected, noise))
+        for found, expected, noise in estimates:
+            if expected - found > max(
+                limits.max_shrink * expected, limits.ignored_loss, _STANDARD_ERRORS * noise
+            ):
+                yield (
+                    f"the rows of relation {_quoted(relation)} repeat each other: "
+                    f"the distinct ones fell from {expected / rows:.0%} to {found / rows:.0%}"
+                )
+                break
+
+
+def _thin_end(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
+    """A few rows that are dated too late move the newest edge on, beyond that of the next sound night."""
+    for relation, overlap in tonight.overlaps.items():
+        if overlap.thin_days > limits.max_silent_days and is_a_feed(relation, limits):
             yield (
-                f"the rows of relation {_quoted(relation)} repeat each other: "
-                f"the distinct ones fell from {expected / rows:.0%} to {found / rows:.0%}"
+                f"the newest {overlap.thin_days:,} days of relation {_quoted(relation)} each have under "
+                f"a quarter of the usual rows (max_silent_days allows {limits.max_silent_days:g}): "
+                "are their times wrong?"
             )
+
+
+def is_a_feed(relation: str, limits: CheckSettings) -> bool:
+    """If all of a relation's rows may go, then none need come."""
+    return _declared_turnover(relation, limits) != 1
 
 
 def _declared_turnover(relation: str, limits: CheckSettings) -> float | None:
@@ -207,7 +240,7 @@ def _lost_nodes(tonight: Census, before: Census, limits: CheckSettings) -> Itera
         declared = _declared_turnover(relation, limits)
         allowed = limits.max_shrink if declared is None else declared
         for kind, survivors in by_type.items():
-            staying = 1 - _expired(tonight, relation, kind)
+            staying = 1 - _expired(tonight, relation, kind, survivors.nodes_before) / survivors.nodes_before
             least = (1 - allowed) * staying
             is_noise = (
                 survivors.weight
@@ -262,6 +295,7 @@ _OF_THE_CENSUS: Final = (
     _larger_hubs,
     _repeats,
     _lost_rows,
+    _thin_end,
     _lost_nodes,
     _other_ids,
 )

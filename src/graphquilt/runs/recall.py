@@ -8,10 +8,13 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple, Self, TypeAlias
 
-from graphquilt.pipeline.facts import DayHits, Holdout, Recall
+from graphquilt.pipeline.facts import DayHits, Holdout, Recall, short_name
 
 _FEWEST_EDGES = 100
 _STANDARD_ERRORS = 3
+_FEWEST_NEWEST = 20
+_DAILY_SWING = 0.5
+"""Each run has other newest edges, so a sound one may lose this share of their recall."""
 
 _Days: TypeAlias = tuple[list[DayHits], list[DayHits]]
 """One relation's counts of tonight, and of the run before."""
@@ -56,6 +59,37 @@ def lower_recall(tonight: Holdout, before: Holdout, max_loss: float) -> Iterator
             allowed = f"a fall of {then - least:.3f} is allowed"
             yield f"recall on held-out edges fell from {then:.3f} to {now:.3f} ({allowed})"
             return
+
+
+def lower_forecast(tonight: Holdout, before: Holdout, max_loss: float) -> Iterator[str]:
+    """A wrecked day is a small part of the random sample, and all of the newest edges."""
+    if not (tonight.newest and before.newest):
+        return
+    ours, theirs = tonight.newest.by_relation, before.newest.by_relation
+    relations = sorted(ours.keys() & theirs.keys())
+    groups = {"": relations} | {f" of relation {short_name(name)!r}": [name] for name in relations}
+    for title, names in groups.items():
+        edges, now, then, noise = _forecasts([(ours[name], theirs[name]) for name in names])
+        allowed = max(max(max_loss, _DAILY_SWING) * then, max_loss * then + noise)
+        if edges >= _FEWEST_NEWEST and then - now > allowed:
+            fall = f"from {then:.3f} to {now:.3f} (a fall of {allowed:.3f} is allowed)"
+            yield f"recall on the newest edges{title} fell {fall}"
+            return
+
+
+def _forecasts(relations: Sequence[tuple[Recall, Recall]]) -> _Comparison:
+    """Each relation weighs the same on both nights. A sample with no hit is not taken for an exact one."""
+    edges = sum(min(ours.edges, theirs.edges) for ours, theirs in relations)
+    now = then = variance = 0.0
+    for ours, theirs in relations:
+        one = _Comparison.of(ours, theirs)
+        rate = (one.now * ours.edges + one.then * theirs.edges) / (ours.edges + theirs.edges)
+        by_chance = _STANDARD_ERRORS**2 * rate * (1 - rate) * (1 / ours.edges + 1 / theirs.edges)
+        share = one.edges / edges
+        now += share * one.now
+        then += share * one.then
+        variance += share**2 * max(one.noise**2, by_chance)
+    return _Comparison(edges, now, then, math.sqrt(variance))
 
 
 def _like_with_like(tonight: Holdout, before: Holdout, choose: Callable[[_Days], _Days]) -> _Comparison:

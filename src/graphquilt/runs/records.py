@@ -170,6 +170,13 @@ class RunOutline(Frozen):
             return cls()
 
 
+class Silence(Frozen):
+    """Of the first run to have a relation's newest edge: the time that it `stated`, and its `newest_edge`."""
+
+    stated: int | None
+    newest_edge: int | None
+
+
 class RunRecord(Frozen):
     """Everything about one run, apart from its receipts, its history and its progress."""
 
@@ -210,6 +217,8 @@ class RunRecord(Frozen):
     """The date of that run, or of the last before it that had one."""
     silent_since: int | None = None
     """If it brought no newer edge than that run, the time `stated` by the first to have the newest one."""
+    silences: dict[str, Silence] = Field(default_factory=dict)
+    """Likewise for each dated relation that brought no newer edge, by its `short_name`."""
     concerns: tuple[str, ...] = ()
     """Why it was not made current when it completed. They stay if it is promoted."""
     exit_code: int = 0
@@ -378,6 +387,7 @@ class RecordChanges(TypedDict, total=False):
     compared_with: str | None
     last_date: str | None
     silent_since: int | None
+    silences: dict[str, Silence]
     concerns: tuple[str, ...]
     exit_code: int
     bad_input: bool

@@ -1,7 +1,7 @@
 """What has become of the rows that the last run sampled. `runs.checks` sets the limits to these figures.
 
-Rows *expire* when a window moves past them. Those are the oldest of a table, and they span no more days than
-have passed. Any other row that is gone has been lost.
+Rows *expire* when a window moves past them. Those are the oldest of a table, they span no more days than
+have passed, and no stated window still covers them. Any other row that is gone has been lost.
 """
 
 from collections.abc import Iterator, Sequence
@@ -14,7 +14,16 @@ from graphquilt.dataflow import Kept, Outputs, Task, step
 from graphquilt.kernels.columns import I64, Columns, Mask, schema
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.method.recency import DAY, UNDATED
-from graphquilt.pipeline.facts import FEWEST_NODES, CommonDays, Log, LostRows, Overlap, Rewritten, short_name
+from graphquilt.pipeline.facts import (
+    EDGES_PER_HUB,
+    FEWEST_NODES,
+    CommonDays,
+    Log,
+    LostRows,
+    Overlap,
+    Rewritten,
+    short_name,
+)
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.row_sample import (
     FEWEST_NEWEST,
@@ -36,6 +45,9 @@ _GONE_FOR_EACH_KEPT: Final = 2
 _STANDARD_ERRORS: Final = 3
 _MOST_TYPES: Final = 8
 _MOST_TABLES: Final = 16
+_RECENT_DAYS: Final = 28
+_THIN_DAY: Final = 1 / 4
+"""As a share of the rows of a usual day."""
 
 
 class Findings(Frozen):
@@ -77,10 +89,12 @@ def compare_rows(
         sought=np.unique(found.hashes[is_extreme]),
         rows=found.where(is_extreme | is_sampled).merged(),
         events=_joined(Events, events, kept_events).merged(),
-        nodes=_joined(LastSeen, nodes, kept_nodes).merged(),
+        nodes=_joined(LastSeen, nodes, kept_nodes).sampled(scope),
     )
     last = RowSample.of_last_run(task)
     still_there = np.sort(found.hashes)
+    snapshot = task.spec.snapshot
+    starts = [] if snapshot.since is None else [snapshot.since]
     logs = {}
     overlaps = {}
     for name in scope.relations:
@@ -88,7 +102,7 @@ def compare_rows(
         if ours.tables:
             logs[short_name(name)] = ours.log()
         if last and name in last.scope.relations and (theirs := _Relation.of(last, name)).tables:
-            overlaps[short_name(name)] = _overlap(ours, theirs, still_there)
+            overlaps[short_name(name)] = _overlap(ours, theirs, still_there, starts)
     return Compared(sample.write(task), Findings(logs=logs, overlaps=overlaps))
 
 
@@ -133,7 +147,18 @@ class _Relation:
 
     def log(self) -> Log:
         tables = [Log(end=self.times(table)[-1]) for table in self.tables]
-        return Log(end=self.end, tables=tables if 1 < len(tables) <= _MOST_TABLES else [])
+        dated = self.rows.times[self.rows.times != UNDATED]
+        return Log(
+            end=self.end,
+            tables=tables if 1 < len(tables) <= _MOST_TABLES else [],
+            lull=self.end - dated[-FEWEST_NEWEST] if len(dated) >= FEWEST_NEWEST else None,
+        )
+
+    def hubs(self) -> I64:
+        """The nodes that have several of the sampled rows, and over 1% of them, in ascending order."""
+        sampled = self.rows.where(self.rows.hashes <= self.limit)
+        nodes, degrees = np.unique(np.concatenate([sampled.sources, sampled.targets]), return_counts=True)
+        return nodes[degrees > max(len(sampled.hashes) // EDGES_PER_HUB, FEWEST_NODES)]
 
     def middles(self) -> Iterator[int]:
         """For each table, a time before which it has half of its rows at most."""
@@ -142,12 +167,16 @@ class _Relation:
             yield int(self.rows.times[sampled[len(sampled) // 2] if len(sampled) else places[0]])
 
 
-def _overlap(ours: _Relation, theirs: _Relation, found: I64) -> Overlap:
+def _overlap(ours: _Relation, theirs: _Relation, found: I64, starts: Sequence[int]) -> Overlap:
     """`found` has the sorted hashes of their rows that are still there, and were sought or are sampled."""
     is_sampled = theirs.rows.hashes <= min(ours.limit, theirs.limit)
     is_known = is_sampled | _are_among(theirs.rows.hashes, theirs.sample.sought)
     is_gone = ~_are_among(theirs.rows.hashes, found)
     latest_middle = max(ours.middles(), default=0)
+    seconds = max(ours.end - theirs.end, ours.sample.scope.seconds_since(theirs.sample.scope))
+    days = max(round(seconds / DAY), 1)
+    span = max(days * DAY, seconds - seconds % _HOUR)
+    hubs = ours.hubs()
     is_passed = np.zeros(len(is_gone), np.bool_)
     losses: list[LostRows] = []
     gone_back = []
@@ -158,20 +187,26 @@ def _overlap(ours: _Relation, theirs: _Relation, found: I64) -> Overlap:
         if successor in ours.tables and ours.times(successor)[-1] < theirs.times(table)[0]:
             gone_back.append(ours.sample.scope.title(successor))
         known = places[is_known[places]]
-        passed = _passed(theirs.rows.times[known], is_gone[known], before=latest_middle)
+        times = theirs.rows.times[known]
+        passed = _passed(
+            times, is_gone[known] & ~_are_covered(times, is_gone[known], starts), before=latest_middle
+        )
+        if not _has_moved(theirs.rows.take(known), is_gone[known], is_sampled[known], passed, span):
+            passed = 0
         is_passed[known[:passed]] = True
         newer_half = known[(passed + len(known)) // 2 :][::-1]
-        losses += _losses(theirs.sample.scope.title(table), theirs.rows.take(newer_half), is_gone[newer_half])
+        losses += _losses(
+            theirs.sample.scope.title(table), theirs.rows.take(newer_half), is_gone[newer_half], hubs
+        )
 
-    seconds = max(ours.end - theirs.end, ours.sample.scope.seconds_since(theirs.sample.scope))
-    days = max(round(seconds / DAY), 1)
-    span = max(days * DAY, seconds - seconds % _HOUR)
     since, until = _busiest_stretch(theirs.rows.where(is_passed & is_sampled), span)
+    until = min(until, max(starts, default=until))
     is_expired = is_passed & (theirs.rows.times >= since) & (theirs.rows.times < until)
     staying = theirs.rows.where(is_sampled & ~is_expired)
     has_common_days = bool((staying.times != UNDATED).any()) and bool(ours.tables)
     return Overlap(
         days=days,
+        thin_days=_thin_days(ours, theirs),
         lost=max(losses, key=lambda loss: loss.least_share, default=None),
         gone_back=gone_back[0] if gone_back else None,
         rewritten=_rewritten(ours.events, theirs.events),
@@ -201,25 +236,78 @@ def _passed(times: I64, is_gone: Mask, before: int) -> int:
     return passed if times[passed - 1] < before else 0
 
 
-def _losses(table: str, newest_first: Rows, is_gone: Mask) -> Iterator[LostRows]:
+def _are_covered(times: I64, is_gone: Mask, starts: Sequence[int]) -> Mask:
+    """Which of a table's rows a stated window still covers. Its own start has none of them left before it."""
+    if not starts:
+        return np.zeros(len(times), np.bool_)
+    oldest = times[~is_gone].min(initial=max(starts))
+    return times >= max((start for start in starts if start <= oldest), default=min(starts))
+
+
+def _has_moved(rows: Rows, is_gone: Mask, is_sampled: Mask, passed: int, span: int) -> bool:
+    """Whether the table's start has moved on, so that only stragglers are left before the rows that went.
+
+    It has not if half a usual day's rows are left there, or if all are and they lead right up to the gap.
+    """
+    is_passed = np.arange(len(is_gone)) < passed
+    since, _ = _busiest_stretch(rows.where(is_passed & is_gone & is_sampled), span)
+    is_older = is_sampled & (rows.times < since)
+    left = rows.times[is_older & ~is_gone]
+    if len(left) < FEWEST_NODES:
+        return True
+    if len(left) == is_older.sum() and left[-FEWEST_NODES] >= since - span:
+        return False
+    return _GONE_FOR_EACH_KEPT * len(left) < _usual_day(rows.times[is_sampled & ~is_passed])
+
+
+def _usual_day(times: I64) -> float:
+    """The median count of the latest days that have any."""
+    _, counts = np.unique(times[times != UNDATED] // DAY, return_counts=True)
+    return float(np.median(counts[-_RECENT_DAYS:])) if len(counts) else 0
+
+
+def _thin_days(ours: _Relation, theirs: _Relation) -> int:
+    limit = min(ours.limit, theirs.limit)
+    usual = _usual_day(theirs.rows.times[theirs.rows.hashes <= limit])
+    days = ours.rows.times[ours.rows.hashes <= limit] // DAY
+    _, counts = np.unique(days[days > theirs.end // DAY], return_counts=True)
+    return int(np.logical_and.accumulate(counts[::-1] < _THIN_DAY * usual).sum())
+
+
+def _losses(table: str, newest_first: Rows, is_gone: Mask, hubs: I64) -> Iterator[LostRows]:
     """For the newest 8, 16, 32... rows, if several of them are gone.
 
-    One erased person may have had most of them. So the loss is also reckoned in nodes, at each end that has
-    several, and the least of the three shares counts.
+    One erased person may have had most of them, so the loss is also reckoned in nodes. But tonight's `hubs`
+    have not been erased, so each of their rows may count by itself.
     """
-    columns = [newest_first.hashes]
-    columns += [end for end in (newest_first.sources, newest_first.targets) if _count(end) >= FEWEST_NODES]
+    rows = newest_first.hashes
+    ends = [
+        end if _count(end) >= FEWEST_NODES else rows for end in (newest_first.sources, newest_first.targets)
+    ]
+    erasable = [np.where(_are_among(end, hubs), rows, end) for end in ends]
     count = FEWEST_NEWEST
     while is_gone.any():
         gone = is_gone[:count]
-        lost = np.array([_count(column[:count][gone]) for column in columns])
-        if lost.min() >= FEWEST_NODES:
-            least = (np.sqrt(lost + _STANDARD_ERRORS**2 / 4) - _STANDARD_ERRORS / 2) ** 2
-            shares = least / [_count(column[:count]) for column in columns]
-            yield LostRows(table=table, newest=len(gone), gone=gone.sum(), least_share=shares.min())
+        shares = (
+            _least_share(rows[:count], one[:count], other[:count], gone) for one, other in (ends, erasable)
+        )
+        if share := max(shares):
+            yield LostRows(table=table, newest=len(gone), gone=gone.sum(), least_share=share)
         if count >= len(is_gone):
             break
         count *= 2
+
+
+def _least_share(rows: I64, sources: I64, targets: I64, is_gone: Mask) -> float:
+    """The least loss beyond chance: of rows, of sources, of targets, and of whichever end has lost more."""
+    _, nodes = np.unique(np.concatenate([sources, targets]), return_inverse=True)
+    of_sources, of_targets = np.split(np.bincount(nodes, np.tile(is_gone, 2))[nodes], 2)
+    columns = [rows, sources, targets, np.where(of_sources >= of_targets, sources, targets)]
+    lost = np.array([_count(column[is_gone]) for column in columns])
+    if lost.min() < FEWEST_NODES:
+        return 0
+    least = (np.sqrt(lost + _STANDARD_ERRORS**2 / 4) - _STANDARD_ERRORS / 2) ** 2
+    return float((least / [_count(column) for column in columns]).min())
 
 
 def _count(values: I64) -> int:
@@ -262,9 +350,15 @@ def _common_days(ours: _Relation, theirs: _Relation, staying: Rows, expired: ran
         rows=round(scale * tonight.counts[tonight.times <= theirs.end].sum()),
         distinct_before=round(scale * len(staying.counts)),
         distinct=round(scale * len(tonight.counts)),
+        sampled_share=1 / scale,
         at_hubs_before=beyond_hubs(degrees.astype(np.int64), staying.counts.sum()) / staying.counts.sum(),
         expired_nodes={
             short_name(theirs.sample.scope.types[kind]): expired_by_type[kind] / by_type[kind]
+            for kind in commonest
+            if expired_by_type[kind]
+        },
+        sampled_nodes={
+            short_name(theirs.sample.scope.types[kind]): by_type[kind]
             for kind in commonest
             if expired_by_type[kind]
         },
@@ -273,4 +367,4 @@ def _common_days(ours: _Relation, theirs: _Relation, staying: Rows, expired: ran
 
 def beyond_hubs(degrees: I64, edges: int) -> int:
     """The sum of the edges that each node has beyond 1% of all."""
-    return int((degrees - edges // 100).clip(min=0).sum())
+    return int((degrees - edges // EDGES_PER_HUB).clip(min=0).sum())

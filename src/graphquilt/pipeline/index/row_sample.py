@@ -35,6 +35,10 @@ _MOST_NEWEST: Final = 32 * _NEWEST_OF_A_TABLE
 FEWEST_NEWEST: Final = 8
 _NODES_FOR_EACH_ROW: Final = 4
 """Nodes are fewer than rows, so they are sampled at so many times the rate."""
+_NODES_OF_A_TYPE: Final = 64, 1024
+"""Each type of each relation also gives those with the lowest hashes, so that a small one is not missed."""
+_NODES_TIMES_ROWS: Final = 1 << 40
+"""Every split sends its own to one task, so a larger graph takes fewer, within those bounds."""
 _HIGHEST: Final = 2**63 - 1
 _FILTER_BITS: Final = 20
 _TIE_BITS: Final = 24
@@ -148,6 +152,23 @@ class LastSeen(Columns):
         np.maximum.at(times, places, self.times)
         return type(self)(self.hashes[firsts], self.relations[firsts], self.types[firsts], times)
 
+    def sampled(self, scope: "Scope") -> Self:
+        """Without those that were among the lowest only in some part of the graph."""
+        nodes = self.merged()
+        limits, seeds = (each[nodes.relations] for each in _limits_and_seeds(scope))
+        keys = nodes.hashes ^ seeds
+        is_lowest = _are_lowest(keys, nodes.relations, nodes.types, scope.fewest_nodes)
+        return nodes.where(is_lowest | (keys // _NODES_FOR_EACH_ROW <= limits))
+
+
+def _are_lowest(keys: I64, relations: I32 | int, types: I32, count: int) -> Mask:
+    """Whether each key is among so many of the lowest of its relation and type."""
+    groups = types.astype(np.int64) * _MOST_RELATIONS + relations
+    order = np.lexsort((keys, groups))
+    chosen = np.empty(len(keys), np.bool_)
+    chosen[order] = np.arange(len(keys)) - np.searchsorted(groups[order], groups[order]) < count
+    return chosen
+
 
 def _distinct(values: I64) -> tuple[I64, I64]:
     _, firsts, places = np.unique(values, return_index=True, return_inverse=True)
@@ -176,6 +197,8 @@ class Scope(Frozen):
     """The time of the graph's newest edge."""
     window: tuple[int, int] | None
     """The bounds of the input's times, if both were given."""
+    fewest_nodes: int = 0
+    """How many are sampled of each type of each relation, if it has so many."""
 
     @classmethod
     def of(cls, snapshot: Snapshot, labels: Labels) -> Self:
@@ -189,6 +212,7 @@ class Scope(Frozen):
             tables=[tally.declared.name for tally in labels.tables],
             states=[place for place, tally in enumerate(labels.tables) if tally.declared.is_state],
             newest=min(max(newest, FEWEST_NEWEST), _NEWEST_OF_A_TABLE),
+            fewest_nodes=np.clip(_NODES_TIMES_ROWS // max(sum(counts.values()), 1), *_NODES_OF_A_TYPE),
             end=labels.period.end,
             window=(snapshot.since, snapshot.until) if snapshot.since and snapshot.until else None,
         )
@@ -342,6 +366,8 @@ class Sampler:
             scope.end,
             self._may_be_sought,
         )
+        for code in np.flatnonzero(np.bincount(relations)[: len(code_of)]).tolist():
+            is_wanted[_rows_of_lowest_nodes(edges, np.flatnonzero(relations == code), code, scope)] = True
         few = np.flatnonzero(
             is_wanted | _extremes(pairs, edges.times, row_hashes, edges.counts, *self._extremes)
         )
@@ -363,6 +389,22 @@ class Sampler:
     def sample(self) -> SampledRows:
         share = min(1.5 * self._edges / max(self._task.spec.snapshot.edge_rows, 1), 1)
         return _sample(self._task, _Sifted.concatenated(self._sifted), self._scope, self._sought, share)
+
+
+def _rows_of_lowest_nodes(edges: SomeEdges, rows: I64, relation: int, scope: Scope) -> I64:
+    """Among these rows of one relation, the newest of each node that is one of the lowest of its type."""
+    ends = np.concatenate([edges.sources[rows], edges.targets[rows]])
+    is_chosen = np.zeros(len(edges.keys), np.bool_)
+    is_chosen[ends] = True
+    nodes = np.flatnonzero(is_chosen)
+    is_chosen[nodes] = _are_lowest(edges.keys[nodes], relation, edges.types[nodes], scope.fewest_nodes)
+    places = np.flatnonzero(is_chosen[ends])
+    ends, rows = ends[places], rows[places % len(rows)]
+    times = edges.times[rows]
+    times[(times <= 0) | (times > scope.end) | np.isin(edges.tables[rows], scope.states)] = _HIGHEST
+    newest = np.zeros(len(edges.keys), np.int64)
+    np.maximum.at(newest, ends, times)
+    return np.asarray(rows[times == newest[ends]])
 
 
 def _limits_and_seeds(scope: Scope) -> tuple[I64, I64]:
@@ -388,7 +430,8 @@ def _sample(task: Task, sifted: _Sifted, scope: Scope, sought: I64, share: float
         counts=ends.of(rows.counts, rows.counts),
         others=ends.of(targets * rows.counts, sources * rows.counts),
     )
-    ends = _Ends.low(sources // _NODES_FOR_EACH_ROW, targets // _NODES_FOR_EACH_ROW, limits)
+    in_scope = np.flatnonzero(limits >= 0)
+    ends = _Ends(in_scope, in_scope)
     times = ends.of(rows.times, rows.times)
     nodes = LastSeen(
         hashes=ends.of(sources, targets) ^ ends.of(seeds, seeds),
@@ -399,7 +442,7 @@ def _sample(task: Task, sifted: _Sifted, scope: Scope, sought: I64, share: float
     is_sent |= (is_next := rows.newest_of(is_extreme & ~is_sent))
     sent = Candidates(**vars(rows), more_in=np.where(is_next, np.int32(task.index), np.int32(-1)))
     return SampledRows(
-        sent.where(is_sent), rows.where(is_extreme & ~is_sent), events.merged(), nodes.merged()
+        sent.where(is_sent), rows.where(is_extreme & ~is_sent), events.merged(), nodes.sampled(scope)
     )
 
 
