@@ -145,3 +145,31 @@ def test_a_small_relation_that_is_loaded_twice_is_held(chain, monkeypatch):
     orders, refunds = log([2000] * 5), edges(*purchases(4, 200), relation="refunded")
     assert not chain.night(orders, refunds)
     assert "'refunded' repeat each other" in chain.night(orders, pa.concat_tables([refunds] * 2))
+
+
+def home_stores(stores):
+    return edges(np.arange(len(stores)), stores, relation="shops_at", types=("shopper", "store"))
+
+
+@BOTH_KINDS
+@pytest.mark.parametrize(("stores", "hub"), [(25, 99), (25, 0), (3, 99)])
+def test_a_false_hub_is_held_though_it_takes_from_other_hubs(chain, stores, hub, continuation):
+    orders, sound = edges(*purchases(0, 20_000, shoppers=4000)[:2]), np.arange(4000) % stores
+    assert not chain.night(orders, home_stores(sound))
+    wreck = home_stores(np.where(np.arange(4000) < 800, hub, sound))
+    assert "a few nodes have gained" in chain.night(orders, wreck, continuation=continuation)
+
+
+def test_closing_a_few_stores_makes_no_hub_of_the_others(chain):
+    orders, stores = edges(*purchases(0, 30_000, shoppers=12_000)[:2]), np.arange(12_000) % 60
+    assert not chain.night(orders, home_stores(stores))
+    assert not chain.night(orders, home_stores(stores).filter(stores >= 6))
+
+
+def test_the_deal_of_the_day_may_take_the_place_of_one_that_has_expired(chain):
+    def rows(day):
+        shoppers, products, days = purchases(day, 4000)
+        return edges(shoppers, np.where(np.arange(4000) % 3, products, 1000 + day), days)
+
+    for first in range(3):
+        assert not chain.night(pa.concat_tables(map(rows, range(first, first + 3))))

@@ -140,6 +140,8 @@ class CommonDays(Frozen):
     distinct: int
     at_hubs_before: float
     """As a share of the rows."""
+    hubs_expired: float = 0
+    """The share of the rows that the few largest losers have given up by expiry, and that others may take."""
     expired_nodes: dict[str, float]
     """By the `short_name` of their type, the share of the relation's nodes that had no other rows."""
     sampled_nodes: dict[str, int] = Field(default_factory=dict)
@@ -175,6 +177,13 @@ class Survivors(Frozen):
     @property
     def share(self) -> float:
         return self.weight / self.weight_before
+
+
+class Hub(NamedTuple):
+    """One node's edges of one relation, tonight and in the continued run."""
+
+    edges: int
+    before: int
 
 
 class Renamed(Frozen):
@@ -214,6 +223,8 @@ class Census(Facts):
     """For each of the largest relations, and by type, the nodes that have an edge of that relation."""
     at_hubs: dict[str, int] = Field(default_factory=dict)
     """For the same relations, the sum of the edges that each node has beyond 1% of all of that relation's."""
+    hubs: dict[str, list[Hub]] = Field(default_factory=dict)
+    """Those nodes one by one, by the relation's `short_name`, if the continued run's degrees were read."""
     distinct: DistinctEdges | None = None
     tables: list[Tally] = Field(default_factory=list)
     """How many rows each table of the input gave, and how many of them were skipped as bad."""

@@ -3,14 +3,14 @@
 If a join takes its ids from the wrong column, this falls, and every other count stays as it was.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Final
 
 import numpy as np
 
 from graphquilt.kernels.columns import I32, I64
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.facts import Survivors
+from graphquilt.pipeline.facts import EDGES_PER_HUB, Hub, Survivors
 from graphquilt.published.format import NodeType
 
 SEVERAL_EDGES: Final = 5
@@ -31,6 +31,12 @@ class Survey:
         self._relations_of = np.zeros(len(degrees.relation_counts), np.int64)
         """For each node, a bit for each surveyed relation in which it has edges tonight."""
         np.add.at(self._relations_of, _nodes_of_entries(degrees), self._bits(relations)[degrees.relations])
+        self._relations = list(relations)
+        self._degrees = degrees
+        fewest_edges = np.bincount(degrees.relations, degrees.edge_counts) / 2
+        self._large = np.flatnonzero(EDGES_PER_HUB * degrees.edge_counts > fewest_edges[degrees.relations])
+        """The entries of the nodes that may be hubs, as far as this shard can tell."""
+        self._large_before = np.zeros(len(self._large), np.int64)
 
     def compare_with(self, types: Sequence[NodeType], relations: Sequence[str]) -> None:
         """Say what the codes in last night's shards stand for."""
@@ -61,6 +67,27 @@ class Survey:
             if self._last_relations[relation] in self._surveyed:
                 key = (self._last_relations[relation], self._last_types[kind])
                 self._sums[key] = self._sums.get(key, 0) + sums[:, pair]
+        self._find_large(degrees, known, rows)
+
+    def _find_large(self, last: Degrees, known: I64, rows: I32) -> None:
+        nodes = _nodes_of_entries(self._degrees)[self._large]
+        places = np.flatnonzero(np.isin(nodes, known))
+        before = last.take(rows[np.searchsorted(known, nodes[places])])
+        for place, code, count in zip(
+            places.repeat(before.relation_counts), before.relations, before.edge_counts, strict=True
+        ):
+            if self._last_relations[code] == self._relations[self._degrees.relations[self._large[place]]]:
+                self._large_before[place] = count
+
+    def hubs(self, edges: Mapping[str, int], shard: int) -> dict[str, dict[str, Hub]]:
+        """For the relations that have so many `edges`. No other shard gives a hub the same key."""
+        found: dict[str, dict[str, Hub]] = {name: {} for name in edges}
+        for entry, before in zip(self._large, self._large_before.tolist(), strict=True):
+            name = self._relations[self._degrees.relations[entry]]
+            count = int(self._degrees.edge_counts[entry])
+            if name in edges and EDGES_PER_HUB * count > edges[name]:
+                found[name][f"{shard}.{entry}"] = Hub(count, before)
+        return found
 
     def counts(self) -> dict[str, dict[str, Survivors]]:
         """By relation and by type."""

@@ -11,10 +11,12 @@ from datetime import timedelta
 from typing import Final, Self
 
 from graphquilt.pipeline.facts import (
+    EDGES_PER_HUB,
     FEWEST_NODES,
     Census,
     CommonDays,
     Holdout,
+    Hub,
     Moved,
     Renamed,
     RunFacts,
@@ -134,11 +136,37 @@ def _larger_hubs(tonight: Census, before: Census, limits: CheckSettings) -> Iter
         if common := _common_days(tonight, relation):
             share_before = max(share_before, common.at_hubs_before)
         gain = tonight.at_hubs[relation] / rows - share_before
+        if hubs := tonight.hubs.get(short_name(relation)):
+            of_a_few, of_all = _gains(hubs, rows, before.edges[relation], common)
+            gain = max(of_a_few - (_declared_turnover(relation, limits) or 0), min(gain, of_all))
         if gain > max(limits.max_hub_gain, limits.ignored_loss / rows, _STANDARD_ERRORS / math.sqrt(rows)):
             yield (
                 f"a few nodes have gained {gain:.0%} of all the edges of relation {_quoted(relation)} "
                 f"({100 * limits.max_hub_gain:g}% is allowed)"
             )
+
+
+def _gains(hubs: list[Hub], rows: int, rows_before: int, common: CommonDays | None) -> tuple[float, float]:
+    """The least share of the rows that a few hubs have gained, and the most that all of them have.
+
+    The hubs' sum stays if they take from each other, and rises with no gain if the relation shrinks.
+    """
+    growth = max(rows / rows_before, 1)
+    surely = [
+        max(
+            hub.edges
+            - max(growth * hub.before, rows / EDGES_PER_HUB)
+            - _STANDARD_ERRORS * math.sqrt(hub.edges),
+            0,
+        )
+        for hub in hubs
+    ]
+    of_a_few = sum(sorted(surely)[1 - FEWEST_NODES :]) / rows
+    kept = 1.0
+    if common:
+        of_a_few -= common.hubs_expired
+        kept = min((common.rows_before + max(rows - common.rows, 0)) / rows_before, 1)
+    return of_a_few, sum(max(hub.edges - kept * hub.before, 0) for hub in hubs) / rows
 
 
 def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:

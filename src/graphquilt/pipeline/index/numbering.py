@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
+from pydantic import Field
 
 from graphquilt.dataflow import Cached, Outputs, Replan, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, Mask
@@ -16,7 +17,7 @@ from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline.common import Nodes, Rows, ShardSize, Signed
-from graphquilt.pipeline.facts import SAME_END, Census, Survivors, short_name
+from graphquilt.pipeline.facts import SAME_END, Census, Hub, Survivors, largest_that_fit, short_name
 from graphquilt.pipeline.held import Mark, Marked, are_giants
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
@@ -47,6 +48,7 @@ class NodeCounts(Frozen):
     """This, `at_hubs` and `connected` are as in the `Census`."""
     changes: Changes
     arcs_of_new_nodes: int
+    hubs: dict[str, dict[str, Hub]] = Field(default_factory=dict)
 
 
 class Numbered(Outputs):
@@ -151,7 +153,7 @@ def number(
         renumbered=Rows(ranks[found.of_kept]),
         mentions=replace(found.mentions, nodes=take(ranks, found.mentions.nodes)),
         announced=announce(task, marked),
-        counts=_count(keys.types, by_relation, labels, changes, survey, is_new),
+        counts=_count(task, keys.types, by_relation, labels, changes, survey, is_new),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
     )
 
@@ -162,7 +164,7 @@ def _surveyed(labels: Labels) -> list[str]:
 
 
 def _count(
-    types: I32, degrees: Degrees, labels: Labels, changes: Changes, survey: Survey, is_new: Mask
+    task: Task, types: I32, degrees: Degrees, labels: Labels, changes: Changes, survey: Survey, is_new: Mask
 ) -> NodeCounts:
     """Count the shard's nodes, and how the edges are spread over them.
 
@@ -178,10 +180,12 @@ def _count(
         connected[name] = {kind: count for kind, count in zip(labels.types, counts, strict=False) if count}
         at_hubs[name] = beyond_hubs(degrees.edge_counts[entries], labels.relations[name].count)
     by_type_code = np.bincount(types, minlength=len(labels.types)).tolist()
+    edges = {name: labels.relations[name].count for name in connected}
     return NodeCounts(
         by_type_code=by_type_code,
         connected=connected,
         at_hubs=at_hubs,
+        hubs=survey.hubs(edges, task.index) if task.spec.previous and not task.spec.lost else {},
         survivors=survey.counts(),
         changes=changes,
         arcs_of_new_nodes=degrees.of()[is_new].sum(),
@@ -221,11 +225,14 @@ def census(
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
     if task.spec.keeps_cut and (reason := _reason_to_recut(task, labels, counts)):
         return Replan(task.spec.model_copy(update={"continuation": "full", "recut": True}), reason)
+    hubs = {short_name(name): sorted(each.values()) for name, each in counts.hubs.items()}
+    sizes = {short_name(name): labels.relations[name].count for name in counts.hubs}
     return Census(
         nodes=nodes,
         edges={name: edges.count for name, edges in labels.relations.items()},
         connected=counts.connected,
         at_hubs=counts.at_hubs,
+        hubs=largest_that_fit(hubs, sizes),
         distinct=count_distinct(task.spec, [new_edges, *kept_edges], labels.relations),
         tables=labels.tables,
         stray_times=labels.period.strays,

@@ -4,6 +4,7 @@ Rows *expire* when a window moves past them. Those are the oldest of a table, th
 have passed, and no stated window still covers them. Any other row that is gone has been lost.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Final, Self, TypeVar
@@ -352,6 +353,7 @@ def _common_days(ours: _Relation, theirs: _Relation, staying: Rows, expired: ran
         distinct=round(scale * len(tonight.counts)),
         sampled_share=1 / scale,
         at_hubs_before=beyond_hubs(degrees.astype(np.int64), staying.counts.sum()) / staying.counts.sum(),
+        hubs_expired=_given_up(theirs.rows.where(theirs.rows.hashes <= limit), staying),
         expired_nodes={
             short_name(theirs.sample.scope.types[kind]): expired_by_type[kind] / by_type[kind]
             for kind in commonest
@@ -363,6 +365,14 @@ def _common_days(ours: _Relation, theirs: _Relation, staying: Rows, expired: ran
             if expired_by_type[kind]
         },
     )
+
+
+def _given_up(rows: Rows, staying: Rows) -> float:
+    ends = [rows.sources, rows.targets, staying.sources, staying.targets]
+    _, nodes = np.unique(np.concatenate(ends), return_inverse=True)
+    before, after = (np.tile(each.counts, 2) / each.counts.sum() for each in (rows, staying))
+    losses = np.bincount(nodes, np.concatenate([before, -after])).clip(min=0)
+    return math.fsum(np.sort(losses)[1 - FEWEST_NODES :])
 
 
 def beyond_hubs(degrees: I64, edges: int) -> int:
