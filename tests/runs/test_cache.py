@@ -349,7 +349,7 @@ def test_a_cache_that_is_lost_in_mid_run_costs_no_saved_partition(lake, tmp_path
     night(lake, calm)
     lake._add(lake.today, lake._rows(lake.today, 10)) if is_refresh else lake.slide()
     expected = night(lake, calm, incremental=is_refresh)
-    assert expected.facts.holdout.inherited == expected.spec.borrows_cache == is_refresh
+    assert expected.spec.borrows_cache == is_refresh
     monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.lost_cache")
     monkeypatch.setenv("LOSING_HOME", str(home))
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
@@ -399,7 +399,7 @@ def test_a_cluster_repairs_what_its_refreshes_have_from_their_night(lake, tmp_pa
     for store in cluster.names("store"):
         lake._add(lake.today, lake._rows(lake.today, 10))
         refresh = night(lake, home, incremental=True)
-        assert refresh.spec.borrows_cache and refresh.facts.holdout.inherited
+        assert refresh.spec.borrows_cache and not refresh.facts.holdout.inherited
         assert refresh.facts == night(lake, calm, incremental=True, reread=True).facts
         cluster.kill(store)
         cluster.wipe(store)

@@ -173,3 +173,23 @@ def test_the_deal_of_the_day_may_take_the_place_of_one_that_has_expired(chain):
 
     for first in range(3):
         assert not chain.night(pa.concat_tables(map(rows, range(first, first + 3))))
+
+
+@BOTH_KINDS
+def test_noise_among_a_few_nodes_is_held(chain, continuation):
+    sound = edges(*purchases(0, 80_000, shoppers=10_000)[:2])
+    assert not chain.night(sound, holdout_share=0.01)
+    noise = edges(*np.random.default_rng(0).integers(250, size=(2, 60_000)))
+    assert "recall on held-out edges fell" in chain.night(
+        sound, noise, continuation=continuation, holdout_share=0.01
+    )
+    assert chain.latest.spec.continuation == continuation
+
+
+def test_a_market_that_came_by_refreshes_holds_no_night(chain):
+    tables = [edges(*purchases(0, 40_000, shoppers=8000)[:2])]
+    assert not chain.night(*tables, holdout_share=0.01)
+    for hour in range(1, 4):
+        tables.append(edges(*10**6 * hour + np.random.default_rng(hour).integers(200, size=(2, 4000))))
+        assert not chain.night(*tables, continuation="incremental", holdout_share=0.01)
+    assert not chain.night(*tables, holdout_share=0.01)

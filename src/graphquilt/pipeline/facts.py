@@ -356,7 +356,7 @@ class Holdout(Recall, Facts):
     rows: int = 0
     """Of the whole input, likewise."""
     inherited: bool = False
-    """Whether all this is the last scored run's, since a refresh changed too little to be scored."""
+    """Whether all this is the last scored run's, as in a small refresh of version 0.4."""
 
     @property
     def breakdowns(self) -> dict[str, dict[str, Recall]]:

@@ -90,8 +90,6 @@ class Changes(Frozen):
 
     nodes: int
     new: int
-    altered: int
-    """Those that have `changed`, or whose weights alone differ, which may be by any amount."""
     with_edges: int
     """The nodes that have edges tonight, or had some last night. The others say nothing of the graph."""
     had_edges: int
@@ -215,7 +213,6 @@ def compare_with_last_run(
     counts = Changes(
         nodes=len(keys),
         new=new.sum(),
-        altered=(changed | (touched & ~rewired)).sum(),
         with_edges=with_edges.sum(),
         had_edges=(before.degrees > 0).sum(),
         lost_all_edges=(with_edges & (degrees == 0)).sum(),

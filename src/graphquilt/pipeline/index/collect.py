@@ -24,7 +24,6 @@ from graphquilt.pipeline.held import (
     holders_of_slices,
     keeps_holders,
 )
-from graphquilt.pipeline.index.extent import Extent
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.roll import by_row, kept_arcs, kept_nodes
 from graphquilt.pipeline.index.route import RoutedArcs
@@ -41,10 +40,8 @@ class _Kept(NamedTuple):
     """Tonight's. An arc of a split that has gone has one more than the last."""
 
     @classmethod
-    def of(
-        cls, task: Task, renumbered: Shuffle[Marked], labels: Labels, extent: Extent, *, staying: bool
-    ) -> Self:
-        """Those that tonight needs, and that may be with their holder, or may not be."""
+    def of(cls, task: Task, renumbered: Shuffle[Marked], labels: Labels, *, staying: bool) -> Self:
+        """Those that may be with their holder, or may not be."""
         spec = task.spec
         last = kept_nodes(task)
         nodes = by_row(task, last, Marked.received(renumbered))
@@ -52,7 +49,7 @@ class _Kept(NamedTuple):
         is_sliced_anew = own.has(Mark.GIANT) & ~(last.tails.has(Mark.GIANT) & keeps_holders(spec))
         holders = np.where(own.has(Mark.GIANT), np.int32(task.index), own.holders(spec))
         is_here = (holders == task.index) & keeps_holders(spec)
-        raw = kept_arcs(task).only(extent.needs_arcs_of(task, own) & (is_sliced_anew | (is_here == staying)))
+        raw = kept_arcs(task).only(is_sliced_anew | (is_here == staying))
         holders = holders.repeat(raw.lengths)
         sliced, _ = raw.leaving(is_sliced_anew)
         holders[sliced] = holders_of_slices(spec, nodes.handles[raw.heads[sliced]], raw.times[sliced])
@@ -64,9 +61,9 @@ class _Kept(NamedTuple):
 
 
 @step("index", per="kept")
-def forward(task: Task, renumbered: Shuffle[Marked], labels: Labels, extent: Extent) -> Shuffle[RoutedArcs]:
+def forward(task: Task, renumbered: Shuffle[Marked], labels: Labels) -> Shuffle[RoutedArcs]:
     """Send on the kept arcs that have another holder tonight."""
-    nodes, raw, holders = _Kept.of(task, renumbered, labels, extent, staying=False)
+    nodes, raw, holders = _Kept.of(task, renumbered, labels, staying=False)
     nobody = count_holders(task.spec)
     if keeps_holders(task.spec):
         holders[holders == task.index] = nobody
@@ -90,19 +87,15 @@ def collect(
     forwarded: Shuffle[RoutedArcs] | None,
     renumbered: Shuffle[Marked] | None,
     labels: Labels,
-    extent: Extent,
 ) -> Collected:
-    """Give a row to each end of the holder's arcs, and sort the arcs by those.
-
-    A node whose arcs tonight does not need may have only some of them.
-    """
+    """Give a row to each end of the holder's arcs, and sort the arcs by those."""
     shards = layout(task.spec).shards
     own = Marked.received(announced)
     own = own.take(np.argsort(own.holders(task.spec) != task.index, kind="stable"))
     sent = [routed.rows, forwarded.rows] if forwarded else [routed.rows]
     kept = _Kept(Marked.empty(), RawArcs.empty(), np.empty(0, np.int32))
     if renumbered:
-        kept = _Kept.of(task, renumbered, labels, extent, staying=True)
+        kept = _Kept.of(task, renumbered, labels, staying=True)
     last, raw = kept.nodes, kept.raw
     staying, is_used = _staying(raw.bounds, raw.heads, kept.holders, task.index, len(last.marks))
     del kept

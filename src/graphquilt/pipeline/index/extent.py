@@ -1,14 +1,11 @@
-"""Deciding how much of the previous run a refresh takes over, and so whose arcs it needs."""
+"""Deciding how much of the previous run a refresh takes over."""
 
 from typing import Self
-
-import numpy as np
 
 from graphquilt.dataflow import Outputs, Task, step
 from graphquilt.kernels.columns import Mask
 from graphquilt.method.bias import Ranking
 from graphquilt.method.recency import DAY
-from graphquilt.pipeline.facts import Holdout
 from graphquilt.pipeline.held import Mark, Marked
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.numbering import NodeCounts
@@ -17,8 +14,6 @@ from graphquilt.settings import Frozen
 
 _HALF_LIVES_OF_A_BASE = 0.25
 """In that time an edge would have lost 16% of its weight."""
-_MOST_ALTERED_UNSCORED = 0.05
-"""That share of the nodes is half of the share of its recall that a run may lose by default."""
 
 
 class Base(Frozen):
@@ -53,32 +48,19 @@ class Extent(Frozen):
     base: Base | None = None
     shares_parts: bool = False
     """It does not if a node has gone or lost all its edges, whose id and vector would outlast their runs."""
-    is_scored: bool = True
-    """The exams need every node's arcs, so a small refresh sets none."""
 
     def renews(self, nodes: Marked) -> Mask:
         """Whether each node's popularity and query are reckoned tonight."""
         return nodes.has(Mark.RENEWED) | (self.base is None)
 
-    def needs_arcs_of(self, task: Task, nodes: Marked) -> Mask:
-        if self.is_scored or not task.spec.borrows_cache:
-            return np.ones(len(nodes.marks), np.bool_)
-        return nodes.has(Mark.STALE) | nodes.has(Mark.VOLUNTEER) | self.renews(nodes)
-
-
-class LastScore(Frozen):
-    holdout: Holdout | None = None
-    """It stands for that of a run which is not scored, so the next night has one to be compared with."""
-
 
 class Measured(Outputs):
     extent: Extent = Extent()
-    last_score: LastScore = LastScore()
 
 
 @step("index", per="run")
 def measure_changes(task: Task, counts: NodeCounts, labels: Labels) -> Measured:
-    """Decide whether the run keeps the last one's biases, its parts and its score."""
+    """Decide whether the run keeps the last one's biases and its parts."""
     spec = task.spec
     if not spec.previous or spec.lost:
         return Measured()
@@ -87,8 +69,4 @@ def measure_changes(task: Task, counts: NodeCounts, labels: Labels) -> Measured:
         return Measured()
     changes = counts.changes
     gone = sum(kind.nodes for kind in last.types) - (changes.nodes - changes.new) + changes.lost_all_edges
-    holdout = None
-    if changes.altered <= _MOST_ALTERED_UNSCORED * changes.with_edges and "holdout" in last.statistics:
-        holdout = Holdout.model_validate(last.statistics["holdout"]).model_copy(update={"inherited": True})
-    extent = Extent(base=base, shares_parts=not gone, is_scored=not holdout)
-    return Measured(extent, LastScore(holdout=holdout))
+    return Measured(Extent(base=base, shares_parts=not gone))

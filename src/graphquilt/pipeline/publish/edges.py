@@ -160,8 +160,7 @@ def set_aside(
 ) -> SetAside:
     """Find the exams' edges and the loose nodes' arcs, and sum up how old each node's edges are."""
     holder = _Holder(task, nodes, raw, owners, labels)
-    sampled, newest, known, known_before = holder.of_exams() if extent.is_scored else [raw.lengths[:0]] * 4
-    is_examined = np.full(len(nodes.own), extent.is_scored)
+    sampled, newest, known, known_before = holder.of_exams()
     is_renewed = extent.renews(nodes.tails)
 
     period = labels.period
@@ -171,7 +170,7 @@ def set_aside(
         ages[(raw.times > period.end) | (raw.times == recency.UNDATED)] = recency.NO_AGE
     if extent.base and extent.base.popular_as_of is not None:
         popular_ages = np.where(ages < 0, ages, recency.ages_of(raw.times, extent.base.popular_as_of))
-    is_drawn = is_examined & nodes.tails.has(Mark.DRAWN)
+    is_drawn = nodes.tails.has(Mark.DRAWN)
     asked, _ = raw.leaving(is_drawn)
     trained_ages = ages.copy()
     trained_ages[asked[nodes.marked.take(raw.heads[asked]).has(Mark.LOOSE)]] = recency.NO_AGE
@@ -182,7 +181,7 @@ def set_aside(
         ties=holder.ties(),
         dated=holder.dated(is_renewed, popular_ages, cutoff=0),
         latest=holder.latest(is_renewed, ages, cutoff=0),
-        dated_before=holder.dated(is_examined, ages, period.cutoff),
+        dated_before=holder.dated(np.ones_like(is_drawn), ages, period.cutoff),
         latest_before=holder.latest(is_drawn, trained_ages, period.cutoff).rows,
         past_of_volunteers=Past.of_holder(nodes, raw),
         latest_of_volunteers=holder.latest(nodes.tails.has(Mark.VOLUNTEER), ages, cutoff=0).rows,

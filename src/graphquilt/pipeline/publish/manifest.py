@@ -8,7 +8,7 @@ from graphquilt.errors import BrokenPromiseError
 from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts, fitting_names
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.extent import Extent, LastScore
+from graphquilt.pipeline.index.extent import Extent
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import Catalogues
 from graphquilt.pipeline.layout import layout
@@ -53,7 +53,6 @@ def write_manifest(
     census: Census,
     row_sample: BlobRef | None,
     holdout: Holdout,
-    last_score: LastScore,
     labels: Labels,
     extent: Extent,
     statistics: Frozen,
@@ -82,7 +81,6 @@ def write_manifest(
     if objection := inspected.objection(task):
         return objection
     now = labels.period.now if task.spec.snapshot.has_times else None
-    holdout = last_score.holdout or holdout
     manifest = Manifest(
         types=tuple(
             NodeType(name=name, textual=textual, nodes=count)

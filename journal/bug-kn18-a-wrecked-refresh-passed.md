@@ -1,0 +1,13 @@
+# A wrecked refresh became current with last night's scores (kn18)
+
+**Found by** an outside test of the known limits.
+
+**How it showed.** 80,000 random rows among under a twentieth of the nodes held a full night, and passed with `--incremental`.
+
+**The cause.** A refresh that changed so few nodes set no exams, so as to collect only their arcs. But a few nodes may have any share of the edges.
+
+**The fix.** The shortcut is gone, and every refresh is scored. A limit in edges would have kept it for most hours, but no such limit sees a small relation or an hour that is all noise, or many small refreshes that add up.
+
+**The cost.** A small refresh collects every arc and sets the exams, as a larger one did.
+
+**The test** is `test_noise_among_a_few_nodes_is_held`.
