@@ -95,7 +95,7 @@ def compare_rows(
     last = RowSample.of_last_run(task)
     still_there = np.sort(found.hashes)
     snapshot = task.spec.snapshot
-    starts = [] if snapshot.since is None else [snapshot.since]
+    starts = [] if snapshot.since is None else [snapshot.since, *snapshot.later_starts]
     logs = {}
     overlaps = {}
     for name in scope.relations:
