@@ -193,3 +193,9 @@ def test_a_market_that_came_by_refreshes_holds_no_night(chain):
         tables.append(edges(*10**6 * hour + np.random.default_rng(hour).integers(200, size=(2, 4000))))
         assert not chain.night(*tables, continuation="incremental", holdout_share=0.01)
     assert not chain.night(*tables, holdout_share=0.01)
+
+
+def test_a_late_basket_is_not_taken_for_the_start_of_a_window(chain):
+    basket = edges(np.full(40, 7), np.arange(40), np.full(40, -0.5))
+    for rows_by_day in ([5000, *[1000] * 4], [0, *[1000] * 5]):
+        assert not chain.night(pa.concat_tables([basket, log(rows_by_day)]))

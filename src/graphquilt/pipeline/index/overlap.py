@@ -256,7 +256,8 @@ def _has_moved(rows: Rows, is_gone: Mask, is_sampled: Mask, passed: int, span: i
     left = rows.times[is_older & ~is_gone]
     if len(left) < FEWEST_NODES:
         return True
-    if len(left) == is_older.sum() and left[-FEWEST_NODES] >= since - span:
+    just_before = rows.sources[is_older & (rows.times >= since - span)]  # One late basket has many rows.
+    if len(left) == is_older.sum() and _count(just_before) >= FEWEST_NODES:
         return False
     return _GONE_FOR_EACH_KEPT * len(left) < _usual_day(rows.times[is_sampled & ~is_passed])
 
