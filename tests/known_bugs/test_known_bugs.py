@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from tests import namespaces
+from tests.known_bugs.expected import BugShownError, where_it_shows
 
 SCRIPTS = Path(__file__).with_name("scripts")
 LINES = Path(__file__).with_name("open.txt").read_text().splitlines()
@@ -25,10 +26,6 @@ SIDE_BY_SIDE = min(8, 2 + len(os.sched_getaffinity(0)) // 2)
 """The scripts mostly wait, for something that never comes."""
 
 Outcome = tuple[int | None, str]
-
-
-class BugShownError(Exception):
-    pass
 
 
 def judge(code: int | None, output: str) -> None:
@@ -101,6 +98,23 @@ def test_an_open_bug(bug: str, outcomes: dict[str, Future[Outcome]]) -> None:
 
 def test_every_open_bug_has_one_script() -> None:
     assert [bug for bug in OPEN if len(list(SCRIPTS.glob(f"{bug}_*.py"))) != 1] == []
+
+
+def test_the_readme_names_exactly_the_bugs_that_have_an_expected_failure() -> None:
+    here = Path(__file__).parent
+    tests = "".join(file.read_text() for file in here.glob("test_*.py"))
+    expected = {*OPEN, *re.findall(r'open_bug\("(\w+)"\)', tests)}
+    issues = (here.parents[1] / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    assert set(re.findall(r"(?<=[( ])[a-z]{1,2}\d+(?=[,)])", issues)) == expected
+
+
+@pytest.mark.parametrize(
+    ("raised", "seen"),
+    [(OSError("it is full"), BugShownError), (OSError("it is away"), OSError), (KeyError("full"), KeyError)],
+)
+def test_no_other_error_passes_for_the_bug(raised: Exception, seen: type[Exception]) -> None:
+    with pytest.raises(seen), where_it_shows(OSError, "full"):
+        raise raised
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,100 @@
+"""Open bugs of scratch, the cache and the temporary folder."""
+
+import logging
+import os
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import graphquilt
+from graphquilt import logs
+from graphquilt.dataflow.tasks import Output, Result
+from graphquilt.driver.backlog import Backlog
+from graphquilt.errors import GraphquiltError
+from graphquilt.home import Home
+from graphquilt.home.guest import guest_blobs, invite
+from graphquilt.runs import caches
+from graphquilt.runs.records import TaskId
+from graphquilt.settings import RunSettings
+from tests.driver.bench import ref, step
+from tests.driver.fakes import MemoryBlobs, toy_run
+from tests.known_bugs.expected import open_bug, where_it_shows
+from tests.published_runs import publish, random_nodes
+from tests.runs.test_cache import ROWS, Lake, night
+
+
+@open_bug("dr4")
+def test_a_driver_on_dask_sweeps_the_scratch_that_an_embedded_run_left_in_the_home(tmp_path):
+    home, space = Home(tmp_path), "run-0-parse.scratch"
+    with closing(home.blobs()) as embedded:
+        embedded.put_sections(space, [b"ids and edges"])
+        with closing(guest_blobs(invite(home), here=None, catalog_identity=home.catalog_identity)) as on_dask:
+            on_dask.sweep(space)
+        with where_it_shows():
+            assert space not in embedded.spaces()
+
+
+@open_bug("dr5")
+def test_scratch_stays_private_after_the_temporary_folder_was_emptied(s3_url, request):
+    umask = os.umask(0o022)
+    request.addfinalizer(lambda: os.umask(umask))
+    home = Home(s3_url)
+    with closing(home.blobs(here="local")) as blobs:
+        shutil.rmtree(home.path)
+        blob = blobs.put_sections("run-0-parse.scratch", [b"ids and edges"])
+    [file] = home.path.parent.rglob(blob.digest)
+    folders = [folder for folder in file.parents if home.path.parent in folder.parents]
+    with where_it_shows():
+        assert any(path.stat().st_mode & 0o077 == 0 for path in (file, *folders))
+
+
+@open_bug("us4")
+def test_a_table_leaves_no_copy_of_its_run_in_the_temporary_folder(s3_url, tmp_path):
+    record = publish(s3_url, random_nodes(shopper=list(range(100)), product=list(range(100))))
+    with graphquilt.open(s3_url) as run:
+        run.recommend_all("shopper", among="product", out=tmp_path / "lists", workers=1)
+    assert (tmp_path / "lists" / "_SUCCESS").exists()
+    with where_it_shows():
+        assert list(Home(s3_url).path.glob(f"scratch/{record.space}*/*")) == []
+
+
+@open_bug("us5")
+def test_a_log_on_a_full_disk_fails_no_command():
+    with where_it_shows(OSError, "No space left"), logs.diverted_to(Path("/dev/full")):
+        logging.getLogger("graphquilt").error("a line for which there is no room")
+
+
+@open_bug("st6")
+def test_a_refresh_is_published_though_the_cache_is_lost_after_its_last_task(tmp_path, monkeypatch):
+    monkeypatch.setattr("graphquilt.inputs.splits.split_rows", lambda _: ROWS)
+    lake, home = Lake(tmp_path / "lake", seed=0), tmp_path / "home"
+    night(lake, home)
+    lake._add(lake.today, lake._rows(lake.today, 10))
+
+    def leave_after_a_loss(*arguments, leave=caches.leave):
+        for file in home.glob("blobs/*.cache/*"):
+            file.unlink(missing_ok=True)
+        return leave(*arguments)
+
+    monkeypatch.setattr(caches, "leave", leave_after_a_loss)
+    with where_it_shows(GraphquiltError, "no sound copy"):
+        assert night(lake, home, incremental=True).manifest
+
+
+@open_bug("kn27")
+def test_low_disk_keeps_a_checkpoint_until_the_next_one():
+    run = toy_run(MemoryBlobs(), 1)
+    run = run.changed(spec=run.spec.model_copy(update={"settings": RunSettings(low_disk=True)}))
+    plan = [
+        step("x", 1, checkpointed={"out": "z"}),
+        step("y", 1, reads_all=(Output("x", "out"),)),
+        step("z", 1, reads_all=(Output("y", "out"),)),
+    ]
+    backlog = Backlog(run, plan)
+    for name in "xy":
+        backlog.finish(TaskId(name, 0), Result(blobs={"out": ref(name)}))
+    backlog.free(at_once=True)
+    backlog.lose([ref("y")])
+    assert backlog.steps["y"].due
+    with where_it_shows():
+        assert not backlog.steps["x"].due
