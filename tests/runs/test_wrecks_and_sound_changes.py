@@ -177,11 +177,13 @@ def test_the_deal_of_the_day_may_take_the_place_of_one_that_has_expired(chain):
 
 @BOTH_KINDS
 def test_noise_among_a_few_nodes_is_held(chain, continuation):
-    sound = edges(*purchases(0, 80_000, shoppers=10_000)[:2])
-    assert not chain.night(sound, holdout_share=0.01)
-    noise = edges(*np.random.default_rng(0).integers(250, size=(2, 60_000)))
+    sound = edges(*purchases(0, 80_000, shoppers=14_000)[:2])
+    assert not chain.night(
+        pa.concat_tables([sound, edges(*purchases(1, 25_000, 220)[:2])]), holdout_share=0.01
+    )
+    noise = edges(*np.random.default_rng(0).integers(220, size=(2, 25_000)))
     assert "recall on held-out edges fell" in chain.night(
-        sound, noise, continuation=continuation, holdout_share=0.01
+        pa.concat_tables([sound, noise]), continuation=continuation, holdout_share=0.01
     )
     assert chain.latest.spec.continuation == continuation
 
