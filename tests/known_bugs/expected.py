@@ -15,7 +15,7 @@ def open_bug(bug: str) -> pytest.MarkDecorator:
 
 
 @contextmanager
-def where_it_shows(kind: type[Exception] = AssertionError, saying: str = "") -> Iterator[None]:
+def where_it_shows(kind: type[BaseException] = AssertionError, saying: str = "") -> Iterator[None]:
     """Only this error, inside this block, is the expected failure."""
     try:
         yield

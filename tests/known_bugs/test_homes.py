@@ -1,0 +1,109 @@
+"""Open bugs of homes that are put back or upgraded, and of erasure."""
+
+import shutil
+import tarfile
+from contextlib import closing
+from pathlib import Path
+from unittest.mock import Mock
+
+import graphquilt
+from graphquilt.errors import AccessDeniedError, BlobLostError
+from graphquilt.home import Home
+from graphquilt.inputs import stored
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.catalog.holds import LASTING, Holds
+from tests import earlier_homes
+from tests.known_bugs.expected import open_bug, where_it_shows
+from tests.pipeline.test_erasure import leaning, night, purchases
+from tests.published_runs import publish, random_nodes
+from tests.runs.test_unknown_runs import back_up, is_there, put_back, write
+
+
+@open_bug("kn19")
+def test_a_late_deletion_spares_a_bucket_that_was_copied_back(s3_url, monkeypatch):
+    home, delayed = Home(s3_url), []
+    with closing(home.blobs()) as blobs:
+        vectors = blobs.put_sections("run-0-publish", [b"vectors"])
+        with monkeypatch.context() as patch:
+            patch.setattr(Bucket, "delete", lambda *request: delayed.append(request))
+            blobs.sweep(vectors.space)
+        assert delayed and blobs.put_sections(vectors.space, [b"vectors"]) == vectors
+        for request in delayed:
+            Bucket.delete(*request)
+        with where_it_shows():
+            assert blobs.audit([vectors], deep=True) != [0]
+
+
+@open_bug("uc2")
+def test_cancel_spares_a_published_run_whose_catalog_went_back_with_no_new_epoch(nights):
+    vectors = write(nights, run := nights.submit("monday"))
+    back_up(nights)
+    nights.complete(run)
+    put_back(nights)
+    assert is_there(nights, vectors) and nights.command("cancel", "monday").exit_code == 0
+    with where_it_shows():
+        assert is_there(nights, vectors)
+
+
+@open_bug("uc1")
+def test_a_reader_holds_its_run_on_a_cluster_that_is_not_yet_upgraded(tmp_path, monkeypatch):
+    record = publish(tmp_path, random_nodes(product=list(range(100))))
+
+    def commit_as_0_4_allows(holds, expect, put, lease=None, commit=Holds._commit):
+        if any(key.startswith(LASTING) for key in put):
+            raise AccessDeniedError("a reader may only read, and hold a run")
+        return commit(holds, expect, put, lease)
+
+    monkeypatch.setattr(Holds, "_commit", commit_as_0_4_allows)
+    with graphquilt.open(tmp_path), closing(Home(tmp_path).catalog()) as catalog, where_it_shows():
+        assert record.space in Holds(catalog).spaces()
+
+
+@open_bug("tc8")
+def test_upload_mends_the_list_of_a_graph_that_an_earlier_release_stored(tmp_path):
+    with tarfile.open(Path(__file__).parents[1] / "fixtures/inputs-0.2.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    home = tmp_path / "home"
+    with closing(Home(home).catalog()) as catalog:
+        [entry] = catalog.scan(stored._key_prefix("store://timed")).values()
+    listing = stored._Entry.model_validate_json(entry.value).files
+    (home / "blobs" / listing.space / listing.digest).unlink()
+    with where_it_shows(BlobLostError):
+        earlier_homes.command(home, "upload", tmp_path / "timed.parquet", "store://timed")
+    earlier_homes.command(home, "verify")
+
+
+@open_bug("ni1")
+def test_a_refresh_forgets_erased_purchases_as_a_night_does(tmp_path):
+    kept = [purchases(30, 1)]
+    before = night(tmp_path, "before", kept, secret=2)
+    full, refresh = (night(tmp_path, how, kept, before.manifest, how) for how in ("full", "incremental"))
+    assert refresh.spec.is_incremental and leaning(full, kept) < leaning(before, kept) / 6
+    with where_it_shows():
+        assert leaning(refresh, kept) < leaning(before, kept) / 6
+
+
+@open_bug("uc3")
+def test_adopt_spares_what_a_held_refresh_that_the_catalog_has_dropped_shares(tmp_path):
+    home, _ = earlier_homes.unpack(tmp_path)
+    with graphquilt.open(home) as run:
+        refresh, vectors = run.chosen.record, run.manifest.vector_tables
+    assert not all(refresh.owns(table.space) for table in vectors)
+    shutil.rmtree(Path(home, "catalog"))
+    earlier_homes.command(home, "adopt")
+    with closing(Home(home).catalog()) as catalog, closing(Home(home).blobs()) as blobs:
+        hold = Holds(catalog).take(refresh.space, {})  # `cluster restore` carries it over.
+        earlier_homes.command(home, "adopt", "--delete-unknown")
+        hold.release()
+        assert blobs.audit([refresh.manifest], deep=True) == [1]
+        with where_it_shows():
+            assert all(blobs.audit(vectors, deep=True))
+
+
+@open_bug("uc4")
+def test_a_backup_needs_no_right_to_delete(tmp_path, s3_url, monkeypatch):
+    home, _ = earlier_homes.unpack(tmp_path)
+    Path(home, "graphquilt.toml").write_text("keep_runs = 5\n")
+    monkeypatch.setattr(Bucket, "delete", Mock(side_effect=AccessDeniedError("these keys may not delete")))
+    with where_it_shows(AccessDeniedError, "these keys may not delete"):
+        earlier_homes.command(home, "backup", s3_url)
