@@ -3,14 +3,19 @@
 import shutil
 import tarfile
 from contextlib import closing
+from http import HTTPStatus
 from pathlib import Path
 from unittest.mock import Mock
 
+import pytest
+
 import graphquilt
-from graphquilt.errors import AccessDeniedError, BlobLostError
+from graphquilt.cluster.gateway import Gateway
+from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError
 from graphquilt.home import Home
 from graphquilt.inputs import stored
 from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.catalog import barrier
 from graphquilt.storage.catalog.holds import LASTING, Holds
 from tests import earlier_homes
 from tests.known_bugs.expected import open_bug, where_it_shows
@@ -107,3 +112,38 @@ def test_a_backup_needs_no_right_to_delete(tmp_path, s3_url, monkeypatch):
     monkeypatch.setattr(Bucket, "delete", Mock(side_effect=AccessDeniedError("these keys may not delete")))
     with where_it_shows(AccessDeniedError, "these keys may not delete"):
         earlier_homes.command(home, "backup", s3_url)
+
+
+@open_bug("uc5")
+def test_a_table_that_an_upgraded_reader_makes_shuts_no_older_release_out(tmp_path, monkeypatch):
+    home, beside = earlier_homes.unpack(tmp_path)
+    kind, *_ = earlier_homes.exported(beside, "night")
+    monkeypatch.setattr(barrier, "put_up", Mock(wraps=barrier.put_up))
+    earlier_homes.command(home, "export", tmp_path / "vectors")
+    assert not barrier.put_up.called
+    earlier_homes.command(home, "similar", kind, "--all", "--workers", 1, "--out", tmp_path / "lists")
+    with where_it_shows():
+        assert not barrier.put_up.called
+
+
+@open_bug("uc6")
+def test_an_older_reader_is_not_refused_when_it_closes_its_run():
+    gateway = Gateway(lambda route, request: {})
+    assert gateway.forward("/v3/lease/keepalive", b'{"ID": 7}')[0] == HTTPStatus.OK
+    status, _ = gateway.forward("/v3/lease/revoke", b'{"ID": 7}')
+    with where_it_shows():
+        assert status != HTTPStatus.FORBIDDEN
+
+
+@open_bug("uc7")
+def test_a_copy_that_lacks_only_its_last_commits_is_not_restored(tmp_path):
+    home, copy, graph = tmp_path / "home", tmp_path / "copy", tmp_path / "edges.csv"
+    graph.write_text("src,dst\n1,2\n2,3\n")
+    earlier_homes.command(home, "upload", graph, "store://first")
+    copied_first = {file.name for file in (home / "catalog").iterdir()}
+    earlier_homes.command(home, "upload", graph, "store://second")
+    for file in (shutil.copytree(home, copy) / "catalog").iterdir():
+        if file.name not in copied_first:
+            file.unlink()
+    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
+        earlier_homes.command(tmp_path / "restored", "restore", copy)
