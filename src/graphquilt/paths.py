@@ -1,5 +1,6 @@
 """Paths on this machine: telling them from URLs, and keeping other users out of them."""
 
+import ctypes
 import itertools
 import os
 import re
@@ -102,3 +103,12 @@ def close_to_others(folder: Path) -> None:
     if found.st_uid == os.geteuid() and found.st_mode & 0o077 and not found.st_mode & stat.S_ISVTX:
         with suppress(OSError):  # A disk that cannot be written can still be read.
             folder.chmod(0o700)
+
+
+def memory_file(label: str) -> int:
+    """The descriptor of a new file that is in no folder. conda-forge's Python lacks `os.memfd_create`."""
+    close_on_exec = 1
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(label.encode(), close_on_exec)
+    if descriptor < 0:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
+    return descriptor

@@ -139,3 +139,9 @@ def test_one_split_among_hundreds_makes_exclusions_sound(home, tmp_path):
     with graphquilt.open(home) as run:
         report = run.recommend_all("shopper", "product", tmp_path / "out", exclude_edges=edges, **QUIETLY)
     assert report.excluded == 1
+
+
+@pytest.mark.parametrize("text", ["id\n", "id", '"id"\r\n\r\n'])
+def test_a_stock_table_without_a_row_is_refused(offered, file, text):
+    with pytest.raises(BadInputError):
+        offered("--only", file(text))

@@ -223,3 +223,26 @@ def test_a_list_is_the_same_alone_in_a_batch_and_among_threads_that_overflow_the
 
         assert list(threads.map(one_by_one, options * 2)) == expected * 2
         assert len(shared._cell_cache._arena.degrees) == 8000
+
+
+@pytest.mark.parametrize(
+    ("thin", "before", "after"),
+    [(0, 19_000, 18_000), (0, 19_000, 3000), (0, 4000, 3000), (1, 12_000, 11_000)],
+)
+@pytest.mark.parametrize("strangers", [0, 6000])
+def test_a_preloaded_stock_that_shrinks_needs_no_store(
+    home, run, monkeypatch, thin, before, after, strangers
+):
+    def fail(*_):
+        raise graphquilt.UnavailableError("the stores are away")
+
+    monkeypatch.setattr(index, "_THIN_STOCK", thin)
+    unknown = [f"new {each}" for each in range(strangers)]
+    first, second = (run.stock("product", [*PRODUCTS[:count], *unknown]) for count in (before, after))
+    queries = run.vectors("shopper", range(50))
+    with graphquilt.open(home) as other:
+        expected = other.nearest(queries, "product", only=second)
+    run.preload("product", only=first)
+    monkeypatch.setattr(FolderBlobs, "read", fail)
+    monkeypatch.setattr(index.lookup, "find", fail)
+    assert run.nearest(queries, "product", only=second) == expected

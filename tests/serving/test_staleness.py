@@ -15,7 +15,10 @@ import graphquilt
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.serving import server
+from graphquilt.serving.stock import StockWatcher
+from graphquilt.serving.watcher import RunWatcher
 from tests.local_cluster import eventually
+from tests.published_runs import publish, random_nodes
 from tests.serving.scenes import metric, publish_night, roll_back, serving, workers_of
 from tests.serving.test_following import offered, served
 
@@ -230,3 +233,43 @@ def test_lookups_that_wait_for_a_store_hold_up_no_search_in_memory(home, marks):
             assert client.post("/v1/nearest", json=asked, timeout=60).status_code == 200
         finally:
             (marks / "lookup").unlink()
+
+
+def test_a_run_with_other_ids_comes_together_with_its_stock_list(home, stock, caplog):
+    def has_switched():
+        seen.append(offered(client))
+        return seen[-1] != {1001}
+
+    seen = []
+    with serving(home, only={"product": stock}) as client:
+        put(stock, 5001)
+        eventually(lambda: "has no product of the run" in caplog.text)
+        publish(home, random_nodes(shopper=[1, 2], product=[5001, 5002]), run_id="night-2")
+        eventually(has_switched)
+        assert seen[-1] == {5001}
+        put(stock, 5002)
+        eventually(lambda: seen.append(offered(client)) or seen[-1] == {5002})
+        assert all(seen)
+
+
+def test_a_stock_list_that_was_withdrawn_as_it_settled_is_never_taken(home, stock, tmp_path, monkeypatch):
+    def look_at(target, settling):
+        monkeypatch.setattr("graphquilt.serving.stock._SETTLING_SECONDS", settling)
+        link.unlink()
+        link.symlink_to(target)
+        watcher.look()
+        return watcher.latest.value.tolist()
+
+    (link := tmp_path / "link.txt").symlink_to(stock)
+    with closing(RunWatcher(str(home))) as runs, closing(StockWatcher("product", link, runs)) as watcher:
+        runs.look()
+        assert look_at(stock, 0) == ["1001"]
+        assert look_at(put(tmp_path / "wrong.txt", 1002), 3600) == ["1001"]
+        assert look_at(stock, 0) == ["1001"]
+        assert look_at(put(tmp_path / "next.txt", 1003), 0) == ["1003"]
+
+
+def test_a_server_starts_on_a_python_without_memfd_create(home, monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    with serving(home) as client:
+        assert served(client) == "night-1"

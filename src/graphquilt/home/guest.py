@@ -29,7 +29,7 @@ from graphquilt.errors import UsageError
 from graphquilt.home import Home
 from graphquilt.home.authority import self_signed
 from graphquilt.home.config import ScratchSettings
-from graphquilt.paths import private_folder
+from graphquilt.paths import memory_file, private_folder
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import DIRECTIONS, Blobs
 from graphquilt.storage.blobs.disk import Disk
@@ -76,7 +76,7 @@ class Invitation(Frozen):
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_verify_locations(cadata=self.certificate)
         # The library loads a key only from a file. This file is in memory.
-        with os.fdopen(os.memfd_create("key"), "w") as file:
+        with os.fdopen(memory_file("key"), "w") as file:
             file.write(self.certificate + self.key)
             file.flush()
             context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")

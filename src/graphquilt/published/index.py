@@ -1,5 +1,6 @@
 """The search index of one type, as a reader holds it. Its format is in `published.parts`."""
 
+from collections.abc import Iterator
 from functools import partial
 from itertools import accumulate, pairwise
 from typing import Final, NamedTuple
@@ -7,7 +8,9 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
+from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.forks import cached_property
 from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import bounds_of
@@ -139,8 +142,24 @@ class TypeIndex:
         if len(stock) <= max(SMALL_TYPE, min(_THIN_STOCK * self._kind.nodes, CACHED_NODES)):
             return True
         if stock not in self._is_small:
-            self._is_small[stock] = bool(self._listing.router) and self._has_few_of(stock.ids)
+            self._is_small[stock] = bool(self._listing.router) and self._has_little_of(stock)
         return self._is_small[stock]
+
+    def _has_little_of(self, stock: Stock) -> bool:
+        """The stores may be away, so what is in memory is asked first."""
+        for earlier in filter(None, (reference() for reference in self._is_small.keyrefs())):
+            if self._is_small[earlier] and earlier.contains(stock.ids).all():
+                return True
+        if is_preloaded := self._is_preloaded:
+            counts = (len(nodes.ids) for nodes in _offered(self.cells(), stock))
+            if any(total > SMALL_TYPE for total in accumulate(counts)):
+                return False
+        try:
+            return self._has_few_of(stock.ids)
+        except (BlobLostError, UnavailableError):
+            if not is_preloaded:
+                raise
+            return True
 
     def _has_few_of(self, ids: pa.Array) -> bool:
         """Whether so few of them are the run's that their search must be exact."""
@@ -159,11 +178,14 @@ class TypeIndex:
         """A stock that has only shrunk needs no store."""
         for earlier in filter(None, (reference() for reference in self._gathered.keyrefs())):
             cells = self._gathered[earlier]
-            if len(cells.every) == 1 and earlier.contains(stock.ids).all():
-                targets, degrees, _, ids = cells.fetch(cells.every)
-                nodes = Candidates(ids[0], targets.codes, targets.biases, degrees)
-                return nodes.take(np.flatnonzero(stock.contains(nodes.ids)))
-        return self._look_up(stock.ids)
+            if len(cells.every) and earlier.contains(stock.ids).all():
+                return _picked(cells, stock)
+        try:
+            return self._look_up(stock.ids)
+        except (BlobLostError, UnavailableError):
+            if not self._is_preloaded:
+                raise
+            return _picked(self.cells(), stock)
 
     def _ids_of_shard(self, shard: int) -> pa.Array:
         keys = read_shard(self.blobs, self._manifest.shards[shard], shard).keys
@@ -181,6 +203,24 @@ class TypeIndex:
             biases=np.where(located.has_edges, located.biases, np.nan),
             degrees=located.degrees,
         )
+
+
+def _offered(cells: Cells, stock: Stock) -> Iterator[Candidates]:
+    """The nodes of these cells that are in stock and may be offered, a block at a time."""
+    every = cells.every
+    for some, cached, starts, ends in cells.in_blocks(every):
+        ids = pa.concat_arrays([cached.ids[cell] for cell in every[some].tolist()])
+        rows = np.concatenate(list(map(np.arange, starts, ends)))
+        wanted = stock.contains(ids) & ~np.isnan(cached.targets.biases[rows])
+        rows, targets = rows[wanted], cached.targets
+        yield Candidates(ids.filter(wanted), targets.codes[rows], targets.biases[rows], cached.degrees[rows])
+
+
+def _picked(cells: Cells, stock: Stock) -> Candidates:
+    """All those, in the stock's order, so that they make the same index as if they had been looked up."""
+    ids, *columns = zip(*_offered(cells, stock), strict=True)
+    nodes = Candidates(pa.concat_arrays(ids), *map(np.concatenate, columns))
+    return nodes.take(np.argsort(pc.index_in(nodes.ids, stock.ids).to_numpy()))
 
 
 def _in_memory(nodes: Candidates) -> Cells:

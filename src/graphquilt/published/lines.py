@@ -45,6 +45,8 @@ def lines_of(given: str | SourceFile, column: str) -> pa.Array | None:
     with as_bad_input(location):
         content = bytes(file.read(0, file.size)).decode("utf-8-sig")
     lines = pa.array(re.findall(r"[^\r\n]+", content), pa.large_string())
+    if column in header and len(lines) == 1:  # A table without a row is a mistake, unlike an empty list.
+        return None
     return pc.if_else(pc.match_substring_regex(lines, _NULL), None, lines)[1:] if column in header else lines
 
 

@@ -11,6 +11,7 @@ from typing import Final, NamedTuple, Self
 import pyarrow as pa
 
 from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.paths import memory_file
 from graphquilt.pin import Chosen
 from graphquilt.reader import Run
 from graphquilt.runs.records import RunRecord
@@ -33,7 +34,7 @@ class Edition(NamedTuple):
         lists = {type: pa.LargeListArray.from_arrays([0, len(ids)], ids) for type, ids in self.stock.items()}
         run = {"record": self.run.record.model_dump_json(), "generation": self.run.generation}
         table = pa.table(lists, metadata=run)
-        with os.fdopen(os.memfd_create("edition"), "wb") as file:
+        with os.fdopen(memory_file("edition"), "wb") as file:
             with pa.ipc.new_file(file, table.schema) as writer:
                 writer.write_table(table)
             file.flush()

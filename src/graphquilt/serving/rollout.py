@@ -8,7 +8,7 @@ import logging
 import time
 from collections.abc import Mapping, Sequence
 from itertools import count
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import pyarrow as pa
 
@@ -16,9 +16,13 @@ from graphquilt.reader import Run
 from graphquilt.serving.crew import Worker
 from graphquilt.serving.editions import Edition, let_go_later
 from graphquilt.serving.shared import Shared
-from graphquilt.serving.watcher import RunWatcher, Version, Watcher
+from graphquilt.serving.stock import StockWatcher
+from graphquilt.serving.watcher import RunWatcher, Version
 
 log = logging.getLogger(__name__)
+
+_VERDICT_SECONDS: Final = 10
+"""A run that is ready waits at most so long to learn whether a stock list was written for it."""
 
 
 class Planned(NamedTuple):
@@ -34,7 +38,7 @@ class Planned(NamedTuple):
 
 
 class Rollout:
-    def __init__(self, runs: RunWatcher, stock: Mapping[str, Watcher[pa.Array]], shared: Shared) -> None:
+    def __init__(self, runs: RunWatcher, stock: Mapping[str, StockWatcher], shared: Shared) -> None:
         self.served: Planned | None = None
         self._next: Planned | None = None
         self._prepared: Planned | None = None
@@ -48,16 +52,19 @@ class Rollout:
     def advance(self, workers: Sequence[Worker]) -> None:
         """Only the workers that are serving are waited for. The others join once they have caught up."""
         run = self._runs.latest
-        stock = {type: latest for type, watcher in self._stock.items() if (latest := watcher.latest)}
+        stock = self._lists_for(self.served.run if self.served else run)
         if len(stock) == len(self._stock):
             self._abandon(run, stock, workers)
-            self._plan(run, stock, workers)
+            self._plan(run, workers)
         if self._next and _have(workers, self._next):
             self._switch(self._next, workers)
         if self.served:
             versions = self.served.run, *self.served.stock.values()
             self._shared.up_to_date_at[...] = min(each.current_at for each in versions)
         self._instruct(workers)
+
+    def _lists_for(self, run: Version[Run] | None) -> dict[str, Version[pa.Array]]:
+        return {type: found for type, watcher in self._stock.items() if (found := watcher.list_for(run))}
 
     def _abandon(
         self, run: Version[Run] | None, stock: dict[str, Version[pa.Array]], workers: Sequence[Worker]
@@ -77,9 +84,8 @@ class Rollout:
         ):
             self._next = None
 
-    def _plan(
-        self, run: Version[Run] | None, stock: dict[str, Version[pa.Array]], workers: Sequence[Worker]
-    ) -> None:
+    def _plan(self, run: Version[Run] | None, workers: Sequence[Worker]) -> None:
+        stock = self._lists_for(run)
         if run and not self._prepared and not (self.served and run is self.served.run):
             self._prepared = Planned(next(self._numbers), run, stock)
         elif self._prepared and _have(workers, self._prepared):
@@ -88,15 +94,20 @@ class Rollout:
             self._prepared = Planned(next(self._numbers), self._prepared.run, stock)
         if self._next:
             return
-        if (basis := self._prepared if self._is_confirmed else self.served) and basis.stock != stock:
+        basis = self._prepared if self._is_confirmed else self.served
+        if basis and basis.stock != (stock := self._lists_for(basis.run)):
             self._next = Planned(next(self._numbers), basis.run, stock)
         elif basis is not self.served:
             self._next = basis
 
     @property
     def _is_confirmed(self) -> bool:
-        """Whether the prepared run is ready, and was not rolled back while it loaded."""
-        return self._ready_at is not None and (not self.served or self._runs.looked_at > self._ready_at)
+        """Whether the prepared run is ready, has its stock lists, and was not rolled back while it loaded."""
+        if not self._prepared or self._ready_at is None:
+            return False
+        has_lists = all(each.tried_for == self._prepared.run.value.digest for each in self._stock.values())
+        is_overdue = time.monotonic() - self._ready_at > _VERDICT_SECONDS
+        return not self.served or (self._runs.looked_at > self._ready_at and (has_lists or is_overdue))
 
     def _switch(self, planned: Planned, workers: Sequence[Worker]) -> None:
         if self.served and self.served.run is not planned.run:

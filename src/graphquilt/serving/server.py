@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, BinaryIO, Final, Self
 
 from graphquilt.errors import GraphquiltError, UsageError, describe
+from graphquilt.paths import memory_file
 from graphquilt.serving.crew import Worker
 from graphquilt.serving.options import ServerOptions, is_loopback
 from graphquilt.serving.rollout import Rollout
@@ -44,7 +45,7 @@ class Server:
         with ExitStack() as stack:
             self._listener = stack.enter_context(_listen(options))
             self.url = _url(options, self._listener)
-            memory = stack.enter_context(os.fdopen(os.memfd_create("shared"), "rb"))
+            memory = stack.enter_context(os.fdopen(memory_file("shared"), "rb"))
             self._shared = Shared(memory.fileno(), options.workers)
             files = {name: path for name, path in options if name.startswith("tls_") and path}
             self._tls = {name: stack.enter_context(_in_memory(path)).fileno() for name, path in files.items()}
@@ -184,7 +185,7 @@ class Server:
 
 def _in_memory(path: Path) -> BinaryIO:
     """A copy for the workers, since the file may be gone or half renewed by the time one is replaced."""
-    copy = os.fdopen(os.memfd_create("tls"), "wb", buffering=0)
+    copy = os.fdopen(memory_file("tls"), "wb", buffering=0)
     copy.write(path.read_bytes())
     return copy
 

@@ -11,7 +11,7 @@ from typing import BinaryIO, Final, NamedTuple
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from graphquilt.errors import BadInputError, BlobLostError, UnavailableError
+from graphquilt.errors import BadInputError, BlobLostError, UnavailableError, UnknownNodeError
 from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.values import integers_in
 from graphquilt.published.filters import read_ids
@@ -49,7 +49,7 @@ class _Settling(NamedTuple):
 
 
 class StockWatcher(Watcher[pa.Array]):
-    """Its `latest` is the last sound list."""
+    """Its `latest` is the last list that was sound for the served run."""
 
     def __init__(self, type: str, path: Path, runs: RunWatcher) -> None:
         super().__init__(f"the stock list {path}")
@@ -60,17 +60,41 @@ class StockWatcher(Watcher[pa.Array]):
         self._changes = 0
         self._judged: tuple[object, ...] = ()
         self._mistake: str | None = None
+        self._judged_ahead = ""
+        """The digest of the coming run, as it was at the last judgement."""
+        self._ahead: dict[str, Version[pa.Array]] = {}
+        """A list that is newer than `latest` and suits only the coming run, by the digest of that."""
+        self.tried_for = ""
+        """The digest of the coming run, once a look has come to a verdict or has failed."""
         self._stamp()  # A mistyped name is refused even if there is no run yet.
 
     def look(self) -> None:
         if not (run := self._runs.run):
             return
-        now, stamp = time.time(), self._stamp()
-        if (stamp, run.digest) != self._judged and (settled := self._settled(now, stamp)):
-            self._judge(settled, run)
+        if run.digest in self._ahead:
+            self.latest, self._ahead = self._ahead[run.digest], {}
+        coming = newest.value if (newest := self._runs.latest) else run
+        try:
+            self._follow(run, coming)
+        except Exception:
+            self.tried_for = coming.digest
+            raise
         if self._mistake:
             raise BadInputError(self._mistake)
-        if self.latest and (stamp, run.digest) == self._judged:
+
+    def list_for(self, run: Version[Run] | None) -> Version[pa.Array] | None:
+        return (self._ahead.get(run.value.digest) if run else None) or self.latest
+
+    def _follow(self, run: Run, coming: Run) -> None:
+        now, stamp = time.time(), self._stamp()
+        if stamp in self._judged and self._settling and self._settling.stamp != stamp:
+            self.close()  # A link was pointed elsewhere, and back.
+        if (stamp, run.digest) != self._judged or (self._mistake and coming.digest != self._judged_ahead):
+            if not (settled := self._settled(now, stamp)):
+                return
+            self._judge(settled, run, coming)
+        self.tried_for = coming.digest
+        if self.latest and not self._mistake and (stamp, run.digest) == self._judged:
             self.latest.current_at = now
 
     def _settled(self, now: float, stamp: _Stamp) -> _Settling | None:
@@ -103,7 +127,7 @@ class StockWatcher(Watcher[pa.Array]):
             return own._replace(changed=settling.stamp.changed) != settling.stamp
         return True
 
-    def _judge(self, settled: _Settling, run: Run) -> None:
+    def _judge(self, settled: _Settling, run: Run, coming: Run) -> None:
         try:
             content = settled.file.read()
             if self._has_changed(settled, self._stamp()):
@@ -111,15 +135,23 @@ class StockWatcher(Watcher[pa.Array]):
         finally:
             self.close()
         self._changes = 0
+        if (settled.stamp, run.digest) != self._judged:
+            self._take(content, run, settled.current_at)
+        self._judged, self._judged_ahead = (settled.stamp, run.digest), run.digest
+        if self._mistake and coming.digest != run.digest:
+            with suppress(BadInputError, UnknownNodeError):
+                self._ahead = {coming.digest: Version(self._read(content, coming), settled.current_at)}
+            self._judged_ahead = coming.digest
+
+    def _take(self, content: bytes, run: Run, current_at: float) -> None:
         try:
             ids, self._mistake = self._read_despite_outage(content, run), None
         except BadInputError as error:
             self._mistake = str(error)
         else:
             if not (self.latest and self.latest.value == ids):
-                self.latest = Version(ids, settled.current_at)
-            self.latest.current_at = settled.current_at
-        self._judged = settled.stamp, run.digest
+                self.latest = Version(ids, current_at)
+            self.latest.current_at, self._ahead = current_at, {}
 
     def _stamp(self) -> _Stamp:
         if not self._path.is_file():
