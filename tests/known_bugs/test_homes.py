@@ -2,6 +2,7 @@
 
 import shutil
 import tarfile
+from collections import Counter
 from contextlib import closing
 from http import HTTPStatus
 from pathlib import Path
@@ -15,7 +16,7 @@ from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError
 from graphquilt.home import Home
 from graphquilt.inputs import stored
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import barrier
+from graphquilt.storage.catalog import barrier, generations
 from graphquilt.storage.catalog.holds import LASTING, Holds
 from tests import earlier_homes
 from tests.known_bugs.expected import open_bug, where_it_shows
@@ -147,3 +148,20 @@ def test_a_copy_that_lacks_only_its_last_commits_is_not_restored(tmp_path):
             file.unlink()
     with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
         earlier_homes.command(tmp_path / "restored", "restore", copy)
+
+
+@open_bug("uc8")
+def test_the_restore_of_0_4_does_not_switch_an_upgraded_home(tmp_path):
+    """That release looks at no log of its target, and only creates this file."""
+    publish(tmp_path, random_nodes(product=list(range(100))))
+    assert barrier.stands({file.name for file in (tmp_path / "catalog").iterdir()})
+    Home(tmp_path).top().create(generations.fence_of(generations.FIRST), generations.new_name().encode())
+    with where_it_shows():
+        assert Home(tmp_path).generation == generations.FIRST
+
+
+@open_bug("uc9")
+def test_each_part_of_the_decoy_that_keeps_0_4_out_has_a_twin():
+    parts = Counter(content for name, content in barrier._OBJECTS.items() if "needs-format" not in name)
+    with where_it_shows():
+        assert min(parts.values()) >= 2
