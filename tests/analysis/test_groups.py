@@ -9,6 +9,7 @@ import pytest
 import graphquilt
 from graphquilt.analysis.groups import Group, Groups, Member
 from graphquilt.errors import UsageError
+from graphquilt.published.export.tasks import write_file
 from graphquilt.published.format import NodeType
 from graphquilt.tools.synth import Recipe, write_graph
 from tests.published_runs import publish, random_nodes, unit
@@ -106,6 +107,21 @@ def test_a_ring_outlasts_its_tighter_core_and_a_group_that_overlaps_it():
     )
     assert [each.ids for each in found] == [one.ids, ring.ids, neighbour.ids[1:]]
     assert not found.alone
+
+
+def test_no_place_is_marked_that_was_emptied_meanwhile(tmp_path, monkeypatch):
+    publish(tmp_path / "home", random_nodes(0, shopper=[*range(300)]), "night")
+    place = tmp_path / "rings"
+
+    def write_and_lose(*arguments):
+        write_file(*arguments)
+        for file in place.iterdir():
+            file.unlink()
+
+    monkeypatch.setattr("graphquilt.analysis.groups.write_file", write_and_lose)
+    with graphquilt.open(tmp_path / "home") as run, pytest.raises(UsageError, match="_EXPORT"):
+        run.groups("shopper", out=place)
+    assert not list(place.iterdir())
 
 
 def test_the_command_names_every_seed_that_is_in_no_group(command, tmp_path):

@@ -7,7 +7,6 @@ import pytest
 from typer.testing import CliRunner
 
 import graphquilt
-from graphquilt.analysis import groups
 from graphquilt.cli import app
 from graphquilt.driver.caller import Caller
 from graphquilt.errors import GraphquiltError
@@ -62,22 +61,6 @@ def test_a_late_upload_leaves_the_next_runs_export_as_it_was(home, s3_url, monke
         upload(*paused[0])
     with where_it_shows():
         assert hash(place.read(name)) == hash(vectors)
-
-
-@open_bug("tb3")
-def test_groups_marks_no_place_that_was_emptied_meanwhile(home, tmp_path, monkeypatch):
-    (seeds := tmp_path / "seeds").write_text("1\n")
-
-    def write_and_lose(*arguments, write=groups.write_file):
-        write(*arguments)
-        for file in (tmp_path / "rings").iterdir():
-            file.unlink()
-
-    monkeypatch.setattr(groups, "write_file", write_and_lose)
-    with suppress(GraphquiltError):
-        command("groups", "shopper", "--seeds", seeds, "--out", tmp_path / "rings", "--home", home)
-    with where_it_shows():
-        assert [file.name for file in (tmp_path / "rings").iterdir()] != ["_SUCCESS"]
 
 
 @open_bug("us13")

@@ -18,12 +18,13 @@ from graphquilt.analysis.reading import Reader, degrees_or_zero
 from graphquilt.kernels.columns import F32
 from graphquilt.method import isolation
 from graphquilt.published.export import places
-from graphquilt.published.export.tasks import write_file
+from graphquilt.published.export.tasks import in_threads, mark, write_file
 from graphquilt.published.filters import read_ids
 from graphquilt.published.format import NodeType
 from graphquilt.published.ids import Id
 from graphquilt.published.search import Neighbour
 from graphquilt.settings import InputSettings
+from graphquilt.storage.blobs import Blobs
 
 USUAL_SCORE: Final = 0.2
 USUAL_SCORE_FROM_SEEDS: Final = 0.12
@@ -111,12 +112,12 @@ class Groups(list[Group]):
     def to_pandas(self) -> Any:
         return self.to_arrow().to_pandas()
 
-    def write(self, place: places.Place, claim: places.Claim) -> None:
+    def write(self, place: places.Place, claim: places.Claim, blobs: Blobs) -> None:
         sink = pa.BufferOutputStream()
         pq.write_table(self.to_arrow(), sink)
         places.take(place, claim)
-        write_file(place, claim, "groups.parquet", partial(iter, [sink.getvalue().to_pybytes()]))
-        place.write_if_absent(places.SUCCESS, b"")
+        write_file(place, claim, name := "groups.parquet", partial(iter, [sink.getvalue().to_pybytes()]))
+        mark(place.name, claim, (name,), in_threads(blobs))
 
 
 def _rank(group: Group) -> tuple[float, list[Id]]:

@@ -90,7 +90,7 @@ class Analyses(Reader):
             found = search.among(suspects)
         if options:
             claim = places.Claim.of(options, run_id=self.id, digest=self.digest)
-            found.write(places.open_place(options.place), claim)
+            found.write(places.open_place(options.place), claim, pin.blobs)
         return found
 
     def explain(

@@ -98,12 +98,19 @@ def write_export(
     vectors = sum(kind.nodes for kind in formats.chosen_types(contents, claim).values())
     if baseline or table:
         vectors = sum(each.changed for each in written)
+    size = mark(options.place, claim, names, perform_all)
+    return Exported(vectors=vectors, bytes=size, report=written[0].report)
+
+
+def mark(place: str, claim: Claim, names: tuple[str, ...], perform_all: PerformAll) -> int:
+    """Mark the place as complete, if it is still the claim's and has these files. Returns their size."""
+    task = partial(ExportTask, place=place, claim=claim)
     for _ in range(_DRAFTS):
         [drafted] = perform_all([task(action="draft")])
         [marked] = perform_all([task(action=Mark(names=names, draft=drafted.draft))])
         if marked.is_marked:
-            return Exported(vectors=vectors, bytes=marked.bytes, report=written[0].report)
-    raise GraphquiltError(f"something keeps deleting the draft of {SUCCESS} in {options.place}")
+            return marked.bytes
+    raise GraphquiltError(f"something keeps deleting the draft of {SUCCESS} in {place}")
 
 
 def in_threads(blobs: Blobs) -> PerformAll:
