@@ -11,3 +11,5 @@
 **The cost.** A small refresh collects every arc and sets the exams, as a larger one did.
 
 **The test** is `test_noise_among_a_few_nodes_is_held`.
+
+**Timed.** A refresh that adds 5,000 rows to 20 M took 7.3 s and 66 CPU seconds, where it took 6.0 and 40. Those are medians of three alternating runs each of dd7a0527 and 9a4aec29, on an idle machine of 32 cores, so they include the other fixes between those. `plan` has not been fitted again.

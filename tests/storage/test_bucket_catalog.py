@@ -12,7 +12,7 @@ from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, Unavailabl
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import ABSENT, Entry, bucket_catalog
 from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
-from graphquilt.storage.catalog.commit_log import Commit, Listing, is_reserved
+from graphquilt.storage.catalog.commit_log import Commit, Listing
 from support.services import eventually
 from tests.bucket_proxy import Trouble
 from tests.conftest import S3_READER_KEY
@@ -64,9 +64,8 @@ def test_the_log_stays_short_and_a_checkpoint_keeps_revisions_and_leases(client,
     revision = writer.commit(expect={}, put={"leased": b"\xff"}, lease=lease)
     assert idle.get("leased")
     write_much(writer)
-    assert (
-        sum(not is_reserved(name) for name in Bucket(s3_url).list("catalog")) <= 2 * (2 * SHORT_LOG + 2) + 1
-    )
+    of_the_barrier = 6
+    assert len(Bucket(s3_url).list("catalog")) - of_the_barrier <= 2 * (2 * SHORT_LOG + 2) + 1
     assert client().scan("") == idle.scan("") == writer.scan("")
     assert client().get("leased") == Entry(b"\xff", revision)
     client().revoke(lease)
