@@ -10,7 +10,7 @@ from obstore import exceptions
 
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import ABSENT, Entry, bucket_catalog
+from graphquilt.storage.catalog import ABSENT, Entry, barrier, bucket_catalog
 from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog.commit_log import Commit, Listing
 from support.services import eventually
@@ -35,6 +35,10 @@ def wait_for_compaction():
     for thread in threading.enumerate():
         if thread.name == "checkpoint":
             thread.join()
+
+
+def besides_the_barrier(s3_url):
+    return set(Bucket(s3_url).list("catalog")) - barrier._OBJECTS.keys()
 
 
 def write_much(catalog):
@@ -64,8 +68,7 @@ def test_the_log_stays_short_and_a_checkpoint_keeps_revisions_and_leases(client,
     revision = writer.commit(expect={}, put={"leased": b"\xff"}, lease=lease)
     assert idle.get("leased")
     write_much(writer)
-    of_the_barrier = 6
-    assert len(Bucket(s3_url).list("catalog")) - of_the_barrier <= 2 * (2 * SHORT_LOG + 2) + 1
+    assert len(besides_the_barrier(s3_url)) <= 2 * (2 * SHORT_LOG + 2) + 1
     assert client().scan("") == idle.scan("") == writer.scan("")
     assert client().get("leased") == Entry(b"\xff", revision)
     client().revoke(lease)
@@ -192,14 +195,14 @@ def test_a_distant_writer_gets_its_turn_though_a_near_one_never_rests(s3_url):
             done.set()
     resting.result()
     wait_for_compaction()
-    assert not [name for name in Bucket(s3_url).list("catalog") if name.startswith("999999999999_")]
+    assert not [name for name in besides_the_barrier(s3_url) if name.startswith("999999999999_")]
 
 
 def test_the_ticket_of_a_dead_writer_is_waited_for_only_once(client, s3_url):
     client().commit(expect={}, put={"key": b"1"})
     Bucket(s3_url).put("catalog/999999999999_000000001_000000000007_01", b"")
     assert client().commit(expect={}, put={"key": b"2"})
-    assert not [name for name in Bucket(s3_url).list("catalog") if name.startswith("999999999999_")]
+    assert not [name for name in besides_the_barrier(s3_url) if name.startswith("999999999999_")]
 
 
 def test_a_renewal_goes_before_the_requests_that_are_waiting(client, bucket_proxy):
