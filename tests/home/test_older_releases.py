@@ -1,17 +1,21 @@
 """An older release cannot write to a folder or a bucket that a newer one has changed."""
 
 import shutil
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+import graphquilt
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import Lease, barrier
+from graphquilt.storage.catalog.holds import LASTING, Holds
 from tests import earlier_homes
 from tests.earlier_homes import assert_whole, command
 from tests.earlier_releases import Release
+from tests.published_runs import publish, random_nodes
 from tests.runs.commands import Commands
 from tests.runs.test_backups import contents, delete_all
 
@@ -139,3 +143,18 @@ def test_repeating_a_run_that_only_another_version_can_finish_writes_nothing(tmp
     said = cli.run("a", expect=GraphquiltError.exit_code, TOY_VERSION="next")
     assert "Finish it with code version toy" in said
     assert not any(cli.home.path.glob("catalog/9*"))
+
+
+def test_a_reader_holds_its_run_on_a_cluster_that_is_not_yet_upgraded(tmp_path, monkeypatch):
+    record = publish(tmp_path, random_nodes(product=list(range(100))))
+
+    def commit_as_0_4_allows(holds, expect, put, lease=None, commit=Holds._commit):
+        if any(key.startswith(LASTING) for key in put):
+            raise AccessDeniedError("a reader may only read, and hold a run")
+        return commit(holds, expect, put, lease)
+
+    monkeypatch.setattr(Holds, "_commit", commit_as_0_4_allows)
+    with closing(Home(tmp_path).catalog()) as catalog:
+        with graphquilt.open(tmp_path):
+            assert record.space in Holds(catalog).spaces()
+        assert not Holds(catalog).kept()

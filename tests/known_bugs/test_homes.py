@@ -21,7 +21,6 @@ from graphquilt.storage.catalog.holds import LASTING, Holds
 from tests import earlier_homes
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.pipeline.test_erasure import leaning, night, purchases
-from tests.published_runs import publish, random_nodes
 from tests.runs.test_unknown_runs import back_up, is_there, put_back, write
 
 
@@ -49,20 +48,6 @@ def test_cancel_spares_a_published_run_whose_catalog_went_back_with_no_new_epoch
     assert is_there(nights, vectors) and nights.command("cancel", "monday").exit_code == 0
     with where_it_shows():
         assert is_there(nights, vectors)
-
-
-@open_bug("uc1")
-def test_a_reader_holds_its_run_on_a_cluster_that_is_not_yet_upgraded(tmp_path, monkeypatch):
-    record = publish(tmp_path, random_nodes(product=list(range(100))))
-
-    def commit_as_0_4_allows(holds, expect, put, lease=None, commit=Holds._commit):
-        if any(key.startswith(LASTING) for key in put):
-            raise AccessDeniedError("a reader may only read, and hold a run")
-        return commit(holds, expect, put, lease)
-
-    monkeypatch.setattr(Holds, "_commit", commit_as_0_4_allows)
-    with graphquilt.open(tmp_path), closing(Home(tmp_path).catalog()) as catalog, where_it_shows():
-        assert record.space in Holds(catalog).spaces()
 
 
 @open_bug("tc8")

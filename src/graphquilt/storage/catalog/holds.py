@@ -18,7 +18,7 @@ from contextlib import ExitStack, suppress
 from datetime import datetime
 from typing import Final, NamedTuple
 
-from graphquilt.errors import OutcomeUnknownError
+from graphquilt.errors import AccessDeniedError, OutcomeUnknownError
 from graphquilt.storage.catalog import ABSENT, Catalog, Lease
 from graphquilt.storage.catalog.marks import Marks
 
@@ -90,8 +90,11 @@ class Holds:
         hold = Hold(self._catalog, space)
         held = None
         try:
-            if self._commit(expect, {hold.live_key: b"1"}, hold.id):
-                held = self._commit(expect, {hold.key: b"1"}, hold.lasting.id)
+            if live := self._commit(expect, {hold.live_key: b"1"}, hold.id):
+                try:
+                    held = self._commit(expect, {hold.key: b"1"}, hold.lasting.id)
+                except AccessDeniedError:  # A gateway of 0.4 allows only the short hold.
+                    held = live
         finally:
             if held is None:
                 hold.release()
