@@ -2,11 +2,14 @@
 
 import shutil
 from contextlib import closing
+from http import HTTPStatus
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 import graphquilt
+from graphquilt.cluster.gateway import Gateway
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.storage.bucket import Bucket
@@ -158,3 +161,15 @@ def test_a_reader_holds_its_run_on_a_cluster_that_is_not_yet_upgraded(tmp_path, 
         with graphquilt.open(tmp_path):
             assert record.space in Holds(catalog).spaces()
         assert not Holds(catalog).kept()
+
+
+def test_an_older_reader_is_not_refused_when_it_closes_its_run():
+    answer = Gateway(etcd := Mock()).forward("/v3/lease/revoke", b'{"ID": 7}')
+    assert answer == (HTTPStatus.NOT_FOUND, b"lease not found") and not etcd.called
+
+
+def test_a_hold_whose_proof_an_older_gateway_refuses_is_left_to_lapse():
+    catalog = Mock(revoke=Mock(side_effect=AccessDeniedError("a reader may only read, and hold a run")))
+    hold = Holds(catalog).take("run-0", {})
+    hold.release()
+    assert catalog.revoke.called and not hold.alive

@@ -4,14 +4,12 @@ import shutil
 import tarfile
 from collections import Counter
 from contextlib import closing
-from http import HTTPStatus
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
 import graphquilt
-from graphquilt.cluster.gateway import Gateway
 from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError
 from graphquilt.home import Home
 from graphquilt.inputs import stored
@@ -110,15 +108,6 @@ def test_a_table_that_an_upgraded_reader_makes_shuts_no_older_release_out(tmp_pa
     earlier_homes.command(home, "similar", kind, "--all", "--workers", 1, "--out", tmp_path / "lists")
     with where_it_shows():
         assert not barrier.put_up.called
-
-
-@open_bug("uc6")
-def test_an_older_reader_is_not_refused_when_it_closes_its_run():
-    gateway = Gateway(lambda route, request: {})
-    assert gateway.forward("/v3/lease/keepalive", b'{"ID": 7}')[0] == HTTPStatus.OK
-    status, _ = gateway.forward("/v3/lease/revoke", b'{"ID": 7}')
-    with where_it_shows():
-        assert status != HTTPStatus.FORBIDDEN
 
 
 @open_bug("uc7")

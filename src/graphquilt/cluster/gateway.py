@@ -44,6 +44,10 @@ class _TooManyHoldsError(Exception):
     pass
 
 
+class _NoProofError(Exception):
+    """A reader of 0.4 has none to give, and would fail if it were refused. Its lease is left to lapse."""
+
+
 def _require_prefix(key: bytes, info: ValidationInfo) -> bytes:
     """The context is the cluster's prefix. Whatever else is in a shared etcd is not for our readers."""
     if not key.startswith(info.context or b""):
@@ -77,7 +81,7 @@ class _Renewal(Frozen):
 
 class _Revocation(Frozen):
     ID: _Lease
-    proof: str = Field(exclude=True)
+    proof: str | None = Field(default=None, exclude=True)
 
 
 class _Comparison(Frozen):
@@ -147,7 +151,7 @@ class Gateway:
             return HTTPStatus.TOO_MANY_REQUESTS, b"too many requests: readers have too many runs open"
         except AccessDeniedError as error:
             return HTTPStatus.FORBIDDEN, f"permission denied: {error}".encode()
-        except LeaseEndedError:
+        except (LeaseEndedError, _NoProofError):
             return HTTPStatus.NOT_FOUND, b"lease not found"
         except OutcomeUnknownError as error:
             return HTTPStatus.GATEWAY_TIMEOUT, f"{UNKNOWN}: {error}".encode()
@@ -165,10 +169,11 @@ class Gateway:
             request = _ALLOWED[path].model_validate_json(body, extra="forbid", context=self._prefix.encode())
         except (KeyError, ValidationError):
             raise AccessDeniedError("a reader may only read, and hold a run") from None
-        if isinstance(request, _Revocation) and not hmac.compare_digest(
-            request.proof.encode(), self._proof(request.ID).encode()
-        ):
-            raise AccessDeniedError("a reader may end only its own hold")
+        if isinstance(request, _Revocation):
+            if request.proof is None:
+                raise _NoProofError
+            if not hmac.compare_digest(request.proof.encode(), self._proof(request.ID).encode()):
+                raise AccessDeniedError("a reader may end only its own hold")
         if not isinstance(request, _Range):
             with self._turn:
                 time.sleep(1 / _WRITES_PER_SECOND)

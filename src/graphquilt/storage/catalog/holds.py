@@ -68,8 +68,10 @@ class Hold(Lease):
         super().let_lapse()
 
     def release(self) -> None:
-        self.lasting.release()  # It goes first, or the hold would seem to have lapsed.
-        super().release()
+        self.let_lapse()
+        with suppress(AccessDeniedError):  # A gateway of 0.4 refuses the proof that a newer one gave.
+            self.lasting.release()  # It goes first, or the hold would seem to have lapsed.
+            super().release()
 
 
 class _Lapsed(NamedTuple):
