@@ -10,7 +10,7 @@ from unittest.mock import Mock
 import pytest
 
 import graphquilt
-from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError
+from graphquilt.errors import BlobLostError, GraphquiltError
 from graphquilt.home import Home
 from graphquilt.inputs import stored
 from graphquilt.storage.bucket import Bucket
@@ -87,15 +87,6 @@ def test_adopt_spares_what_a_held_refresh_that_the_catalog_has_dropped_shares(tm
         assert blobs.audit([refresh.manifest], deep=True) == [1]
         with where_it_shows():
             assert all(blobs.audit(vectors, deep=True))
-
-
-@open_bug("uc4")
-def test_a_backup_needs_no_right_to_delete(tmp_path, s3_url, monkeypatch):
-    home, _ = earlier_homes.unpack(tmp_path)
-    Path(home, "graphquilt.toml").write_text("keep_runs = 5\n")
-    monkeypatch.setattr(Bucket, "delete", Mock(side_effect=AccessDeniedError("these keys may not delete")))
-    with where_it_shows(AccessDeniedError, "these keys may not delete"):
-        earlier_homes.command(home, "backup", s3_url)
 
 
 @open_bug("uc5")

@@ -36,6 +36,7 @@ from graphquilt.storage.catalog import CatalogReplacedError, folder_files, gener
 from graphquilt.storage.catalog.ownership import Stamp
 from graphquilt.storage.object_stores import locate
 from support.services import flip_byte
+from tests import earlier_homes
 
 
 @pytest.fixture
@@ -488,3 +489,11 @@ def test_a_rollback_that_is_denied_after_its_write_names_its_run(old, monkeypatc
     monkeypatch.setattr(folder_files.FolderFiles, "create", create_and_expire)
     with pytest.raises(UnavailableError, match=r"may have taken effect.*rollback first"):
         runs.roll_back()
+
+
+def test_a_backup_needs_no_right_to_delete(tmp_path, s3_url, monkeypatch):
+    home, _ = earlier_homes.unpack(tmp_path)
+    Path(home, "graphquilt.toml").write_text("keep_runs = 5\n")
+    monkeypatch.setattr(Bucket, "delete", Mock(side_effect=AccessDeniedError("these keys may not delete")))
+    earlier_homes.command(home, "backup", s3_url)
+    assert Home(s3_url).config.keep_runs == 5

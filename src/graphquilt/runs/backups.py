@@ -15,7 +15,7 @@ from itertools import compress
 from typing import Final, NamedTuple, cast
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import SETTINGS_FILE, Home
 from graphquilt.runs import sharing
 from graphquilt.runs.copies import Inventory
@@ -104,7 +104,8 @@ def _copy_and_switch(source: Home, target: Home, earlier: list[str], *, allow_mi
         )
     if settings := new.restored_settings():
         target.top().create(SETTINGS_FILE, settings)
-        target.top().delete([generations.prefix_of(new.generation) + SETTINGS_FILE])
+        with suppress(AccessDeniedError):  # A backup's keys often may not delete. The top's copy wins.
+            target.top().delete([generations.prefix_of(new.generation) + SETTINGS_FILE])
     new.storage.close_the_top()
     return copied
 
