@@ -89,7 +89,9 @@ def tabulate(
     progress: bool = True,
     reading: InputSettings | None = None,
 ) -> TableReport:
-    home = Home(pin.home.location, generation=pin.home.generation)
+    # As a reader, we shut no older release out of a folder or a bucket.
+    is_reader = not (pin.home.cluster or pin.home.storage.has_old_catalog())
+    home = Home(pin.home.location, is_reader=is_reader, generation=pin.home.generation)
     run, contents = pin.record, reader.manifest
     assert run.manifest and run.facts, "a published run has both"
     check_counts(k=wanted.k, workers=1 if workers is None else workers)

@@ -173,3 +173,10 @@ def test_a_hold_whose_proof_an_older_gateway_refuses_is_left_to_lapse():
     hold = Holds(catalog).take("run-0", {})
     hold.release()
     assert catalog.revoke.called and not hold.alive
+
+
+def test_a_table_that_an_upgraded_reader_makes_shuts_no_older_release_out(scene, tmp_path):
+    home, beside = scene
+    node_type, *_ = earlier_homes.exported(beside, "night")
+    command(home, "similar", node_type, "--all", "--workers", 1, "--out", tmp_path / "lists")
+    assert Release("0.4-late", tmp_path).command(home, "rollback")[0] == 0

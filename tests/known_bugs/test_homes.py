@@ -5,7 +5,6 @@ import tarfile
 from collections import Counter
 from contextlib import closing
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
@@ -87,18 +86,6 @@ def test_adopt_spares_what_a_held_refresh_that_the_catalog_has_dropped_shares(tm
         assert blobs.audit([refresh.manifest], deep=True) == [1]
         with where_it_shows():
             assert all(blobs.audit(vectors, deep=True))
-
-
-@open_bug("uc5")
-def test_a_table_that_an_upgraded_reader_makes_shuts_no_older_release_out(tmp_path, monkeypatch):
-    home, beside = earlier_homes.unpack(tmp_path)
-    kind, *_ = earlier_homes.exported(beside, "night")
-    monkeypatch.setattr(barrier, "put_up", Mock(wraps=barrier.put_up))
-    earlier_homes.command(home, "export", tmp_path / "vectors")
-    assert not barrier.put_up.called
-    earlier_homes.command(home, "similar", kind, "--all", "--workers", 1, "--out", tmp_path / "lists")
-    with where_it_shows():
-        assert not barrier.put_up.called
 
 
 @open_bug("uc7")

@@ -82,6 +82,10 @@ class OwnStorage:
         except CatalogDamagedError:
             return True
 
+    def has_old_catalog(self) -> bool:
+        """Whether the file of 0.3 is still here. A reader cannot commit until a writer has moved it."""
+        return not self._bucket and OldCatalog(Path(self.root)).exists()
+
     def top(self) -> commit_log.Files:
         """The home's own files, which are above any later generation."""
         return self._bucket or FolderFiles(Path(self._location))
