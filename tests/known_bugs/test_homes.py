@@ -14,10 +14,11 @@ from graphquilt.home import Home
 from graphquilt.inputs import stored
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import barrier, generations
-from graphquilt.storage.catalog.holds import LASTING, Holds
+from graphquilt.storage.catalog.holds import Holds
 from tests import earlier_homes
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.pipeline.test_erasure import leaning, night, purchases
+from tests.published_runs import publish, random_nodes
 from tests.runs.test_unknown_runs import back_up, is_there, put_back, write
 
 
