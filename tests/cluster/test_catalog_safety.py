@@ -258,6 +258,27 @@ def test_an_empty_machine_does_not_vouch_for_a_snapshot(three: LocalCluster, abs
     assert_whole(three, {"known to A and B alone"})
 
 
+def test_stores_without_their_disks_do_not_vouch_for_a_snapshot(members: LocalCluster) -> None:
+    stores = members.names("store")
+    members.pause(A)
+    members.kill(C)
+    take_snapshot(members, A)
+    members.resume(A)
+    write(members, "known to A and B alone", through=B)
+    members.kill(A, B, *stores)
+    roll_back(members, A)
+    for store in stores:
+        members.wipe(store)
+    members.start(A, C, *stores)
+    eventually(lambda: all(map(members.report, [A, C, *stores])))
+
+    with pytest.raises(UnavailableError):
+        keys(members, A, patience=25)
+
+    members.start(B)
+    assert_whole(members, {"known to A and B alone"})
+
+
 def test_a_snapshot_from_just_before_a_commit_is_known_to_be_old(members: LocalCluster) -> None:
     """Each of many commits leaves a later mark with the witnesses, which no timer could do."""
     members.kill(C)

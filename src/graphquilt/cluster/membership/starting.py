@@ -79,7 +79,11 @@ class Evidence:
                     if silent
                     else f"{QUORUM} of sound disks, or {RESTORE}"
                 )
-            vouching = fit | (self._panel.stores & self._answers.keys())
+            # A store that has lost its marks cannot stand in for a member that is silent or empty.
+            heard = self._who_has_heard(own.mark)
+            vouching = fit | self._panel.stores.intersection(
+                self._answers if self._panel.members <= heard else heard
+            )
             if self._panel.can_vouch(vouching, own.listeners):
                 return None
             # This process may itself be from a snapshot, which only a listener would know.
@@ -132,8 +136,11 @@ class Evidence:
     def _do_all_members_vouch(self, own: Mark) -> bool:
         """An empty disk knows nothing. So after a power cut the stores must vouch, if there are any apart."""
         if self._panel.names_listeners:
-            return all(self._answers[name].has_heard(own.member, own.epoch) for name in self._panel.members)
+            return self._panel.members <= self._who_has_heard(own)
         return any(report.catalog_has_run for report in self._answers.values())
+
+    def _who_has_heard(self, own: Mark) -> set[str]:
+        return {name for name, report in self._answers.items() if report.has_heard(own.member, own.epoch)}
 
     def _marks_of(self, member: str, epoch: str) -> Iterator[Mark]:
         marks = (mark for report in self._answers.values() for mark in report.marks)
