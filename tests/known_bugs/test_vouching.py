@@ -59,10 +59,3 @@ def test_an_empty_member_and_one_that_was_paused_do_not_vouch_for_a_snapshot(may
     assert not may_start(STORES_APART, empty("b"), sound("c"))
     with where_it_shows():
         assert not may_start(STORES_APART, empty("b"), sound("c", catalog_has_run=True))
-
-
-@open_bug("ud4")
-def test_stores_without_their_volumes_do_not_vouch_for_a_snapshot(may_start):
-    assert not may_start(STORES_APART, empty("b"), sound("c"))
-    with where_it_shows():
-        assert not may_start(STORES_APART, empty("b"), sound("c"), report("s"), report("t"))

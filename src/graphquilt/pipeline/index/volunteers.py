@@ -1,7 +1,7 @@
 """Drawing the sources whose lists will decide the lift of unsold nodes: see `publish.unsold`.
 
 A *trial* is that of one type's lists, for one relation that leads to it or for all together. Its sources are
-drawn before any edge travels, since a small refresh collects only the arcs that it knows it will need.
+drawn before any edge travels.
 """
 
 from enum import IntEnum
