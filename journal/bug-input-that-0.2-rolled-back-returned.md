@@ -1,4 +1,4 @@
-# Input that 0.2 had rolled back became current again
+# Input that 0.2 had rolled back became current again (tc6)
 
 **Who found it.** It was a lead of an outside test of the operator's tools, at 9a4aec29.
 
