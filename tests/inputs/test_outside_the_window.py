@@ -1,5 +1,6 @@
 """What lies outside the window stops neither a snapshot nor its repeat, and is no part of either."""
 
+import gzip
 import json
 import time
 from types import SimpleNamespace
@@ -11,8 +12,9 @@ from deltalake import write_deltalake
 
 from graphquilt import Table
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import files
+from graphquilt.inputs import files, text
 from graphquilt.inputs.snapshot import fingerprint, read_rows, take_snapshot
+from graphquilt.inputs.sources import find_files
 from graphquilt.published.filters import Given, rows_of_split
 from graphquilt.runs.dates import date_of_id
 from graphquilt.runs.records import RunOptions
@@ -193,3 +195,43 @@ def test_a_delta_table_has_changed_only_if_its_window_has(graph, blobs, change):
         write_deltalake(graph, rows_of_day(4 if change == "a later day" else 3), mode="append")
     found = fingerprint(table, InputSettings(), earlier=snapshot)
     assert (found == snapshot.fingerprint) == (change == "a later day")
+
+
+@pytest.mark.parametrize("name", ["late.parquet", "late.csv", "late.csv.gz"])
+@pytest.mark.parametrize("others_have_times", [True, False])
+@pytest.mark.parametrize("folder", ["date=2027-01-01", "date=2027-01-04"])
+def test_rows_inside_the_window_are_read_whatever_their_folder(
+    graph, rows_of, name, others_have_times, folder
+):
+    write(graph / "date=2027-01-02/a.parquet", edges(1, date=["2027-01-02"] if others_have_times else None))
+    late = edges(2, first=5, date=["2027-01-03", "2027-01-04"])
+    lines = late.to_pandas().to_csv(index=False)
+    contents = {"late.parquet": late, "late.csv": lines, "late.csv.gz": gzip.compress(lines.encode())}
+    write(graph / folder / name, contents[name])
+    assert sorted(sources(rows_of(graph, **BY_FOLDER))) == [0, 5]
+
+
+def test_text_whose_own_times_bear_out_its_folder_is_scanned_only_once(graph, blobs, monkeypatch):
+    for day in (1, 2):
+        write(graph / f"date=2027-01-0{day}/a.csv", f"src,dst,date\n{day},9,2027-01-0{day}\n")
+    write(graph / "date=2027-01-04/a.csv.tmp", "src,dst,date\n4,")
+    time.sleep(0.1)  # A file that was only just written gets no stamp.
+    table = Table(graph, time="date", **DAYS_2_AND_3)
+    first = take_snapshot(table, blobs, "a", InputSettings())
+    monkeypatch.setattr(text, "read_metadata", None)
+    second = take_snapshot(table, blobs, "b", InputSettings(), known_files=first.known_files)
+    assert (second.edge_rows, second.fingerprint) == (1, first.fingerprint)
+
+
+def test_a_counted_write_must_be_whole_only_if_it_has_rows_inside(graph, rows_of):
+    write(graph / "2-00000-of-00001.parquet", rows_of_day(2))
+    for day in (1, 4):
+        write(graph / f"{day}-00000-of-00003.parquet", rows_of_day(day))
+        write(graph / f"{day}-00001-of-00003.parquet", rows_of_day(day)[:0])
+    assert sources(rows_of(graph, **DAYS_2_AND_3)) == [20, 21, 22, 23]
+    with pytest.raises(BadInputError, match="one of 3 parts"):
+        find_files(str(graph))
+    for rows in (rows_of_day(3), rows_of_day(3)[:0]):
+        write(graph / "3-00000-of-00002.parquet", rows)
+        with pytest.raises(BadInputError, match=r"3-00000-of-00002\.parquet is one of 2 parts"):
+            rows_of(graph, **DAYS_2_AND_3)

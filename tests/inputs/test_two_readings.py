@@ -159,3 +159,40 @@ def test_text_of_no_bytes_is_an_empty_part_only_once_the_write_has_ended(graph, 
         pairs_of(graph, csv_delimiter=",")
     write(graph / "_SUCCESS", b"")
     assert pairs_of(graph, csv_delimiter=",") == [(1, 2)]
+
+
+def test_an_empty_text_marker_beside_parquet_is_no_part(graph, read):
+    write(graph / "part-0.parquet", edges(1))
+    write(graph / "done.txt", b"")
+    assert len(read(graph)) == 1
+    write(graph / "more.txt", "src,dst\n1,2\n")
+    with pytest.raises(BadInputError, match=r"done\.txt: the file is empty"):
+        read(graph)
+
+
+def test_counted_parts_may_each_end_in_their_own_time(graph, read):
+    names = [f"a_{part}_of_2_2027010{day}T010{part}.parquet" for day in (1, 2) for part in (1, 2)]
+    for name in names:
+        write(graph / name, edges(1))
+    assert len(read(graph)) == 4
+    (graph / names[-1]).unlink()
+    with pytest.raises(BadInputError, match="one of 2 parts"):
+        read(graph)
+
+
+def test_one_table_may_give_its_attributes_in_two_lists(rows_of):
+    products = pa.table({"sku": [1], "brand": ["acme"], "aisle": ["nine"]})
+    tables = [Table(products, id="sku", type="product", attributes=[each]) for each in ("brand", "aisle")]
+    assert [row[4] for row in rows_of(tables) if len(row) > 2] == ["has_brand", "has_aisle"]
+    with pytest.raises(UsageError, match="listed twice"):
+        rows_of([*tables, Table(products, id="sku", type="product", attributes=["brand", "aisle"])])
+
+
+def test_the_term_null_beside_integer_ids_is_quoted_or_skipped(graph, pairs_of):
+    searches = Table(graph, src_type="shopper", relation="searched", dst_type="term")
+    write(graph / "a.csv", "src,dst\n1,null\n2,shoes\n")
+    with pytest.raises(BadInputError, match="null"):
+        pairs_of(searches)
+    assert pairs_of(searches, max_bad_rows=1) == [(2, "shoes")]
+    write(graph / "a.csv", 'src,dst\n1,"null"\n2,shoes\n')
+    assert pairs_of(searches) == [(1, "null"), (2, "shoes")]

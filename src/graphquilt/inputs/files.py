@@ -199,6 +199,8 @@ class SourceFile:
     """When it was last modified, in seconds since the epoch, if that is known."""
     stamp: str = ""
     """Where it is, and something that changes whenever its bytes do. It is empty if nothing does."""
+    flaw: str = ""
+    """What is wrong with the write of which it is a part. All those parts have the same text."""
 
     @property
     def is_text(self) -> bool:

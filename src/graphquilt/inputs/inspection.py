@@ -9,8 +9,8 @@ from typing import NamedTuple
 import pyarrow as pa
 import xxhash
 
-from graphquilt.errors import BadInputError, UsageError
-from graphquilt.inputs import id_kinds, parquet, schema, sources, stored, text, windowing
+from graphquilt.errors import AccessDeniedError, BadInputError, UsageError
+from graphquilt.inputs import id_kinds, naming, parquet, schema, sources, stored, text, windowing
 from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import FileKind, Metadata, SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
@@ -38,8 +38,9 @@ class Inspected(NamedTuple):
 
 class _Listing(NamedTuple):
     table: FoundTable
-    """It lacks the files that its `folders` place outside the window."""
+    """It lacks the files that were `passed_over`, since its `folders` place them outside the window."""
     folders: windowing.FolderTimes
+    passed_over: list[SourceFile]
     all_files: Callable[[], list[SourceFile]]
 
 
@@ -59,15 +60,16 @@ def inspect(
     listings = _list_tables(graph, settings, blobs, catalog, earlier.origins if earlier else ())
     known = KnownFiles()
     if blobs and known_files:
-        present = [(file, table.settings) for table, _, _ in listings for file in table.files]
+        present = [(file, table.settings) for table, _, rest, _ in listings for file in table.files + rest]
         known = KnownFiles.among(present, blobs, known_files)
     listed = _open_tables(listings, known)
     if earlier and earlier.kept_strings is not None:
         published_strings = partial(set, earlier.kept_strings)
     elif earlier:  # Its version surveyed no times, and so kept all such files.
         listed = list(map(windowing.unsurveyed, listed))
-    kept = _bind(windowing.apply_windows(listed, keeps_undated=keeps_undated), assumed)
-    files, remarks, kept_strings = _with_kinds_of_ids(kept, published_strings)
+    kept = windowing.apply_windows(listed, keeps_undated=keeps_undated)
+    naming.refuse_flawed(file.source for file in kept)
+    files, remarks, kept_strings = _with_kinds_of_ids(_bind(kept, assumed), published_strings)
     return Inspected(files, remarks, listed, kept_strings)
 
 
@@ -91,7 +93,8 @@ def _list_tables(
         holds: FileKind = "nodes" if table.lists_nodes else "edges"
         where = location(table)
         folders = windowing.FolderTimes(own_settings)
-        all_files: Callable[..., list[SourceFile]]
+        sieve = sources.Sieve(folders.may_be_inside)
+        all_files: Callable[[], list[SourceFile]]
         if not where:
             given = table.source
             file = given if isinstance(given, SourceFile) else memory_file(given, name, holds, own_settings)
@@ -102,8 +105,8 @@ def _list_tables(
             origin = origins[index] if len(origins) == len(described) else None
             spelled = origin.location if origin else where
             alias = spelled if origin and origin.place == canonical(where) else None
-            all_files = partial(sources.list_files, where, holds, table.version, alias=alias)
-            files = all_files(folders.may_be_inside)
+            all_files = partial(sources.list_files, where, holds, table.version, sources.Sieve(), alias)
+            files = sources.list_files(where, holds, table.version, sieve, alias)
             name = spelled if is_alone else f"{name} ({spelled})"
         elif blobs and catalog and is_alone:
             all_files = [
@@ -112,9 +115,11 @@ def _list_tables(
                 )
                 for file, metadata in stored.StoredGraphs(catalog, blobs).files(where)
             ].copy
-            files = [
-                file for file in all_files() if file.holds == "nodes" or folders.may_be_inside(file.name)
-            ]
+            files = []
+            for file in all_files():
+                (files if file.holds == "nodes" or sieve.matters(file.name) else sieve.passed_over).append(
+                    file
+                )
             name = where
         else:
             raise UsageError(f"{where} can be read only by itself, and with the home that stores it")
@@ -124,27 +129,61 @@ def _list_tables(
             is_attribute=isinstance(table, AttributeTable),
         )
         found = FoundTable(name, where, own_settings, files, table.version, declared)
-        listings.append(_Listing(found, folders, all_files))
+        listings.append(_Listing(found, folders, sieve.passed_over, all_files))
     return listings
 
 
 def _open_tables(listings: Sequence[_Listing], known: KnownFiles) -> list[BoundFile]:
-    """The files that were not listed are opened after all, unless the others bear out their folders."""
+    """The files that were passed over are judged after all, unless every file bears out its folder."""
     spool = Spool()
     files = []
-    for table, folders, all_files in listings:
+    for table, folders, passed_over, all_files in listings:
         open_file = partial(_open_file, table=table, known=known, spool=spool)
         found = table.files
         opened = list(filter(None, in_parallel(open_file, found)))
         edges = [file for file in opened if file.source.holds == "edges"]
-        if folders.has_ruled_out and not (edges and all(map(folders.hold_for, edges))):
-            found = all_files()
-            opened = list(filter(None, in_parallel(open_file, found)))
+        if passed_over:
+            are_believed = bool(edges) and all(map(folders.hold_for, edges))
+            is_timed = partial(_has_column, column=folders.column, settings=table.settings, known=known)
+            outside = _all_outside(passed_over, is_timed, open_file) if are_believed else None
+            if outside is None:
+                found = all_files()
+                opened = list(filter(None, in_parallel(open_file, found)))
+            else:  # These are kept for the cache's sake.
+                opened = sorted(opened + outside, key=lambda file: file.source.name) if outside else opened
+        judged_by_rows = {file.source.flaw for file in opened}
+        naming.refuse_flawed(file for file in found if file.flaw not in judged_by_rows)
         if not opened:
             such = f" in any of its {len(found)} file(s), such as {found[0].name}"
             raise BadInputError(f"{table.name}: no rows{'' if found[0].name == table.name else such}")
         files += opened
     return files
+
+
+def _all_outside(
+    files: list[SourceFile],
+    is_timed: Callable[[SourceFile], bool],
+    open_file: Callable[[SourceFile], BoundFile | None],
+) -> list[BoundFile] | None:
+    """Those that have times of their own, or None if any of those may be inside the window."""
+    timed = list(compress(files, in_parallel(is_timed, files)))
+    try:
+        opened = list(filter(None, in_parallel(open_file, timed)))
+    except BadInputError:
+        return None
+    return opened if all(map(windowing.is_outside, opened)) else None
+
+
+def _has_column(file: SourceFile, column: str, settings: InputSettings, known: KnownFiles) -> bool:
+    """A file has none while it is still being written, or once it has expired or gone to an archive."""
+    if metadata := (known.recall(file, settings) or file).metadata:
+        return column in metadata.columns
+    try:
+        if file.is_text or (settings.csv_delimiter and text.is_unnamed_text(file)):
+            return text.may_have_column(file, column)
+        return column in parquet.read_metadata(file).columns
+    except (BadInputError, AccessDeniedError):
+        return False
 
 
 def _open_file(file: SourceFile, table: FoundTable, known: KnownFiles, spool: Spool) -> BoundFile | None:

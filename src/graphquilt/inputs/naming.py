@@ -5,10 +5,10 @@ succeed with the wrong edges. Those are recognised here by their names and refus
 """
 
 import re
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import PurePosixPath
-from typing import Final
+from typing import Final, TypeAlias
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.files import (
@@ -57,6 +57,8 @@ _SERIAL: Final = re.compile(r"[a-f]*\d[\da-f]*")
 _COUNTED: Final = re.compile(r"(?<!\d)(\d{1,9})[-_]of[-_](\d{1,9})(?!\d)(?:-[\da-f]{16,})?(?=[^/]*$)")
 """Beam and TensorFlow count their parts so. Hugging Face adds a hash of each."""
 _YEAR: Final = re.compile(r"(19|20)\d\d")
+_Write: TypeAlias = tuple[str, str]
+"""What comes before and after the count in its parts' names."""
 
 
 def refuse_table_formats(source: str, names: Iterable[str]) -> None:
@@ -86,6 +88,9 @@ def data_files(source: str, files: Mapping[str, SourceFile]) -> list[str]:
     folders = {folder for name in files for folder in folders_above(name)}
     finished = {name.rpartition("/")[0] for name in files if name.rpartition("/")[2] == "_SUCCESS"}
     forms = {_form_of(name) for name, file in files.items() if file.size}
+    suffixes = set(map(format_suffix, forms))
+    # Beside data in another format, a name such as done.txt is a marker's.
+    like_data = set(DATA_SUFFIXES) - ({".txt"} - suffixes if suffixes.intersection(DATA_SUFFIXES) else set())
 
     def is_nothing(name: str) -> bool:
         """Object stores have empty objects for folders, jobs leave markers, and writers leave empty parts.
@@ -101,7 +106,7 @@ def data_files(source: str, files: Mapping[str, SourceFile]) -> list[str]:
         ):
             return True
         is_compressed = PurePosixPath(name).suffix.lower() in CODECS
-        is_part = is_compressed or format_suffix(name) in DATA_SUFFIXES or _form_of(name) in forms
+        is_part = is_compressed or format_suffix(name) in like_data or _form_of(name) in forms
         return not (is_part or _UNFINISHED.search(name))
 
     return [name for name in sorted(files) if not is_nothing(name) and _is_data(source, name)]
@@ -147,30 +152,55 @@ def refuse_converted_copies(source: str, names: Iterable[str]) -> None:
             )
 
 
-def refuse_miscounted_parts(source: str, names: Iterable[str], empty: Iterable[str]) -> None:
-    """Parts such as a-00003-of-00005.csv must be all those of one write. The `empty` ones count too."""
-    first_of_write: dict[tuple[str, str], re.Match[str]] = {}
-    numbers = defaultdict[tuple[str, str], dict[int, str]](dict)
+def miscounted_parts(source: str, names: Iterable[str], empty: Iterable[str]) -> dict[str, str]:
+    """Parts such as a-00003-of-00005.csv must be all those of one write. The `empty` ones count too.
+
+    Returns the `SourceFile.flaw` of each that is not.
+    """
+    writes = defaultdict[_Write, list[re.Match[str]]](list)
     for write, part in _counted_parts(names):
-        first = first_of_write.setdefault(write, part)
-        twin = numbers[write].setdefault(int(part[1]), part.string)
-        if (other := twin if int(first[2]) == int(part[2]) else first.string) != part.string:
-            raise BadInputError(
-                f"{source}: {other} and {part.string} are parts of two writes, whose rows may be the same. "
+        writes[write].append(part)
+    numbers = {write: {int(part[1]) for part in parts} for write, parts in writes.items()}
+    for write, part in _counted_parts(empty):
+        if write in writes and part[2] == writes[write][0][2]:
+            numbers[write].add(int(part[1]))
+    flaws = {}
+    short = defaultdict[tuple[str, str, int], list[_Write]](list)
+    for write, parts in writes.items():
+        if rivals := _of_two_writes(parts):
+            flaws[write] = (
+                f"{source}: {rivals} are parts of two writes, whose rows may be the same. "
                 "Remove the parts of one, or give each a folder if they differ"
             )
-    for write, part in _counted_parts(empty):
-        if write in first_of_write and part[2] == first_of_write[write][2]:
-            numbers[write].setdefault(int(part[1]), part.string)
-    for write, first in first_of_write.items():
-        if (found := len(numbers[write])) != int(first[2]):
-            raise BadInputError(
-                f"{source}: {first.string} is one of {int(first[2])} parts, but there are {found}, as if a "
-                "write or a copy had not finished. Wait, or write them again. If these are all, rename them"
+        elif len(numbers[write]) != int(parts[0][2]):
+            short[write[0], _form_of(write[1]), int(parts[0][2])].append(write)
+    for (_, _, total), alike in short.items():  # Some writers end each part's name with its own time.
+        counts = Counter(number for write in alike for number in numbers[write])
+        for write in alike if len(counts) != total or len(set(counts.values())) > 1 else ():
+            flaws[write] = (
+                f"{source}: {writes[write][0].string} is one of {total} parts, but there are "
+                f"{len(numbers[write])}, as if a write or a copy had not finished. Wait, or write them "
+                "again. If these are all, rename them"
             )
+    return {part.string: flaw for write, flaw in flaws.items() for part in writes[write]}
 
 
-def _counted_parts(names: Iterable[str]) -> Iterator[tuple[tuple[str, str], re.Match[str]]]:
+def _of_two_writes(parts: Sequence[re.Match[str]]) -> str | None:
+    by_number: dict[int, str] = {}
+    for part in parts:
+        twin = by_number.setdefault(int(part[1]), part.string)
+        if (other := twin if int(parts[0][2]) == int(part[2]) else parts[0].string) != part.string:
+            return f"{other} and {part.string}"
+    return None
+
+
+def refuse_flawed(files: Iterable[SourceFile]) -> None:
+    for file in files:
+        if file.flaw:
+            raise BadInputError(file.flaw)
+
+
+def _counted_parts(names: Iterable[str]) -> Iterator[tuple[_Write, re.Match[str]]]:
     """Each comes with the rest of its name. A name such as top-10-of-2026.csv counts nothing."""
     for part in filter(None, map(_COUNTED.search, names)):
         if int(part[1]) <= int(part[2]) and (len(part[1]) == len(part[2]) or not _YEAR.fullmatch(part[2])):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path, PurePosixPath
 from typing import get_args
@@ -28,30 +29,38 @@ from graphquilt.storage.object_stores import is_object_url, locate
 
 
 def find_files(source: str, holds: FileKind = "edges", version: int | None = None) -> list[SourceFile]:
-    """Like `list_files`, with compressed text unpacked."""
-    return in_parallel(partial(text.decompressed, spool=Spool()), list_files(source, holds, version))
+    """Like `list_files`, for a caller who wants all their rows. Compressed text is unpacked."""
+    files = list_files(source, holds, version, Sieve())
+    naming.refuse_flawed(files)
+    return in_parallel(partial(text.decompressed, spool=Spool()), files)
 
 
 def _any_name(_name: str) -> bool:
     return True
 
 
+class Sieve:
+    """Unless `matters` holds for its name, a file in a folder of edges is neither listed nor judged.
+
+    That is so only if the folder has others.
+    """
+
+    def __init__(self, matters: Callable[[str], bool] = _any_name) -> None:
+        self.matters = matters
+        self.passed_over: list[SourceFile] = []
+
+
 def list_files(
-    source: str,
-    holds: FileKind,
-    version: int | None,
-    matters: Callable[[str], bool] = _any_name,
-    alias: str | None = None,
+    source: str, holds: FileKind, version: int | None, sieve: Sieve, alias: str | None = None
 ) -> list[SourceFile]:
     """`source` is a file, a table of many files, or a graph with such tables named edges/ and nodes/.
 
     The files are in the order of their names, which begin with the name of the table's own folder. That is
-    taken from the `alias`, if one is given for the source. Unless `matters` holds for its name, a file in a
-    folder of edges is neither listed nor judged, provided that the folder has others.
+    taken from the `alias`, if one is given for the source.
     """
     refuse_secrets(source)
     try:
-        files = _find(source.rstrip("/"), PurePosixPath(alias or source).name, holds, version, matters)
+        files = _find(source.rstrip("/"), PurePosixPath(alias or source).name, holds, version, sieve)
     except OSError as error:
         raise failure_to_read(f"{error.filename}: {error.strerror}", error) from error
     if not files:
@@ -67,9 +76,7 @@ def list_files(
     return sorted(files, key=lambda file: file.name)
 
 
-def _find(
-    source: str, name: str, holds: FileKind, version: int | None, matters: Callable[[str], bool]
-) -> list[SourceFile]:
+def _find(source: str, name: str, holds: FileKind, version: int | None, sieve: Sieve) -> list[SourceFile]:
     if source.startswith("iceberg://") or source.endswith(".metadata.json"):
         return iceberg_files(source, holds, version)
     if not is_object_url(source):
@@ -85,10 +92,10 @@ def _find(
         return [file]
     if not any(naming.resembles(kind, entry) for kind in get_args(FileKind) for entry in top):
         _refuse_enclosing_tables(source, _parents(source))
-        return _in_table(source, name, holds, version, matters)
+        return _in_table(source, name, holds, version, sieve)
     files = []
     for kind in get_args(FileKind):
-        found = _in_table(f"{source}/{kind}", kind, kind, version, matters) if f"{kind}/" in top else []
+        found = _in_table(f"{source}/{kind}", kind, kind, version, sieve) if f"{kind}/" in top else []
         if not found:
             naming.refuse_misnamed(source, kind, top)
         files += found
@@ -112,7 +119,7 @@ def _alone(source: str, file: SourceFile) -> SourceFile:
 
 
 def _in_table(
-    folder: str, table: str, holds: FileKind, version: int | None, matters: Callable[[str], bool]
+    folder: str, table: str, holds: FileKind, version: int | None, sieve: Sieve
 ) -> list[SourceFile]:
     if _entries(f"{folder}/_delta_log"):
         return delta_files(folder, holds, version)
@@ -120,7 +127,7 @@ def _in_table(
         return iceberg_files(folder, holds, version, metadata)
     openers = _files_under(folder)
     naming.refuse_table_formats(folder, sorted(openers))
-    in_folder = cache(lambda name: holds == "nodes" or matters(f"{table}/{name}"))
+    in_folder = cache(lambda name: holds == "nodes" or sieve.matters(f"{table}/{name}"))
     for is_wanted in (in_folder, _any_name):
         files = {
             name: opener(f"{table}/{name}".lstrip("/"), holds)
@@ -130,10 +137,14 @@ def _in_table(
         if names := commits.committed(folder, files, naming.data_files(folder, files), is_wanted):
             break
     naming.refuse_converted_copies(folder, names)
-    naming.refuse_miscounted_parts(folder, names, empty=(name for name in files if not files[name].size))
+    flaws = naming.miscounted_parts(folder, names, empty=(name for name in files if not files[name].size))
     if not is_object_url(folder):
         _check_links(folder, names)
-    return [files[name] for name in names]
+    for name in sorted(openers.keys() - files.keys()):
+        if not naming.is_hidden(name):
+            with suppress(FileNotFoundError, BadInputError):  # It may have expired since it was listed.
+                sieve.passed_over.append(openers[name](f"{table}/{name}".lstrip("/"), holds))
+    return [replace(files[name], flaw=flaws[name]) if name in flaws else files[name] for name in names]
 
 
 def _entries(folder: str) -> list[str]:

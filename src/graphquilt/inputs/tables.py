@@ -194,7 +194,12 @@ def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputS
     readings = set()
     for table, own in described:
         where = location(table)
-        reading = (canonical(where) if where else id(table.source), table.version, repr(own))
+        reading = (
+            canonical(where) if where else id(table.source),
+            table.version,
+            repr(own),
+            *table.attributes,
+        )
         if reading in readings:
             raise UsageError(
                 f"{canonical(where) if where else 'a table in memory'} is listed twice in the same way, and "

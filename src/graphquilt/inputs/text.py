@@ -104,6 +104,18 @@ def _layout(file: SourceFile, settings: InputSettings) -> _Layout:
     return _Layout(delimiter, columns, None, start)
 
 
+def may_have_column(file: SourceFile, column: str) -> bool:
+    """Only the top of the file is read and unpacked."""
+    with as_bad_input(file.name):
+        packed = pa.PythonFile(RangeFile(file.read, file.size), "r")
+        head = pa.input_stream(packed, compression=_codec(file)).read(LONGEST_LINE)
+    return column.encode() in _PREAMBLE.sub(b"", head, count=1).partition(b"\n")[0]
+
+
+def _codec(file: SourceFile) -> str | None:
+    return CODECS.get(PurePosixPath(file.name).suffix.lower())
+
+
 def _refuse_padded_names(file: SourceFile, row: dict[str, str], settings: InputSettings) -> None:
     """In `ann, bob` the space would make a second node of bob. Before a number or a time it does no harm."""
     later = list(row)[1:]
@@ -311,17 +323,20 @@ def _with_legible_mistakes(lines: bytes, delimiter: str, fields: int) -> bytes:
 
 
 def declared(file: SourceFile, spool: Spool) -> SourceFile:
-    """For a table that was given a delimiter. Redshift, Hive and Athena name text as they name Parquet."""
+    """For a table that was given a delimiter."""
+    return decompressed(replace(file, is_declared_text=True), spool) if is_unnamed_text(file) else file
+
+
+def is_unnamed_text(file: SourceFile) -> bool:
+    """Redshift, Hive and Athena name text as they name Parquet."""
     if format_suffix(file.name) in DATA_SUFFIXES or file.version is not None:
-        return file
-    if file.read(0, min(file.size, len(_PARQUET_MAGIC))) == _PARQUET_MAGIC:
-        return file
-    return decompressed(replace(file, is_declared_text=True), spool)
+        return False
+    return file.read(0, min(file.size, len(_PARQUET_MAGIC))) != _PARQUET_MAGIC
 
 
 def decompressed(file: SourceFile, spool: Spool | None = None) -> SourceFile:
     """Compressed text can only be read from its start, so it is unpacked once."""
-    codec = CODECS.get(PurePosixPath(file.name).suffix.lower())
+    codec = _codec(file)
     if codec is None or not file.is_text:
         return file
     packed = pa.PythonFile(RangeFile(file.read, file.size), "r")

@@ -18,28 +18,27 @@ from graphquilt.settings import IGNORED, InputSettings
 
 
 class FolderTimes:
-    """The times that a table has in its folders' names, as in date=2027-01-05/."""
+    """The times that a table has in its folders' names, as in date=2027-01-05/.
+
+    A file's own `column` overrules them.
+    """
 
     def __init__(self, settings: InputSettings) -> None:
         self._settings = settings
-        self._column = settings.columns.get("time", "time") if settings.has_window else IGNORED
+        self.column = settings.columns.get("time", "time") if settings.has_window else IGNORED
         self._spans: dict[str | None, Span | None] = {None: None}
-        self.has_ruled_out = False
 
     def may_be_inside(self, name: str) -> bool:
-        if (span := self._span(name)) and span.is_outside(Window.of(self._settings)):
-            self.has_ruled_out = True
-            return False
-        return True
+        return not ((span := self._span(name)) and span.is_outside(Window.of(self._settings)))
 
     def hold_for(self, file: BoundFile) -> bool:
-        """A file's own column overrules its folder's. Polars repeats the value there, but it may be finer."""
+        """Polars repeats the folder's value in the file. Others have finer times there, or late rows."""
         if (named := self._span(file.source.name)) is None or file.binding["time"].stored_as is None:
             return True
         return Span.around([*spans_of(file), file.metadata.survey.span]) == named
 
     def _span(self, name: str) -> Span | None:
-        text = schema.partition_keys(name, self._settings).get(self._column) if self._column else None
+        text = schema.partition_keys(name, self._settings).get(self.column) if self.column else None
         if text not in self._spans:
             self._spans[text] = _span_of_constant(text, self._settings)
         return self._spans[text]
@@ -131,6 +130,10 @@ def apply_windows(files: list[BoundFile], *, keeps_undated: bool) -> list[BoundF
                 f"{file.table.name}: no row is left, since all are outside the window on time"
             )
     return kept
+
+
+def is_outside(file: BoundFile) -> bool:
+    return not _within_window(file, keeps_undated=True).metadata.rows
 
 
 def _within_window(file: BoundFile, *, keeps_undated: bool) -> BoundFile:
