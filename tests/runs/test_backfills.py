@@ -163,3 +163,25 @@ def test_a_missed_day_and_a_week_of_backfills_are_exported_and_leave_the_current
     runs = {run["run_id"]: run for run in json.loads(commands.do("runs", "--json"))["runs"]}
     assert [runs[day(number)]["continues"] for number in (26, 29)] == [day(25), day(27)]
     assert commands.ask("status")["run_id"] == day(29)
+
+
+@pytest.mark.parametrize("incremental", [False, True])
+def test_the_owner_of_the_newest_row_may_be_erased_from_a_window_without_a_date(log, tmp_path, incremental):
+    last = log.sort_by("time")["src"][-1].as_py()
+    embed(until(log, DAYS - 1), tmp_path, window="40d", run_id="a").close()
+    embed(log, tmp_path, window="40d", run_id="b").close()
+    rest = log.filter(pc.not_equal(log["src"], last))
+    embed(rest, tmp_path, window="40d", incremental=incremental).close()
+    with graphquilt.open(tmp_path) as run, pytest.raises(UnknownNodeError):
+        run.vectors("shopper", [last])
+
+
+def test_a_refresh_that_ends_just_before_the_night_may_be_repeated_as_a_backfill(log, tmp_path):
+    for number in (19, 20):
+        embed(log, tmp_path, window="10d", run_id=day(number)).close()
+    late = {"window": "10d", "run_id": f"{day(20)}T23:45", "incremental": True}
+    with pytest.raises(HeldError, match="would undo"):
+        embed(log, tmp_path, **late)
+    embed(log, tmp_path, **late, backfill=True).close()
+    with graphquilt.open(tmp_path) as run:
+        assert run.id == day(20)

@@ -106,6 +106,16 @@ def test_a_moment_with_one_reading_has_it(time):
     assert str(date_of_id(f"2027-01-05T{time}")) == "2027-01-05T14:00:00Z"
 
 
+@pytest.mark.parametrize(("time", "hour"), [("02-00", "02"), ("09-05", "14"), ("09-0500", "14")])
+def test_a_run_keeps_the_date_that_an_earlier_version_read_in_its_id(nights, monkeypatch, time, hour):
+    with monkeypatch.context() as earlier:
+        earlier.setattr("tests.runs.toy.CODE_VERSION", "109")
+        assert night(nights, f"2026-01-08T{time}") == "published"
+    assert str(nights.ledger.current().date) == f"2026-01-08T{hour}:00:00Z"
+    assert [night(nights, "2026-01-06T0200"), night(nights, "2026-01-09T0200")] == ["held", "published"]
+    assert nights.submit(f"2026-01-10T{time}").date is None
+
+
 def test_a_day_is_not_before_the_midnight_that_ends_it(nights):
     assert night(nights, "2027-01-04") == "published"
     assert night(nights, "2027-01-06T00:00", incremental=True) == "published"

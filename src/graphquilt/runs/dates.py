@@ -56,6 +56,17 @@ def date_of_id(run_id: str) -> Date | None:
         return None
 
 
+def date_of_old_id(run_id: str) -> Date | None:
+    """Version 0.4 read whatever followed the day as Python does, so the 00 of T02-00 was a zone."""
+    if date := date_of_id(run_id):
+        return date
+    try:
+        is_a_moment = re.match(r"(\d{4}-\d\d-\d\d|\d{8})[Tt]", run_id)
+        return date_of_id(datetime.fromisoformat(run_id).isoformat()) if is_a_moment else None
+    except ValueError:
+        return None
+
+
 def parse_window(given: object) -> int:
     """`given` is text or a timedelta."""
     seconds = 0

@@ -59,7 +59,9 @@ def _knows_more(other: RunRecord, run: RunRecord) -> bool:
     if _has_earlier_date(run, other):
         return True
     if until is not None and other.newest_edge is not None:
-        return _most_believed(other.census) >= until
+        # Erasing whoever had the newest row moves an end that nobody stated.
+        slack = SAME_END if run.terms.ends_with_edges and not run.terms.backfill else 0
+        return _most_believed(other.census) >= until + slack
     end = run.date.end if run.date else until
     if end is None or other.moment is None:
         return run.terms.backfill
@@ -271,7 +273,7 @@ def _content_concerns(ledger: Ledger, run: RunRecord, current: RunRecord) -> Ite
     if has_branched and not new_start(ledger, run):
         yield (
             f"it continues run {run.continues}, so it would undo run {current.id}, "
-            "which ends later or was promoted meanwhile"
+            f"which ends later or was promoted meanwhile: {_AS_A_BACKFILL}"
         )
     yield from checks.concerns(*comparison(ledger, run, current), run.terms.checks)
 

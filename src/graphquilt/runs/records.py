@@ -15,7 +15,7 @@ from pydantic import Field, ValidationError
 from graphquilt.dataflow.tasks import Result, RunSpec, Stage
 from graphquilt.errors import brief
 from graphquilt.pipeline.facts import Census, RunFacts
-from graphquilt.runs.dates import Date, date_of_id, parse_date
+from graphquilt.runs.dates import Date, date_of_id, date_of_old_id, parse_date
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -25,6 +25,7 @@ CENSUS_STEP: Final = "census"
 """The step that counts the graph. It has one task, whose facts are a `Census`."""
 SPACE_PREFIX: Final = "run-"
 _CHECKSUM_DIGITS: Final = 16
+_LAST_CODE_OF_0_4: Final = 109
 
 
 class TaskId(NamedTuple):
@@ -106,6 +107,8 @@ class RunOptions(Frozen):
     backfill: bool = False
     until: int | None = None
     """The end that those two put to its edges."""
+    ends_with_edges: bool = False
+    """Whether that was taken from the newest edge, since nothing stated it."""
     deadline: float | None = None
     """The seconds that it may take, from when it was submitted or resumed."""
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
@@ -256,8 +259,11 @@ class RunRecord(Frozen):
 
     @property
     def date(self) -> Date | None:
-        """The date that was stated, by `--date` or by its ID."""
-        return parse_date(self.terms.date) if self.terms.date else date_of_id(self.id)
+        """The date that was stated, by `--date` or by its ID, as the version that made the run read it."""
+        if self.terms.date:
+            return parse_date(self.terms.date)
+        is_old = self.code_version.isdecimal() and int(self.code_version) <= _LAST_CODE_OF_0_4
+        return date_of_old_id(self.id) if is_old else date_of_id(self.id)
 
     @property
     def census(self) -> Census | None:

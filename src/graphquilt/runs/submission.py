@@ -315,7 +315,8 @@ class Submitter:
         date = request.date or date_of_id(request.run_id)
         given = self._input(request, terms)
         until = find_end(given, terms, date, settings.as_of, self._blobs, self._ledger.catalog)
-        return terms.model_copy(update={"until": until})
+        is_inferred = until is not None and not (date or given.settings.until)
+        return terms.model_copy(update={"until": until, "ends_with_edges": is_inferred})
 
     def _input(self, request: Submission, terms: RunOptions) -> Input:
         return bounded(Input(request.source, self._config.input), terms)
