@@ -8,18 +8,15 @@ from pathlib import Path
 
 import pytest
 
-import graphquilt
 from graphquilt.errors import BlobLostError, GraphquiltError
 from graphquilt.home import Home
 from graphquilt.inputs import stored
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import barrier, generations
-from graphquilt.storage.catalog.holds import Holds
 from tests import earlier_homes
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.pipeline.test_erasure import leaning, night, purchases
 from tests.published_runs import publish, random_nodes
-from tests.runs.test_unknown_runs import back_up, is_there, put_back, write
 
 
 @open_bug("kn19")
@@ -35,17 +32,6 @@ def test_a_late_deletion_spares_a_bucket_that_was_copied_back(s3_url, monkeypatc
             Bucket.delete(*request)
         with where_it_shows():
             assert blobs.audit([vectors], deep=True) != [0]
-
-
-@open_bug("uc2")
-def test_cancel_spares_a_published_run_whose_catalog_went_back_with_no_new_epoch(nights):
-    vectors = write(nights, run := nights.submit("monday"))
-    back_up(nights)
-    nights.complete(run)
-    put_back(nights)
-    assert is_there(nights, vectors) and nights.command("cancel", "monday").exit_code == 0
-    with where_it_shows():
-        assert is_there(nights, vectors)
 
 
 @open_bug("tc8")
@@ -70,23 +56,6 @@ def test_a_refresh_forgets_erased_purchases_as_a_night_does(tmp_path):
     assert refresh.spec.is_incremental and leaning(full, kept) < leaning(before, kept) / 6
     with where_it_shows():
         assert leaning(refresh, kept) < leaning(before, kept) / 6
-
-
-@open_bug("uc3")
-def test_adopt_spares_what_a_held_refresh_that_the_catalog_has_dropped_shares(tmp_path):
-    home, _ = earlier_homes.unpack(tmp_path)
-    with graphquilt.open(home) as run:
-        refresh, vectors = run.chosen.record, run.manifest.vector_tables
-    assert not all(refresh.owns(table.space) for table in vectors)
-    shutil.rmtree(Path(home, "catalog"))
-    earlier_homes.command(home, "adopt")
-    with closing(Home(home).catalog()) as catalog, closing(Home(home).blobs()) as blobs:
-        hold = Holds(catalog).take(refresh.space, {})  # `cluster restore` carries it over.
-        earlier_homes.command(home, "adopt", "--delete-unknown")
-        hold.release()
-        assert blobs.audit([refresh.manifest], deep=True) == [1]
-        with where_it_shows():
-            assert all(blobs.audit(vectors, deep=True))
 
 
 @open_bug("uc7")

@@ -50,7 +50,7 @@ class Nights:
             return run
 
     def writer(self, run):
-        return Recorder(self.ledger, run, self.fence)
+        return Recorder(self.ledger, run, self.fence, blobs=self.blobs)
 
     def report(self, run, step, facts):
         cost = Cost(started=1, seconds=1, cpu_seconds=1)

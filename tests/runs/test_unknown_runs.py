@@ -1,14 +1,23 @@
 """A catalog that was put back deletes nothing that a later run may use, and has all of that cared for."""
 
 import shutil
+from contextlib import closing
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
+import graphquilt
+from graphquilt.driver.recorder import End
 from graphquilt.home import Home
 from graphquilt.pipeline.plan import plan
+from graphquilt.runs import completion
+from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import Ledger
+from graphquilt.storage.catalog.holds import Holds
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch, catalog_identity
+from tests import earlier_homes
+from tests.runs.commands import Commands
 
 
 def write(nights, run, step="publish"):
@@ -111,3 +120,104 @@ def test_the_real_pipelines_manifest_shows_that_a_run_went_on(nights):
     begin_an_epoch(nights)
     assert nights.command("cancel", "monday").exit_code == 0
     assert is_there(nights, vectors)
+
+
+@pytest.fixture
+def revived(nights):
+    """The blobs of a night, and of a published refresh that the catalog takes for running, in one epoch."""
+    shared = publish(nights, "monday")
+    own = write(nights, run := nights.submit("noon", incremental=True))
+    back_up(nights)
+    nights.complete(run)
+    put_back(nights)
+    return shared, own
+
+
+def give_up_on(nights, run_id, how):
+    writer = nights.writer(run := nights.ledger.run(run_id))
+    if how == "cancelled":
+        assert nights.command("cancel", run_id).exit_code == 0
+    elif how == "started again":
+        nights.complete(writer.restart(run.spec, "next", "for a test"))
+    else:
+        writer.conclude(End(how))
+
+
+@pytest.mark.parametrize("how", ["cancelled", "failed", "refused", "started again"])
+def test_a_published_run_stays_though_its_catalog_went_back_with_no_new_epoch(nights, revived, how):
+    give_up_on(nights, "noon", how)
+    later = publish(nights, "tuesday")
+    nights.publish("wednesday")
+    nights.clean_up(keep=1)  # A failed run keeps the one that it continues for one more pass.
+    assert nights.clean_up(keep=1) == ["wednesday"]
+    assert [is_there(nights, ref) for ref in (*revived, later)] == [True, True, False]
+
+    assert nights.command("adopt", "--delete-unknown").exit_code == 0
+    nights.clean_up(keep=1)
+    assert all(map(nights.ledger.run("wednesday").owns, nights.blobs.spaces()))
+
+
+def test_a_revived_run_that_was_cancelled_can_be_given_up_at_once(nights, revived):
+    give_up_on(nights, "noon", "cancelled")
+    assert "--delete-unknown" in nights.command("verify").stdout
+    assert nights.command("adopt", "--delete-unknown").exit_code == 0
+    nights.clean_up(keep=3)
+    assert [is_there(nights, ref) for ref in revived] == [True, False]
+
+
+def test_a_revived_run_that_is_finished_again_goes_like_any_other(nights, revived):
+    nights.clean_up(keep=1)
+    nights.complete(nights.ledger.run("noon"))
+    nights.publish("tuesday")
+    nights.clean_up(keep=1)
+    assert all(map(nights.ledger.run("tuesday").owns, nights.blobs.spaces()))
+
+
+def test_a_failed_runs_work_stays_while_silent_stores_may_have_its_completion(nights, monkeypatch):
+    vectors = write(nights, nights.submit("monday"))
+    give_up_on(nights, "monday", "failed")
+    nights.publish("tuesday")
+    with monkeypatch.context() as patch:
+        patch.setattr(nights.blobs, "disks", Mock(return_value={"up": "disk", "silent": ""}))
+        for _ in range(2):
+            assert nights.clean_up(keep=1) == ["tuesday"]
+        assert is_there(nights, vectors)
+    nights.clean_up(keep=1)
+    assert not is_there(nights, vectors)
+
+
+def test_a_completion_is_kept_and_repaired_with_its_run(nights):
+    nights.publish("monday")
+    nights.clean_up(keep=1)
+    assert completion.of(nights.ledger.run("monday")).ref in Inventory(nights.ledger, nights.blobs).all_kept()
+
+
+@pytest.mark.parametrize("was_published", [True, False])
+def test_cancel_tells_a_published_run_from_one_that_died_just_before(tmp_path, was_published):
+    cli = Commands(tmp_path)
+    catalog = cli.home.path / "catalog"
+    cli.run("monday", expect=-9, GRAPHQUILT_CRASH_AT="before-publication")
+    shutil.copytree(catalog, tmp_path / "backup")
+    if was_published:
+        cli.run("monday")
+    shutil.rmtree(catalog)
+    shutil.copytree(tmp_path / "backup", catalog)
+    cli.call("cancel", "monday")
+    assert any(cli.home.path.glob("blobs/run-*/*")) == was_published
+
+
+def test_adopt_spares_what_a_held_refresh_that_the_catalog_has_dropped_shares(tmp_path):
+    home, _ = earlier_homes.unpack(tmp_path)
+    with graphquilt.open(home) as run:
+        refresh, refs = run.chosen.record, list(run.manifest.refs)
+    assert not all(refresh.owns(ref.space) for ref in refs)
+    shutil.rmtree(Path(home, "catalog"))
+    earlier_homes.command(home, "adopt")
+    with closing(Home(home).catalog()) as catalog, closing(Home(home).blobs()) as blobs:
+        unshared = blobs.put_sections("run-0-publish", [b"vectors"])
+        hold = Holds(catalog).take(refresh.space, {})  # `cluster restore` carries it over.
+        earlier_homes.command(home, "adopt", "--delete-unknown")
+        hold.release()
+        assert blobs.audit([*refs, unshared], deep=True) == [1] * len(refs) + [0]
+        earlier_homes.command(home, "adopt", "--delete-unknown")
+        assert not blobs.spaces()

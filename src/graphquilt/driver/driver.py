@@ -260,8 +260,9 @@ class Driver:
         return schedule
 
     def _recorder(self) -> Recorder:
+        fleet = self._fleet
         return Recorder(
-            self._fleet.ledger, self._run, self._fleet.term.fence, beat=self._fleet.heartbeat.beat
+            fleet.ledger, self._run, fleet.term.fence, beat=fleet.heartbeat.beat, blobs=fleet.blobs
         )
 
     def _check_term(self) -> None:

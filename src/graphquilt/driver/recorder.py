@@ -15,7 +15,7 @@ from graphquilt.driver.election import DeposedError
 from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.errors import BadInputError, GraphquiltError, brief
 from graphquilt.pipeline.facts import RunFacts
-from graphquilt.runs import promotion, receipt_batches
+from graphquilt.runs import completion, promotion, receipt_batches
 from graphquilt.runs.ledger import (
     CURRENT,
     HISTORY_ENTRIES,
@@ -30,7 +30,7 @@ from graphquilt.runs.ledger import (
 )
 from graphquilt.runs.records import HistoryEntry, Progress, Receipt, RunRecord, State, TaskId
 from graphquilt.runs.submission import continuing
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, Entry
 
 
@@ -60,10 +60,17 @@ class Recorder:
     """Writes about one start of a run. After a restart, another is needed."""
 
     def __init__(
-        self, ledger: Ledger, run: RunRecord, fence: int, *, beat: Callable[[], None] = lambda: None
+        self,
+        ledger: Ledger,
+        run: RunRecord,
+        fence: int,
+        *,
+        beat: Callable[[], None] = lambda: None,
+        blobs: Blobs | None = None,
     ) -> None:
-        """`beat` is called while a job of thousands of commits moves on."""
+        """`beat` is called while a job of thousands of commits moves on. The `completion` goes to `blobs`."""
         self._beat = beat
+        self._blobs = blobs
         self._ledger = ledger
         self._run = run
         self._fence = fence
@@ -193,9 +200,14 @@ class Recorder:
         completed = Stored(run.changed(**promotion.carried_on(run, current)), stored.revision)
         expect = {LEADER: self._fence, CURRENT: pointer.revision}
         crash_point("before-publication")
-        if reason is None:
-            return "published" if self._ledger.publish(completed, expect=expect) else None
-        return "held" if self._ledger.hold_back(completed, brief(reason), concerns, expect=expect) else None
+        is_first = self._blobs and completion.store(self._blobs, run)
+        if reason is None and self._ledger.publish(completed, expect=expect):
+            return "published"
+        if reason and self._ledger.hold_back(completed, brief(reason), concerns, expect=expect):
+            return "held"
+        if self._blobs and is_first:
+            completion.withdraw(self._ledger, self._blobs, run)
+        return None
 
     def _stop(self, stored: Stored, end: End) -> State | None:
         """End a run that has no vectors. Returns None if the commit failed."""

@@ -11,7 +11,7 @@ from graphquilt.errors import BlobLostError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs
-from graphquilt.runs import sharing, unknown
+from graphquilt.runs import completion, sharing, unknown
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
@@ -256,8 +256,8 @@ class Inventory:
         return ref in self._only_cached
 
     def all_kept(self) -> list[BlobRef]:
-        """The `refs`, and what stays for runs and uploads that the catalog does not know."""
-        named = self.refs()
+        """The `refs`, the completions, and what stays for runs and uploads that the catalog does not know."""
+        named = self.refs() + completion.found(self._blobs, self._ledger.runs(), self._absent)
         return named + unknown.unnamed_blobs(self._ledger, self._blobs, named)
 
     def refs(self, *, with_caches: bool = True) -> list[BlobRef]:

@@ -18,12 +18,12 @@ from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.errors import BlobLostError, UnavailableError, tells_of_a_full_disk
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
-from graphquilt.runs import sharing
+from graphquilt.runs import completion, sharing
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, run_key
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
-from graphquilt.runs.unknown import preserve
+from graphquilt.runs.unknown import held_work, preserve, stray_completions
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog.decisions import Decision
@@ -343,6 +343,8 @@ def _drop_scratch(
         log.warning("keeping a run whose receipts its manifest does not confirm", extra={"run": record.id})
         kept += named or ()
         spaces = remakeable
+    if record.manifest:
+        spaces = spaces - {completion.of(record).ref.space}
     for space in sorted(spaces - remakeable) + sorted(remakeable):
         sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")
@@ -389,11 +391,13 @@ def _prune_notes(ledger: Ledger, blobs: Blobs, shared: Collection[str]) -> None:
 
 
 def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
-    """The spaces of runs and stored graphs that the catalog has no record of."""
+    """The spaces of runs and stored graphs that the catalog has no record of, and no reader needs."""
     spaces, runs, needed = _take_stock(ledger, blobs)
     known = needed | {run.space for run, _ in runs}
     spaces -= sharing.by_space(blobs, (run for run, _ in runs)).keys()
-    return sorted(space for space in spaces if not any(_is_within(space, other) for other in known))
+    unknown = {space for space in spaces if not any(_is_within(space, other) for other in known)}
+    unknown |= stray_completions(spaces, [run for run, _ in runs if run.state != "running"]).keys()
+    return sorted(unknown - held_work(blobs, spaces, needed - {run.space for run, _ in runs if run.manifest}))
 
 
 def _is_accounted_for(space: str, notes: dict[str, bytes]) -> bool:

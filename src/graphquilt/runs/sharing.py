@@ -18,15 +18,17 @@ from graphquilt.storage.grouping import grouped
 
 
 def named_by_manifest(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
+    return named_by(blobs, run.manifest) if run.manifest else []
+
+
+def named_by(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:
     """The manifest itself is among them."""
-    if run.manifest is None:
-        return []
     from graphquilt.published.format import Manifest  # `cancel` has no need of Numba.
 
     try:
-        return [run.manifest, *Manifest.read(blobs, run.manifest).refs]
+        return [manifest, *Manifest.read(blobs, manifest).refs]
     except ValidationError:  # It is another pipeline's.
-        return [run.manifest]
+        return [manifest]
 
 
 def published_again(blobs: Blobs, run: RunRecord) -> list[BlobRef]:

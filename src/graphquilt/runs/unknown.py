@@ -3,23 +3,29 @@
 Such a run may share the blobs of any run that was there before it, and nothing here says which. So when one
 is first seen, the work of all the runs so far is *preserved*. Retention drops their records as usual, but
 their blobs stay, and are repaired and verified, until `adopt --delete-unknown`. Later runs are not affected.
+
+A run that the catalog takes for unfinished is preserved likewise, if the stores have its `completion`.
 """
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Mapping, Sequence
+from itertools import chain
 from typing import Final
 
-from graphquilt.errors import UnavailableError
+from pydantic import Field
+
+from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
+from graphquilt.runs import completion, sharing
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import SPACE_PREFIX
+from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, value_of
 from graphquilt.storage.catalog.holds import FREED
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
-from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
+from graphquilt.storage.formats import FOR_NEXT_RUN, HEADER, SCRATCH
 
 _KEY: Final = "preserved"
 _OF_A_STEP: Final = re.compile(rf"{SPACE_PREFIX}[^-]+-")
@@ -34,9 +40,15 @@ class Preserved(Frozen):
     """The runs from before a `cluster restore`, until enough stores have said what else they hold."""
     epoch: str = ""
     """The last restore that was noticed."""
+    revived: Mapping[str, tuple[str, ...]] = Field(default_factory=dict)
+    """The runs that stay for each completion that no record bears out, by its space, while it may exist."""
+
+    @property
+    def prefixes(self) -> set[str]:
+        return {*self.runs, *chain.from_iterable(self.revived.values())}
 
     def covers(self, space: str) -> bool:
-        return _is_work(space) and _is_under(space, self.runs + self.in_doubt)
+        return _is_work(space) and _is_under(space, self.prefixes.union(self.in_doubt))
 
 
 def _is_work(space: str) -> bool:
@@ -70,25 +82,76 @@ def preserve(ledger: Ledger, blobs: Blobs) -> Preserved:
     disks = blobs.disks() if is_restored or was.in_doubt else {}
     work = set(filter(_is_work, blobs.spaces()))
     unheard = disks and [node for node, disk in blobs.disks().items() if not disk or disk != disks.get(node)]
+    runs = [run for run, _ in ledger.all_stored()]
     known = _known_runs(ledger)
 
     in_doubt = known.union(was.in_doubt) if is_restored else set(was.in_doubt)
-    unknown = {space for space in work if not (_is_under(space, known) or _is_under(space, was.runs))}
-    # The backup may have been made in the middle of a run that went on to be published.
-    unfinished = [run.space for run, _ in ledger.all_stored() if run.space in in_doubt and not run.manifest]
+    explained = known | was.prefixes
+    unknown = {space for space in work if not _is_under(space, explained)}
+    # The backup may have been made in the middle of a run that an earlier release went on to publish.
+    unfinished = [run.space for run in runs if run.space in in_doubt and not run.manifest]
     unknown |= {space for space in work if space.endswith(_OF_THE_LAST_STEP) and _is_under(space, unfinished)}
     now = Preserved(
         runs=tuple(sorted({*was.runs, *unknown, *(in_doubt or known)})) if unknown else was.runs,
         in_doubt=tuple(sorted(in_doubt)) if len(unheard) >= blobs.copies else (),
         epoch=str(epoch) if is_restored else was.epoch,
+        revived=_revived(blobs, runs, work, known, was),
     )
     if now != was and not _record(ledger, now, revision):
         return preserve(ledger, blobs)
     return now
 
 
+def _revived(
+    blobs: Blobs, runs: Sequence[RunRecord], work: set[str], known: set[str], was: Preserved
+) -> dict[str, tuple[str, ...]]:
+    with_work = {prefix for prefix in known if any(space.startswith(prefix) for space in work)}
+
+    def with_what_it_may_share(run: RunRecord) -> tuple[str, ...]:
+        later = {other.space for other in runs if other.order > run.order}
+        return tuple(sorted(with_work - later)) if run.spec.is_incremental else (run.space,)
+
+    given_up = (run for run in runs if run.space in with_work and run.state != "running")
+    suspects = {completion.of(run).ref.space: run for run in given_up} | stray_completions(work, runs)
+    revived = {space: with_what_it_may_share(run) for space, run in suspects.items()} | dict(was.revived)
+    for run in runs:
+        if run.manifest:
+            revived.pop(completion.of(run).ref.space, None)
+    if revived.keys() - work and sum(not disk for disk in blobs.disks().values()) >= blobs.copies:
+        return revived  # The silent stores may have every copy.
+    return {space: kept for space, kept in revived.items() if space in work}
+
+
+def stray_completions(spaces: Collection[str], runs: Sequence[RunRecord]) -> dict[str, RunRecord]:
+    """The spaces of the completions that these runs' records do not bear out."""
+    return {
+        space: run
+        for space in filter(completion.is_space_of_one, spaces)
+        for run in runs
+        if run.owns(space) and not (run.manifest and space == completion.of(run).ref.space)
+    }
+
+
+def held_work(blobs: Blobs, spaces: Collection[str], held: Collection[str]) -> set[str]:
+    """Those `spaces` that readers may need of the `held` runs, for which the catalog has no manifest."""
+    work = set(filter(_is_work, spaces))
+    own = {space for space in work if _is_under(space, held)}
+    if not own:
+        return own
+    if sum(not disk for disk in blobs.disks().values()) >= blobs.copies:
+        return work
+    try:
+        for listed in blobs.contents({space for space in own if space.endswith(_OF_THE_LAST_STEP)}):
+            _, width, count, salt = HEADER.unpack_from(blobs.read_whole(listed).data)
+            manifest = listed._replace(width=width, count=count, salt=salt)
+            own |= {ref.space for ref in sharing.named_by(blobs, manifest)}
+    except BlobLostError:
+        return work
+    return own
+
+
 def is_any_preserved(ledger: Ledger) -> bool:
-    return bool(_recorded(ledger)[0].runs)
+    return bool(_recorded(ledger)[0].prefixes)
 
 
 def give_up(ledger: Ledger) -> None:
