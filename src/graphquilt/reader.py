@@ -53,7 +53,7 @@ from graphquilt.published.ids import (
 from graphquilt.published.scan import batches
 from graphquilt.published.search import Neighbour, Rankings, Search
 from graphquilt.published.stock import Stock
-from graphquilt.settings import DIMENSION
+from graphquilt.settings import DIMENSION, validated
 from graphquilt.storage.blobs import Blobs
 
 if TYPE_CHECKING:
@@ -216,14 +216,15 @@ class Run(Analyses):
         """
         self._formula(relation)  # An unknown relation or type is refused before the place is touched.
         chosen = {self.kind(name).name for name in types}
-        options = ExportOptions(
-            place=place_named(out, self.id),
-            format=format,
-            precision=precision,
-            dimensions=_valid_dimensions(dimensions),
-            types=tuple(name for name in self.types if name in chosen),
-            relation=relation,
-        )
+        asked = {
+            "place": place_named(out, self.id),
+            "format": format,
+            "precision": precision,
+            "dimensions": _valid_dimensions(dimensions),
+            "types": tuple(name for name in self.types if name in chosen),
+            "relation": relation,
+        }
+        options = validated(ExportOptions, asked)
         if changed_since is None:
             return self._export(options, None, here=here, say=say)
         if format != "parquet":
@@ -263,6 +264,7 @@ class Run(Analyses):
         from graphquilt.published.export import places, tasks
         from graphquilt.runs.exporting import writers
         from graphquilt.runs.exporting.client import ExportClient
+        from graphquilt.runs.exporting.unrecorded import until_rolled_back
 
         pin = self._open_pin()
         if pin.home.cluster and options.format == "parquet" and not here:
@@ -271,10 +273,11 @@ class Run(Analyses):
             say(f"this machine is writing {options.place} alone, because a reader cannot give the fleet work")
         places.prepare(options, self.id)
         nodes = sum(self.kind(name).nodes for name in options.types or self.types)
+        perform_all = functools.partial(writers.perform_all, pin.home, pin.blobs, nodes)
         return tasks.write_export(
             self.manifest,
             options,
-            functools.partial(writers.perform_all, pin.home, pin.blobs, nodes),
+            until_rolled_back(pin.ledger, pin.record, perform_all),
             run_id=self.id,
             digest=self.digest,
             manifest=self._manifest_ref,

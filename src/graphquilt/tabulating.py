@@ -28,7 +28,7 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.tables import Graph, Source
 from graphquilt.pin import Pin, connected
 from graphquilt.progress import say as say_aloud
-from graphquilt.published.export import places
+from graphquilt.published.export import places, stamps
 from graphquilt.published.export.options import (
     ExportOptions,
     Screen,
@@ -37,7 +37,7 @@ from graphquilt.published.export.options import (
     TableReport,
     place_named,
 )
-from graphquilt.published.export.tasks import Exported, write_export
+from graphquilt.published.export.tasks import Exported, PerformAll, write_export
 from graphquilt.published.filters import Given, given_edges, given_ids, rows_of_split
 from graphquilt.published.format import Manifest, NodeType
 from graphquilt.published.ids import Ids, check_counts
@@ -45,6 +45,7 @@ from graphquilt.published.lookup import Published
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.exporter import in_this_process
 from graphquilt.runs.exporting.records import Exports
+from graphquilt.runs.exporting.unrecorded import until_rolled_back
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -151,15 +152,19 @@ def tabulate(
             inputs=inputs,
         )
 
+        def guarded(perform_all: PerformAll) -> PerformAll:
+            """A table of suspects is only a step on the way to groups, which nobody loads."""
+            return perform_all if wanted.screen else until_rolled_back(ledger, run, perform_all)
+
         def lead(fleet: Fleet) -> Exported:
             on_workers = partial(exports.perform_all, fleet, lambda _, news: say(news))
-            return write(on_workers, stamp=places.open_place(place).stamp())
+            return write(guarded(on_workers), stamp=stamps.give(place))
 
         try:
             report = caller.with_fleet(lead).report
         except places.OutOfReachError as error:
             say(f"this machine is writing {place} alone, because the fleet cannot write there: {error}")
-            report = write(in_this_process(blobs)).report
+            report = write(guarded(in_this_process(blobs))).report
         assert report
         return _told(report)
 

@@ -5,7 +5,7 @@ import json
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 
 import pytest
@@ -22,17 +22,19 @@ from tests.published_runs import publish, random_nodes
 class Exporters:
     """Two runs. Their exports are NumPy arrays, so that both use the same names."""
 
-    def __init__(self, runs, folder):
+    def __init__(self, home, runs, folder):
+        self.home = home
         self.runs = runs
         self.truth = {}
         for name in runs:
             assert self.export(name, folder / name)
             self.truth[name] = contents(folder / name)
 
-    def export(self, name, out) -> bool:
-        """Returns False if the place was taken by the other run."""
+    def export(self, name, out, *, apart=False) -> bool:
+        """Returns False if the place was taken by the other run. `apart`, it shares no lock with another."""
         try:
-            self.runs[name].export(out, format="npy")
+            with graphquilt.open(self.home, name) if apart else nullcontext(self.runs[name]) as run:
+                run.export(out, format="npy")
         except UsageError as error:
             assert "holds the export of run" in str(error)
             return False
@@ -57,7 +59,7 @@ def exporters(tmp_path, monkeypatch):
         for seed, name in enumerate("ab"):
             publish(tmp_path / "home", random_nodes(seed, product=[seed, 7]), name, shards=1)
             runs[name] = stack.enter_context(graphquilt.open(tmp_path / "home"))
-        yield Exporters(runs, tmp_path / "truth")
+        yield Exporters(tmp_path / "home", runs, tmp_path / "truth")
 
 
 class Interleaver:
@@ -90,7 +92,7 @@ def test_an_export_may_be_overtaken_at_any_step(exporters, place, monkeypatch, o
 
         def overtake(out=out, outcomes=outcomes):
             exporters.check(out)
-            outcomes.append((other, exporters.export(other, out)))
+            outcomes.append((other, exporters.export(other, out, apart=True)))
             exporters.check(out)
 
         interleaver.countdown = step

@@ -196,3 +196,18 @@ def test_a_bucket_that_is_only_busy_gets_no_mark_that_a_rollback_could_not_stop(
     with pytest.raises(UnavailableError):
         place.mark(places.draft_mark(place))
     assert not place.has("_SUCCESS")
+
+
+@pytest.mark.parametrize("wrong", [{"format": "csv"}, {"precision": "float64"}])
+def test_an_unknown_format_or_precision_is_refused_by_name(run, tmp_path, wrong):
+    with pytest.raises(UsageError, match=next(iter(wrong))):
+        run.export(tmp_path / "out", **wrong)
+    assert not (tmp_path / "out").exists()
+
+
+def test_finished_groups_can_be_repeated_beside_another_file(run, tmp_path):
+    run.groups("product", seeds=[1], out=tmp_path / "out")
+    (tmp_path / "out/notes.txt").touch()
+    before = contents(tmp_path / "out")
+    run.groups("product", seeds=[1], out=tmp_path / "out")
+    assert contents(tmp_path / "out") == before

@@ -18,13 +18,12 @@ from graphquilt.analysis.reading import Reader, degrees_or_zero
 from graphquilt.kernels.columns import F32
 from graphquilt.method import isolation
 from graphquilt.published.export import places
-from graphquilt.published.export.tasks import in_threads, mark, write_file
+from graphquilt.published.export.tasks import PerformAll, mark, write_file
 from graphquilt.published.filters import read_ids
 from graphquilt.published.format import NodeType
 from graphquilt.published.ids import Id
 from graphquilt.published.search import Neighbour
 from graphquilt.settings import InputSettings
-from graphquilt.storage.blobs import Blobs
 
 USUAL_SCORE: Final = 0.2
 USUAL_SCORE_FROM_SEEDS: Final = 0.12
@@ -112,12 +111,14 @@ class Groups(list[Group]):
     def to_pandas(self) -> Any:
         return self.to_arrow().to_pandas()
 
-    def write(self, place: places.Place, claim: places.Claim, blobs: Blobs) -> None:
+    def write(self, place: places.Place, claim: places.Claim, perform_all: PerformAll) -> None:
         sink = pa.BufferOutputStream()
         pq.write_table(self.to_arrow(), sink)
         places.take(place, claim)
         write_file(place, claim, name := "groups.parquet", partial(iter, [sink.getvalue().to_pybytes()]))
-        mark(place.name, claim, (name,), in_threads(blobs))
+        if not place.has(places.SUCCESS):
+            mark(place.name, claim, (name,), perform_all)
+        places.require_claim(place, claim)  # The mark that we saw may be a later export's.
 
 
 def _rank(group: Group) -> tuple[float, list[Id]]:

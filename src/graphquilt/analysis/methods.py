@@ -66,6 +66,8 @@ class Analyses(Reader):
         """
         from graphquilt.analysis import groups
         from graphquilt.published.export import places
+        from graphquilt.published.export.tasks import in_threads
+        from graphquilt.runs.exporting.unrecorded import until_rolled_back
         from graphquilt.tabulating import Wanted, tabulate
 
         if min_score is None:
@@ -90,7 +92,8 @@ class Analyses(Reader):
             found = search.among(suspects)
         if options:
             claim = places.Claim.of(options, run_id=self.id, digest=self.digest)
-            found.write(places.open_place(options.place), claim, pin.blobs)
+            perform_all = until_rolled_back(pin.ledger, pin.record, in_threads(pin.blobs))
+            found.write(places.open_place(options.place), claim, perform_all)
         return found
 
     def explain(

@@ -28,6 +28,7 @@ from graphquilt.settings import DIMENSION
 if TYPE_CHECKING:
     from graphquilt.runs.exporting.records import ExportStatus
     from graphquilt.runs.records import RunRecord
+    from graphquilt.runs.submission import Submission
 
 PROBLEMS_LISTED = 20
 
@@ -121,7 +122,7 @@ def run(
         deadline=home.config.deadline_seconds(deadline),
     )
     exporting = _export_options(
-        export, request.run_id, precision=precision, dimensions=dimensions, relation=relation
+        export, request, home, precision=precision, dimensions=dimensions, relation=relation
     )
     with carried_out(request, home, scheduler=scheduler, workers=workers, export=exporting) as outcome:
         _announce(outcome.record, outcome.current, home)
@@ -243,9 +244,11 @@ def rollback(
 ) -> None:
     """Make an earlier run the current one, atomically."""
     from graphquilt.progress import say
-    from graphquilt.runs.exporting.client import stop_rolled_back
+    from graphquilt.runs.exporting.client import refuse_unfinished_rollback, stop_rolled_back
 
     with open_ledger(home) as ledger:
+        if run_id is None:
+            refuse_unfinished_rollback(ledger)
         is_repeat = [run_id] == ledger.succession()[-1:]
         current = ledger.roll_back(run_id)
         echo(f"run {current} is current")
@@ -355,7 +358,13 @@ def adopt(
 
 
 def _export_options(
-    out: str | None, run_id: str, *, precision: Precision, dimensions: int, relation: str | None
+    out: str | None,
+    request: "Submission",
+    home: Home,
+    *,
+    precision: Precision,
+    dimensions: int,
+    relation: str | None,
 ) -> ExportOptions | None:
     """The options of a run's own export. A place that cannot take it is refused now, before any work."""
     if out is None:
@@ -364,16 +373,29 @@ def _export_options(
                 "--precision, --dimensions and --relation are an export's, so they need --export"
             )
         return None
+    from graphquilt.embedding import once_reached
     from graphquilt.published.export import places
 
     options = ExportOptions(
-        place=place_named(out, run_id), precision=precision, dimensions=dimensions, relation=relation
+        place=place_named(out, request.run_id), precision=precision, dimensions=dimensions, relation=relation
     )
     try:
-        places.prepare(options, run_id)
+        claim = places.prepare(options, request.run_id)
     except UnavailableError as error:
         echo(f"warning: {error}. The run goes ahead, and its export will be tried after it", err=True)
+        return options
+    if claim:  # Another home may have a run of the same ID.
+        digest = once_reached(lambda: _digest_of(home, request.run_id), request.deadline)
+        places.require_digest(places.open_place(options.place), claim, digest)
     return options
+
+
+def _digest_of(home: Home, run_id: str) -> str | None:
+    if not home.exists():
+        return None
+    with open_ledger(home) as ledger:
+        stored = ledger.stored(run_id)
+    return stored.record.facts.digest if stored and stored.record.facts else None
 
 
 def _announce_export(export: "ExportStatus", *, is_published: bool) -> None:

@@ -7,6 +7,7 @@ passes only between those two, on sockets that have no names.
 
 import builtins
 import functools
+import itertools
 import os
 import signal
 import socket
@@ -123,6 +124,8 @@ def _answer(line: Connection, opening: "threading.Lock") -> None:
             answer = getattr(store, call.method)(*call.arguments, **call.options)
             if call.method == "get":
                 answer = bytes(answer.bytes())
+            elif call.method == "list" and "chunk_size" in call.options:  # Such a caller wants the first.
+                answer = list(itertools.islice(answer, 1))
             elif call.method == "list":
                 answer = answer.collect()
         except Exception as error:

@@ -4,11 +4,11 @@ The file `_EXPORT` holds the *claim*, which says whose place it is. It is made o
 is never changed, so of two exports that race for a place exactly one may write there. Every file appears
 whole or not at all, and has the same contents whoever writes it, so any write may be repeated or run late.
 
-A worker may have a folder of its own under the client's path, such as a bare mount point. So a client that
-leaves the claim to others *stamps* its folder, and they claim only a folder that bears that stamp.
+A writer may be paused for days, and someone may meanwhile empty the place and use it again. So a file is
+written under a hidden name, the claim is checked, and it gets its own name in one step that fails if the
+hidden file is gone. Whoever claims a place first deletes the hidden files that are left there.
 
-`_SUCCESS` is the exception, since it must not appear after a rollback. It is made from a *draft*, an empty
-file with a name of its own, in one step that fails if the draft is gone. A rollback deletes the drafts.
+`_SUCCESS` must not appear after a rollback either. Its hidden file is a *draft*, which a rollback deletes.
 """
 
 import errno
@@ -20,8 +20,9 @@ import stat
 import tempfile
 import time
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Final, Self
 
@@ -52,13 +53,13 @@ from graphquilt.storage.object_stores import (
 
 CLAIM: Final = "_EXPORT"
 SUCCESS: Final = "_SUCCESS"
-NO_STAMP: Final = -1
 _PARTIAL: Final = ".graphquilt-partial-"
 """A file has such a name until it is whole. Spark and PyArrow skip names that begin with a dot."""
 _DRAFT: Final = f"{_PARTIAL}mark-"
 _UNSTOPPABLE: Final = f"{_PARTIAL}unstoppable"
 """In a store that will not copy, a writer leaves this before it last looks at its draft."""
-_WHOLE_CLAIM: Final = f"{_PARTIAL}claim-"
+_PARTIAL_CLAIM: Final = f"{_PARTIAL}claim"
+_WHOLE_CLAIM: Final = f"{_PARTIAL_CLAIM}-"
 """Without hard links, a claim is written in place. A copy has such a name until that has been done."""
 _LASTING_ERRORS: Final = {
     errno.EACCES,
@@ -74,6 +75,10 @@ _NO_LINKS: Final = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK}
 _PART_BYTES: Final = 16 << 20
 _MOST_PARTS: Final = 10_000
 """S3 takes no more for one object."""
+_LARGEST_COPY: Final = 5 << 30
+"""Nor does it copy more in one request."""
+_LARGEST_CREATE: Final = 1 << 29
+"""An upload on the condition that it replaces nothing must be held in memory."""
 _UPLOAD_SECONDS: Final = 60
 """What a part is given at first."""
 _WILL_NOT_COPY: Final = re.compile(r"status(?: code)?: (?!408|409|429)(4\d\d|501)")
@@ -82,6 +87,10 @@ _WILL_NOT_COPY: Final = re.compile(r"status(?: code)?: (?!408|409|429)(4\d\d|501
 
 class OutOfReachError(UsageError):
     """This machine cannot write to the place, and waiting will not help. Another machine may be able to."""
+
+
+class _TakenError(UsageError):
+    """The place holds something else."""
 
 
 class Claim(Frozen):
@@ -110,6 +119,19 @@ class Claim(Frozen):
         return hashlib.sha256(self.model_dump_json(exclude={"has_run_column"}).encode()).hexdigest()[:12]
 
 
+@dataclass(frozen=True)
+class Content:
+    """A file's bytes, as often as they are asked for. `check` raises if the place is no longer ours."""
+
+    chunks: Callable[[], Iterator[bytes]]
+    check: Callable[[], object] = lambda: None
+    most_bytes: int = 0
+
+    def __iter__(self) -> Iterator[bytes]:
+        yield from self.chunks()
+        self.check()
+
+
 class Folder:
     """The object store library has a store for folders, but it neither syncs files nor hides partial ones."""
 
@@ -126,17 +148,13 @@ class Folder:
             if not os.access(self._path, os.W_OK):
                 raise OutOfReachError(f"cannot export to {self.name}: it is not writable")
 
-    def stamp(self) -> int:
-        """The stamp is a new time of modification, since the place stays empty until its export is due."""
-        with suppress(OSError):
-            os.utime(self._path)
-            return self._path.stat().st_mtime_ns
-        return NO_STAMP
-
-    def bears(self, stamp: int) -> bool:
-        """A writer that was stopped in its claim has changed the time, but had seen the stamp before."""
+    def partials(self) -> list[str]:
         with self._our_errors():
-            return self._path.stat().st_mtime_ns == stamp or any(self._path.glob(f"{_PARTIAL}*"))
+            return [path.name for path in self._path.glob(f"{_PARTIAL}*")]
+
+    def remove(self, name: str) -> None:
+        with self._our_errors():
+            (self._path / name).unlink(missing_ok=True)
 
     def sizes(self) -> dict[str, int]:
         with self._our_errors():
@@ -172,10 +190,13 @@ class Folder:
     def write_if_absent(self, name: str, content: bytes) -> None:
         self.write(name, [content])
 
+    def add(self, name: str, content: Content) -> None:
+        self.write(name, content)
+
     def write(self, name: str, chunks: Iterable[bytes], most_bytes: int = 0) -> None:
         """Write a file durably. A link never replaces a file, so the first writer to finish wins."""
         path = self._path / name
-        partial = self._path / f"{_PARTIAL}{uuid.uuid4().hex}"
+        partial = self._path / f"{_PARTIAL_CLAIM if name == CLAIM else _PARTIAL}_{uuid.uuid4().hex}"
         with self._our_errors():
             try:
                 with partial.open("wb") as file:
@@ -212,9 +233,7 @@ class Folder:
 
     def tidy(self, prefix: str = _PARTIAL) -> None:
         """Delete the partial files that killed writers have left."""
-        with self._our_errors():
-            for partial in self._path.glob(f"{prefix}*"):
-                partial.unlink(missing_ok=True)
+        _remove_partials(self, prefix)
 
     @contextmanager
     def _our_errors(self) -> Iterator[None]:
@@ -260,12 +279,15 @@ class Bucket:
     def create(self) -> None:
         """A prefix needs no making."""
 
-    def stamp(self) -> int:
-        return NO_STAMP
+    def partials(self) -> list[str]:
+        with self._our_errors():
+            found = self._store.list(self._prefix).collect()
+        names = (item["path"].removeprefix(self._prefix) for item in found)
+        return [name for name in names if name.startswith(_PARTIAL)]
 
-    def bears(self, stamp: int) -> bool:
-        """A URL means the same place everywhere."""
-        return True
+    def remove(self, name: str) -> None:
+        with self._our_errors(), suppress(FileNotFoundError):
+            self._store.delete(self._prefix + name)
 
     def sizes(self) -> dict[str, int]:
         with self._our_errors():
@@ -303,6 +325,61 @@ class Bucket:
     def write_if_absent(self, name: str, content: bytes) -> None:
         with self._our_errors():
             create_object(self._store, self._prefix + name, content)
+
+    def add(self, name: str, content: Content) -> None:
+        partial, size = f"{_PARTIAL}{uuid.uuid4().hex}", 0
+
+        def while_it_can_be_copied() -> Iterator[bytes]:
+            nonlocal size
+            size = 0
+            for chunk in content.chunks():
+                size += len(chunk)
+                if size > _LARGEST_COPY:
+                    return
+                yield chunk
+
+        self.write(partial, Content(while_it_can_be_copied))
+        try:
+            content.check()
+            if size > _LARGEST_COPY or not self._copy(partial, name, size):
+                self._add_directly(name, content, size)
+        finally:
+            with suppress(OutOfReachError, UnavailableError):  # An export needs no right to delete.
+                self.remove(partial)
+
+    def _copy(self, partial: str, name: str, size: int = 0) -> bool:
+        """Returns False if the store will not copy. If the partial file is gone, nothing is copied."""
+        store, _ = locate(self.name, timeout=30 << (size >> 27).bit_length())
+        try:
+            with self._our_errors():
+                store.copy(self._prefix + partial, self._prefix + name)
+        except GraphquiltError as error:
+            if not self.has(partial):  # Stores differ in how they say that it is gone.
+                return True
+            has_timed_out = "RequestTimeout" in str(error.__context__)  # S3 gives that the status 400.
+            if isinstance(error, UnavailableError) and (
+                has_timed_out or not _WILL_NOT_COPY.search(str(error))
+            ):
+                raise
+            return False
+        return True
+
+    def _add_directly(self, name: str, content: Content, size: int) -> None:
+        """Nothing can stop this after its last look at the claim. So if it was late, it is taken back."""
+        if size <= _LARGEST_CREATE:
+            store, _ = locate(self.name, timeout=_UPLOAD_SECONDS << (size // _PART_BYTES).bit_length())
+            whole = b"".join(content)
+            with self._our_errors():
+                spoilt = [name] if create_object(store, self._prefix + name, whole) else []
+        else:
+            self.write(name, content, content.most_bytes)
+            spoilt = [SUCCESS, name]
+        try:
+            content.check()
+        except _TakenError:
+            for each in spoilt:
+                self.remove(each)
+            raise
 
     def write(self, name: str, chunks: Iterable[bytes], most_bytes: int = 0) -> None:
         """If the link is slow, `chunks` is gone through again. `most_bytes` decides how large parts are."""
@@ -343,17 +420,7 @@ class Bucket:
         writer.close()  # This makes the object appear, so it must not happen after an error.
 
     def mark(self, draft: str) -> None:
-        try:
-            with self._our_errors():
-                self._store.copy(self._prefix + draft, self._prefix + SUCCESS)
-        except GraphquiltError as error:
-            if not self.has(draft):  # Stores differ in how they say that it is gone.
-                return
-            has_timed_out = "RequestTimeout" in str(error.__context__)  # S3 gives that the status 400.
-            if isinstance(error, UnavailableError) and (
-                has_timed_out or not _WILL_NOT_COPY.search(str(error))
-            ):
-                raise
+        if not self._copy(draft, SUCCESS):
             self.write(_UNSTOPPABLE, [])
             if self.has(draft):
                 self.write(SUCCESS, [])
@@ -363,11 +430,7 @@ class Bucket:
 
     def tidy(self, prefix: str = _PARTIAL) -> None:
         """An unfinished upload is invisible, and is left to the bucket's lifecycle rule."""
-        with self._our_errors():
-            for item in self._store.list(self._prefix).collect():
-                if item["path"].startswith(self._prefix + prefix):
-                    with suppress(FileNotFoundError):
-                        self._store.delete(item["path"])
+        _remove_partials(self, prefix)
 
     @contextmanager
     def _our_errors(self) -> Iterator[None]:
@@ -392,23 +455,49 @@ def open_place(name: str) -> Place:
     return Bucket(name) if is_object_url(name) else Folder(name)
 
 
-def prepare(options: ExportOptions, run_id: str) -> None:
-    """Make the place if it is new, and refuse it unless it is empty or has this very export."""
+def _remove_partials(place: Place, prefix: str) -> None:
+    for name in place.partials():
+        if name.startswith(prefix):
+            place.remove(name)
+
+
+def prepare(options: ExportOptions, run_id: str) -> Claim | None:
+    """Make the place if it is new, and refuse it unless it is empty or has this export. Returns its claim."""
     place = open_place(options.place)
     refuse_nesting(place)
     place.create()
     if found := find_claim(place):
         # The run may not have a digest yet. It is compared when the place is claimed.
         require_same(place, found, Claim.of(options, run_id=run_id, digest=found.digest))
+    return found
 
 
-def take(place: Place, claim: Claim, stamp: int | None = None) -> None:
-    """Claim the place, or see that it is claimed for the same export. Only the client needs no stamp."""
-    if find_claim(place) is None and (stamp is None or place.bears(stamp)):
+def require_digest(place: Place, found: Claim, digest: str | None) -> None:
+    """A run that has no vectors yet has made no claim."""
+    if found.digest != digest:
+        raise _taken(place, f"the export of another run {found.run_id}, with digest {found.digest[:16]}")
+
+
+def take(place: Place, claim: Claim) -> None:
+    """Claim the place, or see that it is claimed for the same export."""
+    if read_claim(place) is None:
+        _stop_earlier_writers(place)
+    if find_claim(place) is None:
         refuse_nesting(place)
         place.write_if_absent(CLAIM, claim.model_dump_json(indent=1).encode())
     require_claim(place, claim)
     refuse_nesting(place)  # An export around this one that is claimed any later will see our claim.
+
+
+def _stop_earlier_writers(place: Place) -> None:
+    """`rm place/*` spares hidden files. If there is still no claim, those that we saw are no rival's."""
+    left = [name for name in place.partials() if not name.startswith(_PARTIAL_CLAIM)]
+    if left and read_claim(place) is None:
+        for name in left:
+            try:
+                place.remove(name)
+            except OutOfReachError as error:
+                raise OutOfReachError(f"{error}. Delete {name}, which an earlier export left there") from None
 
 
 def draft_mark(place: Place) -> str:
@@ -492,4 +581,4 @@ def refuse_strangers(place: Place, names: Iterable[str]) -> None:
 
 def _taken(place: Place, by: str) -> UsageError:
     advice = "An export replaces nothing: choose a new place beside it, such as one with {run} in its name"
-    return UsageError(f"{place.name} holds {by}. {advice}")
+    return _TakenError(f"{place.name} holds {by}. {advice}")

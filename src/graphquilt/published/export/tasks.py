@@ -7,7 +7,6 @@ or run late without harm, so to resume an export is to start it again.
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
 from functools import partial
 from typing import Final, Literal, NamedTuple, TypeAlias
 
@@ -16,10 +15,11 @@ import xxhash
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.published.export import formats, places
+from graphquilt.published.export import formats, places, stamps
 from graphquilt.published.export.formats import File
 from graphquilt.published.export.options import ExportOptions, TableInputs, TableReport
 from graphquilt.published.export.places import CLAIM, SUCCESS, Claim, OutOfReachError, Place
+from graphquilt.published.export.stamps import Stamp
 from graphquilt.published.export.table import TableJob
 from graphquilt.published.format import Manifest
 from graphquilt.settings import Frozen
@@ -42,7 +42,8 @@ class ExportTask(Frozen):
     claim: Claim
     action: Literal["claim", "draft"] | File | TableJob | Mark
     stamp: int | None = None
-    """That of the client's folder, unless the client performs the task itself."""
+    signs: tuple[str, ...] = ()
+    """These two are the stamp of the client's place, unless the client performs the task itself."""
 
     @property
     def marks(self) -> bool:
@@ -78,7 +79,7 @@ def write_export(
     digest: str,
     manifest: BlobRef,
     may_claim: bool = True,
-    stamp: int | None = None,
+    stamp: Stamp | None = None,
     baseline: Manifest | None = None,
     inputs: TableInputs | None = None,
 ) -> Exported:
@@ -91,7 +92,8 @@ def write_export(
     files = [] if table else formats.list_files(contents, manifest, claim, baseline)
     task = partial(ExportTask, place=options.place, claim=claim)
     if may_claim:
-        perform_all([task(action="claim", stamp=stamp)])
+        time, signs = stamp or (None, ())
+        perform_all([task(action="claim", stamp=time, signs=signs)])
     written = perform_all([task(action=table)] if table else [task(action=file) for file in files])
     crash_point("before-marking-export")
     names = table.names if table else tuple(file.name for file in files)
@@ -132,7 +134,10 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
     place = places.open_place(task.place)
     match task.action:
         case "claim":
-            places.take(place, task.claim, task.stamp)
+            is_meant = task.stamp is None or stamps.bears(task.place, Stamp(task.stamp, task.signs))
+            if not (is_meant or place.has(CLAIM)):
+                raise OutOfReachError(f"this machine does not see the {task.place} that the client named")
+            places.take(place, task.claim)
         case File() as file:
             if not places.require_claim(place, task.claim).has_run_column:
                 file = file.model_copy(update={"run_id": None})
@@ -151,8 +156,12 @@ def write_file(place: Place, claim: Claim, name: str, chunks: Chunks, most_bytes
     crash_point("before-writing-export")
     if place.has(name):
         _require_sound(place, name, chunks)
-    else:
-        place.write(name, _WhileClaimed(place, claim, chunks), most_bytes)
+        return
+    content = places.Content(chunks, partial(places.require_claim, place, claim), most_bytes)
+    place.add(name, content)
+    if not place.has(name):
+        content.check()
+        raise UnavailableError(f"waiting to export to {place.name}: {name} was deleted as it was written")
 
 
 def _require_sound(place: Place, name: str, chunks: Chunks) -> None:
@@ -173,20 +182,6 @@ def _checksum(chunks: Iterator[bytes]) -> int:
     for chunk in chunks:
         checksum.update(chunk)
     return checksum.intdigest()
-
-
-@dataclass(frozen=True)
-class _WhileClaimed:
-    """A file's bytes, as often as they are asked for."""
-
-    place: Place
-    claim: Claim
-    chunks: Chunks
-
-    def __iter__(self) -> Iterator[bytes]:
-        """A writer may be paused for days, and someone may meanwhile empty the place and use it again."""
-        yield from self.chunks()
-        places.require_claim(self.place, self.claim)
 
 
 def _draft(place: Place, claim: Claim) -> Written:

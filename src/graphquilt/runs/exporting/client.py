@@ -4,10 +4,11 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Final, get_args
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.published.export import places
+from graphquilt.published.export import places, stamps
 from graphquilt.published.export.options import ExportOptions, TableInputs, TableReport
 from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.records import (
@@ -24,6 +25,7 @@ from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.patience import PATIENCE_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.object_stores import is_object_url
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, Written
@@ -75,17 +77,29 @@ class ExportClient:
             earlier.state == "complete" and not (run.is_deliverable and _has_changed(earlier))
         ):
             return earlier
-        return self._request(run, earlier.options, with_run=True)
+        if _sees_place(earlier):
+            return self._request(run, earlier.options, with_run=True)
+        if earlier.state in OPEN:
+            return earlier
+        if earlier.state == "complete":
+            raise GraphquiltError(f"run {run.id} was exported earlier, but {_unseen(earlier)}")
+        again = ExportRecord.of(run, earlier.options, with_run=True).stamped(earlier.whole_stamp)
+        patiently(lambda: self._exports.put(again, run))
+        return again
 
     def _request(
         self, run: RunRecord, options: ExportOptions, *, with_run: bool, inputs: TableInputs | None = None
     ) -> ExportRecord:
-        """Record an export, or join the same one if it is open."""
+        """Record an export to the place that this machine sees, or join the same one if it is open."""
         export = ExportRecord.of(run, options, with_run=with_run).model_copy(update={"inputs": inputs})
-        self._run_of(export)
+        now = self._run_of(export)
+        if not (with_run or export.is_due(now)):
+            raise NotDueError(f"run {run.id} was rolled back after it was opened")
         earlier = patiently(lambda: self._exports.latest(export))
         # A run that may not be exported any more must not lose the record that it once was.
-        if earlier and (earlier.state in OPEN or (earlier.state == "complete" and not export.is_due(run))):
+        if earlier and earlier.state == "complete" and not export.is_due(run):
+            return earlier
+        if earlier and earlier.state in OPEN and (with_run or earlier.is_due(now)) and _sees_place(earlier):
             return earlier
         export = export.stamped()
         patiently(lambda: self._exports.put(export, run))
@@ -96,14 +110,17 @@ class ExportClient:
         run = self._run_of(export)
         if export.state == "complete" or not export.is_due(run):
             return export.status(run)
-        export = self._follow(export, run)
+        export = self._follow(export, run).stamped(export.whole_stamp)
         run = self._run_of(export)
         if not export.is_due(run):
             return export.status(run)
         if export.state in ("refused", "failed") or (export.state == "complete" and _sees_mark(export)):
             return export.status(run)
+        if not _sees_place(export):  # The record stays as it is, for a machine that does.
+            unwritten = {} if export.state == "complete" else {"state": "failed", "reason": _unseen(export)}
+            return export.model_copy(update=unwritten).status(run)
         if self._has_fleet:
-            self._say_alone(export, export.reason or "the fleet has another folder under that path")
+            self._say_alone(export, export.reason or "the fleet has another place under that name")
         try:
             ending = self._write(export, run)
         except GraphquiltError as error:
@@ -149,6 +166,8 @@ class ExportClient:
                 patiently(lambda: self._exports.change(export, claimed, states=OPEN, fence={}))
             return written
 
+        if not _sees_place(export):
+            raise places.OutOfReachError(_unseen(export))
         places.prepare(export.options, run.id)
         return exporter.write(self._blobs, export, run, perform_all)
 
@@ -158,6 +177,20 @@ class ExportClient:
 
     def _say_alone(self, export: ExportRecord, reason: str) -> None:
         self._say(f"this machine is writing {export.options.place} alone, because {reason}")
+
+
+def refuse_unfinished_rollback(ledger: Ledger) -> None:
+    """A plain rollback cannot be told from a script's repeat of one that has failed to stop a mark."""
+    exports, current = Exports(ledger), ledger.current()
+    left = {run.id: run for run in ledger.runs() if run.rolled_back}
+    for delivery in exports.deliveries():
+        run = left.get(delivery.run_id)
+        if current and run and run.order > current.order and not exports.has_ended(delivery, run):
+            raise GraphquiltError(
+                f"the rollback to run {current.id} has yet to stop the export to {delivery.place}, so "
+                f"nothing was changed. To finish it, give `graphquilt rollback {current.id}`. "
+                "To go back further, name the run"
+            )
 
 
 def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None], *, is_repeat: bool) -> None:
@@ -196,7 +229,7 @@ def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None], *
     if failures:
         raise GraphquiltError(
             f"run {current} is current, but {', and '.join(failures)}. Do not load it. To stop that, give "
-            f"`graphquilt rollback {current}` where it can be written. A plain one would go back once more"
+            f"`graphquilt rollback {current}` where it can be written"
         )
 
 
@@ -227,6 +260,30 @@ def _has_changed(export: ExportRecord) -> bool:
 
 
 def _sees_mark(export: ExportRecord) -> bool:
-    """A worker may have had a folder of its own under the same path, such as an empty mount point."""
+    """A worker may have had a place of its own under that name. If we cannot look, it is believed."""
     place = places.open_place(export.options.place)
-    return isinstance(place, places.Bucket) or place.has(places.SUCCESS)
+    try:
+        claim = places.read_claim(place)
+        return claim is not None and claim.run_id == export.run_id and place.has(places.SUCCESS)
+    except (UnavailableError, places.OutOfReachError):
+        return True
+
+
+def _sees_place(export: ExportRecord) -> bool:
+    """Another machine may have named the place, or our mount may have gone since we did."""
+    name, stamp = export.options.place, export.whole_stamp
+    if not stamp.signs:  # An earlier version's client, which made the folder, left little to go by.
+        return is_object_url(name) or export.state == "complete" or Path(name).is_dir()
+    with suppress(GraphquiltError):
+        if stamps.bears(name, stamp) or stamps.was_removed(name, stamp):
+            return True
+        claim = places.read_claim(places.open_place(name))
+        return claim is not None and claim.run_id == export.run_id
+    return False
+
+
+def _unseen(export: ExportRecord) -> str:
+    return (
+        f"this machine does not see the {export.options.place} that was named. Check its mount or its "
+        "endpoint. If this one is meant, name it again, as with `run --export`"
+    )

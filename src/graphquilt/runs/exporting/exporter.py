@@ -13,6 +13,7 @@ from pydantic import ValidationError
 
 from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, UsageError, describe
 from graphquilt.published.export.places import OutOfReachError
+from graphquilt.published.export.stamps import Stamp
 from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports, NotDueError
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.patience import patiently
@@ -83,7 +84,7 @@ def write(
     perform_all: "PerformAll",
     *,
     may_claim: bool = True,
-    stamp: int | None = None,
+    stamp: Stamp | None = None,
 ) -> dict[str, Any]:
     """Write an export, and return the fields that record it as complete."""
     from graphquilt.published.export.tasks import write_export  # These load the compiler, which is slow.

@@ -2,7 +2,7 @@
 
 exports/SPACE/run     the export that `run --export` asked for
 exports/SPACE/HASH    one that `export` asked for, by the hash of its options
-deliveries/SPACE/HASH a place where a writer may mark the run's own export, by the hash of its name
+deliveries/SPACE/HASH a place where a writer may mark an export of the run
 """
 
 import hashlib
@@ -13,9 +13,10 @@ from typing import Any, Final, Literal, NamedTuple, Self, TypeAlias
 
 from graphquilt.errors import RefusedError, UnreadableRecordError, UsageError
 from graphquilt.pipeline.facts import short_name
-from graphquilt.published.export import places
+from graphquilt.published.export import stamps
 from graphquilt.published.export.options import ExportOptions, OfATable, TableInputs, TableReport
-from graphquilt.runs.ledger import LEADER, Ledger, run_key
+from graphquilt.published.export.stamps import Stamp
+from graphquilt.runs.ledger import LEADER, Ledger, Stored, run_key
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import readable_values
@@ -58,15 +59,30 @@ class ExportRecord(ExportStatus):
     client_has_claimed: bool = False
     """Whether a client has claimed the place by itself. The state "writing" says that of a leader."""
     inputs: OfATable[TableInputs] = None
-    stamp: int = places.NO_STAMP
+    stamp: int = stamps.NO_TIME
+    signs: tuple[str, ...] = ()
+    after_rollback: bool = False
+    """Whether the run had been rolled back when it was opened for this. It is then wanted all the same."""
 
     @classmethod
     def of(cls, run: RunRecord, options: ExportOptions, *, with_run: bool) -> Self:
-        return cls(options=options, with_run=with_run, run_id=run.id, space=run.space, requested=time.time())
+        return cls(
+            options=options,
+            with_run=with_run,
+            run_id=run.id,
+            space=run.space,
+            requested=time.time(),
+            after_rollback=run.rolled_back,
+        )
 
-    def stamped(self) -> Self:
-        """On the client, just before the record is stored."""
-        return self.model_copy(update={"stamp": places.open_place(self.options.place).stamp()})
+    @property
+    def whole_stamp(self) -> Stamp:
+        return Stamp(self.stamp, self.signs)
+
+    def stamped(self, stamp: Stamp | None = None) -> Self:
+        """On the client, just before the record is stored. By default the place is given a new stamp."""
+        stamp = stamp or stamps.give(self.options.place)
+        return self.model_copy(update={"stamp": stamp.time, "signs": stamp.signs})
 
     def entry(self) -> dict[str, bytes]:
         return {self.key: self.model_dump_json().encode()}
@@ -76,8 +92,13 @@ class ExportRecord(ExportStatus):
         hashed = _hashed(self.options.model_dump_json())
         return f"{_PREFIX}{self.space}/{'run' if self.with_run else hashed}"
 
+    @property
+    def delivery_key(self) -> str:
+        """A run's own export may be given one place after another."""
+        return delivery_key(self.space, self.options.place if self.with_run else self.key)
+
     def is_due(self, run: RunRecord) -> bool:
-        return run.is_deliverable or not self.with_run
+        return run.is_deliverable if self.with_run else self.after_rollback or not run.rolled_back
 
     def status(self, run: RunRecord) -> ExportStatus:
         """The record is not changed when its run ends unpublished, since that run may yet be published."""
@@ -94,12 +115,16 @@ class ExportRecord(ExportStatus):
 
 
 class Delivery(NamedTuple):
-    """The leave to mark a run's own export. A rollback either comes before it, or knows of it."""
+    """The leave to mark an export. A rollback either comes before it, or knows of it."""
 
     run_id: str
     place: str
     key: str
     revision: int
+
+
+def delivery_key(space: str, name: str) -> str:
+    return f"{_DELIVERIES}{space}/{_hashed(name)}"
 
 
 def _hashed(text: str) -> str:
@@ -124,10 +149,10 @@ class Exports:
         found = readable_values(self._catalog, prefix, ExportRecord.model_validate_json)
         return sorted(found.values(), key=lambda export: export.requested)
 
-    def stamp_of(self, export: ExportRecord) -> int:
+    def stamp_of(self, export: ExportRecord) -> Stamp:
         """The last that any client gave its place."""
         there = [each for each in self.all() if each.options.place == export.options.place]
-        return [export, *there][-1].stamp
+        return [export, *there][-1].whole_stamp
 
     def own(self, run: RunRecord) -> ExportRecord | None:
         return next((export for export in self.all(run) if export.with_run), None)
@@ -138,17 +163,20 @@ class Exports:
             require_relation(export.options, edges)
 
     def require_due(self, export: ExportRecord, *, to_mark: bool) -> None:
-        """Before a run's own export is marked, this commits its delivery, unless a rollback comes first."""
+        """Before an export is marked, this commits its delivery, unless a rollback comes first."""
         while True:
-            run, revision = self._ledger.find_again(export.run_id, export.space)
-            if not export.is_due(run):
-                raise NotDueError(f"run {run.id} was rolled back")
-            if not (to_mark and export.with_run):
+            stored = self._ledger.find_again(export.run_id, export.space)
+            if not export.is_due(stored.record):
+                raise NotDueError(f"run {export.run_id} was rolled back")
+            if not to_mark or self.deliver(stored, export.options.place, export.delivery_key):
                 return
-            place = export.options.place
-            put = {f"{_DELIVERIES}{run.space}/{_hashed(place)}": f"{run.id} {place}".encode()}
-            if self._catalog.commit(expect={run_key(run.id): revision}, put=put):
-                return
+
+    def deliver(self, stored: Stored, place: str, key: str) -> Delivery | None:
+        """None if the run has changed."""
+        run = stored.record
+        put = {key: f"{run.id} {place}".encode()}
+        revision = self._catalog.commit(expect={run_key(run.id): stored.revision}, put=put)
+        return Delivery(run.id, place, key, revision) if revision else None
 
     def deliveries(self, run: RunRecord | None = None) -> list[Delivery]:
         found = []
@@ -158,8 +186,7 @@ class Exports:
         return found
 
     def has_ended(self, delivery: Delivery, run: RunRecord) -> bool:
-        own = self.own(run)
-        return own is not None and own.options.place == delivery.place and own.state == "complete"
+        return any(each.delivery_key == delivery.key and each.state == "complete" for each in self.all(run))
 
     def forget(self, delivery: Delivery) -> None:
         """If someone has returned to the run, its new delivery stays."""
@@ -189,8 +216,10 @@ class Exports:
 
     def spaces_in_use(self) -> set[str]:
         """What retention must spare, even if the clients that asked for the exports have gone."""
-        used = ((export, export.options.changed_since, export.inputs) for export, _ in self.due())
-        return {each.space for some in used for each in some if each}
+        used = {export.space for export, _ in self.due()}
+        # The export of a run that was rolled back falls due again if someone returns to that.
+        later = ((each.options.changed_since, each.inputs) for each in self.all() if each.state in OPEN)
+        return used | {each.space for some in later for each in some if each}
 
     def note_progress(self, inputs: TableInputs, progress: str, fence: int) -> None:
         for export in self.all():
@@ -205,7 +234,7 @@ class Exports:
 
     def put(self, export: ExportRecord, run: RunRecord) -> None:
         """If it replaces a complete export, nothing would show any more that its delivery is over."""
-        for delivery in self.deliveries(run) if export.with_run else []:
+        for delivery in self.deliveries(run):
             if self.has_ended(delivery, run):
                 self.forget(delivery)
         self._catalog.commit(expect={}, put=export.entry())

@@ -1,0 +1,119 @@
+"""How a machine knows that a place is the one that a client meant.
+
+It may have a folder of its own under that path, such as a bare mount point, or another server's bucket under
+that URL. The place stays empty until its export is due, so the client can leave no file there. It records a
+*stamp*: some things that only a machine with the same place can see.
+"""
+
+import errno
+import hashlib
+import os
+import secrets
+import socket
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from obstore.exceptions import BaseError
+
+from graphquilt.errors import UnavailableError
+from graphquilt.storage.object_stores import environment, is_object_url, locate, refusal, without_reply
+
+NO_TIME: Final = -1
+_ATTRIBUTE: Final = "user.graphquilt.stamp"
+_LAST_INODE_OF_A_ROOT: Final = 256
+"""All volumes of one kind give their roots the same small number."""
+_OBJECTS_LISTED: Final = 1000
+_OBJECTS_NOTED: Final = 8
+_LISTING_SECONDS: Final = 5
+
+
+class Stamp(NamedTuple):
+    time: int = NO_TIME
+    """The time of modification that a folder was given."""
+    signs: tuple[str, ...] = ()
+    """Hashes of whatever else was seen. Earlier versions recorded none."""
+
+
+def give(place: str) -> Stamp:
+    if is_object_url(place):
+        signs = [_server()]
+        with suppress(UnavailableError):
+            for objects in _objects_around(place):
+                signs += objects[:: max(1, len(objects) // _OBJECTS_NOTED)]
+        return Stamp(signs=tuple(signs))
+    folder, signs, time = Path(place), [], NO_TIME
+    with suppress(OSError):
+        os.setxattr(folder, _ATTRIBUTE, secrets.token_hex(16).encode())
+    with suppress(OSError):
+        around = _folders_around(folder)
+        signs += [_identity(each) for each in around if each.stat().st_dev == around[0].stat().st_dev]
+        signs += _lasting_signs(folder)
+        os.utime(folder)
+        time = folder.stat().st_mtime_ns
+    return Stamp(time, tuple(signs))
+
+
+def bears(place: str, stamp: Stamp) -> bool:
+    """Whether this machine sees the very place that was given the stamp."""
+    signs = set(stamp.signs)
+    if is_object_url(place):  # One server may have several addresses.
+        return not signs or _server() in signs or any(map(signs.intersection, _objects_around(place)))
+    with suppress(OSError):
+        time = Path(place).stat().st_mtime_ns
+        return time == stamp.time or not signs.isdisjoint(_lasting_signs(Path(place), time < stamp.time))
+    return False
+
+
+def was_removed(place: str, stamp: Stamp) -> bool:
+    """Whether we see the folder that the stamped one was in, so that no mount is missing."""
+    with suppress(OSError):
+        around = [] if is_object_url(place) else _folders_around(Path(place))
+        on_its_volume = (each for each in around if each.stat().st_dev == around[0].stat().st_dev)
+        return any(_identity(each) in stamp.signs for each in on_its_volume)
+    return False
+
+
+def _sign(*facts: object) -> str:
+    return hashlib.sha256(ascii(facts).encode()).hexdigest()[:16]
+
+
+def _lasting_signs(folder: Path, is_older_than_the_stamp: bool = False) -> list[str]:
+    """These outlast a file that is made in the folder. NFS may keep no attributes, but it shares inodes."""
+    try:
+        return [_sign(os.getxattr(folder, _ATTRIBUTE))]
+    except OSError as error:
+        inode = folder.stat().st_ino
+        tells = error.errno == errno.ENOTSUP and inode > _LAST_INODE_OF_A_ROOT
+        return [_sign(inode)] if tells and not is_older_than_the_stamp else []
+
+
+def _folders_around(folder: Path) -> list[Path]:
+    return [each for each in (folder, *folder.parents) if each.exists()]
+
+
+def _identity(folder: Path) -> str:
+    """Disks that were cloned from one image differ only in their machine."""
+    found = folder.stat()
+    machine = socket.gethostname() if os.major(found.st_dev) else None
+    return _sign(str(folder), found.st_ino, os.statvfs(folder).f_fsid, machine)
+
+
+def _server() -> str:
+    settings = environment().items()
+    return _sign(sorted({value for name, value in settings if "ENDPOINT" in name or "ACCOUNT_NAME" in name}))
+
+
+def _objects_around(url: str) -> Iterator[list[str]]:
+    """The signs of the first objects under each prefix above the place that we may list, nearest first."""
+    store, key = locate(url, timeout=_LISTING_SECONDS)
+    while key:
+        key = key.rpartition("/")[0]
+        try:
+            objects = next(iter(store.list(key, chunk_size=_OBJECTS_LISTED)), [])
+        except (BaseError, OSError) as error:
+            if refusal(error) or "404 Not Found" in str(error):
+                return
+            raise UnavailableError(f"waiting to export to {url}: {without_reply(str(error))}") from None
+        yield [_sign(each["path"], each["e_tag"], each["last_modified"].timestamp()) for each in objects]

@@ -1,0 +1,70 @@
+"""An export that its client sees through alone has no record. A rollback must stop its mark all the same."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnknownRunError
+from graphquilt.published.export import places
+from graphquilt.published.export.tasks import ExportTask, Mark, PerformAll, Written
+from graphquilt.runs.exporting.records import Delivery, Exports, NotDueError, delivery_key
+from graphquilt.runs.ledger import Ledger, Stored
+from graphquilt.runs.patience import patiently
+from graphquilt.runs.records import RunRecord
+from graphquilt.storage.catalog import CatalogReplacedError
+from graphquilt.storage.catalog.commit_log import NotWrittenError
+
+
+def until_rolled_back(ledger: Ledger, run: RunRecord, perform_all: PerformAll) -> PerformAll:
+    """`run` is the record as it was opened. Whoever opens a run that has been rolled back means that one."""
+
+    def perform(tasks: Sequence[ExportTask]) -> list[Written]:
+        if run.rolled_back or not isinstance(mark := tasks[0].action, Mark):
+            return perform_all(tasks)
+        place = places.open_place(tasks[0].place)
+        was_marked = place.has(places.SUCCESS)
+        delivery, written = None, []
+        try:
+            delivery = patiently(partial(_deliver, ledger, run, place.name, mark.draft))
+            written = perform_all(tasks)
+        finally:
+            with suppress(GraphquiltError):
+                if not written:
+                    place.remove(mark.draft)
+                if delivery:
+                    Exports(ledger).forget(delivery)
+        if not (delivery or was_marked):  # No rollback could know of us.
+            try:
+                patiently(partial(_unless_rolled_back, ledger, run))
+            except NotDueError:
+                places.require_claim(place, tasks[0].claim)
+                place.remove(places.SUCCESS)
+                raise
+        return written
+
+    return perform
+
+
+def _unless_rolled_back(ledger: Ledger, run: RunRecord) -> Stored | None:
+    """None if our catalog has lost the run, as by a restore. An open reader stays on it."""
+    try:
+        stored = ledger.find_again(run.id, run.space)
+    except (UnknownRunError, CatalogReplacedError):
+        return None
+    if stored.record.rolled_back:
+        raise NotDueError(
+            f"run {run.id} was rolled back after it was opened, so nothing of it is marked complete. "
+            "To have that all the same, ask again for that run by its ID"
+        )
+    return stored
+
+
+def _deliver(ledger: Ledger, run: RunRecord, place: str, draft: str) -> Delivery | None:
+    """None if we can only read the catalog."""
+    while stored := _unless_rolled_back(ledger, run):
+        try:
+            if delivery := Exports(ledger).deliver(stored, place, delivery_key(run.space, draft)):
+                return delivery
+        except (AccessDeniedError, NotWrittenError, CatalogReplacedError):
+            break
+    return None

@@ -1,0 +1,103 @@
+"""A rollback stops the exports, tables and groups that were asked for apart from their run, too."""
+
+# ruff: noqa: F811
+
+import pytest
+
+import graphquilt
+from graphquilt.cli.runs import rollback
+from graphquilt.driver.caller import Caller
+from graphquilt.errors import AccessDeniedError, GraphquiltError, RefusedError
+from graphquilt.home import Home
+from graphquilt.published.export import places
+from graphquilt.published.export.options import ExportOptions
+from graphquilt.runs.exporting.records import Exports
+from tests.export.looking import contents, exported_run
+from tests.export.test_exporter import fleet, out_of_reach  # noqa: F401
+
+
+@pytest.fixture
+def run(fleet):
+    for day in "sun", "mon", "tue":
+        fleet.publish(day)
+    with graphquilt.open(fleet.home) as run:
+        yield run
+
+
+def before_the_mark(monkeypatch, place, act):
+    kind = type(places.open_place(str(place)))
+    mark = kind.mark
+
+    def late(*arguments):
+        monkeypatch.setattr(kind, "mark", mark)
+        act()
+        mark(*arguments)
+
+    monkeypatch.setattr(kind, "mark", late)
+
+
+@pytest.mark.parametrize("what", ["export", "groups", "the fleet's export"])
+def test_a_rollback_stops_a_mark_that_is_on_its_way(fleet, run, place, monkeypatch, what):
+    before_the_mark(monkeypatch, place, lambda: rollback(Home(fleet.home)))
+    with fleet.leading(), pytest.raises(RefusedError, match="rolled back"):
+        if what == "export":
+            run.export(place)
+        elif what == "groups":
+            run.groups("product", seeds=[1], out=place)
+        else:
+            fleet.client.export(fleet.ledger.current(), ExportOptions(place=place))
+    assert "_SUCCESS" not in contents(place)
+
+
+def test_the_table_of_a_run_that_is_rolled_back_is_marked_only_if_it_is_asked_for_again(
+    fleet, run, tmp_path, monkeypatch
+):
+    def after_a_rollback(caller, job, with_fleet=Caller.with_fleet):
+        rollback(Home(fleet.home), "mon")
+        return with_fleet(caller, job)
+
+    monkeypatch.setattr(Caller, "with_fleet", after_a_rollback)
+    with pytest.raises(RefusedError, match="rolled back"):
+        run.similar_all("product", tmp_path / "lists", workers=1)
+    assert "_SUCCESS" not in contents(tmp_path / "lists")
+    with graphquilt.open(fleet.home, "tue") as again:
+        again.similar_all("product", tmp_path / "lists", workers=1)
+    assert exported_run(tmp_path / "lists") == "tue"
+
+
+def test_a_writer_that_may_only_read_the_catalog_takes_its_late_mark_back(fleet, run, place, monkeypatch):
+    def deny(*_):
+        raise AccessDeniedError("a reader may only read")
+
+    monkeypatch.setattr(Exports, "deliver", deny)
+    run.export(f"{place}/calm")
+    before_the_mark(monkeypatch, place, lambda: rollback(Home(fleet.home)))
+    for name in "late", "calm":
+        with pytest.raises(RefusedError, match="rolled back"):
+            run.export(f"{place}/{name}")
+    assert "_SUCCESS" not in contents(f"{place}/late")
+    assert "_SUCCESS" in contents(f"{place}/calm")
+
+
+def test_a_rollback_need_not_reach_exports_that_are_complete(fleet, run, tmp_path):
+    run.export(tmp_path / "place/alone")
+    with fleet.leading():
+        fleet.client.export(fleet.ledger.current(), ExportOptions(place=f"{tmp_path}/place/by-fleet"))
+    with out_of_reach(tmp_path / "place"):
+        rollback(Home(fleet.home))
+    assert not fleet.exports.deliveries()
+
+
+def test_a_script_that_repeats_a_failed_rollback_does_not_go_back_twice(fleet, run, tmp_path, monkeypatch):
+    def fail_twice():
+        for message in "may yet be marked", "nothing was changed":
+            with out_of_reach(tmp_path / "place"), pytest.raises(GraphquiltError, match=message):
+                rollback(Home(fleet.home))
+        assert fleet.ledger.current().id == "mon"
+        rollback(Home(fleet.home), "mon")
+
+    before_the_mark(monkeypatch, tmp_path, fail_twice)
+    with pytest.raises(RefusedError):
+        run.export(tmp_path / "place")
+    rollback(Home(fleet.home))
+    assert fleet.ledger.current().id == "sun"
