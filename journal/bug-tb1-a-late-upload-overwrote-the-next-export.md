@@ -16,7 +16,7 @@
 
 A store that will not copy gets a conditional create, and the writer removes its file if the claim has changed meanwhile.
 
-**What is left (tb1b).** S3 copies at most 5 GB in a request, and a conditional create must fit in memory, which we limit to 512 MB. A file that can take neither way is uploaded as before. If the claim has changed afterwards, its writer removes `_SUCCESS` and the file, so that no wrong export stands unless it dies just then. Closing this takes a copy in parts, or a conditional completion. obstore 0.12 has neither.
+**What is left.** S3 copies at most 5 GB in a request, and a conditional create must fit in memory, which we limit to 512 MB. A file that can take neither way is uploaded as before. If the claim has changed afterwards, its writer removes `_SUCCESS` and the file, so that no wrong export stands unless it dies just then. Closing this takes a copy in parts, or a conditional completion. obstore 0.12 has neither.
 
 **The cost.** In a bucket, a copy, a delete and a look for each file. A file of over 5 GB has its first 5 GB uploaded twice. Without the right to delete, an export takes twice the room. None of this was timed.
 

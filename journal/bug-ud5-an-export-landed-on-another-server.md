@@ -9,6 +9,6 @@
 **The fix.** A bucket's stamp has a hash of the client's endpoint, and of some objects under each prefix above the place. A worker must have that endpoint, or see one of those objects. The client also looks for the claim and `_SUCCESS` in its own bucket.
 The endpoint alone would turn away workers that reach one server by another address, and a file of ours would not leave the place empty.
 
-**The cost.** A listing for each level of the URL. If the endpoints differ and no object is to be seen, the client writes alone. One address that means two servers, such as localhost, is noticed only by a live client.
+**The cost.** A listing for each level of the URL. If the endpoints differ and no object is to be seen, the client writes alone. One address that means two servers, such as localhost, is noticed only by a live client. So is another server, if the client's was down when it asked.
 
 **The tests** are `test_workers_write_nothing_to_another_server` and the two after it.

@@ -5,7 +5,7 @@ from tests.export.test_reused_places import exporters, runs, visible, wake_after
 from tests.known_bugs.expected import open_bug, where_it_shows
 
 
-@open_bug("tb1b")
+@open_bug("tb1")
 def test_a_late_file_that_is_too_large_to_copy_spares_the_next_export(runs, s3_url, monkeypatch):  # noqa: F811
     for limit in "_LARGEST_COPY", "_LARGEST_CREATE":
         monkeypatch.setattr(places, limit, 10)

@@ -39,9 +39,11 @@ class Stamp(NamedTuple):
 def give(place: str) -> Stamp:
     if is_object_url(place):
         signs = [_server()]
-        with suppress(UnavailableError):
+        try:
             for objects in _objects_around(place):
                 signs += objects[:: max(1, len(objects) // _OBJECTS_NOTED)]
+        except UnavailableError:  # A client that has not seen its place must leave it to those who can.
+            return Stamp()
         return Stamp(signs=tuple(signs))
     folder, signs, time = Path(place), [], NO_TIME
     with suppress(OSError):

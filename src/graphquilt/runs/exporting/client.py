@@ -260,19 +260,19 @@ def _has_changed(export: ExportRecord) -> bool:
 
 
 def _sees_mark(export: ExportRecord) -> bool:
-    """A worker may have had a place of its own under that name. If we cannot look, it is believed."""
+    """A worker may have had a place of its own under that name. If we cannot look, our stamp must do."""
     place = places.open_place(export.options.place)
     try:
         claim = places.read_claim(place)
         return claim is not None and claim.run_id == export.run_id and place.has(places.SUCCESS)
     except (UnavailableError, places.OutOfReachError):
-        return True
+        return bool(export.signs)
 
 
 def _sees_place(export: ExportRecord) -> bool:
     """Another machine may have named the place, or our mount may have gone since we did."""
     name, stamp = export.options.place, export.whole_stamp
-    if not stamp.signs:  # An earlier version's client, which made the folder, left little to go by.
+    if not stamp.signs:  # Its client was of an earlier version, or found the bucket down.
         return is_object_url(name) or export.state == "complete" or Path(name).is_dir()
     with suppress(GraphquiltError):
         if stamps.bears(name, stamp) or stamps.was_removed(name, stamp):
