@@ -115,6 +115,19 @@ def test_half_a_barrier_is_not_taken_for_damage_and_is_finished(made, tmp_path):
     assert old.command(home, "rollback")[0]
 
 
+@pytest.mark.parametrize("version", ["0.4", "0.4-late"])
+def test_the_barrier_outlasts_the_loss_of_any_one_object(scene, version, tmp_path):
+    home, beside = scene
+    command(home, "upload", beside / "edges", "store://new")
+    old, files = Release(version, tmp_path), Bucket(home)
+    for lost in barrier._OBJECTS:
+        files.delete([f"catalog/{lost}"])
+        code, said = old.command(home, "adopt", "--delete-unknown")
+        assert code and "KeyError" in said, lost
+        barrier.put_up(files)
+    assert_whole(home, beside)
+
+
 def test_this_release_is_shut_out_by_a_later_one(scene):
     home, _ = scene
     catalog = Home(home).catalog()

@@ -2,7 +2,6 @@
 
 import shutil
 import tarfile
-from collections import Counter
 from contextlib import closing
 from pathlib import Path
 
@@ -80,10 +79,3 @@ def test_the_restore_of_0_4_does_not_switch_an_upgraded_home(tmp_path):
     Home(tmp_path).top().create(generations.fence_of(generations.FIRST), generations.new_name().encode())
     with where_it_shows():
         assert Home(tmp_path).generation == generations.FIRST
-
-
-@open_bug("uc9")
-def test_each_part_of_the_decoy_that_keeps_0_4_out_has_a_twin():
-    parts = Counter(content for name, content in barrier._OBJECTS.items() if "needs-format" not in name)
-    with where_it_shows():
-        assert min(parts.values()) >= 2

@@ -34,6 +34,7 @@ def _objects() -> dict[str, bytes]:
         Names.of_commit(start.revision, "").copy: beside.encode(),
         checkpoint.copy: start.encode(),
         last.original: unplayable.encode(),
+        Names.of_commit(start.revision, start.nonce).copy: beside.encode(),
     }
 
 
