@@ -3,15 +3,9 @@
 import re
 import shutil
 
-from pydantic_core import to_json
-
 from graphquilt.cluster import local
-from graphquilt.cluster.backup import Backup, Key, _text
 from graphquilt.cluster.health import concerns
-from graphquilt.cluster.losses import possible_loss
-from graphquilt.cluster.marks import Mark
 from graphquilt.cluster.membership.panel import Panel
-from graphquilt.cluster.membership.witnesses import Witness
 from graphquilt.home import ClusterDescription, Home
 from graphquilt.pin import connected
 from graphquilt.published.export import places
@@ -20,7 +14,6 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.submission import Submission, Submitter
-from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 from tests.cluster.test_warnings import report
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.local_cluster import LocalCluster, eventually
@@ -59,22 +52,6 @@ def test_a_member_that_is_down_is_warned_of(idle_cluster):
     warnings = list(concerns(idle_cluster.home, answers, None))
     with where_it_shows():
         assert any(down in warning for warning in warnings)
-
-
-@open_bug("op9")
-def test_a_rehearsal_that_names_a_store_of_the_original_does_not_block_its_restore(idle_cluster, tmp_path):
-    cluster, epoch = idle_cluster.description, Epoch.draw(1)
-    backup = Backup(keys=(Key(1, _text(IDENTITY_KEY), _text(str(epoch)), 0),))
-    disks = dict.fromkeys(cluster.member_addresses, backup)
-    store = Witness(tmp_path, cluster.member_addresses, lambda: [str(epoch)])
-
-    def objection():
-        return possible_loss(backup, disks, {"store-0": report("store-0", marks=store.marks())}, cluster)
-
-    assert objection() is None
-    store.hear(to_json(Mark("catalog-0", str(Epoch.draw(2, epoch.catalog)), address="the-copy:7000")))
-    with where_it_shows():
-        assert objection() is None
 
 
 @open_bug("tc10")

@@ -52,7 +52,9 @@ def possible_loss(
         if backup.epoch.follows(chosen.epoch):
             return f"{name}'s disk is of a later epoch"
     for name, report in answers.items():
-        used = (report.store_catalog, *(mark.epoch for mark in report.marks))
+        # A copy of the cluster may have left marks too, from other addresses.
+        marks = [mark for mark in report.marks if mark.address == cluster.member_addresses.get(mark.member)]
+        used = (report.store_catalog, *(mark.epoch for mark in marks))
         if any(Epoch.parse(epoch).follows(chosen.epoch) for epoch in used):
             return f"{name} knows of a later epoch"
     if not chosen.head.includes(marked := highest_head(_marks_of(chosen.epoch, answers))):
