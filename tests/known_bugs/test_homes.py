@@ -1,15 +1,12 @@
 """Open bugs of homes that are put back or upgraded, and of erasure."""
 
 import shutil
-import tarfile
 from contextlib import closing
-from pathlib import Path
 
 import pytest
 
-from graphquilt.errors import BlobLostError, GraphquiltError
+from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
-from graphquilt.inputs import stored
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import barrier, generations
 from tests import earlier_homes
@@ -31,20 +28,6 @@ def test_a_late_deletion_spares_a_bucket_that_was_copied_back(s3_url, monkeypatc
             Bucket.delete(*request)
         with where_it_shows():
             assert blobs.audit([vectors], deep=True) != [0]
-
-
-@open_bug("tc8")
-def test_upload_mends_the_list_of_a_graph_that_an_earlier_release_stored(tmp_path):
-    with tarfile.open(Path(__file__).parents[1] / "fixtures/inputs-0.2.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
-    home = tmp_path / "home"
-    with closing(Home(home).catalog()) as catalog:
-        [entry] = catalog.scan(stored._key_prefix("store://timed")).values()
-    listing = stored._Entry.model_validate_json(entry.value).files
-    (home / "blobs" / listing.space / listing.digest).unlink()
-    with where_it_shows(BlobLostError):
-        earlier_homes.command(home, "upload", tmp_path / "timed.parquet", "store://timed")
-    earlier_homes.command(home, "verify")
 
 
 @open_bug("ni1")

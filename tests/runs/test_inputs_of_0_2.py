@@ -11,9 +11,11 @@ from pathlib import Path
 import pytest
 
 import graphquilt
-from graphquilt.errors import HeldError
+from graphquilt.errors import HeldError, UsageError
 from graphquilt.home import Home
+from graphquilt.inputs import stored
 from graphquilt.runs.ledger import Ledger
+from tests.earlier_homes import command
 
 
 @pytest.fixture
@@ -41,3 +43,14 @@ def test_input_that_it_rolled_back_does_not_return(embed, tmp_path, run_id, why)
         embed(tmp_path / "tuesday.parquet", run_id=run_id)
     with graphquilt.open(tmp_path / "home") as run:
         assert run.id == "monday"
+
+
+def test_only_the_same_files_mend_a_stored_graph_whose_list_is_lost(embed, tmp_path):
+    home = tmp_path / "home"
+    [entry] = stored.StoredGraphs(Home(home).catalog(), Home(home).blobs())._entries("store://timed")
+    (home / "blobs" / entry.files.space / entry.files.digest).unlink()
+    for _ in range(2):
+        with pytest.raises(UsageError, match="holds another graph"):
+            command(home, "upload", tmp_path / "monday.parquet", "store://timed")
+    command(home, "upload", tmp_path / "timed.parquet", "store://timed")
+    command(home, "verify")

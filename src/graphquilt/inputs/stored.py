@@ -146,6 +146,8 @@ class StoredGraphs:
             files = self._attempt(key, prefix + secrets.token_hex(8), part, produce)
         elif self._is_intact(entry := _Entry.model_validate_json(stored.value)):
             files = produce(partial(_copy, put=None))
+        elif self._blobs.secure([entry.files], deep=True):
+            files = self._replace_list(url, key, stored.revision, entry, produce)
         else:  # The same files make the same blobs, so the snapshots that refer to them are mended too.
             files, _ = self._write(entry.files.space, produce)
         # The spaces are listed first. If the key is taken after that, none but its own can ever be needed.
@@ -202,6 +204,28 @@ class StoredGraphs:
             if not (lost := self._blobs.secure([listing, *_blobs_of(files)])):
                 return files, listing
         raise UnavailableError(f"{len(lost)} blob(s) were lost again as soon as they had been stored")
+
+    def _replace_list(
+        self, url: str, key: str, revision: int, entry: _Entry, produce: Callable[[Copy], list[StoredFile]]
+    ) -> list[StoredFile]:
+        """Another release wrote another list of the same files. Then only their blobs show that they are."""
+        space = entry.files.space
+        files = produce(partial(_copy, put=lambda sections: seal_sections(space, sections).ref))
+        listing = seal_sections(space, [_FILE_LIST.dump_json(files)]).ref
+        left = {ref.digest for ref in self._blobs.contents([space])}
+        left -= {ref.digest for ref in (entry.files, listing, *_CONFIRMATIONS)}
+        if listing != entry.files and left != {ref.digest for ref in _blobs_of(files)}:
+            raise UsageError(
+                f"{url} holds another graph, or has lost too much to tell: "
+                "remove it first, or choose a new name"
+            )
+        files, written = self._write(space, produce)
+        if written == listing != entry.files:
+            put = {key: _Entry(part=entry.part, files=listing).model_dump_json().encode()}
+            while (now := self._catalog.get(key)) and now.revision == revision:
+                with suppress(OutcomeUnknownError):
+                    self._catalog.commit(expect={key: revision}, put=put)
+        return files
 
     def _is_intact(self, entry: _Entry) -> bool:
         """Whether all of the part is there, once what can be repaired has been."""
