@@ -1,6 +1,5 @@
 """Open bugs of homes that are put back or upgraded, and of erasure."""
 
-import shutil
 from contextlib import closing
 
 import pytest
@@ -13,6 +12,7 @@ from tests import earlier_homes
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.pipeline.test_erasure import leaning, night, purchases
 from tests.published_runs import publish, random_nodes
+from tests.runs.test_backups import contents
 
 
 @open_bug("kn19")
@@ -40,20 +40,6 @@ def test_a_refresh_forgets_erased_purchases_as_a_night_does(tmp_path):
         assert leaning(refresh, kept) < leaning(before, kept) / 6
 
 
-@open_bug("uc7")
-def test_a_copy_that_lacks_only_its_last_commits_is_not_restored(tmp_path):
-    home, copy, graph = tmp_path / "home", tmp_path / "copy", tmp_path / "edges.csv"
-    graph.write_text("src,dst\n1,2\n2,3\n")
-    earlier_homes.command(home, "upload", graph, "store://first")
-    copied_first = {file.name for file in (home / "catalog").iterdir()}
-    earlier_homes.command(home, "upload", graph, "store://second")
-    for file in (shutil.copytree(home, copy) / "catalog").iterdir():
-        if file.name not in copied_first:
-            file.unlink()
-    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
-        earlier_homes.command(tmp_path / "restored", "restore", copy)
-
-
 @open_bug("uc8")
 def test_the_restore_of_0_4_does_not_switch_an_upgraded_home(tmp_path):
     """That release looks at no log of its target, and only creates this file."""
@@ -62,3 +48,16 @@ def test_the_restore_of_0_4_does_not_switch_an_upgraded_home(tmp_path):
     Home(tmp_path).top().create(generations.fence_of(generations.FIRST), generations.new_name().encode())
     with where_it_shows():
         assert Home(tmp_path).generation == generations.FIRST
+
+
+@open_bug("uc7")
+def test_a_copy_of_a_bucket_that_lacks_only_its_last_commits_is_not_restored(s3_url, tmp_path):
+    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    earlier_homes.command(home := f"{s3_url}/home", "upload", graph, "store://first")
+    copied_first = contents(home)
+    earlier_homes.command(home, "upload", graph, "store://second")
+    for name, content in contents(home).items():
+        if name in copied_first or not name.startswith("catalog/"):
+            Bucket(s3_url).put(f"copy/{name}", content)
+    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
+        earlier_homes.command(tmp_path / "restored", "restore", f"{s3_url}/copy")

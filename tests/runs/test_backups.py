@@ -497,3 +497,24 @@ def test_a_backup_needs_no_right_to_delete(tmp_path, s3_url, monkeypatch):
     monkeypatch.setattr(Bucket, "delete", Mock(side_effect=AccessDeniedError("these keys may not delete")))
     earlier_homes.command(home, "backup", s3_url)
     assert Home(s3_url).config.keep_runs == 5
+
+
+@pytest.mark.parametrize("was_restored", [False, True])
+@pytest.mark.parametrize("lacks_the_note", [False, True])
+def test_a_copy_of_a_folder_that_lacks_only_its_last_commits_is_refused(
+    tmp_path, was_restored, lacks_the_note
+):
+    home, copy, graph = tmp_path / "home", tmp_path / "copy", tmp_path / "edges.csv"
+    graph.write_text("src,dst\n1,2\n2,3\n")
+    command(home, "upload", graph, "store://first")
+    if was_restored:
+        command(home := tmp_path / "second home", "restore", tmp_path / "home")
+    earlier = {file.name for file in home.glob("**/catalog/*")} - {"last-commit" * lacks_the_note}
+    command(home, "upload", graph, "store://second")
+    command(tmp_path / "whole", "restore", shutil.copytree(home, copy))
+    for file in list(copy.glob("**/catalog/*")):
+        if file.name not in earlier:
+            file.unlink()
+    with pytest.raises(UsageError, match="cut short"):
+        command(tmp_path / "restored", "restore", copy)
+    command(tmp_path / "restored", "restore", copy, "--allow-missing")

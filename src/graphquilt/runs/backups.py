@@ -30,6 +30,7 @@ from graphquilt.storage.catalog import (
     Entry,
     commit_log,
     generations,
+    log_end,
     old_catalog,
 )
 from graphquilt.storage.catalog.bucket_catalog import PROBE
@@ -181,13 +182,20 @@ def _read_catalog(home: Home) -> State:
 
 
 def _require_the_logs_end(backup: Home) -> None:
-    """The start of a log is a sound log too. So a plain copy must have something that is copied after it."""
-    state = _read_catalog(backup)
+    """The start of a log is a sound log too. So a plain copy must have something that is copied after it.
+
+    That is enough for a copy in the order of names. See `log_end` for the others.
+    """
     files = backup.storage.files()
+    noted = bytes(files.get(log_end.FILE) or b"")  # First, since the backup may be a home that is in use.
+    state = _read_catalog(backup)
     log = files.list(commit_log.FOLDER)
-    if any(not name.startswith("0") for name in log) or state.nonce == old_catalog.JUST_MOVED:
-        return
-    if files.get(PROBE) is None:  # A bucket of 0.4 or earlier has nothing else.
+    has_a_later_name = (
+        any(not name.startswith("0") for name in log)
+        or state.nonce == old_catalog.JUST_MOVED
+        or files.get(PROBE) is not None  # A bucket of 0.4 or earlier has nothing else.
+    )
+    if not (has_a_later_name and log_end.is_reached(noted, state)):
         raise UsageError(
             f"{files.url}/{commit_log.FOLDER} lacks its last files, as a copy does that was cut short, "
             "so nothing was copied. `--allow-missing` takes the catalog as far as it goes"

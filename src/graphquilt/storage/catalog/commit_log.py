@@ -131,6 +131,8 @@ class Commit(Document):
     """When it was decided, if the store's clock may be nothing but each writer's wall clock."""
     gives_back: bool = False
     """Whether version 0.4 ended the log here, to give the catalog back to a folder's old file."""
+    notes_its_end: bool = False
+    """Whether the log has the file of `log_end` from here on."""
 
 
 class Term(NamedTuple):
@@ -157,6 +159,7 @@ class State(Document):
     uptimes: dict[int, tuple[Uptime, ...]] = {}
     """For each lease, that of its last renewal, and of each other machine's first commit since."""
     is_given_back: bool = False
+    notes_its_end: bool = False
 
     def is_parent_of(self, commit: Commit) -> bool:
         return not (commit.parent and self.nonce) or commit.parent == self.nonce
@@ -178,6 +181,7 @@ class State(Document):
         self.follow(self.revision + 1, commit)
         self.written = written
         self.is_given_back = commit.gives_back
+        self.notes_its_end |= commit.notes_its_end
         expired = [key for key, lease in self.lease_of.items() if lease in commit.revoke]
         for key in [*expired, *commit.delete, *commit.put]:
             self.entries.pop(key, None)

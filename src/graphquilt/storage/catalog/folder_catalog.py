@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Final, TypeVar
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
-from graphquilt.storage.catalog import old_catalog
+from graphquilt.storage.catalog import log_end, old_catalog
 from graphquilt.storage.catalog.bucket_catalog import Anchor, BucketCatalog
 from graphquilt.storage.catalog.commit_log import (
     FOLDER,
@@ -69,6 +69,9 @@ class FolderCatalog(BucketCatalog):
         self._folder.create(old_catalog.FILE, old_catalog.NOTE)
         self._folder.tidy()
 
+    def begin_with(self, state: State) -> None:
+        super().begin_with(state.model_copy(update={"notes_its_end": log_end.note(self._folder, state)}))
+
     def close(self) -> None:
         """Leave no thread writing to the folder. The catalog stays usable, since a home shares it."""
         if self._compactor:
@@ -103,7 +106,12 @@ class FolderCatalog(BucketCatalog):
     def _append(self, commit: Commit) -> int | None:
         if self._is_unmoved:
             raise NotWrittenError(f"a reader leaves {self._home / old_catalog.FILE} as it is")
-        return super()._append(commit)
+        if self._is_reader or commit.lease is not None or not (commit.put or commit.delete):
+            return super()._append(commit)
+        commit.notes_its_end = not self._state.notes_its_end and log_end.note(self._folder, self._state)
+        if revision := super()._append(commit):
+            log_end.note(self._folder, self._state)
+        return revision
 
     def _catch_up(self, known: Mapping[str, bytes] | None = None) -> dict[int, Anchor]:
         began = time.monotonic()
