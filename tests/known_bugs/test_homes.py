@@ -8,6 +8,7 @@ from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import barrier, generations
+from graphquilt.storage.catalog.decisions import Decision
 from tests import earlier_homes
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.pipeline.test_erasure import leaning, night, purchases
@@ -16,13 +17,14 @@ from tests.runs.test_backups import contents
 
 
 @open_bug("kn19")
-def test_a_late_deletion_spares_a_bucket_that_was_copied_back(s3_url, monkeypatch):
+def test_a_late_deletion_spares_a_bucket_that_was_copied_back_and_not_yet_verified(s3_url, monkeypatch):
     home, delayed = Home(s3_url), []
+    home.catalog_identity()
     with closing(home.blobs()) as blobs:
         vectors = blobs.put_sections("run-0-publish", [b"vectors"])
         with monkeypatch.context() as patch:
             patch.setattr(Bucket, "delete", lambda *request: delayed.append(request))
-            blobs.sweep(vectors.space)
+            blobs.sweep(vectors.space, decided_by=Decision(home.catalog()))
         assert delayed and blobs.put_sections(vectors.space, [b"vectors"]) == vectors
         for request in delayed:
             Bucket.delete(*request)

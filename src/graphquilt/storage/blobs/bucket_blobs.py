@@ -2,19 +2,26 @@
 
 import hashlib
 from collections.abc import Callable, Collection, Sequence
-from typing import Final
+from contextlib import suppress
+from typing import TYPE_CHECKING, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
+from graphquilt.errors import AccessDeniedError, UnavailableError
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, late_deletions
 from graphquilt.storage.blobs.disk import CORRUPT, MISSING, SOUND, Copies, check_space
+from graphquilt.storage.blobs.late_deletions import digest_of
 from graphquilt.storage.blobs.parts import NOTHING
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows
 from graphquilt.storage.bucket import Bucket, in_parallel
 from graphquilt.storage.catalog.decisions import Decision
-from graphquilt.storage.formats import HEADER, OFFSET
+from graphquilt.storage.catalog.ownership import no_catalog
+from graphquilt.storage.formats import HEADER, OFFSET, is_scratch
 from graphquilt.storage.grouping import grouped
+
+if TYPE_CHECKING:
+    from obstore import GetOptions
 
 FOLDER: Final = "blobs"
 _GAP_BYTES: Final = 512 << 10
@@ -39,7 +46,7 @@ class BucketBlobs(Blobs):
             elif isinstance(reading, TableRows):
                 self._read_rows(reading, ref, items)
             else:
-                reading.offer(0, self._bucket.get(_name(ref), ref.size) or NOTHING)
+                reading.offer(0, self._get(ref, ref.size) or NOTHING)
 
         in_parallel(read_blob, grouped((reading.refs[item], item) for item in reading.missing).items())
         reading.check_complete()
@@ -50,19 +57,24 @@ class BucketBlobs(Blobs):
     def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
         check_space(space)
         folder = f"{FOLDER}/{space}"
-        unwanted = self._bucket.list(folder).keys() - {ref.digest for ref in keep}
+        kept = {ref.digest for ref in keep}
+        unwanted = [name for name in self._bucket.list(folder) if digest_of(name) not in kept]
+        with suppress(AccessDeniedError, UnavailableError):  # A full bucket must still be emptied.
+            self._guard(keep)
+            if decided_by and unwanted and not is_scratch(space):
+                late_deletions.announce(self._bucket, space, unwanted)
         if decided_by:
             decided_by.confirm(self._catalog_identity())
-        self._bucket.delete([f"{folder}/{digest}" for digest in unwanted])
+        self._bucket.delete([f"{folder}/{name}" for name in unwanted])
 
     def spaces(self) -> set[str]:
         return self._bucket.folders(FOLDER)
 
     def contents(self, spaces: Collection[str]) -> list[BlobRef]:
         return [
-            BlobRef.listed(space, digest, listed.size)
+            BlobRef.listed(space, digest, size)
             for space in spaces
-            for digest, listed in self._bucket.list(f"{FOLDER}/{space}").items()
+            for digest, size in self._sizes(space).items()
         ]
 
     def examine(
@@ -73,20 +85,39 @@ class BucketBlobs(Blobs):
         quick: bool = False,
         without: Collection[str] = (),
     ) -> list[Copies]:
+        self._guard(refs)
         if deep:
             return in_parallel(self._scrub, refs)
         # One request lists a thousand blobs.
-        listings = {space: self._bucket.list(f"{FOLDER}/{space}") for space in {ref.space for ref in refs}}
+        listings = {space: self._sizes(space) for space in {ref.space for ref in refs}}
 
         def inspect(ref: BlobRef) -> Copies:
-            if (listed := listings[ref.space].get(ref.digest)) is None:
+            if (size := listings[ref.space].get(ref.digest)) is None:
                 return MISSING
-            return SOUND if listed.size == ref.size else CORRUPT
+            return SOUND if size == ref.size else CORRUPT
 
         return [inspect(ref) for ref in refs]
 
+    def _guard(self, needed: Sequence[BlobRef]) -> None:
+        if self._catalog_identity is no_catalog:  # The source of a copy is never changed.
+            return
+        with suppress(AccessDeniedError):  # A reader's keys may not write.
+            late_deletions.guard(self._bucket, FOLDER, [ref for ref in needed if not is_scratch(ref.space)])
+
+    def _sizes(self, space: str) -> dict[str, int]:
+        return {digest_of(name): each.size for name, each in self._bucket.list(f"{FOLDER}/{space}").items()}
+
+    def _get(self, ref: BlobRef, size: int, options: "GetOptions | None" = None) -> memoryview | None:
+        """From the blob, or else from a spare."""
+        data = self._bucket.get(_name(ref), size, options)
+        if data is not None or is_scratch(ref.space):
+            return data
+        folder = f"{FOLDER}/{ref.space}"
+        spares = [name for name in self._bucket.list(folder) if name.startswith(f"{ref.digest}.")]
+        return self._bucket.get(f"{folder}/{spares[0]}", size, options) if spares else None
+
     def _scrub(self, ref: BlobRef) -> Copies:
-        if (data := self._bucket.get(_name(ref), ref.size)) is None:
+        if (data := self._get(ref, ref.size)) is None:
             return MISSING
         return SOUND if hashlib.sha256(data).hexdigest() == ref.digest else CORRUPT
 
@@ -128,7 +159,7 @@ class BucketBlobs(Blobs):
 
         What the object lacks stays zero, and fails its checksum.
         """
-        data = self._bucket.get(_name(ref), end - start, {"range": (start, end)}) or NOTHING
+        data = self._get(ref, end - start, {"range": (start, end)}) or NOTHING
         image[start : start + len(data)] = np.frombuffer(data, np.uint8)
 
 
