@@ -13,7 +13,7 @@ But after a single loss A is still running, and knows that it wrote its own mark
 
 **The test found a second hole.** If C was only paused, it tells the empty B of its own marks when it wakes. `cluster restore` counted any machine with any mark as a witness of every member, and so dropped the commit without `--accept-loss`. It now asks the same question as a start does.
 
-**The cost.** If one of three machines loses its disk, and another restarts before it has run without that one for five seconds, the catalog waits for that disk, or for `cluster restore --accept-loss`. An empty machine no longer ends that wait. So it also waits if one machine is replaced while another is down, which is an open bug (ud1). Four members are not affected.
+**The cost.** If one of three machines loses its disk, and another restarts before it has run without that one for five seconds, the catalog waits for that disk, or for `cluster restore --accept-loss`. An empty machine no longer ends that wait. That caused [ud1](bug-ud1-a-replaced-machine-stopped-three.md). Four members are not affected.
 The other option was to have `cluster init` refuse this layout, which would have left existing clusters as they were.
 
 **The test** is `test_an_empty_machine_does_not_vouch_for_a_snapshot`.

@@ -12,4 +12,4 @@
 
 **The test** is `test_stores_without_their_disks_do_not_vouch_for_a_snapshot`.
 
-**Still open (ud2):** silent stores are done without if all members answer and one has run on. `test_a_forgetful_member_forms_no_quorum_with_one_that_lags_when_no_store_is_a_witness` requires that, and the members' reports do not yet tell its scene from the harmful one.
+Silent stores were still done without if one member had run on: see [ud2](bug-ud2-a-paused-member-vouched-for-a-snapshot.md).

@@ -258,6 +258,45 @@ def test_an_empty_machine_does_not_vouch_for_a_snapshot(three: LocalCluster, abs
     assert_whole(three, {"known to A and B alone"})
 
 
+def test_an_empty_member_and_one_that_was_paused_do_not_vouch_for_a_snapshot(members: LocalCluster) -> None:
+    stores = members.names("store")
+    write(members, "known to all", through=C)
+    members.kill(A)
+    take_snapshot(members, A)
+    members.pause(C)
+    members.kill(B)  # Or its later words would wait for C in an open connection.
+    members.start(A, B)
+    write(members, "known to A and B alone", through=B)
+    members.kill(A, B, *stores)
+    take_snapshot(members, B)
+    members.wipe(B)
+    roll_back(members, A)
+    members.start(A, B)
+    members.resume(C)
+    eventually(lambda: all(map(members.report, MEMBERS)))
+
+    with pytest.raises(UnavailableError):
+        keys(members, A, patience=25)
+    await_reason(members, A, f"{', '.join(stores)}, since its own disk may be an old copy")
+
+    members.kill(B)
+    roll_back(members, B)
+    members.start(B, *stores)
+    assert_whole(members, {"known to all", "known to A and B alone"})
+
+
+def test_one_of_three_machines_is_replaced_while_another_is_down(three: LocalCluster) -> None:
+    write(three, "known to all", through=C)
+    eventually(lambda: (report := three.report(A)) and report.has_heard(C, report.catalog_epoch))
+    three.kill(C)
+    write(three, "known to A and B alone", through=B)
+    await_listeners(three, A, B)
+    three.kill(B)
+    three.wipe(B)
+    three.start(B, C)
+    assert_whole(three, {"known to all", "known to A and B alone"})
+
+
 def test_stores_without_their_disks_do_not_vouch_for_a_snapshot(members: LocalCluster) -> None:
     stores = members.names("store")
     members.pause(A)

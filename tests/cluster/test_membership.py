@@ -142,6 +142,10 @@ def test_a_forgetful_member_forms_no_quorum_with_one_that_lags_when_no_store_is_
             keys(cluster, name, patience=6)
 
     cluster.resume(B)
+    # C and A may have gone on while B was paused, and C be a snapshot. Only the stores would know.
+    await_reason(cluster, C, f"{', '.join(cluster.names('store'))}, since its own disk may be an old copy")
+    assert not etcd_of(cluster, C)
+    cluster.start(*cluster.names("store"))
     assert_whole(cluster, {"known to A and B alone"})
 
 

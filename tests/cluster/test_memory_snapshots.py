@@ -86,6 +86,22 @@ def test_three_members_with_stores_apart_answer_nothing_stale_either(relay: Rela
     assert_whole(cluster, {KEY})
 
 
+def test_an_empty_member_does_not_spare_a_resumed_one_the_stores(relay: Relay) -> None:
+    cluster = relay.cluster
+    make_leader(cluster, A)
+    cluster.pause(C)
+    with relay.later_life():
+        write(cluster, KEY, through=B)
+    cluster.kill(B, *cluster.names("store"))
+    cluster.wipe(B)
+    cluster.start(B)
+    eventually(lambda: cluster.report(B))
+    cluster.resume(A)
+    cluster.resume(C)
+    with pytest.raises(UnavailableError):
+        keys(cluster, A, patience=25)
+
+
 def test_a_member_that_is_resumed_from_before_a_restore_answers_nothing_with_one_that_slept(
     relay: Relay,
 ) -> None:

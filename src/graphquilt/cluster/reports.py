@@ -82,6 +82,8 @@ class NodeReport(Frozen):
     """The folders that may hold what the catalog has lost."""
     marks: list[Mark] = Field(default_factory=list)
     """Its own member's, and all that it has witnessed, of every epoch."""
+    marks_heard_alone: list[Mark] = Field(default_factory=list)
+    """Those of them after which their member could show nothing more unless this machine heard of it."""
     store_catalog: str = ""
     """The identity of the catalog that its store belongs to, once it has been written to."""
     store_start: str | None = None
@@ -95,6 +97,13 @@ class NodeReport(Frozen):
     def has_heard(self, member: str, epoch: str) -> bool:
         """Only then can it vouch for that member. A new disk in its place soon hears of those that run."""
         return any((mark.member, mark.epoch) == (member, epoch) for mark in self.marks)
+
+    def answers_for(self, member: str, epoch: str) -> bool:
+        """Whether its own member surely has all that the other has shown."""
+        own = {mark.head for mark in self.marks if (mark.member, mark.epoch) == (self.name, epoch)}
+        its = {mark.head for mark in self.marks_heard_alone if (mark.member, mark.epoch) == (member, epoch)}
+        # With a later head of our own, the other may have been replaced since, and have new listeners.
+        return self.catalog_has_run and self.catalog_disk == "sound" and bool(own) and own == its
 
     def epochs(self) -> list[Epoch]:
         """Those that its member and its store are in."""

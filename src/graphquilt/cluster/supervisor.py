@@ -26,7 +26,7 @@ from graphquilt.cluster import processes
 from graphquilt.cluster.gateway import Gateway, for_external_etcd
 from graphquilt.cluster.handicaps import LossMeter
 from graphquilt.cluster.membership.member import Member
-from graphquilt.cluster.membership.witnesses import MARK_PATH, Witness
+from graphquilt.cluster.membership.witnesses import MARK_PATH, ONLY_LISTENER_HEADER, Witness
 from graphquilt.cluster.reports import REPORT_PATH, THIS_PROCESS, NodeReport
 from graphquilt.cluster.restore_steps import RESTORE_PATH, RestoreSteps
 from graphquilt.cluster.role_process import RoleProcess
@@ -167,6 +167,7 @@ class Supervisor:
             catalog_witnesses=sorted(member.panel.names) if member else [],
             catalog_set_aside=member.disk.folders_set_aside() if member else [],
             marks=marks,
+            marks_heard_alone=list(filter(self._witness.has_heard_alone, marks)),
             loss=self.loss.share,
             store_catalog=owner.catalog if owner else "",
             store_start=f"{THIS_PROCESS}.{self._starts.get('store', 0)}.{self._stamp.mark()}",
@@ -199,7 +200,14 @@ class Supervisor:
         return list(merged.values())
 
     def answer_post(
-        self, path: str, body: bytes, *, is_from_node: bool, named: set[str], alike: int
+        self,
+        path: str,
+        body: bytes,
+        *,
+        is_from_node: bool,
+        named: set[str],
+        alike: int,
+        is_only_listener: bool,
     ) -> tuple[int, bytes]:
         """Only nodes may use our own paths. Anything else calls the catalog of the `named` gateways."""
         route, _, addressee = path.rpartition("/")
@@ -224,7 +232,10 @@ class Supervisor:
             return HTTPStatus.MISDIRECTED_REQUEST, b"this address leads to another node"
         try:
             if route == MARK_PATH:
-                return HTTPStatus.OK, self._witness.hear(body)
+                if self._member and self._member.panel.asks_afresh and not self._member.disk.epoch():
+                    # It would agree with a member that has gone back, and so spare it the stores.
+                    return HTTPStatus.SERVICE_UNAVAILABLE, b"an empty member is no witness"
+                return HTTPStatus.OK, self._witness.hear(body, is_only_listener=is_only_listener)
             if self._restore is None:
                 return HTTPStatus.NOT_FOUND, b"this node is no catalog member"
             return HTTPStatus.OK, self._restore.take(route.removeprefix(RESTORE_PATH), body)
@@ -319,6 +330,7 @@ class _Handler(BaseHTTPRequestHandler):
             is_from_node=is_from_node,
             named=named,
             alike=int(alike) if alike.isdecimal() else 0,
+            is_only_listener=ONLY_LISTENER_HEADER in self.headers,
         )
         self._send(status, reply)
 

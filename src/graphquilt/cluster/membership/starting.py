@@ -69,7 +69,7 @@ class Evidence:
         state = "outdated" if self.is_outdated() else state
         silent = self._silent
         if own and state == "sound":
-            if not silent and (self._disk.is_as_we_left_it() or self._do_all_members_vouch(own.mark)):
+            if not silent and (self._disk.is_as_we_left_it() or self._do_both_others_vouch(own.mark)):
                 return None
             # An etcd that ran and waited in vain might be found by a machine that is resumed with its memory.
             fit = set(filter(self._is_fit, self._panel.members & self._answers.keys()))
@@ -133,11 +133,15 @@ class Evidence:
         marks = (mark for report in self._answers.values() if report.name != name for mark in report.marks)
         return [mark for mark in marks if (mark.member, mark.epoch) == (name, epoch)]
 
-    def _do_all_members_vouch(self, own: Mark) -> bool:
-        """An empty disk knows nothing. So after a power cut the stores must vouch, if there are any apart."""
-        if self._panel.names_listeners:
-            return self._panel.members <= self._who_has_heard(own)
-        return any(report.catalog_has_run for report in self._answers.values())
+    def _do_both_others_vouch(self, own: Mark) -> bool:
+        """On three machines. One that has lost its disk knows nothing, so the third must answer for it."""
+        if not self._panel.names_listeners:
+            return False
+        knowing = self._panel.members & self._who_has_heard(own)
+        return all(
+            any(self._answers[name].answers_for(lost, own.epoch) for name in knowing)
+            for lost in self._panel.members - knowing
+        )
 
     def _who_has_heard(self, own: Mark) -> set[str]:
         return {name for name, report in self._answers.items() if report.has_heard(own.member, own.epoch)}

@@ -27,13 +27,15 @@ from graphquilt.storage.catalog.posts import Poster
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
 
 MARK_PATH: Final = "/mark"
+ONLY_LISTENER_HEADER: Final = "Graphquilt-Only-Listener"
+"""It comes with a mark if its member's disk names no listener but the addressee."""
 WITNESSES: Final = "its witnesses to hear of its commits"
 _MARK: Final = TypeAdapter(Mark)
 _FILE_NAME: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
 _REQUEST_SECONDS: Final = 2.0
 _REPEAT_SECONDS: Final = 1.0
 _SILENT_SECONDS: Final = 3.0
-"""A witness that has not answered for this long is no longer a listener."""
+"""A witness that has not answered for this long, or has failed to hear of a commit, is no listener."""
 _HEARING_SECONDS: Final = 3.0
 _STORE_SECONDS: Final = 0.5
 
@@ -53,12 +55,16 @@ class Witness:
         self._own_epochs = own_epochs
         self._folder = data_dir / "marks"
         self._writing = threading.Lock()
+        self._heard_alone: dict[str, Mark] = {}
 
     def marks(self) -> list[Mark]:
         with self._writing:
             return [mark for path in self._folder.glob("*/*.mark") if (mark := _read(path))]
 
-    def hear(self, body: bytes) -> bytes:
+    def has_heard_alone(self, mark: Mark) -> bool:
+        return self._heard_alone.get(mark.member) == mark
+
+    def hear(self, body: bytes, *, is_only_listener: bool = False) -> bytes:
         """Record a mark durably, unless it goes back. Returns the one on record, or one of a later epoch."""
         mark = _MARK.validate_json(body)
         if not (_FILE_NAME.fullmatch(mark.epoch) and _FILE_NAME.fullmatch(mark.member)):
@@ -68,6 +74,8 @@ class Witness:
             if later := self._later_epoch(Epoch.parse(mark.epoch)):
                 return _MARK.dump_json(Mark(mark.member, later))
             recorded = _read(path)
+            if is_only_listener and (not recorded or mark.follows(recorded)):
+                self._heard_alone[mark.member] = mark
             if recorded and (recorded == mark or not mark.follows(recorded)):
                 return _MARK.dump_json(recorded)
             make_folder(path.parent)
@@ -110,6 +118,7 @@ class Marker:
         """The last round in which each witness has answered."""
         self._answered_at = dict.fromkeys(own.listeners, time.monotonic())
         self._failing: set[str] = set()
+        self._head_heard = dict.fromkeys(self._panel.names, own.mark.head)
 
     @property
     def mark(self) -> Mark:
@@ -117,8 +126,12 @@ class Marker:
 
     @contextmanager
     def telling(self, tls: ssl.SSLContext) -> Iterator[None]:
-        with closing(Poster(tls)) as poster, ThreadPoolExecutor(len(self._witnesses)) as pool:
-            jobs = [pool.submit(self._keep_telling, node, poster) for node in self._witnesses]
+        with (
+            closing(Poster(tls)) as to_any,
+            closing(Poster(tls, {ONLY_LISTENER_HEADER: "1"})) as to_the_only,
+            ThreadPoolExecutor(len(self._witnesses)) as pool,
+        ):
+            jobs = [pool.submit(self._keep_telling, node, to_any, to_the_only) for node in self._witnesses]
             try:
                 yield
             finally:
@@ -177,12 +190,13 @@ class Marker:
         reached = stores & self._reached(asked)
         return 2 * len(reached) >= len(stores) or stores <= reached | self._failing
 
-    def _keep_telling(self, node: Node, poster: Poster) -> None:
+    def _keep_telling(self, node: Node, to_any: Poster, to_the_only: Poster) -> None:
         """The mark is repeated, so that a machine which is resumed from a snapshot soon learns of that."""
         url = f"{node.url(Port.SUPERVISOR)}{MARK_PATH}/{node.name}"
         told = 0
         while asked := self._await_round(after=told):
-            told, mark = asked
+            told, (mark, listeners, _) = asked
+            poster = to_the_only if listeners == {node.name} else to_any
             try:
                 _, reply = poster.post(url, _MARK.dump_json(mark), _REQUEST_SECONDS)
                 recorded = _MARK.validate_json(reply)
@@ -197,13 +211,14 @@ class Marker:
                 else:
                     self._failing.discard(node.name)
                     self._heard[node.name], self._answered_at[node.name] = told, time.monotonic()
+                    self._head_heard[node.name] = mark.head
                     self._renew_listeners()
 
-    def _await_round(self, *, after: int) -> tuple[int, Mark] | None:
+    def _await_round(self, *, after: int) -> tuple[int, OwnMark] | None:
         with self._changed:
             seconds = _REPEAT_SECONDS if after else None
             self._changed.wait_for(lambda: self._round > after or self._has_stopped, seconds)
-            return None if self._has_stopped else (self._round, self.mark)
+            return None if self._has_stopped else (self._round, self._own)
 
     def _renew_listeners(self) -> None:
         own = self._own
@@ -211,6 +226,7 @@ class Marker:
             return
         now = time.monotonic()
         listening = frozenset(name for name, at in self._answered_at.items() if now - at < _SILENT_SECONDS)
+        listening -= {name for name in self._failing if self._head_heard[name] != own.mark.head}
         if own.former:
             self._disk.record(own := own._replace(former=frozenset()))
             self._own = own

@@ -1,4 +1,4 @@
-"""Open bugs in who may vouch for the disk from which a catalog member starts."""
+"""Who may vouch for the disk from which a catalog member starts."""
 
 from unittest.mock import Mock
 
@@ -11,7 +11,6 @@ from graphquilt.cluster.membership.starting import Evidence
 from graphquilt.home import ClusterDescription
 from graphquilt.storage.catalog.head import Head
 from tests.cluster.test_warnings import report
-from tests.known_bugs.expected import open_bug, where_it_shows
 
 EPOCH = "0123456789abcdef"
 THREE_MACHINES = dict.fromkeys("abc", ("catalog", "store"))
@@ -46,16 +45,21 @@ def may_start(monkeypatch):
     return may_start
 
 
-@open_bug("ud1")
-def test_a_member_returns_to_one_that_never_stopped_and_one_that_was_replaced(may_start):
-    running = sound("c", commit=2, catalog_has_run=True)
+@pytest.mark.parametrize(
+    ("heard_alone", "has_run", "starts"),
+    [([2], True, True), ([], True, False), ([1], True, False), ([3], True, False), ([2], False, False)],
+)
+def test_a_member_answers_for_a_lost_one_only_if_it_was_its_only_listener_to_the_end(
+    may_start, heard_alone, has_run, starts
+):
+    alone = [Mark("b", EPOCH, Head(number)) for number in heard_alone]
+    running = sound("c", commit=2, catalog_has_run=has_run, marks_heard_alone=alone)
     assert may_start(THREE_MACHINES, sound("b", commit=2), running)
-    with where_it_shows():
-        assert may_start(THREE_MACHINES, empty("b"), running)
+    assert may_start(THREE_MACHINES, empty("b"), running) == starts
 
 
-@open_bug("ud2")
-def test_an_empty_member_and_one_that_was_paused_do_not_vouch_for_a_snapshot(may_start):
-    assert not may_start(STORES_APART, empty("b"), sound("c"))
-    with where_it_shows():
-        assert not may_start(STORES_APART, empty("b"), sound("c", catalog_has_run=True))
+@pytest.mark.parametrize("has_run", [False, True])
+def test_beside_an_empty_member_the_stores_must_vouch(may_start, has_run):
+    others = empty("b"), sound("c", catalog_has_run=has_run)
+    assert not may_start(STORES_APART, *others)
+    assert may_start(STORES_APART, *others, sound("s"), sound("t"))
