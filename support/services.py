@@ -22,6 +22,7 @@ from cryptography.x509.oid import NameOID
 
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.blobs.disk import Disk
+from graphquilt.storage.catalog import given_up
 from graphquilt.storage.catalog.disk_list import listed_disks
 from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.transport.connections import Timing
@@ -227,6 +228,7 @@ class Stores:
                 here=disk,
                 multiplexer=self._way_in,
                 listed_disks=lambda: listed_disks(self.catalog),
+                given_up=lambda: given_up.blobs(self.catalog),
             )
         )
         return self._clients[-1]

@@ -55,6 +55,19 @@ def test_a_dead_link_is_named_though_it_leaves_a_member_without_a_quorum(idle_cl
     assert warning.startswith("a and b cannot reach each other")
 
 
+@pytest.mark.parametrize("state", ["down", "waiting"])
+def test_a_member_that_etcd_lists_and_that_cannot_vote_is_named(idle_cluster: LocalCluster, state) -> None:
+    *_, last = members = idle_cluster.names("catalog")
+    answers = {name: report(name, catalog_voters=members) for name in members}
+    assert list(concerns(idle_cluster.home, answers, None)) == []
+
+    del answers[last]
+    if state == "waiting":
+        answers[last] = report(last).model_copy(update={"waiting": {"catalog": "its volume"}})
+    (warning,) = concerns(idle_cluster.home, answers, None)
+    assert warning.startswith(f"the catalog has no vote from {last}:")
+
+
 def test_stores_that_share_a_host_are_named_unless_it_is_loopback(idle_cluster: LocalCluster) -> None:
     assert list(concerns(idle_cluster.home, {}, None)) == []
     file = idle_cluster.home.description_file

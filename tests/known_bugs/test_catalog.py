@@ -4,7 +4,6 @@ import re
 import shutil
 
 from graphquilt.cluster import local
-from graphquilt.cluster.health import concerns
 from graphquilt.cluster.membership.panel import Panel
 from graphquilt.home import ClusterDescription, Home
 from graphquilt.pin import connected
@@ -14,7 +13,6 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.submission import Submission, Submitter
-from tests.cluster.test_warnings import report
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.local_cluster import LocalCluster, eventually
 from tests.runs.commands import Commands
@@ -42,16 +40,6 @@ def test_two_of_three_machines_go_on_after_a_power_cut():
     assert panel.can_vouch({"b"}, listeners={"b"})
     with where_it_shows():
         assert panel.can_vouch({"b"}, listeners={"b", "c"})
-
-
-@open_bug("op14")
-def test_a_member_that_is_down_is_warned_of(idle_cluster):
-    *up, down = members = idle_cluster.names("catalog")
-    answers = {node.name: report(node.name) for node in idle_cluster.description.nodes if node.name != down}
-    answers |= {name: report(name, catalog_voters=members) for name in up}
-    warnings = list(concerns(idle_cluster.home, answers, None))
-    with where_it_shows():
-        assert any(down in warning for warning in warnings)
 
 
 @open_bug("tc10")

@@ -4,14 +4,21 @@ import shutil
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
+from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.transport.replicated import ReplicatedBlobs
-from support.services import Authority, Store, Stores
+from support.services import NODE, Authority, Store, Stores
 from tests.storage.test_failing_disks import PATIENT
+
+FULL = """
+import shutil, types
+shutil.disk_usage = lambda _: types.SimpleNamespace(total=1 << 30, free=0)
+"""
 
 
 @pytest.fixture
@@ -90,3 +97,25 @@ def test_only_what_cannot_be_made_again_gets_a_third_copy(six: Stores) -> None:
     cheap = put_some(blobs, "run.scratch") + put_some(blobs, "run.cache")
     assert blobs.repair(cheap, deep=True) == []
     assert places(six, "aabbcc", cheap) == {"ab", "ac", "bc"}
+
+
+@pytest.mark.parametrize(("zones", "copies"), [("aaabbc", 3), ("aaaaab", 2)])
+def test_a_zone_whose_only_store_is_full_keeps_no_partition_from_being_saved(
+    six: Stores, zones, copies
+) -> None:
+    full = six.nodes[-1]
+    full.command[2] = FULL + NODE
+    full.restart()
+    blobs = client(six, zones, copies)
+    ref = blobs.put_sections("run", [b"a partition"])
+    fleet = Mock(blobs=client(six, zones, copies), engine=Mock(machines=dict))
+    assert Schedule._secure(Mock(_fleet=fleet), [ref]) == ([], [])
+    assert len(six.holders(ref)) == copies
+    assert ref in blobs.crowded_zones([ref]), "`verify` goes on saying so"
+
+
+def test_copies_in_one_zone_of_three_are_not_saved(six: Stores) -> None:
+    ref = client(six, "").put_sections("run", [b"a partition"])
+    others = iter("bbcc")
+    zones = "".join("a" if node in six.holders(ref) else next(others) for node in six.nodes)
+    assert client(six, zones).unsaved([ref]) == [ref]

@@ -130,6 +130,7 @@ def write_off(
     home: FolderOption,
 ) -> None:
     """Stop waiting for these nodes' earlier disks. Runs then do without whatever only those held."""
+    from graphquilt.runs import write_offs
     from graphquilt.runs.copies import LONG_PING_SECONDS, Inventory
     from graphquilt.runs.ledger import Ledger
     from graphquilt.storage.catalog import disk_list
@@ -137,7 +138,7 @@ def write_off(
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
         silent = blobs.unreachable(LONG_PING_SECONDS)
         present = blobs.disks()
-        known = present.keys() | {disk.store for disk in disk_list.listed_disks(catalog)}
+        known = present.keys() | disk_list.known_stores(catalog)
         members = [name for name in stores if name in home.require_cluster().member_addresses]
         named, stores = stores, [name for name in stores if name in known or name not in members]
         for store in stores:
@@ -145,11 +146,15 @@ def write_off(
                 raise UsageError(f"{store} is not a store of this cluster, nor a catalog member")
             if store in silent:
                 raise UnavailableError(f"{store} does not answer: start it, or take it out of cluster.toml")
-        for store in stores:
-            disk_list.write_off(catalog, store, present=present.get(store, ""))
-        blobs.write_off(stores, Inventory(Ledger(catalog), blobs).refs())
+        disks = {store: present.get(store, "") for store in stores}
+        awaited = write_offs.write_off(catalog, blobs, disks, Inventory(Ledger(catalog), blobs).refs())
         catalog.commit(expect={}, delete=list(map(disk_list.member_mount_key, members)))
     echo(f"Nothing waits for an earlier disk of {', '.join(named)}.")
+    if awaited:
+        echo(
+            f"Runs still wait for {awaited:,} blob(s) that another store may have had. Bring that one back, "
+            "or write off every store that has lost a disk or gone back, and any that `cluster status` names."
+        )
 
 
 @app.command()

@@ -239,7 +239,11 @@ def _catalog_concerns(home: Home, answers: Mapping[str, NodeReport]) -> Iterator
     cluster = home.require_cluster()
     members = [node.name for node in cluster.having("catalog")]
     voters = {name for report in answers.values() for name in report.catalog_voters}
-    if voters and (missing := [name for name in members if name not in voters]):
+    # etcd goes on listing a voter that is dead, or whose disk may not run.
+    serving = {
+        name for name, report in answers.items() if "catalog" not in report.waiting or report.catalog_voters
+    }
+    if voters and (missing := [name for name in members if name not in voters & serving]):
         yield f"the catalog has no vote from {_some(missing)}: check that it is up, and its firewall"
     for name, report in answers.items():
         panel = Panel.of(cluster, cluster.node(name)) if report.catalog_witnesses else None

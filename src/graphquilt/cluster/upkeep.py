@@ -15,10 +15,11 @@ from graphquilt.driver.loop import Jobs
 from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.home import Home, Port
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
-from graphquilt.runs.copies import Inventory, short_of_copies
+from graphquilt.runs import write_offs
+from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import COUNTED, LEADER, SCRUB, SHORT
 from graphquilt.storage.blobs import BlobRef, is_scratch
-from graphquilt.storage.catalog import disk_list, value_of
+from graphquilt.storage.catalog import value_of
 from graphquilt.storage.transport.surplus import WARRANT_SECONDS
 
 if TYPE_CHECKING:
@@ -104,13 +105,7 @@ class Upkeep:
                 blobs.repair(precious, deep=False)
 
     def _reconcile_disks(self) -> None:
-        blobs = self._fleet.blobs
-
-        def has_all_copies() -> bool:
-            precious = [ref for ref in self._repairer.wanted() if not is_scratch(ref.space)]
-            return not short_of_copies(blobs, precious)
-
-        disk_list.reconcile(self._ledger.catalog, blobs.disks, has_all_copies)
+        write_offs.reconcile(self._ledger.catalog, self._fleet.blobs, self._repairer.wanted)
 
     def _confirm_graphs(self) -> None:
         StoredGraphs(self._ledger.catalog, self._fleet.blobs).confirm()

@@ -320,7 +320,7 @@ class Schedule:
         short = short_of_copies(self._fleet.blobs, refs, quick=True)
         if short and self._fleet.blobs.unreachable(SHORT_PING_SECONDS):
             short = chores.short_to_the_workers(self._fleet, short)  # It may be we who are cut off.
-        return chores.repair(self._fleet, short), short_of_copies(self._fleet.blobs, short)
+        return chores.repair(self._fleet, short), self._fleet.blobs.unsaved(short)
 
     def _on_copies_checked(self, lost: list[BlobRef], short: list[BlobRef]) -> None:
         self._is_checking_copies = False

@@ -14,6 +14,7 @@ from graphquilt.storage.catalog.disk_list import ListedDisk, listed_disks
 from graphquilt.storage.catalog.etcd import EtcdCatalog
 
 if TYPE_CHECKING:  # These would bring NumPy into every supervisor.
+    from graphquilt.storage.blobs import BlobRef
     from graphquilt.storage.blobs.disk import Disk
     from graphquilt.storage.transport.replicated import ReplicatedBlobs, Topology
 
@@ -75,6 +76,7 @@ class Clients(NamedTuple):
             latest=lambda: _topology(self.latest_cluster()),
             here=here,
             listed_disks=self._listed_disks,
+            given_up=self._given_up,
             multiplexer=multiplexer,
             is_reader=self.is_reader,
         )
@@ -86,6 +88,12 @@ class Clients(NamedTuple):
     def _listed_disks(self) -> set[ListedDisk]:
         with closing(self.catalog()) as catalog:
             return listed_disks(catalog)
+
+    def _given_up(self) -> set["BlobRef"]:
+        from graphquilt.storage.catalog import given_up
+
+        with closing(self.catalog()) as catalog:
+            return given_up.blobs(catalog)
 
 
 def _topology(cluster: ClusterDescription) -> "Topology":

@@ -137,6 +137,11 @@ class Blobs(Protocol):
         hold a blob, so it may count too few. Copies that needlessly share a zone count as one.
         """
 
+    def unsaved(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
+        """The blobs that have less than a put insists on. A put passes over a zone that takes no copy."""
+        counts = zip(refs, self.audit(refs, deep=False), strict=True)
+        return [ref for ref, sound in counts if sound < formats.copies_wanted(ref.space, self.copies)]
+
     def crowded_zones(self, refs: Sequence[BlobRef], without: Collection[str] = ()) -> dict[BlobRef, str]:
         """The blobs whose copies needlessly share a zone, each with that zone."""
         return {}
@@ -169,9 +174,12 @@ class Blobs(Protocol):
         """
         return self.surely_lost(refs, overdue=overdue)
 
-    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> None:
-        """Of these blobs, those that have no copy now will never come back from these storage nodes."""
-        return
+    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> dict[BlobRef, bool]:
+        """Of these blobs, those that have no copy now will never come back from these storage nodes.
+
+        Returns those, each with whether no other disk is left to wait for.
+        """
+        return {}
 
     def disks(self) -> dict[str, str]:
         """The ID of each storage node's disk. It is empty if the node is silent or the disk unlisted."""

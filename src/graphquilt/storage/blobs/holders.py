@@ -65,9 +65,13 @@ def are_all_accounted_for(records: Mapping[str, Collection[str]], copies: int) -
     `records` has the holders that each store remembers. Those of a repair or a trim name one another.
     """
     named = {name for names in records.values() for name in names}
-    written_off = {name.removeprefix(WRITTEN_OFF) for name in named if name.startswith(WRITTEN_OFF)}
-    accounted_for = written_off | {store for store, names in records.items() if store in names}
+    accounted_for = written_off(records) | {store for store, names in records.items() if store in names}
     return len(accounted_for) >= copies and named & records.keys() <= accounted_for
+
+
+def written_off(records: Mapping[str, Collection[str]]) -> set[str]:
+    notes = (name for names in records.values() for name in names if name.startswith(WRITTEN_OFF))
+    return {note.removeprefix(WRITTEN_OFF) for note in notes}
 
 
 def _key(space: str, digest: str) -> str:

@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from graphquilt.storage.blobs import mapped_rows
 from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES
 
 _MOST_OPEN = 32
@@ -92,11 +93,10 @@ class PartReader:
                 span = indices.item(indices.argmax()) + 1 - first
             if span <= _DENSE * len(indices):
                 table = self._read_table(space, digest, width, first, span)
-                indices = indices - first
-            else:
-                # Huge pages are for a gather that would bring nearly every block from the disk anyway.
-                table = self._table(space, digest, width, huge=span * width <= _BLOCK_BYTES * len(indices))
-            return table.take(indices, axis=0).data.cast("B")
+                return table.take(indices - first, axis=0).data.cast("B")
+            # Huge pages are for a gather that would bring nearly every block from the disk anyway.
+            table = self._table(space, digest, width, huge=span * width <= _BLOCK_BYTES * len(indices))
+            return mapped_rows.take(table, indices)
         except (*_ABSENT, ValueError, IndexError):
             return NOTHING
 
@@ -151,7 +151,7 @@ def _map_table(path: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
 
 def _cached_table(path: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
     """Thousands of tasks each gather a few rows. Through a new map, nearly every one costs a page fault."""
-    # The file may have been deleted, repaired or cut short, and reading past its end would kill us.
+    # The file may have been deleted, repaired or cut short.
     status = os.stat(path)  # noqa: PTH116  # A Path would take longer than reading the rows.
     return map_table_once(path, width, (status.st_ino, status.st_size), huge=huge)
 

@@ -5,6 +5,7 @@ An empty folder looks the same whether its disk was replaced or its volume is la
 - A disk gets a random ID, and is listed, before it takes a precious blob.
 - A blob is surely lost only if every listed disk says so.
 - A disk leaves the list once every blob has all its copies without it, or when an operator writes it off.
+  The blobs that are then lost are `given_up`, and keep no other disk listed.
 
 Nor can a store tell that it has started from a snapshot. So its ID changes with every start, and the last one
 stays listed likewise. The leader lists the new one before it drops that, so a restart needs no catalog.
@@ -49,6 +50,11 @@ def listed_disks(catalog: Catalog) -> set[ListedDisk]:
         for key, entry in catalog.scan(_PREFIX).items()
         for disk in StoreDisks.model_validate_json(entry.value).ids
     }
+
+
+def known_stores(catalog: Catalog) -> set[str]:
+    """All that have ever had a disk, also if it has been written off."""
+    return {key.removeprefix(_PREFIX) for key in catalog.scan(_PREFIX)}
 
 
 def _missing(listed: set[ListedDisk], present: Mapping[str, str]) -> set[ListedDisk]:

@@ -18,7 +18,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, check_space
-from graphquilt.storage.blobs.holders import WRITTEN_OFF
+from graphquilt.storage.blobs.holders import WRITTEN_OFF, are_all_accounted_for, written_off
 from graphquilt.storage.blobs.readings import Reading, Whole
 from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.catalog.disk_list import ListedDisk
@@ -32,7 +32,7 @@ from graphquilt.storage.transport.multiplexed import Entrance
 from graphquilt.storage.transport.placement import COPIES, Ring
 from graphquilt.storage.transport.survey import (
     Findings,
-    lost_on_all,
+    holders_of_lost,
     read_back,
     report,
     survey,
@@ -78,13 +78,14 @@ class ReplicatedBlobs(Blobs):
         uses_relays: bool = False,
         latest: Callable[[], Topology] | None = None,
         listed_disks: Callable[[], set[ListedDisk]] = set,
+        given_up: Callable[[], set[BlobRef]] = set,
         is_reader: bool = False,
         multiplexer: socket.socket | None = None,
     ) -> None:
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker.
 
         A worker always uses relays where its own link to a store is dead. `latest` gives the topology
-        as it is now, if it can change. `listed_disks` reads the catalog's list of disks.
+        as it is now, if it can change. `listed_disks` and `given_up` read those lists from the catalog.
         A task's process is given the way to its machine's `multiplexer`.
         """
         workers = workers or {}
@@ -94,6 +95,7 @@ class ReplicatedBlobs(Blobs):
         self._here = here
         self._latest = latest
         self._listed_disks = listed_disks
+        self._given_up = given_up
         self._is_reader = is_reader
         self._uses_relays = uses_relays or here is not None
         self._former_rings: list[Ring] = []
@@ -322,6 +324,10 @@ class ReplicatedBlobs(Blobs):
         surveyed = survey(self._stores, ring, refs, deep=deep, quick=quick, without=without)
         return [findings.copies(ring) for findings in surveyed]
 
+    def unsaved(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
+        ring = self._ring
+        return [blob.ref for blob in survey(self._stores, ring, refs, deep=False) if not blob.is_saved(ring)]
+
     def crowded_zones(self, refs: Sequence[BlobRef], without: Collection[str] = ()) -> dict[BlobRef, str]:
         ring = self._ring
         return {
@@ -350,43 +356,68 @@ class ReplicatedBlobs(Blobs):
         self.reconnect()
         return super().secure(refs, deep=deep)
 
-    def _hopeless(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+    def _without_a_copy(self, refs: Sequence[BlobRef]) -> list[Findings]:
         self.refresh()
+        return [blob for blob in survey(self._stores, self._ring, refs, deep=True) if not blob.sound]
 
-        def is_lost(findings: Findings) -> bool:
-            answers = (
-                findings.others.get(node, Condition.UNKNOWN) for node in self._ring.order(findings.ref)
-            )
+    def _hopeless(self, blobs: Iterable[Findings], *, overdue: bool) -> list[BlobRef]:
+        def is_lost(blob: Findings) -> bool:
+            answers = (blob.others.get(node, Condition.UNKNOWN) for node in self._ring.order(blob.ref))
             return all(found.is_hopeless(overdue=overdue) for found in answers)
 
-        return [each.ref for each in survey(self._stores, self._ring, refs, deep=True) if is_lost(each)]
+        return [blob.ref for blob in blobs if is_lost(blob)]
+
+    def _holders_of_lost(
+        self, blobs: Iterable[Findings], *, overdue: bool
+    ) -> dict[BlobRef, dict[str, list[str]]]:
+        if not (lost := self._hopeless(blobs, overdue=overdue)):
+            return {}
+        return holders_of_lost(self._stores, self._ring, lost, self._listed_disks(), overdue=overdue)
 
     def on_no_disk(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
-        return self._hopeless(refs, overdue=overdue) if refs and all(self.disks().values()) else []
+        if not (refs and all(self.disks().values())):
+            return []
+        return self._hopeless(self._without_a_copy(refs), overdue=overdue)
 
     def surely_lost(
         self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
     ) -> list[BlobRef]:
-        if not (lost := self._hopeless(refs, overdue=overdue)):
-            return []
+        gone = self._without_a_copy(refs)
         copies = self.copies if were_stored else 0
-        return lost_on_all(self._stores, self._ring, lost, self._listed_disks(), copies, overdue=overdue)
+        lost = {
+            ref
+            for ref, records in self._holders_of_lost(gone, overdue=overdue).items()
+            if are_all_accounted_for(records, copies_wanted(ref.space, copies))
+        }
+        if were_stored and len(lost) < len(gone):
+            lost |= self._given_up().intersection(
+                blob.ref for blob in gone if overdue or Condition.UNREADABLE not in blob.others.values()
+            )
+        return [blob.ref for blob in gone if blob.ref in lost]
 
-    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> None:
+    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> dict[BlobRef, bool]:
         short = [
             blob.ref
             for blob in survey(self._stores, self._ring, refs, deep=False)
             if len(blob.sound) < self.copies
         ]
-        gone = [blob.ref for blob in survey(self._stores, self._ring, short, deep=True) if not blob.sound]
+        gone = self._without_a_copy(short)
         notes = (
-            (node, ref, WRITTEN_OFF + store)
-            for ref in gone
-            for node in self._ring.likely_holders(ref)
+            (node, blob.ref, WRITTEN_OFF + store)
+            for blob in gone
+            for node in self._ring.likely_holders(blob.ref)
             for store in stores
         )
         if deaf := tell_of_holders(self._stores, notes, self._catalog_identity()):
             raise UnavailableError(f"{', '.join(sorted(deaf))} could not record the write-off, so repeat it")
+        lost = {
+            ref
+            for ref, records in self._holders_of_lost(gone, overdue=True).items()
+            # It may never have had more than two copies, and a holder on record may have been replaced since.
+            if len(written_off(records)) >= COPIES
+            or are_all_accounted_for(records, copies_wanted(ref.space, self.copies))
+        }
+        return {blob.ref: blob.ref in lost for blob in gone}
 
     def disks(self) -> dict[str, str]:
         self.refresh()

@@ -9,7 +9,6 @@ from typing import NamedTuple
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies
-from graphquilt.storage.blobs.holders import are_all_accounted_for
 from graphquilt.storage.catalog.disk_list import ListedDisk
 from graphquilt.storage.formats import copies_wanted
 from graphquilt.storage.transport import wire
@@ -43,6 +42,11 @@ class Findings(NamedTuple):
         held = ring.zones_of(self.sound)
         zones_wanted = min(wanted, max(len(held | ring.zones_of(fit)), ring.fewest_zones(self.ref)))
         return max(lacking, zones_wanted - len(held)) if len(held) < zones_wanted else lacking
+
+    def is_saved(self, ring: Ring) -> bool:
+        wanted = copies_wanted(self.ref.space, ring.copies)
+        zones = min(wanted, ring.fewest_zones(self.ref))
+        return len(self.sound) >= wanted and len(ring.zones_of(self.sound)) >= zones
 
     def copies(self, ring: Ring) -> Copies:
         """A copy that should be in another zone does not count."""
@@ -126,16 +130,10 @@ def find_strays(
     stores.broadcast(_requests(strays, deep=deep), deep=deep)
 
 
-def lost_on_all(
-    stores: StoreConnections,
-    ring: Ring,
-    refs: Sequence[BlobRef],
-    disks: set[ListedDisk],
-    copies: int,
-    *,
-    overdue: bool,
-) -> list[BlobRef]:
-    """The blobs of which none of these disks will ever give a sound copy, or has forgotten one."""
+def holders_of_lost(
+    stores: StoreConnections, ring: Ring, refs: Sequence[BlobRef], disks: set[ListedDisk], *, overdue: bool
+) -> dict[BlobRef, dict[str, list[str]]]:
+    """The blobs of which none of these disks will ever give a sound copy, with each store's known holders."""
     nodes = {disk.store for disk in disks}.intersection(ring.everyone)
     shares = list(wire.shares((node, ref) for node in nodes for ref in refs))
     replies: list[list[memoryview]] = [[] for _ in shares]
@@ -144,7 +142,7 @@ def lost_on_all(
         body = wire.request_body([(ref.space, ref.digest, ref.size) for ref in share])
         requests.append((node, HttpRequest("POST", "/losses", body, parts.append)))
     if stores.broadcast(requests, deep=True):
-        return []
+        return {}
 
     hopeless: dict[BlobRef, dict[ListedDisk, list[str]]] = {ref: {} for ref in refs}
     for (node, share), (*conditions, last) in zip(shares, replies, strict=True):
@@ -153,12 +151,11 @@ def lost_on_all(
             if (found := _CONDITIONS[bytes(condition)]).is_hopeless(overdue=overdue):
                 hopeless[ref][ListedDisk(node, disk)] = [*names, node] if found.copies.corrupt else names
 
-    def is_lost(ref: BlobRef) -> bool:
-        records = hopeless[ref]
-        by_store = {disk.store: names for disk, names in records.items()}
-        return records.keys() >= disks and are_all_accounted_for(by_store, copies_wanted(ref.space, copies))
-
-    return list(filter(is_lost, refs))
+    return {
+        ref: {disk.store: names for disk, names in records.items()}
+        for ref, records in hopeless.items()
+        if records.keys() >= disks
+    }
 
 
 def tell_of_holders(

@@ -1,0 +1,48 @@
+"""A page of a mapped table that the disk cannot read."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from graphquilt.storage.blobs import mapped_rows
+from graphquilt.storage.blobs.folder import FolderBlobs
+
+LOOKUP_ON_A_BAD_SECTOR = """
+import contextlib, mmap, os, pathlib, resource, sys
+import numpy as np
+from graphquilt.storage.blobs.disk import Disk
+file = pathlib.Path(sys.argv[1])
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+def map_and_spoil(*arguments, real=mmap.mmap, **options):
+    pages = real(*arguments, **options)
+    os.truncate(file, int(sys.argv[2]))
+    return pages
+
+parts = Disk(file.parents[1]).parts()
+mmap.mmap = map_and_spoil
+with contextlib.suppress(OSError):
+    parts.rows(file.parent.name, file.name, 128, np.array([0, 999], np.uint32))
+    sys.exit("it gave rows that it could not read")
+"""
+"""A mapped page that its file no longer has faults just as one that the disk cannot read."""
+
+
+@pytest.mark.parametrize("readable", [0, 4096])
+def test_a_store_outlives_a_lookup_of_rows_that_its_disk_cannot_read(tmp_path, readable):
+    ref = FolderBlobs(tmp_path).put_table("run", np.zeros((1000, 128), np.uint8))
+    store = subprocess.run(
+        [sys.executable, "-c", LOOKUP_ON_A_BAD_SECTOR, tmp_path / ref.space / ref.digest, str(readable)]
+    )
+    assert store.returncode == 0
+
+
+def test_a_sparse_gather_of_more_rows_than_one_call_takes_gives_them_in_order():
+    random = np.random.default_rng(0)
+    table = random.integers(256, size=(50_000, 13), dtype=np.uint8)
+    indices = random.integers(len(table), size=3000, dtype=np.uint32)
+    assert mapped_rows.take(table, indices) == table[indices].tobytes()
+    with pytest.raises(IndexError):
+        mapped_rows.take(table, np.array([0, len(table)], np.uint32))
