@@ -13,16 +13,17 @@ from unittest.mock import Mock
 
 import pytest
 
+from graphquilt import hangs
 from graphquilt.cluster import local
 from graphquilt.cluster.health import cluster_status
 from graphquilt.driver.election import DeposedError, campaign
 from graphquilt.driver.executor import Executor
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.requests import OUTCOME, TaskRequest
-from graphquilt.engines import hangs, task_processes
-from graphquilt.engines.hangs import HangDetector, HungError, Sample
+from graphquilt.engines import task_processes
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import LONGEST_MESSAGE, UnavailableError
+from graphquilt.hangs import HangDetector, HungError, Sample
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently

@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 
 from graphquilt.home import DATA_DIR_VARIABLE
+from graphquilt.storage.blobs import DIRECTIONS
 from tests.engines.stock_dask import StockDask
 from tests.local_cluster import eventually
 from tests.runs.calm_run import DIGEST, PARTITIONS, starts_before_the_stitch
@@ -89,3 +90,32 @@ def test_workers_that_cannot_hand_over_still_leave(cli, dask, tmp_path, lacking)
     (tmp_path / "go").touch()
     cli.finish(cli.start_run("a", "--scheduler", dask.address) if lacking == "a driver" else driver)
     assert cli.status()["digest"] == DIGEST
+
+
+def test_no_task_is_repeated_if_all_workers_leave_before_others_come(cli, dask, tmp_path):
+    driver, starts = run_until_saved(cli, dask), starts_before_the_stitch(cli)
+    for name in SPOT:
+        dask.processes[name].terminate()
+    eventually(lambda: have_left(dask))
+    dask.start_worker("late")
+    (tmp_path / "go").touch()
+    cli.finish(driver)
+    assert cli.status()["digest"] == DIGEST
+    assert starts_before_the_stitch(cli) == starts
+    with closing(cli.home.blobs()) as blobs:
+        assert not [space for space in blobs.spaces() if space.startswith(DIRECTIONS)]
+
+
+def test_workers_hand_over_their_scratch_to_the_next_driver(cli, dask, tmp_path):
+    driver, starts = run_until_saved(cli, dask), starts_before_the_stitch(cli)
+    driver.kill()
+    cli.finish(driver, -signal.SIGKILL)
+    dask.start_worker("heir")
+    dask.wait_for_workers(len(SPOT) + 1)
+    for name in SPOT:
+        dask.processes[name].terminate()
+    driver = cli.start_run("a", "--scheduler", dask.address)
+    eventually(lambda: have_left(dask))
+    (tmp_path / "go").touch()
+    cli.finish(driver)
+    assert starts_before_the_stitch(cli) == starts

@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import Final
 
 from graphquilt import logs
+from graphquilt.children import die_with
 from graphquilt.cores import usable_cores
 from graphquilt.driver.broadcast import shared_memory
 from graphquilt.driver.executor import Executor
@@ -88,10 +89,12 @@ class _Children:
         self._exit_codes: dict[int, int] = {}
 
     def fork(self, life: Callable[[], object]) -> None:
+        parent = os.getpid()
         if pid := os.fork():
             self.running.add(pid)
             return
         try:
+            die_with(parent)
             life()
         except (EOFError, ConnectionError):
             pass

@@ -1,6 +1,5 @@
 """Helpers for a node's processes: children that die with their supervisor, its lock, and their ports."""
 
-import ctypes
 import errno
 import fcntl
 import logging
@@ -13,11 +12,13 @@ import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
 import psutil
 
+from graphquilt import children
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
 
@@ -27,8 +28,6 @@ _LAST_WORDS_SECONDS = 5
 _SHORTEST_PAUSE = 0.1
 _LONGEST_PAUSE = 2.0
 _STEADY_SECONDS = 5.0
-_PR_SET_PDEATHSIG = 1
-_prctl = ctypes.CDLL(None).prctl
 _children: set[int] = set()
 _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, length, pid.
 
@@ -38,13 +37,7 @@ def child(
     command: Sequence[str], *, env: Mapping[str, str] | None = None, stdin: int = subprocess.DEVNULL
 ) -> Iterator[subprocess.Popen[bytes]]:
     """Start a process in our own group. It is killed when the block ends, or when we die."""
-    parent = os.getpid()
-
-    def die_with_parent() -> None:
-        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent:
-            os._exit(1)
-
+    die_with_parent = partial(children.die_with, os.getpid())
     with subprocess.Popen(command, stdin=stdin, env=env, preexec_fn=die_with_parent) as process:
         _children.add(process.pid)
         try:

@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import Final
 
 from graphquilt.cluster import dask_setup, processes
-from graphquilt.engines.hangs import IDLE_SECONDS, HangDetector, HungError
+from graphquilt.hangs import IDLE_SECONDS, HangDetector, HungError
 from graphquilt.home import Home, Node, Port
 from graphquilt.paths import PYTHON
 

@@ -132,7 +132,7 @@ class Supervisor:
         self._is_leaving = True
         if "worker" in self._roles and not self._roles["worker"].state.waiting_for:
             log.info("handing over the scratch")
-            self._notice.give_and_wait()
+            self._notice.give_and_wait(unheard_seconds=10)  # The whole cluster may be stopping.
         os._exit(0)
 
     def report(self) -> NodeReport:

@@ -7,6 +7,8 @@ election     one process becomes the leader: the `caller`, which submitted the r
 fleet        what it then works with: the engine, the blobs and the catalog
 guest        joins someone else's cluster, and follows its workers as they come and go
 drains       moves the scratch off workers that have been given notice
+parking      keeps that scratch in the home while no worker can take it
+giving_way   ends a turn that its command cannot use
 dead_link    leaves one of two workers out of that engine, if they cannot reach each other
 driver       follows the run's plan to its end, starting again when a step asks for another plan
 schedule     makes receipts of the results, and finds when the run ends

@@ -14,6 +14,7 @@ from graphquilt.driver.driver import WATCH_SECONDS, Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.exports import export_while_due
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.giving_way import GivingWay
 from graphquilt.driver.guest import Scheduler, join, look_after
 from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
@@ -74,7 +75,11 @@ class Caller:
         self._turn = ExitStack()
         """Undoes all that belongs to this process's term."""
         self._fleet: Fleet | None = None
-        self._has_led = False
+        self._has_joined = False
+        self._giving_way = GivingWay()
+        self._is_submitted = False
+        self._led: str | None = None
+        """The run that we lead, or led last."""
         self._clock = (0, 0.0)
         """A revision of our run's record, and when the run's time would have begun had it never stopped."""
         self._deadline = math.inf
@@ -97,6 +102,9 @@ class Caller:
 
         Processes that share a home go in the order of their runs, fenced by the election that a cluster uses.
         """
+        self._is_submitted = True
+        if self._fleet and not self._fleet.term.alive:
+            self._end_turn()
         rows = run.spec.snapshot.edge_rows + run.spec.snapshot.node_rows
         self._workers = self._workers or min(usable_cores(), max(2, rows // ROWS_PER_WORKER))
         with closing(Jobs()) as jobs:
@@ -109,6 +117,7 @@ class Caller:
 
     def with_fleet(self, job: Callable[[Fleet], T]) -> T:
         """Do a job that is no run, in a turn of its own. If that is lost, the job starts again."""
+        self._is_submitted = True
         while True:
             if not (term := patiently(self._campaign, GIVE_UP_SECONDS)):
                 self._say_once("waiting for another command on this home")
@@ -159,7 +168,7 @@ class Caller:
     def _clear_up_after_a_killed_driver(self, run_id: str) -> None:
         """It may have died just after it had ended the run. A snapshot is the last thing to be swept."""
         run = self._ledger.run(run_id)
-        if self._has_led or run.is_resumable or self._ledger.queue():
+        if self._led or run.is_resumable or self._ledger.queue():
             return
         if run.snapshot_spaces() & self._blobs.spaces() and (term := self._campaign()):
             with self._turn:
@@ -246,6 +255,8 @@ class Caller:
         return self._ledger.run(run.id).state == "running" or bool(Exports(self._ledger).due())
 
     def _campaign(self) -> Term | None:
+        if self._giving_way.stands_back:
+            return None
         catalog = self._ledger.catalog
         name = f"{os.getpid()}@{pid_namespace()}"
         seconds = self._lease_seconds()
@@ -262,9 +273,34 @@ class Caller:
     def _begin_turn(self, term: Term) -> Fleet:
         self._turn.callback(term.lease.release)
         if not self._processes:
-            return join(self._scheduler, self._home, self._ledger, self._blobs, term, self._turn)
+            return self._join(term)
         engine = self._turn.enter_context(closing(LocalEngine(self._processes, self._workers)))
         return Fleet(engine, self._ledger, self._blobs, Permits(self._home), term, Health())
+
+    def _join(self, term: Term) -> Fleet:
+        fleet = join(
+            self._scheduler,
+            self._home,
+            self._ledger,
+            self._blobs,
+            term,
+            self._turn,
+            is_rejoining=self._has_joined,
+        )
+        self._has_joined = True
+        look = partial(self._giving_way.look, term, partial(self._is_in_the_way, fleet))
+        self._turn.enter_context(closing(Jobs())).repeat(look, 4 * WATCH_SECONDS)
+        return fleet
+
+    def _is_in_the_way(self, fleet: Fleet) -> bool:
+        """Without our input we hold up every other command. Without workers, those of the same run."""
+        if not self._is_submitted:
+            return bool(self.turns.runs_of_others())
+        if not self._led or any(
+            each.code_version or each.is_starting for each in fleet.engine.machines().values()
+        ):
+            return False
+        return self._led in self.turns.runs_of_others()
 
     def _gather(self, fleet: Fleet) -> None:
         if self._scheduler:
@@ -273,7 +309,7 @@ class Caller:
     def _lead(self, run: RunRecord, fleet: Fleet) -> None:
         ledger = self._ledger
         fence = fleet.term.fence
-        self._has_led = True
+        self._led = run.id
         self._gather(fleet)
         stored = patiently(partial(ledger.find, run.id))
         if stored.record.state == "running":

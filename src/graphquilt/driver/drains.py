@@ -6,12 +6,14 @@ has stopped working whether it is leaving, and keeps using that store until the 
 
 import logging
 import time
+from contextlib import suppress
 from typing import Final, NamedTuple
 
 from graphquilt.driver import chores
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
 from graphquilt.engines import LEAVING, Machine
+from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.blobs.notice import UNHEARD_SECONDS
 from graphquilt.storage.formats import copies_wanted
@@ -78,6 +80,9 @@ class Drains:
         chores.repair(self._fleet, others, without=names, still_wanted=unless_more_leave)
         if self._leaving.keys() - leaving.keys():
             return
+        if last_copies and self._fleet.parking:
+            with suppress(UnavailableError):  # The workers leave even if the home cannot take them.
+                self._fleet.parking.park(self._short_without(names)[0])
         wait = NO_ROOM_SECONDS if last_copies or is_unknown else REPORT_SECONDS
         if done := [name for name, since in leaving.items() if began - since >= wait]:
             log.info("releasing workers", extra={"machines": done, "last_copies": len(last_copies)})

@@ -9,6 +9,7 @@ from functools import cached_property
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.health import Health
 from graphquilt.driver.heartbeat import Heartbeat
+from graphquilt.driver.parking import Parking
 from graphquilt.driver.permits import Permits
 from graphquilt.engines import Engine, Machine
 from graphquilt.runs.ledger import Ledger
@@ -34,6 +35,8 @@ class Fleet:
     """What lists the blobs of each run or table that is under way."""
     running_chores: set[object] = field(default_factory=set)
     """A token for each export or repair that has a task running. These go before a run's tasks."""
+    parking: Parking | None = None
+    """A cluster of our own needs none, since its stores stay."""
     is_leaving: bool = False
     """Whether to stop driving. The term lasts meanwhile, so that we may clear up on the workers."""
     _lock: threading.Lock = field(default_factory=threading.Lock)

@@ -3,7 +3,7 @@
 import time
 from collections import Counter
 from collections.abc import Callable, Collection
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import partial
 from typing import TYPE_CHECKING, Final, TypeAlias
 
@@ -14,6 +14,7 @@ from graphquilt.driver.election import Term
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
+from graphquilt.driver.parking import Parking
 from graphquilt.driver.permits import Permits
 from graphquilt.engines import LEAVING, Engine, Machine
 from graphquilt.engines.task_processes import TaskProcesses
@@ -38,17 +39,28 @@ CONNECT_SECONDS: Final = 30.0
 
 
 def join(
-    scheduler: "Scheduler | None", home: Home, ledger: Ledger, own_blobs: Blobs, term: Term, turn: ExitStack
+    scheduler: "Scheduler | None",
+    home: Home,
+    ledger: Ledger,
+    own_blobs: Blobs,
+    term: Term,
+    turn: ExitStack,
+    *,
+    is_rejoining: bool = False,
 ) -> Fleet:
-    """Invite the workers. All that is ours leaves them when the `turn` is closed."""
+    """Invite the workers. All that is ours leaves them when the `turn` is closed.
+
+    A scheduler that does not answer is an error, unless this process has reached it before.
+    """
     patiently(partial(retention.free_old_directions, ledger, own_blobs, term.fence))
     invitation = patiently(partial(invite, home))
     fence = {LEADER: term.fence}
     blobs = guest_blobs(invitation, here=None, catalog_identity=home.catalog_identity, fence=fence)
     turn.callback(blobs.close)
-    engine = WithoutDeadLink(_connect(scheduler, invitation, term))
+    engine = WithoutDeadLink(_connect(scheduler, invitation, term, is_rejoining=is_rejoining))
     turn.callback(engine.close)
-    return Fleet(engine, ledger, blobs, Permits(home), term, Health())
+    parking = turn.enter_context(closing(Parking(blobs)))
+    return Fleet(engine, ledger, blobs, Permits(home), term, Health(), parking=parking)
 
 
 def look_after(fleet: Fleet, jobs: Jobs, say_once: Callable[[str], None]) -> None:
@@ -119,7 +131,9 @@ def _wait_for_workers(fleet: Fleet) -> None:
     wait_until(lambda machines: not any(machine.is_starting for machine in machines))
 
 
-def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) -> Engine:
+def _connect(
+    scheduler: "Scheduler | None", invitation: Invitation, term: Term, *, is_rejoining: bool
+) -> Engine:
     assert scheduler
     setup = partial(TaskProcesses.as_guest, invitation.model_dump_json())
     if isinstance(scheduler, str) and scheduler.startswith("ray://"):
@@ -131,12 +145,12 @@ def _connect(scheduler: "Scheduler | None", invitation: Invitation, term: Term) 
         except ModuleNotFoundError as error:
             raise UsageError(f"{scheduler} needs Ray: pip install 'graphquilt[ray]'") from error
         # A connection that the calling program has made is its own to keep up.
-        kind = RayEngine if ray.is_initialized() else RayProcess
+        kind = RayEngine if ray.is_initialized() else partial(RayProcess, is_rejoining=is_rejoining)
         return kind(scheduler, setup, name=invitation.name, term=term)
     from graphquilt.engines.dask import DaskEngine
 
     engine = DaskEngine(scheduler, setup, name=invitation.name, term=term)
-    if not engine.has_connected.wait(CONNECT_SECONDS):
+    if not (is_rejoining or engine.has_connected.wait(CONNECT_SECONDS)):
         problems = "".join(f": {machine.problem}" for machine in engine.machines().values())
         engine.close()
         raise UnavailableError(f"no Dask scheduler answers at {scheduler}{problems}")

@@ -104,6 +104,8 @@ class Recovery:
 
         def audit() -> tuple[list[BlobRef], bool]:
             self._fleet.note_stores()
+            if self._fleet.parking:
+                self._fleet.parking.put_back(set(self.at_risk()))
             lost = find_lost(blobs, sorted(suspects), self.at_risk)
             return lost, bool(lost and blobs.unreachable(SHORT_PING_SECONDS))
 

@@ -5,7 +5,7 @@ dask_exits         what holds a Dask worker back until it has handed over its sc
 ray_process        what lets a driver outlast Ray's head
 call_queue         what each of them puts on a machine: its share of the calls
 task_processes     the processes in which those run
-hangs, lag         how a process that has hung, and a machine that is slow, are noticed
+lag                how a machine that is slow is noticed
 
 Requests and answers are short texts that name blobs. An engine never sees the data itself.
 """

@@ -298,6 +298,8 @@ class DaskEngine:
 
         They stay until we close, since a worker that left at a barrier would take its scratch along.
         """
+        if demands and demands[0].cancelled():  # `Client.restart` cancels them all.
+            demands.clear()
         if numbers := range(len(demands), self._most_calls)[:MOST_DEMANDS_PER_LOOK]:
             keys = [(f"{DEMAND}-{self._plugin.token}", number) for number in numbers]
             demands += client.map(int, numbers, key=keys, resources={DEMAND: 1})

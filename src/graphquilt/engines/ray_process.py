@@ -26,7 +26,10 @@ CONNECTING_POLLS: Final = 120
 class RayProcess:
     """An engine that passes everything on to a `RayEngine` in the child."""
 
-    def __init__(self, address: str, setup: Setup, *, name: str, term: Term) -> None:
+    def __init__(
+        self, address: str, setup: Setup, *, name: str, term: Term, is_rejoining: bool = False
+    ) -> None:
+        """Unless it `is_rejoining`, a head that does not answer is an error."""
         self._arguments = (address, setup, name)
         self._term = term
         self._machines: dict[str, Machine] = {}
@@ -35,7 +38,7 @@ class RayProcess:
         """Each child has its own. Nobody who puts a message there waits for the child."""
         self._closed = threading.Event()
         self._has_tried = threading.Event()
-        self._has_connected = False
+        self._has_connected = is_rejoining
         self._watcher = threading.Thread(target=self._keep_connected, daemon=True)
         self._watcher.start()
         self._has_tried.wait()

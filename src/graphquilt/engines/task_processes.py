@@ -13,15 +13,18 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 from typing import Final, Literal, NamedTuple, TypeAlias
 
+import psutil
+
 from graphquilt import children
 from graphquilt.engines import LEAVING, STARTING, Machine, Report
-from graphquilt.engines.hangs import HangDetector, HungError
 from graphquilt.engines.lag import LagMeter
 from graphquilt.errors import GraphquiltError, describe
+from graphquilt.hangs import HangDetector, HungError
 from graphquilt.home import Home
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import Invitation, WorkerStore
@@ -59,6 +62,8 @@ class TaskProcessError(GraphquiltError):
 class _TaskProcess(NamedTuple):
     pid: int
     line: Connection
+    kill: Callable[[], None]
+    """It is not our child, so once it has died its ID may be another's. This raises in that case."""
 
 
 class TaskProcesses:
@@ -150,11 +155,12 @@ class TaskProcesses:
 
     def _ask(self, process: _TaskProcess, request: str, cancelled: threading.Event) -> str:
         try:
-            process.line.send_bytes(request.encode())
-            answer = _receive(process.line, HangDetector(process.pid), cancelled)
+            with HangDetector(process.pid).guarding(process.line, partial(_require_wanted, cancelled)):
+                process.line.send_bytes(request.encode())
+                answer = process.line.recv_bytes().decode()
         except BaseException as error:
-            with suppress(ProcessLookupError):
-                os.kill(process.pid, signal.SIGKILL)
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
             process.line.close()
             if isinstance(error, HungError):
                 raise TaskProcessError(f"its process {error}, and was killed") from None
@@ -186,7 +192,11 @@ class TaskProcesses:
     def _fork(self, cancelled: threading.Event) -> _TaskProcess:
         greeting, line = self._ask_fork_server(cancelled)
         pid, self._code_version = greeting.split(" ", 1)
-        return _TaskProcess(int(pid), line)
+        try:
+            return _TaskProcess(int(pid), line, psutil.Process(int(pid)).kill)
+        except psutil.NoSuchProcess:
+            line.close()
+            raise TaskProcessError("its process died as it started") from None
 
     def _ask_fork_server(self, cancelled: threading.Event, *, dead: int = 0) -> tuple[str, Connection]:
         """Ask for a new process, or for a dead one's exit code. The answer comes on a line of its own."""
@@ -198,7 +208,8 @@ class TaskProcesses:
             with theirs, suppress(OSError):
                 socket.send_fds(self._socket, [b"%d" % dead], [theirs.fileno()])
             try:
-                return _receive(ours, self._fork_server_hangs, cancelled), ours
+                with self._fork_server_hangs.guarding(ours, partial(_require_wanted, cancelled)):
+                    return ours.recv_bytes().decode(), ours
             except HungError as error:
                 self._fork_server.kill()
                 with suppress(subprocess.TimeoutExpired):  # A process that is stuck in the kernel lingers.
@@ -236,10 +247,6 @@ def keep_trying(
     return None
 
 
-def _receive(line: Connection, hangs: HangDetector, cancelled: threading.Event) -> str:
-    while not line.poll(_POLL_SECONDS):
-        if cancelled.is_set():
-            raise TaskProcessError("the driver no longer wanted it")
-        hangs.look()
-    hangs.note_progress()
-    return line.recv_bytes().decode()
+def _require_wanted(cancelled: threading.Event) -> None:
+    if cancelled.is_set():
+        raise TaskProcessError("the driver no longer wanted it")

@@ -130,11 +130,9 @@ class WorkerStore:
     def close(self, *, remove: bool) -> None:
         self._closing.set()
         self._keeper.join()
-        with suppress(ProcessLookupError):
-            os.killpg(self._child.pid, signal.SIGKILL)
-        self._child.wait()
+        children.kill_group(self._child)
         self._line.close()
-        with suppress(OSError):  # The store's forks outlive it by a moment, and must not keep the port.
+        with suppress(OSError):  # The forks of a store that died by itself must not keep the port.
             self._listener.shutdown(socket.SHUT_RDWR)
         self._opened.close()
         if remove:
@@ -161,7 +159,7 @@ class WorkerStore:
                 is_stopped = psutil.Process(self._child.pid).status() == psutil.STATUS_STOPPED
                 stopped = stopped + 1 if is_stopped else 0
                 if stopped >= STOPPED_LOOKS:
-                    os.killpg(self._child.pid, signal.SIGKILL)
+                    children.kill_group(self._child)
             if self._child.poll() is not None:
                 with suppress(OSError):  # The machine may be short of memory for a moment.
                     self._line.close()

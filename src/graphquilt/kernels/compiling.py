@@ -16,7 +16,6 @@ import stat
 import subprocess
 import sys
 import tempfile
-import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, cached_property
@@ -33,6 +32,7 @@ from numba.extending import typeof_impl
 
 from graphquilt.cores import usable_cores
 from graphquilt.errors import UsageError
+from graphquilt.hangs import lock_within, wait_or_kill
 from graphquilt.paths import PYTHON, is_safe_from_others, private_folder
 
 Function = TypeVar("Function", bound=Callable[..., object])
@@ -145,19 +145,9 @@ def _turn_to_compile(folder: str) -> Iterator[bool]:
     """False if another process takes too long. It may be paused."""
     lock = os.open(Path(folder, f"compiling-{os.geteuid()}.lock"), os.O_WRONLY | os.O_CREAT, 0o600)
     try:
-        deadline = time.monotonic() + _LOCK_SECONDS
-        while not (is_ours := _try_lock(lock)) and time.monotonic() < deadline:
-            time.sleep(0.1)
-        yield is_ours
+        yield lock_within(lock, _LOCK_SECONDS)
     finally:
         os.close(lock)
-
-
-def _try_lock(descriptor: int) -> bool:
-    with suppress(BlockingIOError):
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        return True
-    return False
 
 
 def _compile_in_helpers() -> None:
@@ -166,7 +156,7 @@ def _compile_in_helpers() -> None:
     command = [*PYTHON, "-c", _HELPER, str(os.getpid()), *sorted(modules)]
     with tempfile.TemporaryFile() as claims, ExitStack() as helpers:
         for _ in range(min(usable_cores(), _MOST_HELPERS)):
-            helpers.enter_context(subprocess.Popen(command, stdin=claims, stderr=subprocess.DEVNULL))
+            helpers.callback(wait_or_kill, subprocess.Popen(command, stdin=claims, stderr=subprocess.DEVNULL))
 
 
 def _compile_unclaimed(parent: str, modules: Sequence[str]) -> None:

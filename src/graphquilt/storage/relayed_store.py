@@ -13,14 +13,15 @@ import signal
 import socket
 import subprocess
 import threading
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection, Pipe
 from typing import Any, NamedTuple
 
 from obstore import exceptions
 
 from graphquilt import children
+from graphquilt.hangs import HangDetector, HungError
 from graphquilt.storage import object_stores
 
 
@@ -67,7 +68,7 @@ class RelayedStore:
             with _relay_of(os.getpid()).connect() as line:
                 line.send(tuple(self._call(method, plain, options)))
                 error, answer = line.recv()
-        except (EOFError, OSError) as failure:
+        except (EOFError, OSError, HungError) as failure:
             raise exceptions.GenericError(
                 f"the process that makes our requests failed: {failure!r}"
             ) from None
@@ -78,22 +79,30 @@ class RelayedStore:
 
 
 class _Relay:
-    """It is started again if it dies, and ends once our socket to it is closed."""
+    """It is started again if it dies or hangs, and ends once our socket to it is closed."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 
-    def connect(self) -> Connection:
+    @contextmanager
+    def connect(self) -> Iterator[Connection]:
         with self._lock:
             if self._running is None or self._running[0].poll() is not None:
                 if self._running:
                     self._running[1].close()
                 self._running = children.start(__name__)
+            relay, entrance = self._running
             ours, theirs = Pipe()
             with theirs:
-                socket.send_fds(self._running[1], [b"."], [theirs.fileno()])
-        return ours
+                socket.send_fds(entrance, [b"."], [theirs.fileno()])
+        try:
+            with ours, HangDetector(relay.pid).guarding(ours):
+                yield ours
+        except HungError:
+            relay.kill()
+            relay.wait()
+            raise
 
 
 _relays: dict[int, _Relay] = {}

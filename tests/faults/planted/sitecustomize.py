@@ -249,7 +249,7 @@ BUGS = {
     "blames-the-run": {"driver.dispatcher": blames_the_run},
     "waits-for-ever": {
         "driver.racing": never_races,
-        "engines.hangs": never_sees_a_hang,
+        "hangs": never_sees_a_hang,
     },
     "one-version": {"driver.driver": fails_other_versions},
     "wall-clock": {"driver.schedule": trusts_workers_clocks},

@@ -4,7 +4,7 @@ import os
 import sys
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from multiprocessing.connection import Connection
 from queue import SimpleQueue
 from typing import Final
@@ -12,6 +12,7 @@ from typing import Final
 from graphquilt import children
 from graphquilt.cores import usable_cores
 from graphquilt.errors import GraphquiltError
+from graphquilt.hangs import HangDetector, HungError
 from graphquilt.home import Home
 from graphquilt.published.export import tasks
 from graphquilt.published.export.tasks import ExportTask, Written
@@ -30,11 +31,13 @@ def perform_all(home: Home, blobs: Blobs, nodes: int, due: Sequence[ExportTask])
 
     def feed_a_writer(_: int) -> None:
         writer, socket = children.start(__name__, home.location, env=os.environ | children.FOR_ONE_CORE)
-        with writer, Connection(socket.detach()) as line, suppress(IndexError, EOFError, ConnectionError):
-            while True:
-                number, task = waiting.pop()
-                line.send_bytes(task.model_dump_json().encode())
-                written[number] = Written.model_validate_json(line.recv_bytes())
+        with writer, Connection(socket.detach()) as line, ExitStack() as afterwards:
+            afterwards.callback(writer.kill)
+            with suppress(IndexError, EOFError, OSError, HungError), HangDetector(writer.pid).guarding(line):
+                while True:
+                    number, task = waiting.pop()
+                    line.send_bytes(task.model_dump_json().encode())
+                    written[number] = Written.model_validate_json(line.recv_bytes())
 
     if count >= _FEWEST_WRITERS:
         with ThreadPoolExecutor(count) as pool:

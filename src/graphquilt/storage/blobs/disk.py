@@ -1,7 +1,6 @@
 """Keeps one copy of each blob as a file. Both a storage node and the embedded store are built on this."""
 
 import errno
-import fcntl
 import hashlib
 import math
 import mmap
@@ -14,12 +13,13 @@ import uuid
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from enum import Enum
-from itertools import filterfalse
+from itertools import count, filterfalse
 from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
+from graphquilt.hangs import lock_within
 from graphquilt.storage.blobs import removal
 from graphquilt.storage.blobs.failed_copies import FailedCopies
 from graphquilt.storage.blobs.holders import Holders
@@ -32,6 +32,7 @@ from graphquilt.storage.volume import Volume
 
 SPACE: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
 DIGEST: Final = re.compile(r"[0-9a-f]{64}")
+TURN_SECONDS = 10.0
 ABANDONED_SECONDS = 600
 """Other processes write to the folder too, so a draft must be this old to count as abandoned."""
 _RESERVE_BYTES = 256 << 20
@@ -241,12 +242,17 @@ class Disk:
 
     @contextmanager
     def locked(self, digest: str) -> Iterator[None]:
-        """Take turns at a blob with other threads and processes. The lock's file goes with the drafts."""
+        """Take turns at a blob with other threads and processes. The locks' files go with the drafts.
+
+        The turns only spare work. So if one lasts too long, those who wait form a new queue beside it.
+        """
         _check_digest(digest)
         make_folder(self._incoming)
-        with (self._incoming / digest).open("a") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            yield
+        for queue in count():
+            with (self._incoming / f"{digest}.{queue}").open("a") as lock:
+                if lock_within(lock.fileno(), TURN_SECONDS):
+                    yield
+                    return
 
     def drop_drafts(self, *, older_than: float) -> None:
         """Remove what writers that crashed have left behind."""

@@ -4,16 +4,19 @@ All the machine's processes share that disk, so whichever of them is signalled c
 then takes no more scratch, and the worker no more tasks. `driver.drains` has the other side.
 """
 
+import fcntl
 import os
 import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-UNHEARD_SECONDS: Final = 10.0
-"""A worker leaves with its scratch once no driver has renewed its notice for this long."""
+UNHEARD_SECONDS: Final = 45.0
+"""A worker leaves with its scratch once no driver has renewed its notice for this long.
+
+That is time enough for a driver's lease to lapse, and for another command to stand in.
+"""
 POLL_SECONDS: Final = 0.1
-_RELEASED: Final = b"released"
 
 
 class Notice:
@@ -23,17 +26,19 @@ class Notice:
     def is_given(self) -> bool:
         return os.access(self._path, os.F_OK)
 
-    def give_and_wait(self) -> None:
+    def give_and_wait(self, unheard_seconds: float = UNHEARD_SECONDS) -> None:
         """Return once the driver has released the worker, or nobody attends to it."""
-        with suppress(OSError):  # A disk that is full or has gone must not keep the machine.
-            self._path.touch()
+        # A disk that is full or has gone must not keep the machine.
+        with suppress(OSError), self._path.open("a+") as held:
+            fcntl.flock(held, fcntl.LOCK_SH)
             renewed = 0
-            give_up = time.monotonic() + UNHEARD_SECONDS
+            give_up = time.monotonic() + unheard_seconds
             while not (mark := self._path.stat()).st_size and time.monotonic() < give_up:
                 if mark.st_mtime_ns != renewed:
                     renewed = mark.st_mtime_ns
-                    give_up = time.monotonic() + UNHEARD_SECONDS
+                    give_up = time.monotonic() + unheard_seconds
                 time.sleep(POLL_SECONDS)
+        self.release()  # Or a nanny and its worker would wait one after the other.
 
     def renew(self) -> bool:
         """Ask the worker to stay a little longer. Returns whether it is waiting to leave."""
@@ -43,10 +48,11 @@ class Notice:
         return False
 
     def release(self) -> None:
-        with suppress(OSError), self._path.open("r+b") as mark:
-            mark.write(_RELEASED)
+        with suppress(OSError):
+            os.truncate(self._path, 1)  # A hole needs no room on the disk.
 
     def withdraw(self) -> None:
-        """For a machine that has come back with its disk."""
-        with suppress(OSError):
+        """For a machine that has come back with its disk. One that is still leaving stays so."""
+        with suppress(OSError), self._path.open("r+") as mark:
+            fcntl.flock(mark, fcntl.LOCK_EX | fcntl.LOCK_NB)
             self._path.unlink()

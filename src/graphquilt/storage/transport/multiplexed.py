@@ -83,24 +83,35 @@ class Entrance:
         self._shunned_until = 0.0
 
     def run(self, work: Callable[[Calls], T], *, is_worthwhile: bool = True) -> T:
-        """`work` may be called a second time."""
+        """`work` may be called again."""
         stores = self._stores
         stores.most_idle = None
         if self._way_in and len(stores.urls) >= FEWEST_STORES and time.monotonic() > self._shunned_until:
             stores.most_idle = _OWN_CONNECTIONS
             try:
                 if is_worthwhile:
-                    ours, theirs = socket.socketpair()
-                    with closing(_MultiplexedCalls(ours, stores, self)) as calls:
-                        with theirs, _speaking():
-                            socket.send_fds(self._way_in, [b"."], [theirs.fileno()])
-                        return work(calls)
+                    return self._run_through(self._way_in, work)
             except _NoMultiplexerError as error:
                 log.warning("reading without the multiplexer: %s", error)
                 self._shunned_until = time.monotonic() + _SHUNNED_SECONDS
                 stores.most_idle = None
         with RequestGroup(stores, stores.timing.patience) as group:
             return work(group)
+
+    def _run_through(
+        self, way_in: socket.socket, work: Callable[[Calls], T], *, may_repeat: bool = True
+    ) -> T:
+        """A multiplexer that has died is replaced at the next call, unlike one that hangs."""
+        ours, theirs = socket.socketpair()
+        try:
+            with closing(_MultiplexedCalls(ours, self._stores, self)) as calls:
+                with theirs, _speaking():
+                    socket.send_fds(way_in, [b"."], [theirs.fileno()])
+                return work(calls)
+        except _NoMultiplexerError as error:
+            if not may_repeat or isinstance(error.__cause__, TimeoutError):
+                raise
+        return self._run_through(way_in, work, may_repeat=False)
 
 
 def make_entrance() -> tuple[socket.socket, socket.socket]:

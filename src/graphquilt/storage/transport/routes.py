@@ -8,7 +8,6 @@ import re
 import shutil
 import ssl
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, suppress
 from functools import partial
 from http import HTTPStatus
@@ -21,7 +20,7 @@ from pydantic import FailFast, Field, TypeAdapter
 from pydantic_core import to_json
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.blobs.disk import DIGEST, OVERLOADED, SPACE, Condition, Disk, Fill
 from graphquilt.storage.blobs.parts import NOTHING, PartReader
 from graphquilt.storage.blobs.removal import Finder, sizes_in
@@ -31,7 +30,8 @@ from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, OutdatedError,
 from graphquilt.storage.formats import BlobRef, is_scratch
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.doubts import Doubts
-from graphquilt.storage.transport.session import CHUNK_SECONDS, Parts, RefusalError, Request, Session
+from graphquilt.storage.transport.filling import filling
+from graphquilt.storage.transport.session import Parts, RefusalError, Request, Session
 from graphquilt.storage.transport.surplus import Warrants
 
 log = logging.getLogger(__name__)
@@ -366,14 +366,7 @@ def _check_cheap_to_parse(listing: bytes) -> None:
 
 def _filling(fill: Fill, listing: bytes, *, deep: bool) -> Parts:
     refs = [BlobRef(*fields) for fields in _REFS.validate_json(listing)]
-    with ThreadPoolExecutor(1) as thread:
-        filling = thread.submit(fill, refs, deep=deep)
-        while wait([filling], timeout=CHUNK_SECONDS).not_done:
-            yield NOTHING  # A sign of life, or the client would ask another store as well.
-    try:
-        filling.result()
-    except (GraphquiltError, OSError) as error:
-        raise RefusalError(HTTPStatus.BAD_GATEWAY, error) from error
+    yield from filling(fill, refs, deep=deep)
 
 
 def _checked(pieces: Iterator[memoryview], digest: str) -> Iterator[memoryview]:

@@ -1,4 +1,4 @@
-"""Open bugs of child processes that are paused, killed or left behind."""
+"""Child processes that are paused, killed or left behind."""
 
 import os
 import signal
@@ -13,28 +13,31 @@ import psutil
 import pytest
 
 import graphquilt
-from graphquilt import children
-from graphquilt.engines import hangs
+from graphquilt import children, hangs
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.home import Home
 from graphquilt.runs.exporting import writers
-from graphquilt.storage.blobs import Blobs
-from tests.known_bugs.expected import open_bug, where_it_shows
+from graphquilt.storage import relayed_store
+from graphquilt.storage.blobs import Blobs, disk
 from tests.local_cluster import eventually
 from tests.published_runs import publish, random_nodes
+from tests.runs.commands import toy_environment
 
-HANG_SECONDS = 10
-"""Each of these hangs lasts for five minutes or for ever, so a slow machine cannot hide one."""
+HANG_SECONDS = 120
+"""A hang would last for five minutes or for ever."""
 
 
 @pytest.fixture(autouse=True)
 def little_patience_with_stopped_processes(monkeypatch):
     monkeypatch.setattr(hangs, "STOPPED_SECONDS", 1)
+    monkeypatch.setattr(disk, "TURN_SECONDS", 1)
 
 
 @pytest.fixture
-def processes(tmp_path, toy_pipeline):
+def processes(tmp_path, monkeypatch):
     """With one idle task process."""
+    for name, value in toy_environment().items():
+        monkeypatch.setenv(name, value)
     with closing(TaskProcesses(Workplace(name="a", home=str(tmp_path)))) as processes:
         processes.warm()
         yield processes
@@ -45,7 +48,6 @@ def kill(pid):
         os.kill(pid, signal.SIGKILL)
 
 
-@open_bug("dr2")
 def test_an_export_ends_without_its_paused_writers(tmp_path, monkeypatch):
     publish(tmp_path / "home", random_nodes(product=list(range(500))))
     monkeypatch.setattr(writers, "NODES_PER_WRITER", 100)
@@ -63,11 +65,9 @@ def test_an_export_ends_without_its_paused_writers(tmp_path, monkeypatch):
     with graphquilt.open(tmp_path / "home") as run, ThreadPoolExecutor() as pool, ExitStack() as afterwards:
         export = pool.submit(run.export, tmp_path / "out")
         eventually(lambda: len(paused) >= 4)
-        with where_it_shows(TimeoutError):
-            assert export.result(HANG_SECONDS) == 500
+        assert export.result(HANG_SECONDS) == 500
 
 
-@open_bug("dr3")
 def test_a_task_fetches_a_blob_at_which_another_command_was_paused(s3_url, monkeypatch):
     with closing(Home(s3_url).blobs()) as blobs:
         ref = blobs.put_sections("run-0", [b"vectors"])
@@ -88,11 +88,9 @@ def test_a_task_fetches_a_blob_at_which_another_command_was_paused(s3_url, monke
         afterwards.callback(resumed.set)
         pool.submit(read_as_a_task)
         eventually(paused.is_set)
-        with where_it_shows(TimeoutError):
-            assert pool.submit(read_as_a_task).result(HANG_SECONDS) == [b"vectors"]
+        assert pool.submit(read_as_a_task).result(HANG_SECONDS) == [b"vectors"]
 
 
-@open_bug("dr6")
 def test_a_call_ends_if_the_fork_server_dies_with_its_request_unread(processes, monkeypatch):
     busy, server = processes._take_idle(), processes._fork_server
     server.send_signal(signal.SIGSTOP)
@@ -103,11 +101,10 @@ def test_a_call_ends_if_the_fork_server_dies_with_its_request_unread(processes, 
         server.kill()
 
     monkeypatch.setattr(socket, "send_fds", send_and_kill)
-    with ThreadPoolExecutor() as pool, busy.line, where_it_shows(TimeoutError):
+    with ThreadPoolExecutor() as pool, busy.line:
         assert pool.submit(processes.perform, 7, "{}").result(HANG_SECONDS).call == 7
 
 
-@open_bug("dr7")
 def test_a_stopped_task_process_is_killed_however_large_its_request(processes):
     with ThreadPoolExecutor() as pool, ExitStack() as afterwards:
         [idle] = processes._idle
@@ -115,8 +112,7 @@ def test_a_stopped_task_process_is_killed_however_large_its_request(processes):
         afterwards.callback(kill, idle.pid)
         eventually(lambda: psutil.Process(idle.pid).status() == psutil.STATUS_STOPPED)
         call = pool.submit(processes.perform, 0, " " * (64 << 20))
-        with where_it_shows(TimeoutError):
-            assert "stopped by a signal" in call.result(HANG_SECONDS).text
+        assert "stopped by a signal" in call.result(HANG_SECONDS).text
 
 
 FORK_SERVER = """
@@ -129,7 +125,6 @@ multiplexers.start_until_readable(sys.stdin)
 """
 
 
-@open_bug("de12")
 def test_a_multiplexer_ends_with_its_fork_server():
     command = [sys.executable, "-c", FORK_SERVER]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as server:
@@ -137,8 +132,10 @@ def test_a_multiplexer_ends_with_its_fork_server():
         [multiplexer] = psutil.Process(server.pid).children()
         server.kill()
         try:
-            with where_it_shows(subprocess.TimeoutExpired):  # The pipe closes once both have ended.
-                assert server.communicate(timeout=HANG_SECONDS) == (b"", None)
+            assert server.communicate(timeout=HANG_SECONDS) == (
+                b"",
+                None,
+            )  # Both have ended.
         finally:
             kill(multiplexer.pid)
 
@@ -159,8 +156,26 @@ print(len(psutil.Process().children()))
 """A worker that inherits orphans, as the first process of a container does."""
 
 
-@open_bug("us3")
 def test_a_run_leaves_no_zombie_in_a_workers_container(tmp_path):
     left = int(subprocess.check_output([sys.executable, "-c", FIRST_PROCESS, tmp_path]))
-    with where_it_shows():
-        assert left == 0
+    assert left == 0
+
+
+def test_a_child_that_is_stopped_is_not_waited_for():
+    child = subprocess.Popen(["sleep", "600"])
+    child.send_signal(signal.SIGSTOP)
+    hangs.wait_or_kill(child)
+    assert child.returncode == -signal.SIGKILL
+
+
+def test_a_stopped_relay_is_replaced():
+    relay = relayed_store._Relay()
+    with relay.connect():
+        first, _ = relay._running
+    first.send_signal(signal.SIGSTOP)
+    with pytest.raises(hangs.HungError), relay.connect() as line:
+        line.recv()
+    with relay.connect():
+        second, entrance = relay._running
+    entrance.close()
+    assert (first.returncode, second.wait()) == (-signal.SIGKILL, 0)

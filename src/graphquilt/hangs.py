@@ -4,8 +4,15 @@ The time that a task has run tells us nothing, since some tasks take an hour and
 any of them. So we say that a process has hung if it is neither using a processor nor waiting for one.
 """
 
+import fcntl
+import os
+import socket
+import subprocess
+import threading
 import time
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from multiprocessing.connection import Connection
 from typing import Final, NamedTuple
 
 import psutil
@@ -17,6 +24,7 @@ STOPPED_SECONDS: Final = 10.0
 """How long a process may stay stopped by a signal while its worker is running."""
 PROGRESS_CPU_SECONDS: Final = 0.1
 """Less CPU time than this is not progress, since the timers of libraries' threads use a little."""
+_POLL_SECONDS: Final = 0.2
 
 
 class HungError(Exception):
@@ -45,6 +53,36 @@ class HangDetector:
             with suppress(psutil.Error):  # It has just ended, which its caller will soon hear.
                 self.judge(_sample(self._pid), now)
 
+    @contextmanager
+    def guarding(self, line: Connection, also_check: Callable[[], None] = lambda: None) -> Iterator[None]:
+        """For a block that talks to the process. Any write or read may block, however far it has come.
+
+        If the process hangs, or `also_check` raises, the line is cut and the block ends with that error.
+        """
+        done = threading.Event()
+        errors: list[Exception] = []
+
+        def watch() -> None:
+            try:
+                while not done.wait(_POLL_SECONDS):
+                    also_check()
+                    self.look()
+            except Exception as error:
+                errors.append(error)
+                with suppress(OSError), socket.socket(fileno=os.dup(line.fileno())) as same:
+                    same.shutdown(socket.SHUT_RDWR)
+
+        watcher = threading.Thread(target=watch, daemon=True)
+        watcher.start()
+        try:
+            yield
+        finally:
+            done.set()
+            watcher.join()
+            if errors:
+                raise errors[0] from None
+        self.note_progress()
+
     def note_progress(self) -> None:
         self._idle_seconds = self._stopped_seconds = 0.0
 
@@ -63,6 +101,30 @@ class HangDetector:
             raise HungError(f"was stopped by a signal for {STOPPED_SECONDS:g} s")
         if self._idle_seconds >= IDLE_SECONDS:
             raise HungError(f"did nothing for {IDLE_SECONDS:g} s")
+
+
+def wait_or_kill(child: "subprocess.Popen[bytes]") -> None:
+    """Wait for as long as it makes progress."""
+    detector = HangDetector(child.pid)
+    with suppress(HungError):
+        while child.poll() is None:
+            detector.look()
+            with suppress(subprocess.TimeoutExpired):
+                child.wait(_POLL_SECONDS)
+    child.kill()
+    child.wait()
+
+
+def lock_within(descriptor: int, seconds: float) -> bool:
+    """Lock a file, or return False if its holder takes too long. That may be paused."""
+    began = time.monotonic()
+    while True:
+        with suppress(BlockingIOError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        if (waited := time.monotonic() - began) >= seconds:
+            return False
+        time.sleep(min(0.002 + waited / 10, _POLL_SECONDS))
 
 
 def _sample(pid: int) -> Sample:
