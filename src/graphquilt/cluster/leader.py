@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Final
 from prometheus_client import REGISTRY, Counter, Gauge
 
 from graphquilt.cluster import reports
+from graphquilt.cluster.upgrades import needs_no_older_release
 from graphquilt.cluster.upkeep import Upkeep
 from graphquilt.driver.drains import Drains
 from graphquilt.driver.driver import Driver
@@ -153,7 +154,8 @@ class Leader:
             self._is_bolted = self._is_bolted or self._shut_out_older_releases()
             return
         coordinators = self._home.require_cluster().having("coordinator")
-        answers = reports.ask(self._home, coordinators).values()
+        least = FORMAT if self._are_older_releases_shut_out() else 0
+        answers = [each for each in reports.ask(self._home, coordinators).values() if each.format >= least]
         if any(each.code_version == needed and "coordinator" not in each.waiting for each in answers):
             log.warning("standing aside for a standby", extra={"code_version": needed})
             self.stood_aside = True
@@ -161,18 +163,19 @@ class Leader:
 
     def _shut_out_older_releases(self) -> bool:
         """Do so once the upgrade has gone so far that no older node is needed. Returns whether it is done."""
-        catalog = self._ledger.catalog
-        if value_of(catalog, etcd.FORMING) == etcd.bolt_for(FORMAT):
+        if self._are_older_releases_shut_out():
             return True
         cluster = self._home.require_cluster()
-        older = {
-            name for name, each in reports.ask(self._home, cluster.nodes).items() if each.format < FORMAT
-        }
-        if any(node.name in older for node in cluster.gateways) or (
-            older and not self._workers_have_our_version()
-        ):
-            return False
-        return etcd.shut_out_older_releases(catalog, {LEADER: self._fleet.term.fence})
+        return needs_no_older_release(
+            cluster,
+            reports.ask(self._home, cluster.nodes),
+            self._ledger,
+            self._fleet.code_version,
+            workers_have_it=self._workers_have_our_version(),
+        ) and etcd.shut_out_older_releases(self._ledger.catalog, {LEADER: self._fleet.term.fence})
+
+    def _are_older_releases_shut_out(self) -> bool:
+        return value_of(self._ledger.catalog, etcd.FORMING) == etcd.bolt_for(FORMAT)
 
     def _workers_have_our_version(self) -> bool:
         return set(self._versions_seen) == {self._fleet.code_version}
