@@ -518,3 +518,16 @@ def test_a_copy_of_a_folder_that_lacks_only_its_last_commits_is_refused(
     with pytest.raises(UsageError, match="cut short"):
         command(tmp_path / "restored", "restore", copy)
     command(tmp_path / "restored", "restore", copy, "--allow-missing")
+
+
+def test_a_home_that_was_restored_twice_and_tidied_outlasts_any_one_pointer(home, places):
+    command(home, "backup", f"{places}/backup")
+    for _ in range(2):
+        command(home, "restore", f"{places}/backup")
+    latest = Home(home).generation
+    delete_all(home, but=("pointers/", generations.prefix_of(latest)))
+    pointers = [name for name in contents(home) if name.startswith("pointers/")]
+    for lost in pointers:
+        Bucket(home).delete([lost])
+        assert Home(home).generation == latest
+        Bucket(home).put(lost, b"")

@@ -50,14 +50,14 @@ class OwnStorage:
                 raise
         if start_over:
             self.new_log().set_aside()
-        elif self._generation:
-            raise UsageError(
-                f"{self.root} has no catalog, though it is in use: put it back, or restore again"
-            )
-        elif restored := self._restored_logs():
+        elif restored := [name for name in self._restored_logs() if name > self._generation]:
             raise UsageError(
                 f"{self._location} has a restored catalog that nothing points to: put pointers/ back, "
                 f"or give `graphquilt restore {self._location}/{prefix_of(max(restored))}`"
+            )
+        elif self._generation:
+            raise UsageError(
+                f"{self.root} has no catalog, though it is in use: put it back, or restore again"
             )
         elif self.blobs().spaces():
             if log := self._existing_log():  # Another process may have begun both since we looked.

@@ -3,7 +3,7 @@
 The first generation is the home's top, and each later one is `restored/NAME`, with a random name. A restore
 takes effect by one conditional write, of the *fence* at the end of the last generation's log. That names the
 next generation, and stops every client of the last. `pointers/NAME.follows.LAST` then says the same, so that
-the last generation may be deleted.
+the last generation may be deleted. So does its twin, `NAME.after.LAST`.
 """
 
 import re
@@ -21,7 +21,7 @@ from graphquilt.storage.catalog.commit_log import FENCE, Files
 FIRST: Final = ""
 FOLDER: Final = "restored"
 _POINTERS: Final = "pointers"
-_FOLLOWS: Final = ".follows."
+_FOLLOWS: Final = (".follows.", ".after.")
 _NAME: Final = re.compile(rb"[0-9]{8}-[0-9]{6}-[0-9a-f]{16}")
 
 
@@ -56,8 +56,8 @@ def lineage(home: Files) -> list[str]:
 
 
 def _successors(pointers: Iterable[str], generation: str) -> list[str]:
-    parts = (name.partition(_FOLLOWS) for name in pointers)
-    return [later for later, follows, last in parts if follows and last == (generation or "first")]
+    parts = (name.partition(word) for name in pointers for word in _FOLLOWS)
+    return sorted({later for later, follows, last in parts if follows and last == (generation or "first")})
 
 
 def switch(home: Files, earlier: list[str], generation: str) -> bool:
@@ -77,7 +77,8 @@ def switch(home: Files, earlier: list[str], generation: str) -> bool:
     try:
         home.make_folder(_POINTERS)
         for last, later in pairwise([*earlier, generation]):  # An earlier restore may have been killed here.
-            home.create(f"{_POINTERS}/{later}{_FOLLOWS}{last or 'first'}", b"", through=log)
+            for word in _FOLLOWS:
+                home.create(f"{_POINTERS}/{later}{word}{last or 'first'}", b"", through=log)
     except UnavailableError as error:
         raise UnavailableError(f"the home is restored, but delete nothing in it: {error}") from error
     return True
