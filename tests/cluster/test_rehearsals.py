@@ -1,13 +1,27 @@
 """The rehearsal of a restore, on a copy of a cluster, leaves the original alone."""
 
+import re
+import shutil
+
 from pydantic_core import to_json
 
+from graphquilt.cluster import local
 from graphquilt.cluster.backup import Backup, Key, _text
 from graphquilt.cluster.losses import possible_loss
 from graphquilt.cluster.marks import Mark
 from graphquilt.cluster.membership.witnesses import Witness
+from graphquilt.home import Home
+from graphquilt.pin import connected
+from graphquilt.published.export import places
+from graphquilt.published.export.options import ExportOptions
+from graphquilt.runs.exporting.records import Exports
+from graphquilt.runs.patience import patiently
+from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
+from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 from tests.cluster.test_warnings import report
+from tests.local_cluster import LocalCluster, eventually
+from tests.runs.commands import Commands
 
 
 def test_only_the_marks_of_our_own_members_tell_of_a_later_epoch(idle_cluster, tmp_path):
@@ -22,3 +36,36 @@ def test_only_the_marks_of_our_own_members_tell_of_a_later_epoch(idle_cluster, t
 
     assert objection_after_a_restore_at("the-copy:7000") is None
     assert "later epoch" in objection_after_a_restore_at(cluster.member_addresses["catalog-0"])
+
+
+def test_a_rehearsal_writes_nothing_to_the_place_of_the_originals_export(tmp_path):
+    original, place = LocalCluster(tmp_path / "original", workers=1, stores=2), tmp_path / "export"
+    graph = tmp_path / "edges.csv"
+    graph.write_text("src,dst\n" + "".join(f"{n % 50},{100 + n % 7}\n" for n in range(200)))
+    try:
+        original.up()
+        original.kill("worker-0")  # This only keeps the night queued.
+        with connected(original.home) as (ledger, blobs):
+            night = Submission(str(graph), "night", export=ExportOptions(place=str(place)))
+            places.prepare(night.export, night.run_id)
+            with Submitter(ledger, blobs, original.home.config, print).submitted(night) as run:
+                assert run.state == "running"
+    finally:
+        original.down()
+
+    folder = shutil.copytree(original.home.path, tmp_path / "copy", ignore=shutil.ignore_patterns("locks"))
+    ports = iter(local.take_base_ports(len(original.description.nodes)))
+    description = original.home.description_file.read_text()
+    (folder / "cluster.toml").write_text(
+        re.sub(r"port = \d+", lambda _: f"port = {next(ports)}", description)
+    )
+    copy = Commands(tmp_path, Home(folder))
+    try:
+        copy.call("cluster", "up", **{PIPELINE_VARIABLE: "graphquilt.pipeline.plan"})
+        with connected(copy.home) as (ledger, _):
+            eventually(lambda: patiently(lambda: not ledger.queue() and not Exports(ledger).due()), 400)
+        assert not (place / "_SUCCESS").exists()
+        copy.call("promote", "night")  # As after a real move.
+        assert (place / "_SUCCESS").exists()
+    finally:
+        copy.call("cluster", "down")

@@ -140,6 +140,22 @@ class Backup(Frozen):
         keys = {key.name: key for key in self.keys} | {key.name: key for key in latest.keys if key.is_a_hold}
         return self.model_copy(update={"keys": tuple(sorted(keys.values()))})
 
+    def with_exports_left_to_clients(self) -> Self:
+        """A client that is waiting writes its export. Otherwise that takes a repeat of its command."""
+        from graphquilt.runs.exporting.records import OPEN, ExportRecord  # A supervisor must stay light.
+
+        left = {
+            "state": "left to the client",
+            "reason": "the catalog was restored on other machines or disks",
+        }
+        changed = {}
+        for name, value in self.values("exports/").items():
+            with suppress(ValidationError):
+                if (export := ExportRecord.model_validate_json(b64decode(value))).state in OPEN:
+                    changed[name] = _text(export.model_copy(update=left).model_dump_json())
+        keys = (key._replace(value=changed.get(b64decode(key.name), key.value)) for key in self.keys)
+        return self.model_copy(update={"keys": tuple(keys)})
+
     def values(self, *prefixes: str) -> dict[bytes, str]:
         wanted = tuple(prefix.encode() for prefix in prefixes)
         return {name: key.value for key in self.keys if (name := b64decode(key.name)).startswith(wanted)}

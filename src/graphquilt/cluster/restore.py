@@ -39,6 +39,8 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
     )
     answers = reports.ask(home, home.require_cluster().nodes)
     present = _taking_part(home, answers, needed=home.require_cluster().quorum)
+    # A move looks just like a rehearsal, whose original goes on, and may since have cancelled a run.
+    is_elsewhere = all(answers[member.name].catalog_disk in ("moved", "empty") for member in present)
     with _halted(home, present) as steps:
         folders = steps.read()
         answers |= reports.ask(home, home.require_cluster().nodes)  # No more marks are made now.
@@ -52,6 +54,8 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         epoch = _next_epoch(
             answers, [each.epoch for each in (chosen, *folders.values())], chosen.epoch.catalog
         )
+        if is_elsewhere:
+            chosen = chosen.with_exports_left_to_clients()
         steps.enter(epoch, chosen.with_holds_of(best) if best else chosen)
     _await_forming(home, present, epoch)
     _fence(home, epoch)
