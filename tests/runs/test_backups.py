@@ -531,3 +531,13 @@ def test_a_home_that_was_restored_twice_and_tidied_outlasts_any_one_pointer(home
         Bucket(home).delete([lost])
         assert Home(home).generation == latest
         Bucket(home).put(lost, b"")
+
+
+def test_a_lost_blob_that_a_run_did_without_does_not_excuse_its_own_equal_one(nights):
+    nights.publish("monday", "tuesday")
+    lost, equal = (run.manifest for run in nights.ledger.runs())
+    assert lost.digest == equal.digest
+    tuesday = nights.ledger.find("tuesday")
+    spec = tuesday.record.spec.model_copy(update={"lost": (lost.digest,)})
+    assert nights.ledger.change(tuesday, expect={}, spec=spec)
+    assert backups._needed(nights.ledger, [lost, equal]) == {f"{equal.space}/{equal.digest}"}

@@ -206,3 +206,16 @@ def test_a_removal_is_refused_if_a_run_is_queued_after_it_has_looked(nights, gra
     assert isinstance(nights.command("graphs", "--remove", URL).exception, UsageError)
     nights.clean_up(keep=1)
     assert graphs.urls() == [URL] and all(nights.blobs.audit(graphs.blobs(URL), deep=True))
+
+
+def test_a_removal_that_is_repeated_after_a_lost_answer_spares_a_new_graph(nights, graphs, monkeypatch):
+    other = StoredGraphs(nights.ledger.catalog, nights.blobs)
+    (source := nights.folder / "g.csv").write_text("src,dst\na,b\n")
+    other.upload(str(source), URL)
+    with monkeypatch.context() as patch, pytest.raises(OutcomeUnknownError):
+        patch.setattr(nights.blobs, "sweep", Mock(side_effect=OutcomeUnknownError("no answer")))
+        graphs.remove(URL)
+    assert not other.urls()
+    other.upload(str(source), URL)
+    graphs.remove(URL)
+    assert other.urls() == [URL] and nights.blobs.spaces() == other.spaces()

@@ -28,7 +28,7 @@ from graphquilt.inputs import parquet, sources
 from graphquilt.inputs.files import InputFile, Metadata, Put, SourceFile, copy_files, is_text
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
-from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.catalog import ABSENT, Catalog, Entry
 from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.catalog.holds import BEGUN, Holds, space_key
 from graphquilt.storage.formats import seal_sections
@@ -123,6 +123,8 @@ class StoredGraphs:
         self._catalog = catalog
         self._blobs = blobs
         self._holds = Holds(catalog)
+        self._removing: dict[str, dict[str, Entry]] = {}
+        """The parts that a removal first saw. If it is repeated, their name may have been used again."""
 
     def upload(self, source: str, url: str) -> None:
         files = sources.find_files(source)
@@ -327,12 +329,13 @@ class StoredGraphs:
         decision = Decision(self._catalog)
         self._free_lapsed(_space_prefix(url))
         spaces = self._spaces_in(_space_prefix(url)) - self._holds.kept()
-        parts = self._catalog.scan(_key_prefix(url))
+        parts = self._removing.setdefault(url, self._catalog.scan(_key_prefix(url)))
         self._holds.note_freed(
             [_Entry.model_validate_json(part.value).files.space for part in parts.values()]
         )
         self._delete(url, {key: part.revision for key, part in parts.items()}, require_unused)
         self._sweep_known(spaces, decision)
+        del self._removing[url]
 
     def _delete(self, url: str, revisions: dict[str, int], require_unused: Callable[[], None]) -> None:
         """Each request expects the parts that we saw, since it may arrive after the name is used again."""

@@ -166,8 +166,15 @@ def _cached(ledger: Ledger, blobs: Blobs) -> set[str]:
 
 
 def _needed(ledger: Ledger, lasting: list[BlobRef]) -> set[str]:
-    done_without = {digest for run in ledger.runs() for digest in run.spec.lost}
-    return {_name(ref) for ref in lasting if ref.digest not in done_without}
+    """A run that did without a blob may have made an equal one, and so may a later run. Those are needed."""
+    runs = ledger.runs()
+    done_without = {digest: run.order for run in runs for digest in run.spec.lost}
+    return {
+        _name(ref)
+        for ref in lasting
+        if ref.digest not in done_without
+        or any(run.order >= done_without[ref.digest] and run.owns(ref.space) for run in runs)
+    }
 
 
 def _read_catalog(home: Home) -> State:
