@@ -160,3 +160,31 @@ def test_a_target_of_a_type_that_one_run_lacks_is_a_miss(shop, tmp_path):
     both = pd.concat([orders, orders.assign(relation="visited", dst_type="shop")])
     found = graphquilt.open(home, "good").compare(embed(both[both.time < SINCE], tmp_path), both, SINCE)
     assert found.by_relation["visited"].first == 0 < found.by_relation["visited"].second
+
+
+def test_a_table_must_name_its_relation_if_the_runs_would_assume_different_ones(shop, tmp_path):
+    home, orders = shop
+    past = orders[orders.time < SINCE]
+    both = pd.concat([past, past.assign(relation="viewed")])
+    runs = [graphquilt.open(home, "good"), graphquilt.embed(both, tmp_path, workers=1, progress=False)]
+    for first, second in runs, runs[::-1]:
+        with pytest.raises(BadInputError, match="--default relation=NAME"):
+            first.compare(second, orders.drop(columns="relation"), SINCE)
+    gains = [first.compare(second, orders, SINCE).overall.gain for first, second in (runs, runs[::-1])]
+    assert gains[0] == -gains[1]
+
+
+def test_text_is_read_with_the_kind_of_ids_that_the_runs_have(shop, tmp_path):
+    orders = shop[1].assign(dst=[f"{1589 - each:04}" for each in shop[1].dst])
+    orders.to_csv(tmp_path / "orders.csv", index=False)
+    run = graphquilt.embed(orders[orders.time < SINCE], tmp_path / "home", workers=1, progress=False)
+    assert run.compare(run, tmp_path / "orders.csv", SINCE) == run.compare(run, orders, SINCE)
+
+
+def test_edges_of_a_type_with_two_kinds_of_id_are_refused(shop, tmp_path):
+    home, orders = shop
+    past = orders[orders.time < SINCE].astype({"dst": str})
+    with pytest.raises(BadInputError, match="product are integers in one run"):
+        graphquilt.embed(past, tmp_path, workers=1, progress=False).compare(
+            graphquilt.open(home), orders, SINCE
+        )

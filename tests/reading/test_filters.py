@@ -1,6 +1,7 @@
 """A stock list or exclusions mean the same to the command, to a table and to the server."""
 
 import json
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
@@ -8,6 +9,8 @@ import pytest
 
 import graphquilt
 from graphquilt import BadInputError, Table
+from graphquilt.errors import UnavailableError
+from graphquilt.serving.stock import StockWatcher
 from tests.published_runs import publish, random_nodes
 from tests.serving.scenes import serving
 from tests.table.test_table import command
@@ -145,3 +148,35 @@ def test_one_split_among_hundreds_makes_exclusions_sound(home, tmp_path):
 def test_a_stock_table_without_a_row_is_refused(offered, file, text):
     with pytest.raises(BadInputError):
         offered("--only", file(text))
+
+
+@pytest.mark.parametrize("rows", ["sku,note\nPAR16,\nPAR17,shelf\n", "note;sku\n;PAR16\nshelf;PAR17\n"])
+def test_a_table_is_not_taken_for_lines_because_some_rows_end_in_blanks(offered, file, rows):
+    with pytest.raises(BadInputError, match="--column id=NAME"):
+        offered("--only", file(rows), among="lamp")
+    assert offered("--only", file(rows), "--column", "id=sku", among="lamp") == {"PAR16", "PAR17"}
+    assert offered("--only", file("PAR16,\nPAR99,\n"), among="lamp") == {"PAR16"}
+
+
+def test_padded_ids_in_parquet_are_refused_too(offered, tmp_path):
+    pd.DataFrame({"id": ["PAR16", "PAR17  "]}).to_parquet(tmp_path / "stock.parquet")
+    with pytest.raises(BadInputError, match="only without the spaces"):
+        offered("--only", tmp_path / "stock.parquet", among="lamp")
+
+
+@pytest.mark.parametrize("rows", ["id,count\n2,5\nGIFT CARD,5\n3,5\n", "2\n3\nNULL\nGIFTCARD\n"])
+def test_the_server_ignores_a_word_among_integer_ids(home, file, rows):
+    with serving(home, only={"product": file(rows)}) as client:
+        answer = client.post("/v1/similar", json={"type": "product", "ids": [1]}).json()
+    assert {item["id"] for item in answer["results"][0]["items"]} == {"2", "3"}
+
+
+def test_a_header_vouches_for_no_stock_list_in_an_outage(home, file, monkeypatch):
+    with graphquilt.open(home) as run:
+        watcher = StockWatcher("lamp", file(""), Mock())
+        watcher._take(b"sku\nPAR16\nPAR17\n", run, 0)
+        monkeypatch.setattr("graphquilt.published.lookup.find", Mock(side_effect=UnavailableError("away")))
+        with pytest.raises(UnavailableError):
+            watcher._take(b"sku\n", run, 1)
+        watcher._take(b"sku\nPAR17\n", run, 2)
+        assert watcher.latest.value.to_pylist() == ["sku", "PAR17"]

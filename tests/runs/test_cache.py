@@ -20,7 +20,9 @@ import graphquilt
 from graphquilt.cli import app
 from graphquilt.dataflow import cache
 from graphquilt.dataflow.transport import read_columns
+from graphquilt.driver import driver
 from graphquilt.driver.dealing import Dealer
+from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import HeldError
 from graphquilt.home import Home
 from graphquilt.kernels.keys import Keys
@@ -440,6 +442,51 @@ def test_refreshes_hand_on_the_nights_cache(lake, tmp_path):
         assert record.facts == night(lake, calm, incremental=is_refresh, reread=True).facts
         assert [file_of(home, ref).exists() for ref in arcs] == [is_refresh] * len(arcs)
         assert (cached(home, record, "collect.arcs") == arcs) == is_refresh
+
+
+@pytest.mark.parametrize("stage", ["index", "stitch"])
+@pytest.mark.parametrize("before", ["a night", "a refresh"])
+@pytest.mark.parametrize("is_refresh", [False, True])
+def test_the_caches_give_way_to_a_run_that_waits_for_room(
+    lake, tmp_path, monkeypatch, stage, before, is_refresh
+):
+    usual, tight = tmp_path / "usual", tmp_path / "tight"
+    night(lake, usual), night(lake, tight)
+    if before == "a refresh":
+        lake.add_late_rows()
+        night(lake, usual, incremental=True), night(lake, tight, incremental=True)
+    lake.slide()
+    expected = outcome(usual, night(lake, usual, incremental=is_refresh))
+    give_up = time.monotonic() + 120
+    waits = []
+
+    old = set(tight.glob("blobs/*-collect.cache/*"))
+
+    def lacks_room():
+        caches = set(tight.glob("blobs/*-collect.cache/*"))
+        return bool(caches & old if stage == "index" else caches)
+
+    def start_if_there_is_room(dealer, state, held_back, start=Dealer._start_ready_tasks):
+        if state.step.stage == stage and any(map(state.is_ready, state.due)) and lacks_room():
+            waits.append(state)
+        else:
+            start(dealer, state, held_back)
+
+    def advance_and_complain(schedule, advance=Schedule.advance):
+        advance(schedule)
+        if waits and lacks_room():
+            assert time.monotonic() < give_up
+            schedule.waiting_for = "waiting for 2 storage nodes; store-0: 507 No space left on device"
+
+    with monkeypatch.context() as patch:
+        patch.setattr(driver, "ROOM_SECONDS", 0.05)
+        patch.setattr(Dealer, "_start_ready_tasks", start_if_there_is_room)
+        patch.setattr(Schedule, "advance", advance_and_complain)
+        second = night(lake, tight, incremental=is_refresh)
+    assert waits and not second.cache and outcome(tight, second) == expected
+    assert command("verify", "--home", tight).exit_code == 0
+    lake.slide()
+    assert outcome(tight, night(lake, tight)) == outcome(usual, night(lake, usual))
 
 
 def test_with_low_disk_no_cache_outlasts_its_readers_and_no_bit_changes(lake, tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from graphquilt.analysis.edges import EdgeKind, Edges
+from graphquilt.analysis.edges import IN_DOUBT, EdgeKind, Edges
 from graphquilt.analysis.leaks import Trained
 from graphquilt.analysis.reading import Reader, degrees_or_zero
 from graphquilt.errors import BadInputError
@@ -71,6 +71,11 @@ def compare(
     }
     say("reading the edges again, for those sources' own")
     earlier, later = _gather(edges, since, known)
+    if any(kind.relation == IN_DOUBT for kind in later):
+        raise BadInputError(
+            "the runs have different relations, and the later edges name none. "
+            'Say --default relation=NAME, or in Python Table(..., relation="NAME")'
+        )
     for each in trained:
         each.require_only_earlier(edges, since, later)
     answers = []

@@ -1,13 +1,15 @@
 """Reading a graph's edges in this process, with the ids that a run has."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator
 from datetime import datetime
-from typing import NamedTuple
+from functools import cache
+from typing import Final, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from graphquilt.analysis.reading import Reader
+from graphquilt.errors import BadInputError
 from graphquilt.home import Home
 from graphquilt.inputs.rows import by_table, check_tallies
 from graphquilt.inputs.schema import LABELS, Assumed
@@ -15,9 +17,12 @@ from graphquilt.inputs.snapshot import read_rows
 from graphquilt.inputs.table_formats import rereadable
 from graphquilt.inputs.tables import Graph
 from graphquilt.pin import connected
-from graphquilt.published.filters import as_ids_of
+from graphquilt.published.filters import as_ids_of, warn_of_skipped
 from graphquilt.published.format import NodeType
 from graphquilt.settings import InputSettings
+
+IN_DOUBT: Final = "(not named)"
+"""The relation of a table that names none, if two runs would take it for different ones."""
 
 
 class EdgeKind(NamedTuple):
@@ -32,8 +37,11 @@ class Edges(NamedTuple):
     graph: Graph
     settings: InputSettings
     home: Home
-    types: Mapping[str, NodeType]
+    types: dict[str, NodeType]
     assumed: Assumed
+    say_once: Callable[[str], None]
+    unlike: frozenset[str] = frozenset()
+    """The types whose ids are integers in one of two runs, and strings in the other."""
 
     @classmethod
     def of(
@@ -42,6 +50,7 @@ class Edges(NamedTuple):
         settings: InputSettings | None,
         home: Home,
         run: Reader,
+        say: Callable[[str], None],
         until: datetime | None = None,
     ) -> "Edges":
         """A table that names no types or no relation is given them, where the run leaves only one choice."""
@@ -51,19 +60,34 @@ class Edges(NamedTuple):
         choices = zip(LABELS["edges"], (sources, run.relations, targets), strict=True)
         assumed = {label: names[0] for label, names in choices if len(names) == 1}
         settings = settings.model_copy(update={"since": None, "until": until})
-        return cls(rereadable(graph), settings, home, run.types, assumed)
+        return cls(rereadable(graph), settings, home, run.types, assumed, cache(say))
+
+    def also_for(self, other: "Edges") -> "Edges":
+        """For two runs at once, whichever comes first. A relation is assumed only if both would do so."""
+        types = other.types | self.types
+        unlike = frozenset(name for name, kind in other.types.items() if kind.textual != types[name].textual)
+        assumed = {
+            label: name
+            for label, name in (other.assumed | self.assumed).items()
+            if other.assumed.get(label, name) == name
+        }
+        if self.assumed.get("relation") != other.assumed.get("relation"):
+            assumed["relation"] = IN_DOUBT
+        return self._replace(types=types, assumed=assumed, unlike=unlike)
 
     def read(self) -> Iterator[tuple[EdgeKind, pa.Table]]:
         """Tables of src, dst and any time, without edges of weight zero or of types that the run lacks."""
         tallies = []
+        strings = {name for name, kind in self.types.items() if kind.textual}
         with connected(self.home) as (ledger, blobs):
             for excerpt, columns, tally, _ in read_rows(
-                self.graph, self.settings, blobs, ledger.catalog, self.assumed
+                self.graph, self.settings, blobs, ledger.catalog, self.assumed, published_strings=strings.copy
             ):
                 tallies.append(tally)
                 if excerpt.file.holds == "edges":
                     yield from self._by_kind(pa.record_batch(columns))
         check_tallies(by_table(tallies))
+        warn_of_skipped(tallies, self.say_once)
 
     def _by_kind(self, rows: pa.RecordBatch) -> Iterator[tuple[EdgeKind, pa.Table]]:
         labels = [rows[label] for label in LABELS["edges"]]
@@ -78,6 +102,11 @@ class Edges(NamedTuple):
         for code in sorted(set(pa.array(codes).unique().to_pylist()) - {-1}):
             is_of_it = codes == code
             kind = EdgeKind(*(label[is_of_it.argmax()].as_py() for label in labels))
+            for name in sorted(self.unlike & {kind.src_type, kind.dst_type}):
+                raise BadInputError(
+                    f"the ids of {name} are integers in one run and strings in the other. Give only the "
+                    "edges of other types, or make the runs with one kind of id"
+                )
             if kind.src_type in self.types and kind.dst_type in self.types:
                 some = plain.filter(is_of_it)
                 some = some.set_column(0, "src", as_ids_of(self.types[kind.src_type], some["src"]))

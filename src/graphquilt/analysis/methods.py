@@ -118,8 +118,9 @@ class Analyses(Reader):
 
         self.degrees(type, [a, b])  # This refuses an unknown id.
         first, second = (Node(type, id) for id in plain_ids(self.kind(type), [a, b]))
-        given = Edges.of(edges, reading, self._open_pin().home, self)
-        return explain(self, given, first, second, k, _saying(progress=progress))
+        say = _saying(progress=progress)
+        given = Edges.of(edges, reading, self._open_pin().home, self, say)
+        return explain(self, given, first, second, k, say)
 
     def compare(
         self,
@@ -158,15 +159,11 @@ class Analyses(Reader):
         check_counts(k=k, sources=sources)
         if window.until and window.until <= window.since:
             raise UsageError(f"until must be later than since, found {until} and {since}")
-        edges = Edges.of(on, reading, home, self, until=window.until)
-        types = {
-            name: kind
-            for name, kind in (other.types | self.types).items()
-            if other.types.get(name, kind).textual == kind.textual
-        }
-        trained = [each for run in (self, other) for each in run._with_forebears()]
         say = _saying(progress=progress)
-        return compare((self, other), edges._replace(types=types), window.since, k, sources, say, trained)
+        ours = Edges.of(on, reading, home, self, say, until=window.until)
+        edges = ours.also_for(Edges.of(ours.graph, reading, home, other, say))
+        trained = [each for run in (self, other) for each in run._with_forebears()]
+        return compare((self, other), edges, window.since, k, sources, say, trained)
 
     def _with_forebears(self) -> "Iterator[Trained]":
         """Its vectors also hold what the runs that it continues had learnt."""

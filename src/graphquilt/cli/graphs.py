@@ -143,7 +143,7 @@ def _stored_graphs(home: Home, *, to_write: bool = False) -> Iterator["StoredGra
     from graphquilt.inputs.stored import LAST_USE, StoredGraphs
     from graphquilt.storage.catalog.holds import HOLD_SECONDS
 
-    catalog = home.catalog()
+    catalog = home.catalog() if to_write else home.existing_catalog()
     if to_write and home.cluster:
         with closing(catalog):
             catalog.get(LAST_USE)  # A cluster that is down is reported at once.

@@ -88,7 +88,7 @@ class Backlog:
 
     def __init__(self, run: RunRecord, plan: Sequence[Step]) -> None:
         self.steps = {step.name: StepState(step, run, position) for position, step in enumerate(plan)}
-        self._is_low_on_disk = run.spec.settings.low_disk
+        self.is_low_on_disk = run.spec.settings.low_disk
         self._own_spaces = run.space_of("")
         self._claims: dict[str, list[BlobRef]] = {}
         """Every entry of the steps' `stored`, by digest. Several results may name the same blob."""
@@ -167,7 +167,7 @@ class Backlog:
                 continue
             for output, stored in state.stored.items():
                 spares_work = output in state.step.caches or state.step.checkpointed.get(output) in unfinished
-                if stored and (self._is_low_on_disk or not spares_work):
+                if stored and (self.is_low_on_disk or not spares_work):
                     unneeded += map(stored.pop, sorted(stored.keys() - state.needed(output, stored)))
         return [ref for ref in unneeded if self._drop_claim(ref)]
 

@@ -29,6 +29,8 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 ROOM_SECONDS: Final = 10.0
+LOOKS_FOR_ROOM: Final = 3
+"""A run that is found waiting for room so often gives up its own cache and the last run's."""
 WATCH_SECONDS: Final = 0.5
 TRIES: Final = 3
 """How often to try driving a run when an unexpected error stops the driver."""
@@ -58,6 +60,7 @@ class Driver:
         self._may_change_version = may_change_version
         self._deadlines = Deadlines(fleet.ledger, fleet.term.fence)
         self._schedule: Schedule | None = None
+        self._waits_for_room = 0
 
     @property
     def progress(self) -> Progress:
@@ -140,7 +143,8 @@ class Driver:
             if self._run.restarts >= MAX_RESTARTS:
                 raise GraphquiltError(f"after {MAX_RESTARTS} restarts, a step asked for another {why}")
             self._restart(ending.spec, why)
-        leaves_cache = ending.manifest and not self._run.spec.settings.low_disk
+        has_room = not self._run.spec.settings.low_disk and self._waits_for_room < LOOKS_FOR_ROOM
+        leaves_cache = ending.manifest and has_room
         return ending._replace(cache=self._patiently(self._leave_cache)) if leaves_cache else ending
 
     def _spare_saved_partitions(self, why: str) -> None:
@@ -219,7 +223,7 @@ class Driver:
         bookkeeper.flush(self._patiently)  # This posts the permits, without which no partition can start.
         bookkeeper.start()
         loop.repeat(self._watch, WATCH_SECONDS)
-        loop.repeat(partial(self._free_room, schedule), ROOM_SECONDS)
+        loop.repeat(partial(self._free_room, schedule, loop), ROOM_SECONDS)
         if self._run.spec.settings.low_disk and not self._run.spec.is_incremental:
             loop.repeat(partial(self._free_last_cache, schedule), WATCH_SECONDS)
         with closing(loop), closing(schedule.dispatcher):
@@ -234,11 +238,25 @@ class Driver:
         bookkeeper.flush(self._patiently)
         return schedule.end
 
-    def _free_room(self, schedule: Schedule) -> None:
+    def _free_room(self, schedule: Schedule, loop: Loop) -> None:
         """Retention may not pass again for hours, and without a cluster not until this run has ended."""
         if tells_of_a_full_disk(schedule.waiting_for or ""):
             with suppress(UnavailableError):
                 free_abandoned(self._fleet.ledger, self._fleet.blobs)
+                self._waits_for_room += 1
+                if self._waits_for_room >= LOOKS_FOR_ROOM:
+                    self._give_up_caches(schedule, loop)
+
+    def _give_up_caches(self, schedule: Schedule, loop: Loop) -> None:
+        def free_our_own() -> None:
+            schedule.backlog.is_low_on_disk = True
+            schedule.unneeded += schedule.backlog.free(at_once=True)
+
+        if not schedule.backlog.is_low_on_disk:
+            log.warning("the disks are full, so the caches are given up")
+            loop.post(free_our_own)
+        if self._run.continues:
+            free_cache(self._fleet.ledger, self._fleet.blobs, self._run.continues, self._fleet.term.fence)
 
     def _free_last_cache(self, schedule: Schedule) -> None:
         is_read = not any(each.due for each in schedule.backlog.steps.values() if each.step.stage == "index")

@@ -177,9 +177,12 @@ def read_rows(
     assumed: schema.Assumed | None = None,
     *,
     keeps_undated: bool = False,
+    published_strings: Callable[[], set[str]] = set,
 ) -> Iterator[CheckedRows]:
     """Read a graph in this process, as a run would, but with no snapshot and no limit on the bad rows."""
-    files = inspect(graph, settings, blobs, catalog, assumed=assumed, keeps_undated=keeps_undated).files
+    files = inspect(
+        graph, settings, blobs, catalog, published_strings, assumed=assumed, keeps_undated=keeps_undated
+    ).files
     for ranges in _divide(files):
         for rows in ranges:
             source = files[rows.file].source

@@ -30,7 +30,7 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.published import lookup
 from graphquilt.published.format import NodeType
 from graphquilt.published.ids import id_array, id_column
-from graphquilt.published.lines import SPACES, as_meant, lines_of
+from graphquilt.published.lines import SPACES, as_meant, lines_of, row_among
 from graphquilt.published.lookup import Published
 from graphquilt.published.stock import Stock
 from graphquilt.settings import IGNORED, InputSettings
@@ -39,6 +39,10 @@ from graphquilt.storage.catalog import Catalog
 
 _FIRST_ROWS: Final = 64
 """Sound input shows itself in so few, and the others are looked up only if those fail."""
+_HOW_TO_NAME_IDS: Final = (
+    "A table must begin with its header. Unless its column of ids is called just 'id', "
+    'say --column id=NAME, or in Python Table(..., id="NAME")'
+)
 
 
 class UsableIds(NamedTuple):
@@ -58,6 +62,8 @@ class Given(NamedTuple):
     """One for a list of nodes, and two for edges."""
     presumed: pa.Array | None = None
     """If the run cannot be asked, the ids that it is taken to have."""
+    is_a_list: bool = False
+    """Whether a program gave the ids one by one, and so means each as it is."""
 
     def read(self, blobs: Blobs | None = None, catalog: Catalog | None = None) -> Iterator[UsableIds]:
         """In this process. A mistake may be raised only after the last."""
@@ -97,7 +103,7 @@ class Given(NamedTuple):
         found = ids_in(rows, self.kinds)
         if len(self.kinds) == 1 and rows.excerpt.file.holds == "nodes":
             self._refuse_doubtful_types(rows)
-            if rows.excerpt.delimiter:
+            if not self.is_a_list:
                 self._refuse_padding(found.columns[0])
         return found
 
@@ -142,8 +148,7 @@ class Given(NamedTuple):
         if len(self.kinds) == 1:
             return BadInputError(
                 f"{self.name} has no {self.kinds[0].name} of the run: no line is the id of a "
-                f"{self.kinds[0].name}. A table must begin with its header. Unless its column of ids is "
-                """called just 'id', say --column id=NAME, or in Python Table(..., id="NAME")"""
+                f"{self.kinds[0].name}. {_HOW_TO_NAME_IDS}"
             )
         return BadInputError(
             f"no row of {self.name} leads from a {self.kinds[0].name} to a {self.kinds[1].name} "
@@ -196,19 +201,26 @@ def given_ids(
         return Table(pa.table({column: listed}), id=column, type=kind.name)
 
     column = settings.columns.get("id", "id")
+    name = ids.name if isinstance(ids, SourceFile) else name_of(ids)
+    is_a_list = False
     if isinstance(ids, Table):
         table = replace(_bare(ids, time=None), id=ids.id or column, attributes=())
     elif isinstance(ids, str | os.PathLike | SourceFile):
         if (lines := lines_of(ids if isinstance(ids, SourceFile) else os.fspath(ids), column)) is None:
             table = FlaggedTable(ids, id=column)
         else:
-            table = just(as_meant(lines, partial(are_known, run, kind.name, presumed=presumed)))
+            knows = partial(are_known, run, kind.name, presumed=presumed)
+            if row := row_among(lines, knows):
+                raise BadInputError(
+                    f"{name} has rows of several fields, such as {row[:60]!r}. {_HOW_TO_NAME_IDS}"
+                )
+            table = just(as_meant(lines, knows))
     elif hasattr(ids, "columns") or isinstance(ids, pa.RecordBatchReader):
         table = Table(ids, id=column)
     else:
         table = just(id_column(kind, ids.of(kind).ids if isinstance(ids, Stock) else ids).sort())
-    name = ids.name if isinstance(ids, SourceFile) else name_of(ids)
-    return Given(run, name, rereadable(table), _lenient(settings, defaults={}), (kind,), presumed)
+        is_a_list = True
+    return Given(run, name, rereadable(table), _lenient(settings, defaults={}), (kind,), presumed, is_a_list)
 
 
 def read_ids(

@@ -58,6 +58,16 @@ def as_meant(lines: pa.Array, are_known: Callable[[pa.Array], Mask]) -> pa.Array
     return pc.if_else(is_padded, trimmed, written)
 
 
+def row_among(lines: pa.Array, are_known: Callable[[pa.Array], Mask]) -> str | None:
+    """If every line has a delimiter, one that is no id but has an id in a field. They are then a table."""
+    if not pc.all(pc.match_substring_regex(lines, _DELIMITERS.pattern)).as_py():
+        return None
+    strangers = lines.filter(~are_known(as_meant(lines, are_known)))
+    fields = pc.split_pattern_regex(pc.utf8_trim(strangers, '"'), _DELIMITERS.pattern)
+    rows = pc.list_parent_indices(fields).filter(are_known(pc.list_flatten(fields)))
+    return str(strangers[rows[0].as_py()]) if len(rows) else None
+
+
 def _unquoted(lines: pa.Array) -> pa.Array:
     inside = pc.replace_substring(pc.utf8_slice_codeunits(lines, 1, -1), '""', '"')
     return pc.if_else(pc.match_substring_regex(lines, _QUOTED), inside, lines)

@@ -135,17 +135,20 @@ def _lacks_room(ledger: Ledger, record: RunRecord) -> bool:
 
 
 def free_abandoned(ledger: Ledger, blobs: Blobs) -> None:
-    """Delete the uploads and snapshots whose writers show no sign of life, because their room is needed.
+    """Delete the uploads, snapshots and tables' scratch of writers that show no sign of life, for their room.
 
     Nothing of them was confirmed. A writer that was only paused notices, and copies again or says to.
     """
     sweep = sweeper(ledger, blobs)
-    begun = {space for space, note in ledger.holds.notes().items() if note == BEGUN}
-    ledger.holds.end_lapsed(among=begun - ledger.spaces())
+    ended = ledger.holds.end_lapsed(among=ledger.holds.notes().keys() - ledger.spaces())
     spaces, runs, needed = _take_stock(ledger, blobs)
     notes = ledger.holds.notes()
     left = {space for space in spaces - needed - {run.space for run, _ in runs} if notes.get(space) == BEGUN}
     _empty(sweep, left - StoredGraphs(ledger.catalog, blobs).confirmed_later(left, notes))
+    if tables := [space for space in ended - needed if notes.get(space) == FREED]:
+        with suppress(BlobLostError):
+            sweep = _sparing(sharing.by_space(blobs, (run for run, _ in runs)), sweep)
+            _empty(sweep, {space for space in spaces for table in tables if _is_within(space, table)})
 
 
 def _sparing(shared: Mapping[str, Sequence[BlobRef]], sweep: Sweep) -> Sweep:
@@ -178,8 +181,9 @@ def free_cache(ledger: Ledger, blobs: Blobs, run_id: str, fence: int) -> None:
         if ledger.change(stored, expect={LEADER: fence}, cache=None):
             with suppress(BlobLostError):
                 sweep = _sparing(sharing.by_space(blobs, (run for run, _ in ledger.all_stored())), sweep)
+                handed_on = {ref.space for ref in sharing.cached(blobs, stored.record)}  # As by a refresh.
                 for space in blobs.spaces():
-                    if stored.record.owns(space) and space.endswith(FOR_NEXT_RUN):
+                    if (stored.record.owns(space) or space in handed_on) and space.endswith(FOR_NEXT_RUN):
                         sweep(space, [index])
 
 

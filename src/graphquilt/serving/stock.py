@@ -165,8 +165,14 @@ class StockWatcher(Watcher[pa.Array]):
         except (UnavailableError, BlobLostError):
             if self.latest:
                 with suppress(BadInputError):  # The run may judge otherwise, once it answers.
-                    return self._read(content, run, presumed=self.latest.value)
+                    return self._read(content, run, presumed=self._vouched_for)
             raise
+
+    @property
+    def _vouched_for(self) -> pa.Array:
+        """The last sound list, without a first line that may be its header."""
+        assert self.latest
+        return self.latest.value[1:] if len(self.latest.value) > 1 else self.latest.value
 
     def _read(self, content: bytes, run: Run, presumed: pa.Array | None = None) -> pa.Array:
         kind = run.kind(self._type)
@@ -180,8 +186,11 @@ class StockWatcher(Watcher[pa.Array]):
         texts = texts.filter(pc.not_equal(texts, ""))
         if not len(texts):
             raise BadInputError(f"{self.name} is empty")
-        # The first line may be a header. A later one may be the last words of a writer that failed.
-        if len(odd := texts[1:].filter(as_ids(kind, texts)[1:].is_null())):
+        # A word may be the id of something else, but other text at the end is that of a writer that failed.
+        ending = texts[
+            max(pc.indices_nonzero(as_ids(kind, texts).is_valid())[-1:].to_pylist(), default=-1) + 1 :
+        ]
+        if len(odd := ending.filter(pc.match_substring_regex(ending, r"[^\pL\d_./#-]"))):
             raise BadInputError(f"{self._path}: the ids of {self._type} are int64, found {odd[0].as_py()!r}")
         return texts
 

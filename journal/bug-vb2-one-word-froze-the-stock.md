@@ -1,0 +1,13 @@
+# vb2: one id that is no integer froze the server's stock list
+
+**Who found it.** An outside test of the clients.
+
+**How it showed.** With `GIFTCARD` in the list, the server went on offering what was sold out.
+
+**Cause.** Any such row after the first was taken for the last words of a writer that had failed.
+
+**Fix.** That now takes a sentence or markup, after the last integer. Other rows are ignored, as the command ignores them.
+
+**Cost.** A failed writer whose last output is one word looks like a shorter list, as one that says nothing does.
+
+**Test.** `test_the_server_ignores_a_word_among_integer_ids`.
