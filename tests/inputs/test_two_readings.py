@@ -1,7 +1,9 @@
 """Rows are never dropped, doubled or cut wrongly in silence. What has two readings is refused."""
 
 from datetime import UTC, datetime
+from uuid import UUID
 
+import pandas as pd
 import pyarrow as pa
 import pytest
 
@@ -196,3 +198,11 @@ def test_the_term_null_beside_integer_ids_is_quoted_or_skipped(graph, pairs_of):
     assert pairs_of(searches, max_bad_rows=1) == [(2, "shoes")]
     write(graph / "a.csv", 'src,dst\n1,"null"\n2,shoes\n')
     assert pairs_of(searches) == [(1, "null"), (2, "shoes")]
+
+
+@pytest.mark.parametrize(
+    "odd", [{"time": [datetime(2027, 1, 5, tzinfo=UTC), 20270106]}, {"dst": [UUID(int=1), "x" * 16]}]
+)
+def test_a_column_of_objects_is_not_made_times_or_uuids(rows_of, odd):
+    with pytest.raises(BadInputError, match="one type"):
+        rows_of(Table(pd.DataFrame({"src": [1, 2], "dst": [3, 4]} | odd)))

@@ -12,10 +12,11 @@ import pytest
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.runs.copies import find_lost
 from graphquilt.storage.blobs import SCRATCH
+from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.blobs.readings import Sections
 from graphquilt.storage.catalog.ownership import Stamp
-from graphquilt.storage.formats import STASHED, seal_sections
+from graphquilt.storage.formats import CHECKPOINT, STASHED, seal_sections
 from graphquilt.storage.transport import replicated
 from graphquilt.storage.transport.connections import Timing
 from support.services import Authority, Stores, eventually
@@ -188,3 +189,11 @@ def test_one_corrupt_blob_of_scratch_has_the_others_read(tmp_path: Path) -> None
         for ref in refs[:2]:
             (tmp_path / ref.space / ref.digest).write_bytes(bytes(ref.size))
         assert find_lost(blobs, refs[:1], lambda: refs) == refs[:2]
+
+
+def test_a_store_syncs_a_checkpoint(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    file = tmp_path / f"run{CHECKPOINT}" / ("0" * 64)
+    Disk(tmp_path, "store-0").write(file.parent.name, file.name, [memoryview(b"arcs")])
+    assert {file.stat().st_ino, file.parent.stat().st_ino} <= set(synced)

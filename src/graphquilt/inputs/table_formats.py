@@ -301,6 +301,11 @@ def _from_pandas(series: Any) -> pa.Array:
     has_date_objects = pa.types.is_date(values.type) and series.dtype == object
     if has_date_objects and any(isinstance(one, datetime) for one in series.dropna()):
         raise ValueError("it mixes dates and times, which would lose their hours. Use pandas.to_datetime")
+    if series.dtype == object and (pa.types.is_temporal(values.type) or values.type == pa.uuid()):
+        # Arrow would take a number for a time since 1970, and any 16 bytes for a UUID.
+        for one in series.dropna():
+            if isinstance(one, int | np.integer | str | bytes):
+                raise ValueError(f"it has {one!r} among times or UUIDs. Give the column one type")
     if pa.types.is_string(values.type):
         return values.cast(pa.large_string())
     if pa.types.is_floating(values.type):

@@ -27,7 +27,7 @@ from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.parts import PartReader
 from graphquilt.storage.catalog.ownership import OF_A_HOME, Stamp
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.formats import BlobRef, Sealed, is_scratch
+from graphquilt.storage.formats import CHECKPOINT, BlobRef, Sealed, is_scratch
 from graphquilt.storage.volume import Volume
 
 SPACE: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
@@ -120,9 +120,10 @@ class Disk:
         """Store a blob over any copy that is there. If `chunks` raises, nothing is stored.
 
         Scratch is not synced. Much of it is deleted before the kernel has written it out, and a file that a
-        power cut has torn fails its checksums, as a corrupt one does.
+        power cut has torn fails its checksums, as a corrupt one does. But a store syncs a checkpoint.
         """
         durable = not is_scratch(space)
+        is_synced = durable or (space.endswith(CHECKPOINT) and self.name != OF_A_HOME)
         if not durable and self.notice.is_given():
             raise OSError(errno.ESHUTDOWN, "this worker is leaving")
         target = Path(self._path(space, digest))
@@ -136,7 +137,7 @@ class Disk:
                 file.flush()
                 self._check_room(0)  # Others may have been writing too.
                 crash_point("blob-before-fsync")
-                if durable:
+                if is_synced:
                     os.fsync(file.fileno())
                 written = os.fstat(file.fileno())
             crash_point("blob-after-fsync")
@@ -150,7 +151,7 @@ class Disk:
             draft.unlink(missing_ok=True)
             raise
         try:
-            if durable:
+            if is_synced:
                 self._sync_folders(target)
         except OSError:
             # No audit may count this copy. One that has replaced another is better than none, so it stays.
