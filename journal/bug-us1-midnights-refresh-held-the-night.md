@@ -8,4 +8,9 @@
 
 **The fix.** One date is before another only if it also ends earlier. A night that lacks rows of a later refresh is still held, since it would take them from readers. So the guide now says to make the night one of the hourly runs.
 
-**The test** is `test_a_day_is_not_before_the_midnight_that_ends_it`. The Airflow example has no refreshes yet, and no test runs such a schedule for days.
+**The test** is `test_a_day_is_not_before_the_midnight_that_ends_it`.
+
+**The schedule.** A night at a fixed hour is lost whenever the refresh before it runs long, since the scheduler then skips that hour. With two jobs, a refresh overtakes the retry of a failed night.
+So one job makes a full night until the day has one, and refreshes from then on. The guide and `graphquilt_hourly` do that. Its cost is that a held night is trained again at each turn, until someone settles it.
+Beside another scheduler's refreshes, the nightly DAG now reads as far as they have, and a retry that was overtaken is exported as a backfill.
+`test_with_hourly_refreshes_each_day_has_a_night_that_is_current_and_exported` runs four days with crashes, retries and a skipped midnight, and the two tests after it have the overlaps.

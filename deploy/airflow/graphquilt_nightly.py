@@ -1,7 +1,7 @@
-"""An Airflow 3 DAG that makes one run and one export a night.
+"""Two Airflow 3 DAGs, each of which makes one full run and one export a night. Turn on only one.
 
-It calls the `graphquilt` command, so graphquilt can have a virtual environment of its own. It reads these
-Airflow variables:
+Each calls the `graphquilt` command, so graphquilt can have a virtual environment of its own. They read
+these Airflow variables:
 
     graphquilt_graphs       s3://graphs, which has a folder such as 2027-01-05 for each night
     graphquilt_window       90d; with it, graphquilt_graphs is instead one lake of dated edges
@@ -10,13 +10,17 @@ Airflow variables:
     graphquilt_scheduler    tcp://dask:8786; without it, Airflow's worker does the work itself
     graphquilt_command      /opt/graphquilt/bin/graphquilt; without it, the command is found on the PATH
 
-A night that is made after a later one is a backfill: it is exported, and readers keep the current run.
-`airflow backfill create` makes any nights again, in folders such as 2027-01-05-backfill.
+In `graphquilt_nightly`, a night that is made after a later one is a backfill: it is exported, and readers
+keep the current run. `airflow backfill create` makes any nights again, in folders like 2027-01-05-backfill.
+
+`graphquilt_hourly` also refreshes a lake every hour, and needs graphquilt_window. The first run of each day
+in UTC is the night, and is exported to a folder such as 2027-01-05T0000.
 """
 
 import json
 import subprocess
 from datetime import UTC, datetime, timedelta
+from typing import Any
 
 from airflow.sdk import Variable, dag, get_current_context, task
 from airflow.sdk.exceptions import AirflowFailException
@@ -27,50 +31,92 @@ NOT_WORTH_RETRYING = {
 }
 
 
-def has_later_night(graphquilt: str, home: str, night: str) -> bool:
-    listing = subprocess.run([graphquilt, "runs", "--json", home], check=False, capture_output=True)
+def graphquilt(command: str, *words: str) -> list[str]:
+    program = Variable.get("graphquilt_command", default="graphquilt")
+    return [program, command, *words, f"--home={Variable.get('graphquilt_home')}"]
+
+
+def dated_runs() -> dict[str, dict[str, Any]]:
+    listing = subprocess.run(graphquilt("runs", "--json"), check=False, capture_output=True)
     if listing.returncode == 2:  # There is no home before the first night. `run` reports any other mistake.
-        return False
+        return {}
     listing.check_returncode()
-    return any(
-        (run["date"] or "")[: len(night)] > night
-        for run in json.loads(listing.stdout)["runs"]
-        if run["state"] in ("running", "published") and not run["backfill"]
+    return {run["run_id"]: run for run in json.loads(listing.stdout)["runs"] if run["date"]}
+
+
+def latest_date(runs: dict[str, dict[str, Any]], *states: str) -> str:
+    dates = [run["date"] for run in runs.values() if run["state"] in states and not run["backfill"]]
+    return max(dates, default="")
+
+
+def has_export(run_id: str) -> bool:
+    return bool(
+        json.loads(subprocess.check_output(graphquilt("status", "--json", f"--run={run_id}")))["exports"]
     )
 
 
-@task(retries=5, retry_delay=timedelta(seconds=10), retry_exponential_backoff=2)
-def run_and_export() -> str:
-    """Returns the place of the export, for the tasks that load it."""
+def logical_time() -> datetime:
     context = get_current_context()
-    night = (context.get("logical_date") or context["dag_run"].run_after).date().isoformat()
-    is_made_again = context["dag_run"].run_type == "backfill"
-    run_id = f"{night}-backfill" if is_made_again else night
-    export = f"{Variable.get('graphquilt_exports').rstrip('/')}/{run_id}"
-    graphquilt = Variable.get("graphquilt_command", default="graphquilt")
-    home = f"--home={Variable.get('graphquilt_home')}"
-    graphs = Variable.get("graphquilt_graphs").rstrip("/")
-    window = Variable.get("graphquilt_window", default=None)
-    # A lake is read up to midnight, since today's rows are still arriving.
-    lake = [graphs, f"--date={night}T00:00", f"--window={window}"]
-    command = [
-        graphquilt,
-        "run",
-        *(lake if window else [f"{graphs}/{night}", f"--date={night}"]),
-        home,
-        f"--run-id={run_id}",  # Every try has the same ID, so it resumes the run and then the export.
-        f"--export={export}",
-    ]
-    if is_made_again or has_later_night(graphquilt, home, night):
-        command.append("--backfill")
+    return context.get("logical_date") or context["dag_run"].run_after
+
+
+def export_of(run_id: str) -> str:
+    return f"{Variable.get('graphquilt_exports').rstrip('/')}/{run_id}"
+
+
+def make(run_id: str, *words: str) -> None:
+    """Every try has the same ID, so it resumes the run and then the export."""
+    command = graphquilt("run", *words, f"--run-id={run_id}")
     if scheduler := Variable.get("graphquilt_scheduler", default=None):
         command.append(f"--scheduler={scheduler}")
-
     result = subprocess.run(command, check=False)
     if result.returncode in NOT_WORTH_RETRYING:
         raise AirflowFailException(NOT_WORTH_RETRYING[result.returncode])
     result.check_returncode()
-    return export
+
+
+with_retries = task(retries=5, retry_delay=timedelta(seconds=10), retry_exponential_backoff=2)
+
+
+@with_retries
+def run_and_export() -> str:
+    """Returns the place of the export, for the tasks that load it."""
+    night = logical_time().date().isoformat()
+    is_made_again = get_current_context()["dag_run"].run_type == "backfill"
+    run_id = f"{night}-backfill" if is_made_again else night
+    graphs = Variable.get("graphquilt_graphs").rstrip("/")
+    runs = dated_runs()
+    latest = latest_date(runs, "running", "published")
+    if window := Variable.get("graphquilt_window", default=None):
+        # A lake is read up to midnight, since today's rows are still arriving, or as far as any refresh.
+        date = latest if latest.startswith(f"{night}T") and not is_made_again else f"{night}T00:00:00Z"
+        date = runs[run_id]["date"] if run_id in runs else date
+        words = [graphs, f"--window={window}"]
+    else:
+        date, words = night, [f"{graphs}/{night}"]
+    if is_made_again or latest[: len(date)] > date:
+        words.append("--backfill")
+    make(run_id, *words, f"--date={date}", f"--export={export_of(run_id)}")
+    return export_of(run_id)
+
+
+@with_retries
+def night_or_refresh() -> str | None:
+    """Returns the place of the export, if this was the night."""
+    run_id, date = f"{logical_time():%Y-%m-%dT%H00}", f"{logical_time():%Y-%m-%dT%H:00:00Z}"
+    lake = [Variable.get("graphquilt_graphs"), f"--window={Variable.get('graphquilt_window')}"]
+    runs = dated_runs()
+    if run_id in runs:
+        is_night = has_export(run_id)
+    elif latest_date(runs, "running", "published") > date:
+        return None
+    else:  # So the next hour makes up for a night that was skipped, has failed for good or was held.
+        is_night = latest_date(runs, "published") < f"{logical_time():%Y-%m-%dT}"
+    if not is_night:
+        make(run_id, *lake, "--incremental")
+        return None
+    make(run_id, *lake, f"--export={export_of(run_id)}")
+    return export_of(run_id)
 
 
 # Each night continues the last, so they take turns. Readers gain nothing from a night that was missed.
@@ -79,4 +125,17 @@ def graphquilt_nightly() -> None:
     run_and_export()
 
 
+# No refresh may overtake the night, so one DAG makes both. An hour's rows have 15 minutes to arrive.
+@dag(
+    schedule="15 * * * *",
+    start_date=datetime(2027, 1, 1, tzinfo=UTC),
+    max_active_runs=1,
+    catchup=False,
+    is_paused_upon_creation=True,
+)
+def graphquilt_hourly() -> None:
+    night_or_refresh()
+
+
 graphquilt_nightly()
+graphquilt_hourly()
