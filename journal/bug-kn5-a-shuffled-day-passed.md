@@ -10,4 +10,19 @@
 
 **The cost.** A sound day on which people do something quite else is held. A wreck still passes if the current run scored under twenty newest edges, or if best sellers alone give half of the recall. In `benchmarks replays` of Online Retail and Beauty, which are small, a shuffled day was still held in none of 20 nights.
 
-**The test** is `test_a_shuffled_newest_day_is_held_though_it_is_a_small_part_of_the_log`.
+**The second fix.** Those shops scored 0 to 27 newest edges a night, since only reserved pairs may be asked. But last night's vectors have seen none of the new rows, so any can be put to them.
+The figure is by how much a source's cosine with its own new targets leads that with the others'. In a first trial of 18 nights, in which each row had a vote:
+
+| | Known sources a day | Sound | Shuffled |
+|---|---|---|---|
+| Beauty, 28 days | about 700 | .16 to .20 | under .02 |
+| Beauty, 7 days | about 300 | .09 to .15 | under .02 |
+| Online Retail, growing | 6 to 29 | .07 to .20 | under .02 |
+| Online Retail, 7 days | 2 to 6 | -.01 to .13 | up to .04 |
+
+It is judged by the same limits as the recall, and must also have fallen to chance. [The replays](checks-without-excuses.md#real-shops) say how often that holds a night.
+
+**Still open.** The last shop has too few returning customers to tell. A fresh run, or one with no new rows, leaves no lead to compare with.
+Reserved older rows could stand in for it, but they share baskets with trained ones, so we expect a larger lead of them than of any sound day. That was not tried.
+
+**The tests** are `test_a_shuffled_newest_day_is_held_though_it_is_a_small_part_of_the_log` and the one after it.

@@ -6,8 +6,10 @@
 
 **The cause.** The relation's own sample showed the doubling, but could only excuse. The verdict came from a sample of the whole graph.
 
-**The fix.** Either sample now holds the night, each beyond its own noise.
+**The fix.** Either sample now holds the night, each beyond its own noise. That left out relations without times, which have no sample of rows.
+So the sample of distinct edges now gives every relation 256 to 2,048 rows. Only the whole graph tells a relation's size, so the sampling moved from `parse` to `route`.
+Taking each split's lowest hashes in `parse` would have needed no sizes, but every split would have sent as many as all do now.
 
-**The cost.** None that is known. A relation without times has no sample of its own, so a very small one can still be doubled unseen.
+**The cost.** The census waits for `route`. The first night after an upgrade is compared with the old, thin sample.
 
-**The test** is `test_a_small_relation_that_is_loaded_twice_is_held`.
+**The tests** are `test_a_small_relation_that_is_loaded_twice_is_held` and `test_so_is_one_without_times`.

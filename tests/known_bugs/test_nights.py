@@ -2,15 +2,11 @@
 
 import numpy as np
 import pandas as pd
-import pyarrow as pa
 import pytest
 
 import graphquilt
 from graphquilt import Table
-from graphquilt.errors import HeldError
 from tests.known_bugs.expected import open_bug, where_it_shows
-from tests.runs.chain import Chain
-from tests.runs.test_wrecks_and_sound_changes import edges, log, purchases
 
 FIRST_DAY = pd.Timestamp("2025-03-01")
 
@@ -50,54 +46,3 @@ def test_many_private_sessions_do_not_hand_an_erased_history_back(night, tmp_pat
         best = run.recommend("shopper", erased.tolist(), among="product", k=1).to_pandas()["id"].to_numpy()
     with where_it_shows():
         assert np.count_nonzero(best % 20 == erased % 20) <= 15, "chance would give 3"
-
-
-@open_bug("ue2")
-def test_a_deal_of_the_day_holds_no_night_of_a_short_window(night):
-    days = [sales(day, 20_000) for day in range(2)]
-    for deal, orders in enumerate(days):
-        orders.loc[::10, "dst"] = deal
-    night(0, days[0], window="1d")
-    with where_it_shows(HeldError, "a few nodes have gained"):
-        night(1, pd.concat(days), window="1d")
-
-
-@open_bug("ue4")
-def test_an_attribute_that_many_products_gain_is_no_false_hub(night):
-    orders, draw = sales(0, 30_000, products=4000).drop(columns="time"), np.random.default_rng(0).random(4000)
-
-    def catalogue(stocked):
-        value = np.where(draw < stocked, "in stock", np.where(draw < 0.85, "few left", "to order"))
-        products = pd.DataFrame({"id": range(len(draw)), "availability": value})
-        return Table(products, id="id", type="product", kind="state", attributes=["availability"])
-
-    night(0, orders, catalogue(0.5))
-    with where_it_shows(HeldError, "a few nodes have gained"):
-        night(1, orders, catalogue(0.62))
-
-
-@open_bug("ue3")
-def test_ordinary_days_after_an_import_are_not_thin(night):
-    night(0, imported := sales(0, 30_000))
-    with where_it_shows(HeldError, "under a quarter of the usual rows"):
-        night(4, pd.concat([imported, *map(sales, range(1, 5))]))
-
-
-@open_bug("kn34")
-def test_a_lost_day_that_follows_a_few_stragglers_is_held(tmp_path):
-    chain = Chain(tmp_path)
-    assert not chain.night(log([3, 5000, *[1000] * 4]))
-    reason = chain.night(log([3, 0, *[1000] * 5]))
-    with where_it_shows():
-        assert reason
-
-
-@open_bug("ni8")
-def test_a_small_relation_without_times_that_is_loaded_twice_is_held(tmp_path, monkeypatch):
-    monkeypatch.setattr("graphquilt.pipeline.index.distinct._SAMPLED_ROWS", 300)
-    orders, refunds = edges(*purchases(0, 10_000)[:2]), edges(*purchases(4, 20)[:2], relation="refunded")
-    chain = Chain(tmp_path)
-    assert not chain.night(orders, refunds)
-    reason = chain.night(orders, pa.concat_tables([refunds] * 2))
-    with where_it_shows():
-        assert reason

@@ -2,6 +2,7 @@
 
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.inputs.snapshot import take_snapshot
+from graphquilt.pipeline.facts import Census
 from graphquilt.runs.checks import concerns
 from graphquilt.settings import CheckSettings, InputSettings, RunSettings
 from graphquilt.storage.blobs.folder import FolderBlobs
@@ -29,6 +30,12 @@ class Chain:
         if not found:
             self.promote()
         return "; ".join(found)
+
+    def census(self, *tables):
+        """Of a fresh run, which goes no further."""
+        snapshot = take_snapshot(tables, self.blobs, "input", InputSettings())
+        done = run(RunSpec(snapshot=snapshot, settings=RunSettings()), self.blobs, until="census")
+        return Census.model_validate(done.results["census"][0].facts)
 
     def promote(self):
         self.current = self.latest

@@ -1,5 +1,7 @@
 """Wrecks that a pooled figure would hide, and the sound changes that look most like them."""
 
+from itertools import starmap
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -43,13 +45,20 @@ def since(day, table):
 
 @pytest.mark.parametrize(
     ("before", "window"),
-    [([], True), ([1000], True), ([1000], False), ([100], False), ([1000, 0], False)],
+    [([], True), ([1000], True), ([1000], False), ([100], False), ([3], False), ([1000, 0], False)],
     ids=str,
 )
 def test_a_lost_day_has_not_expired_unless_the_window_has_passed_it(chain, before, window):
     sound, wreck = log([*before, 5000, *[1000] * 4]), log([*before, 0, *[1000] * 5])
     assert not chain.night(since(-84, sound) if window else sound)
     assert "edges of relation 'bought' fell" in chain.night(since(-83, wreck) if window else wreck)
+
+
+def test_a_lost_day_is_held_though_the_sample_has_none_of_the_few_rows_before_it(chain, monkeypatch):
+    monkeypatch.setattr("graphquilt.pipeline.index.row_sample._ROWS_OF_A_RELATION", 300)
+    assert not chain.night(log([3, 5000, *[1000] * 4]))
+    assert "edges of relation 'bought' fell" in chain.night(log([3, 0, *[1000] * 5]))
+    assert not chain.night(log([0, 0, *[1000] * 5]))
 
 
 def test_a_peak_day_may_leave_a_tables_own_shorter_window(chain):
@@ -81,6 +90,69 @@ def test_a_rare_relation_has_stopped_only_once_its_silence_is_beyond_chance(nigh
     assert states == ["published"] * 3 + ["held"]
 
 
+def held_days(nights, tmp_path, tables_on, days, promoted=()):
+    """`tables_on` gives each table's rows by day. They are all of one relation."""
+    held = []
+    for day in days:
+        tables = [
+            pa.concat_tables(
+                edges(shoppers + 500 * place, products, times)
+                for shoppers, products, times in starmap(purchases, enumerate(rows_by_day))
+            )
+            for place, rows_by_day in enumerate(tables_on(day))
+            if any(rows_by_day)
+        ]
+        run = nights.submit(f"n{day}", date=on(FIRST_DAY + day))
+        if nights.complete(run, Chain(tmp_path).census(*tables)) == "held":
+            held.append(day)
+        if day in promoted:
+            nights.ledger.promote(run.id)
+    return held
+
+
+@pytest.mark.parametrize("rows", [30, 600])
+@pytest.mark.parametrize("lag", [0, 4])
+def test_a_feed_that_stops_beside_another_table_of_its_relation_is_held(nights, tmp_path, rows, lag):
+    def tables(day):
+        return [300] * day, [rows] * ((day if day > 14 else min(day, 10)) - lag)
+
+    assert held_days(nights, tmp_path, tables, range(9, 16)) == [13, 14]
+    assert "the feed of table 2 seems to have stopped" in nights.ledger.run("n13").reason
+
+
+def test_a_table_may_stop_between_two_runs_and_one_promotion_closes_it(nights, tmp_path):
+    def tables(day):
+        return [300] * day, [300] * min(day, 10)
+
+    assert held_days(nights, tmp_path, tables, [8, 13, 14, 19], promoted=[13]) == [13]
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        pytest.param(lambda day: ([300] * 9, [0] * 9 + [300] * (day - 9)), id="an archive"),
+        pytest.param(lambda day: ([300] * 9, [0] * 8 + [15] + [300] * (day - 9)), id="and late rows"),
+        pytest.param(lambda day: ([300] * day, [90] * 10, [0] * 10 + [90] * (day - 10)), id="a new month"),
+        pytest.param(lambda day: ([300] * day, [300] * 4), id="closed long ago"),
+        pytest.param(lambda day: ([300] * day, [300] * (day - 4)), id="always late"),
+        pytest.param(lambda day: ([300] * day, [1] * 10), id="rare"),
+    ],
+)
+def test_a_table_that_is_no_stopped_feed_holds_nothing(nights, tmp_path, tables):
+    assert not held_days(nights, tmp_path, tables, range(10, 16))
+
+
+@pytest.mark.parametrize("ordinary_days", [0, 1])
+def test_ordinary_days_after_an_import_are_not_thin(chain, ordinary_days):
+    for days in (ordinary_days, 5):
+        assert not chain.night(log([15_000, *[1000] * days]))
+
+
+def test_rows_that_are_dated_too_late_are_held_after_a_single_day_too(chain):
+    assert not chain.night(log([4000]))
+    assert "are their times wrong" in chain.night(log([4000, 4000, 300, 300, 300]))
+
+
 @pytest.mark.parametrize("late", [10, 100])
 def test_a_few_rows_that_are_dated_too_late_hold_no_later_night(chain, late):
     assert not chain.night(log([100] * 100))
@@ -103,6 +175,19 @@ def test_a_shuffled_newest_day_is_held_though_it_is_a_small_part_of_the_log(chai
     wreck = pa.concat_tables([*old, sound, shuffled(last, share=1)])
     assert "recall on the newest edges fell" in chain.night(wreck, **how)
     assert not chain.night(pa.concat_tables([*old, sound, last]), **how)
+
+
+@BOTH_KINDS
+def test_a_shuffled_day_is_held_in_a_shop_too_small_to_score_its_newest_edges(chain, continuation):
+    how = {"continuation": continuation}
+    assert not chain.night(log([200] * 40))
+    assert not chain.night(sound := log([200] * 41), **how)
+    assert figures(chain.latest).holdout.newest.edges < 20
+    shoppers, products, times = purchases(41, 200)
+    wreck = shuffled(last := edges(shoppers, products, times), share=1)
+    assert "fit their sources no better" in chain.night(pa.concat_tables([sound, wreck]), **how)
+    robot = edges(np.full(400, 7), np.arange(400), np.full(400, 41.999))
+    assert not chain.night(pa.concat_tables([sound, last, robot]), **how)
 
 
 def test_a_small_type_of_a_large_relation_may_leave_with_its_window(chain, monkeypatch):
@@ -147,6 +232,20 @@ def test_a_small_relation_that_is_loaded_twice_is_held(chain, monkeypatch):
     assert "'refunded' repeat each other" in chain.night(orders, pa.concat_tables([refunds] * 2))
 
 
+@BOTH_KINDS
+@pytest.mark.parametrize("rows", [20, 600])
+def test_so_is_one_without_times(chain, monkeypatch, rows, continuation):
+    monkeypatch.setattr("graphquilt.pipeline.index.distinct._SAMPLED_ROWS", 300)
+    orders, refunds = (
+        edges(*purchases(0, 20_000)[:2]),
+        edges(*purchases(4, 2 * rows)[:2], relation="refunded"),
+    )
+    assert not chain.night(orders, refunds[:rows])
+    twice = pa.concat_tables([refunds[:rows]] * 2)
+    assert "'refunded' repeat each other" in chain.night(orders, twice, continuation=continuation)
+    assert not chain.night(orders, refunds, continuation=continuation)
+
+
 def home_stores(stores):
     return edges(np.arange(len(stores)), stores, relation="shops_at", types=("shopper", "store"))
 
@@ -158,6 +257,18 @@ def test_a_false_hub_is_held_though_it_takes_from_other_hubs(chain, stores, hub,
     assert not chain.night(orders, home_stores(sound))
     wreck = home_stores(np.where(np.arange(4000) < 800, hub, sound))
     assert "a few nodes have gained" in chain.night(orders, wreck, continuation=continuation)
+
+
+def test_a_states_rows_may_move_between_values_but_a_false_hub_is_held_there_too(chain):
+    orders, draw = edges(*purchases(0, 20_000, shoppers=4000)[:2]), np.random.default_rng(0).random(4000)
+
+    def night(*bounds):
+        return chain.night(orders, Table(home_stores(np.digitize(draw, bounds)), kind="state"))
+
+    assert not night(0.5, 0.85, 0.97)
+    for wreck in [(0.5, 0.7, 0.8), (0.5, 0.7, 0.8, 0.85), (0.9, 0.95, 0.97)]:
+        assert "a few nodes have gained" in night(*wreck)
+    assert not night(0.62, 0.85, 0.97)
 
 
 def test_closing_a_few_stores_makes_no_hub_of_the_others(chain):
@@ -173,6 +284,19 @@ def test_the_deal_of_the_day_may_take_the_place_of_one_that_has_expired(chain):
 
     for first in range(3):
         assert not chain.night(pa.concat_tables(map(rows, range(first, first + 3))))
+
+
+def test_a_window_of_one_day_may_have_another_deal_each_day_but_no_larger_one_and_no_second(chain):
+    def rows(day, *shares):
+        shoppers, products, days = purchases(day, 8000)
+        for place, share in enumerate(shares):
+            products[place :: round(1 / share)] = 10 * day + place
+        return edges(shoppers, products, days)
+
+    for day in range(3):
+        assert not chain.night(rows(day, 0.1))
+    assert "a few nodes have gained" in chain.night(rows(3, 0.2))
+    assert "a few nodes have gained" in chain.night(rows(3, 0.1, 0.1))
 
 
 @BOTH_KINDS
@@ -201,3 +325,19 @@ def test_a_late_basket_is_not_taken_for_the_start_of_a_window(chain):
     basket = edges(np.full(40, 7), np.arange(40), np.full(40, -0.5))
     for rows_by_day in ([5000, *[1000] * 4], [0, *[1000] * 5]):
         assert not chain.night(pa.concat_tables([basket, log(rows_by_day)]))
+
+
+def test_a_few_baskets_that_were_seen_to_come_late_are_not_taken_for_the_start_either(chain):
+    late = edges(np.arange(3), np.arange(3), np.full(3, -0.5))
+    assert not chain.night(log([5000, *[1000] * 2]))
+    for rows_by_day in ([5000, *[1000] * 3], [5000, *[1000] * 4], [0, *[1000] * 5]):
+        assert not chain.night(pa.concat_tables([late, log(rows_by_day)]))
+
+
+def test_late_rows_of_a_day_that_expires_are_not_its_old_rows_with_other_ids(chain):
+    def of_day(day, seed, rows):
+        return edges(*purchases(seed, rows)[:2], np.full(rows, day))
+
+    days = [of_day(day, day, 600) for day in range(4)]
+    assert not chain.night(pa.concat_tables(days[:3]))
+    assert not chain.night(pa.concat_tables([*days[1:], of_day(0, 9, 60)]))

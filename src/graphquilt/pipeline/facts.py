@@ -93,10 +93,17 @@ class DistinctEdges(Frozen):
     long_sketch: str = ""
     """Another, which shows smaller changes. Version 0.3 had only the first."""
 
-    def error(self, relation: str) -> float:
+    fewest_sampled: int = 0
+    """A small relation has a larger share, which gives it so many rows."""
+
+    def error(self, relation: str, rows: int) -> float:
         """The standard error of a relation's count. An empty sample is no surer than a sample of one."""
-        sampled = max(self.by_relation[relation] * self.sampled_share, 1)
-        return math.sqrt(sampled * (1 - self.sampled_share)) / self.sampled_share
+        share = share_of_relation(self.sampled_share, self.fewest_sampled, rows)
+        return math.sqrt(max(self.by_relation[relation] * share, 1) * (1 - share)) / share
+
+
+def share_of_relation(of_graph: float, fewest: int, rows: int) -> float:
+    return max(of_graph, min(fewest / max(rows, 1), 1))
 
 
 class Log(Frozen):
@@ -108,6 +115,8 @@ class Log(Frozen):
     """The same for each of the relation's tables, if it has a few."""
     lull: int | None = None
     """The seconds over which its last few rows came, if it has so many. A silence as long may be chance."""
+    feed: str | None = None
+    """What messages call a table. One whose place another has taken is no feed."""
 
 
 class LostRows(Frozen):
@@ -157,6 +166,8 @@ class Overlap(Frozen):
     """How many have passed, by the newest edges or by a stated window. It is at least one."""
     thin_days: int = 0
     """The new days at its end that have some rows, but under a quarter of those of a usual day before."""
+    expired_hubs: list[float] = Field(default_factory=list)
+    """If no day is in common, the shares of the rows that the few largest nodes had, in descending order."""
     lost: LostRows | None
     """The worst loss of any table."""
     gone_back: str | None
@@ -164,6 +175,15 @@ class Overlap(Frozen):
     rewritten: Rewritten
     common: CommonDays | None
     """This is None if the runs have no day in common."""
+
+
+class Foreseen(Frozen):
+    """How well the continued run's vectors foresaw who has which of a relation's new rows."""
+
+    edges: int
+    lead: float
+    """By how much a source's cosine with its own new targets exceeds that with the others'."""
+    standard_error: float
 
 
 class Survivors(Frozen):
@@ -225,6 +245,8 @@ class Census(Facts):
     """For the same relations, the sum of the edges that each node has beyond 1% of all of that relation's."""
     hubs: dict[str, list[Hub]] = Field(default_factory=dict)
     """Those nodes one by one, by the relation's `short_name`, if the continued run's degrees were read."""
+    states: list[str] = Field(default_factory=list)
+    """Those of their relations whose tables are all declared to be states."""
     distinct: DistinctEdges | None = None
     tables: list[Tally] = Field(default_factory=list)
     """How many rows each table of the input gave, and how many of them were skipped as bad."""
@@ -244,6 +266,8 @@ class Census(Facts):
     dated: dict[str, Log] = Field(default_factory=dict, validation_alias=AliasChoices("dated", "logs"))
     overlaps: dict[str, Overlap] = Field(default_factory=dict)
     """Both are for the largest relations that have times, by their `short_name`."""
+    foreseen: dict[str, Foreseen] = Field(default_factory=dict)
+    """For those of them that have enough new rows."""
     checksum: str = ""
     """A hash of the rows that were read. It does not depend on their order, or on the files that had them."""
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)

@@ -8,6 +8,7 @@ import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from datetime import timedelta
+from itertools import chain, repeat
 from typing import Final, Self
 
 from graphquilt.pipeline.facts import (
@@ -23,7 +24,7 @@ from graphquilt.pipeline.facts import (
     short_name,
     with_short_names,
 )
-from graphquilt.runs.recall import lower_forecast, lower_recall
+from graphquilt.runs.recall import lower_forecast, lower_foresight, lower_recall
 from graphquilt.settings import CheckSettings
 
 _LONGEST_NAME: Final = 60
@@ -137,7 +138,13 @@ def _larger_hubs(tonight: Census, before: Census, limits: CheckSettings) -> Iter
             share_before = max(share_before, common.at_hubs_before)
         gain = tonight.at_hubs[relation] / rows - share_before
         if hubs := tonight.hubs.get(short_name(relation)):
-            of_a_few, of_all = _gains(hubs, rows, before.edges[relation], common)
+            rows_before = before.edges[relation]
+            of_all = _gain_of_all(hubs, rows, rows_before, common)
+            if short_name(relation) in tonight.states:
+                hubs = _doubled(hubs, rows_before)
+            elif overlap := tonight.overlaps.get(short_name(relation)):
+                hubs = _in_place_of(hubs, overlap.expired_hubs, rows_before)
+            of_a_few = _gain_of_a_few(hubs, rows, rows_before, common)
             gain = max(of_a_few - (_declared_turnover(relation, limits) or 0), min(gain, of_all))
         if gain > max(limits.max_hub_gain, limits.ignored_loss / rows, _STANDARD_ERRORS / math.sqrt(rows)):
             yield (
@@ -146,11 +153,19 @@ def _larger_hubs(tonight: Census, before: Census, limits: CheckSettings) -> Iter
             )
 
 
-def _gains(hubs: list[Hub], rows: int, rows_before: int, common: CommonDays | None) -> tuple[float, float]:
-    """The least share of the rows that a few hubs have gained, and the most that all of them have.
+def _in_place_of(hubs: list[Hub], expired: list[float], rows_before: int) -> list[Hub]:
+    """If every row is new, the largest node may be another than before, and so may the next largest."""
+    pairs = zip(sorted(hubs, reverse=True), chain(expired, repeat(0)), strict=False)
+    return [Hub(hub.edges, max(hub.before, round(share * rows_before))) for hub, share in pairs]
 
-    The hubs' sum stays if they take from each other, and rises with no gain if the relation shrinks.
-    """
+
+def _doubled(hubs: list[Hub], rows_before: int) -> list[Hub]:
+    """A state's rows move from value to value, so each may grow to twice its size beside the rest."""
+    return [Hub(hub.edges, 2 * hub.before * rows_before // (rows_before + hub.before)) for hub in hubs]
+
+
+def _gain_of_a_few(hubs: list[Hub], rows: int, rows_before: int, common: CommonDays | None) -> float:
+    """The least share of the rows that they have gained. The hubs' sum stays if they take from each other."""
     growth = max(rows / rows_before, 1)
     surely = [
         max(
@@ -161,12 +176,13 @@ def _gains(hubs: list[Hub], rows: int, rows_before: int, common: CommonDays | No
         )
         for hub in hubs
     ]
-    of_a_few = sum(sorted(surely)[1 - FEWEST_NODES :]) / rows
-    kept = 1.0
-    if common:
-        of_a_few -= common.hubs_expired
-        kept = min((common.rows_before + max(rows - common.rows, 0)) / rows_before, 1)
-    return of_a_few, sum(max(hub.edges - kept * hub.before, 0) for hub in hubs) / rows
+    return sum(sorted(surely)[1 - FEWEST_NODES :]) / rows - (common.hubs_expired if common else 0)
+
+
+def _gain_of_all(hubs: list[Hub], rows: int, rows_before: int, common: CommonDays | None) -> float:
+    """The most that they have gained. The hubs' sum rises with no gain if the relation shrinks."""
+    kept = min((common.rows_before + max(rows - common.rows, 0)) / rows_before, 1) if common else 1
+    return sum(max(hub.edges - kept * hub.before, 0) for hub in hubs) / rows
 
 
 def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
@@ -177,7 +193,9 @@ def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator
         if not rows or not (rows_before := before.edges.get(relation)):
             continue
         growth = rows / rows_before
-        noise = math.hypot(tonight.distinct.error(relation), growth * before.distinct.error(relation))
+        noise = math.hypot(
+            tonight.distinct.error(relation, rows), growth * before.distinct.error(relation, rows_before)
+        )
         estimates = [
             (tonight.distinct.by_relation[relation], growth * before.distinct.by_relation[relation], noise)
         ]
@@ -317,6 +335,10 @@ def _is_beyond_chance(renamed: Renamed) -> bool:
     return renamed.passed >= by_chance + max(_STANDARD_ERRORS * noise, FEWEST_NODES)
 
 
+def _unforeseen(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
+    return lower_foresight(tonight.foreseen, before.foreseen, limits.max_recall_loss)
+
+
 _OF_THE_CENSUS: Final = (
     _fewer_nodes,
     _fewer_edges,
@@ -326,6 +348,7 @@ _OF_THE_CENSUS: Final = (
     _thin_end,
     _lost_nodes,
     _other_ids,
+    _unforeseen,
 )
 
 

@@ -4,17 +4,16 @@ Order is stated. Two runs are compared by their dates if both have one, and by t
 times. Only if neither tells them apart does `undated` look for other signs.
 """
 
-import math
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from datetime import timedelta
 from typing import Final, NamedTuple
 
 from graphquilt.pipeline.facts import SAME_END, Census
-from graphquilt.runs import checks, undated
+from graphquilt.runs import checks, silence, undated
 from graphquilt.runs.dates import DAY, moment, parse_date
 from graphquilt.runs.ledger import Ledger, Stored
-from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord, Silence
+from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord
 
 _CONCERNS_KEPT: Final = 10
 _AROUND_A_DATE: Final = DAY
@@ -111,11 +110,7 @@ def carried_on(run: RunRecord, current: RunRecord | None) -> RecordChanges:
     if current is None or run.terms.fresh or run.terms.backfill:
         return {}
     date = current.date or current.last_date
-    return {
-        "last_date": str(date) if date else None,
-        "silent_since": _silent_since(run.census, current),
-        "silences": _silences(run.census, current),
-    }
+    return {**silence.carried_on(run.census, current), "last_date": str(date) if date else None}
 
 
 def _ends_too_late(run: RunRecord, tonight: Census | None, current: RunRecord | None) -> Iterator[str]:
@@ -146,57 +141,7 @@ def _out_of_order(
     if reason := _why_earlier(run, tonight, current) or _why_input_is_old(ledger, run, tonight, current):
         yield reason
     elif tonight and tonight.end is not None:
-        yield from _stopped_feeds(run, tonight, tonight.end, current)
-
-
-def _stopped_feeds(run: RunRecord, tonight: Census, end: int, current: RunRecord) -> Iterator[str]:
-    """The whole graph, or else each relation. Without a date, the others show how time has passed."""
-    limits = run.terms.checks
-    allowed = f"(max_silent_days allows {limits.max_silent_days:g})"
-    if current.newest_edge is None or current.census is None:
-        return
-    days = _silent_days(run, current.silent_since or current.stated, advance=end - current.newest_edge)
-    if days > limits.max_silent_days:
-        yield (
-            f"its feed seems to have stopped: the date has moved on by {days:,.3g} days, and the newest "
-            f"edge is still of {moment(end)} {allowed}"
-        )
-        return
-    for relation, log in tonight.dated.items():
-        before = current.census.dated.get(relation)
-        if before is None or log.lull is None or not checks.is_a_feed(relation, limits):
-            continue
-        since = _silence(current, relation)
-        days = _silent_days(run, since.stated, advance=log.end - before.end)
-        if None in (run.stated, since.stated) and log.end <= before.end:
-            days = round((end - (since.newest_edge or end)) / DAY)
-        if days > max(limits.max_silent_days, log.lull / DAY):
-            yield (
-                f"the feed of relation {relation!r} seems to have stopped: {days:,.3g} days have passed, and "
-                f"its newest edge is still of {moment(log.end)} {allowed}. "
-                'If it need not gain rows, give its table kind = "state", or the relation a max_turnover of 1'
-            )
-
-
-def _silent_days(run: RunRecord, since: int | None, advance: int) -> float:
-    """A feed may stop between two runs. Only the bounds of a window show that its times follow the dates."""
-    if run.stated is None or since is None:
-        return 0
-    with_edges = math.ceil(max(advance, 0) / DAY)
-    if with_edges and not (run.spec.snapshot.since and run.spec.snapshot.until):
-        return 0
-    return (run.stated - since) / DAY - with_edges
-
-
-def _silence(current: RunRecord, relation: str) -> Silence:
-    first = Silence(stated=current.silent_since or current.stated, newest_edge=current.newest_edge)
-    return current.silences.get(relation, first)
-
-
-def _silences(tonight: Census | None, current: RunRecord) -> dict[str, Silence]:
-    ours, theirs = (census.dated if census else {} for census in (tonight, current.census))
-    silent = (name for name, log in ours.items() if name in theirs and log.end <= theirs[name].end)
-    return {name: _silence(current, name) for name in silent}
+        yield from silence.stopped_feeds(run, tonight, tonight.end, current)
 
 
 def _has_earlier_date(run: RunRecord, other: RunRecord) -> bool:
@@ -251,13 +196,6 @@ def _data_order(run: RunRecord, known: Sequence[PastRun]) -> int:
     """When its data was first submitted, even if that was in other files."""
     orders = [past.data_order for past in known if run.rows and run.rows in past.marks()]
     return min(filter(None, [run.data_order, *orders]))
-
-
-def _silent_since(tonight: Census | None, current: RunRecord) -> int | None:
-    """If tonight brings no newer edge, the time that was stated by the first run to have the newest one."""
-    if tonight is None or tonight.end is None or current.newest_edge is None:
-        return None
-    return (current.silent_since or current.stated) if tonight.end <= current.newest_edge else None
 
 
 def census(ledger: Ledger, run: RunRecord) -> Census | None:

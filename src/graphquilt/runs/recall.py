@@ -5,10 +5,10 @@ joins, or when an unusual day leaves a window, and none of those is a fault.
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple, Self, TypeAlias
 
-from graphquilt.pipeline.facts import DayHits, Holdout, Recall, short_name
+from graphquilt.pipeline.facts import DayHits, Foreseen, Holdout, Recall, short_name
 
 _FEWEST_EDGES = 100
 _STANDARD_ERRORS = 3
@@ -70,11 +70,31 @@ def lower_forecast(tonight: Holdout, before: Holdout, max_loss: float) -> Iterat
     groups = {"": relations} | {f" of relation {short_name(name)!r}": [name] for name in relations}
     for title, names in groups.items():
         edges, now, then, noise = _forecasts([(ours[name], theirs[name]) for name in names])
-        allowed = max(max(max_loss, _DAILY_SWING) * then, max_loss * then + noise)
+        allowed = _allowed_fall(then, noise, max_loss)
         if edges >= _FEWEST_NEWEST and then - now > allowed:
             fall = f"from {then:.3f} to {now:.3f} (a fall of {allowed:.3f} is allowed)"
             yield f"recall on the newest edges{title} fell {fall}"
             return
+
+
+def lower_foresight(
+    tonight: Mapping[str, Foreseen], before: Mapping[str, Foreseen], max_loss: float
+) -> Iterator[str]:
+    """The limits are those of `lower_forecast`, and the new rows must also fit no better than by chance."""
+    for name in sorted(tonight.keys() & before.keys()):
+        ours, theirs = tonight[name], before[name]
+        noise = _STANDARD_ERRORS * math.hypot(ours.standard_error, theirs.standard_error)
+        has_fallen = theirs.lead - max(ours.lead, 0) > _allowed_fall(theirs.lead, noise, max_loss)
+        is_chance = ours.lead < _STANDARD_ERRORS * ours.standard_error
+        if min(ours.edges, theirs.edges) >= _FEWEST_NEWEST and has_fallen and is_chance:
+            yield (
+                f"the new rows of relation {name!r} fit their sources no better than each other's: "
+                f"their lead in cosine fell from {theirs.lead:.3f} to {ours.lead:.3f}"
+            )
+
+
+def _allowed_fall(then: float, noise: float, max_loss: float) -> float:
+    return max(max(max_loss, _DAILY_SWING) * then, max_loss * then + noise)
 
 
 def _forecasts(relations: Sequence[tuple[Recall, Recall]]) -> _Comparison:

@@ -222,6 +222,8 @@ class RunRecord(Frozen):
     """If it brought no newer edge than that run, the time `stated` by the first to have the newest one."""
     silences: dict[str, Silence] = Field(default_factory=dict)
     """Likewise for each dated relation that brought no newer edge, by its `short_name`."""
+    lags: dict[str, dict[str, int]] = Field(default_factory=dict)
+    """By relation and `Log.feed`: the days by which a table ends before the others while it gains rows."""
     concerns: tuple[str, ...] = ()
     """Why it was not made current when it completed. They stay if it is promoted."""
     exit_code: int = 0
@@ -394,6 +396,7 @@ class RecordChanges(TypedDict, total=False):
     last_date: str | None
     silent_since: int | None
     silences: dict[str, Silence]
+    lags: dict[str, dict[str, int]]
     concerns: tuple[str, ...]
     exit_code: int
     bad_input: bool

@@ -5,28 +5,47 @@ So an edge is sampled once however often it is repeated, and on every night that
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import F64, I32, I64
 from graphquilt.kernels.randomness import derive, hashes
-from graphquilt.pipeline.facts import DistinctEdges
+from graphquilt.pipeline.facts import DistinctEdges, share_of_relation
 from graphquilt.settings import Frozen
 
 _SAMPLED_ROWS = 50_000
 """A relation with a fiftieth of the rows is then counted to within 3%."""
+_FEWEST_OF_A_RELATION = 256, 2048
+"""However small it is. The more relations there are, the fewer each has, within those bounds."""
 _SKETCH_LENGTH = 256
 _LONG_SKETCH_LENGTH = 2048
 _BITS_BEYOND_FLOAT32 = 29
 """A weight that is written again as text, or as another type, may differ in these."""
 
 
-def _sampled_share(spec: RunSpec) -> float:
-    return _SAMPLED_ROWS / max(spec.snapshot.edge_rows, _SAMPLED_ROWS)
+class Shares(NamedTuple):
+    """How much is sampled."""
+
+    of_graph: float
+    fewest: int
+    rows: Mapping[str, int]
+    """By relation."""
+
+    @classmethod
+    def of(cls, spec: RunSpec, rows: Mapping[str, int]) -> Self:
+        fewest = np.clip(_SAMPLED_ROWS // max(len(rows), 1), *_FEWEST_OF_A_RELATION)
+        return cls(_SAMPLED_ROWS / max(spec.snapshot.edge_rows, _SAMPLED_ROWS), int(fewest), rows)
+
+    def of_relation(self, name: str) -> float:
+        return share_of_relation(self.of_graph, self.fewest, self.rows.get(name, 0))
+
+
+def _highest(share: float) -> int:
+    return int(share * (1 << 63)) - 1
 
 
 class Fingerprints(Frozen):
@@ -34,10 +53,11 @@ class Fingerprints(Frozen):
     """Those of the sampled edges."""
 
     @classmethod
-    def of(cls, spec: RunSpec, sources: I64, targets: I64, relations: I32, names: Sequence[str]) -> Self:
+    def of(cls, shares: Shares, sources: I64, targets: I64, relations: I32, names: Sequence[str]) -> Self:
         """The ends are hashes of keys, and the relations are positions among the names."""
         fingerprints = hashes(derive("fingerprint"), 3 * sources + targets)
-        rows = np.flatnonzero(fingerprints <= int(_sampled_share(spec) * (1 << 63)) - 1)
+        limits = np.array([_highest(shares.of_relation(name)) for name in names], np.int64)
+        rows = np.flatnonzero(fingerprints <= limits[relations])
         sampled = defaultdict[str, set[int]](set)
         for code, fingerprint in zip(relations[rows].tolist(), fingerprints[rows].tolist(), strict=True):
             sampled[names[code]].add(fingerprint)
@@ -68,13 +88,16 @@ def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I
     return (int(rows.sum()) + int(keys[2 * edges :].sum())) % 2**64
 
 
-def count_distinct(spec: RunSpec, samples: Iterable[Fingerprints], relations: Iterable[str]) -> DistinctEdges:
+def count_distinct(shares: Shares, samples: Iterable[Fingerprints]) -> DistinctEdges:
     by_relation = Fingerprints.merged(samples).by_relation
-    descending = sorted(chain.from_iterable(by_relation.values()), reverse=True)
-    share = _sampled_share(spec)
+    limit = _highest(shares.of_graph)
+    descending = sorted((each for each in chain(*by_relation.values()) if each <= limit), reverse=True)
     return DistinctEdges(
-        by_relation={name: round(len(by_relation.get(name, ())) / share) for name in relations},
-        sampled_share=share,
+        by_relation={
+            name: round(len(by_relation.get(name, ())) / shares.of_relation(name)) for name in shares.rows
+        },
+        sampled_share=shares.of_graph,
+        fewest_sampled=shares.fewest,
         sketch=_sketch(descending, _SKETCH_LENGTH),
         long_sketch=_sketch(descending, _LONG_SKETCH_LENGTH),
     )

@@ -9,7 +9,7 @@ from graphquilt.kernels.grouping import group, take
 from graphquilt.method import handles
 from graphquilt.pipeline.common import locate
 from graphquilt.pipeline.index.directory import KeptSummaries
-from graphquilt.pipeline.index.distinct import Fingerprints
+from graphquilt.pipeline.index.distinct import Fingerprints, Shares
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.roll import Identities, by_row, kept_arcs, kept_nodes
 from graphquilt.pipeline.index.row_sample import SampledRows, Sampler, SomeEdges
@@ -32,6 +32,7 @@ def survey_kept(task: Task, identities: Shuffle[Identities], labels: Labels) -> 
     types = take(labels.kept_types, keys.types)
     names = labels.last_relations
     sampler = Sampler(task, labels)
+    shares = Shares.of(task.spec, labels.rows)
     summed_up, fingerprints = [], []
     for first, arcs in kept_arcs(task).in_blocks(_ARCS_AT_ONCE):
         arcs.repeats[:] *= labels.are_live(arcs.origins)
@@ -54,7 +55,7 @@ def survey_kept(task: Task, identities: Shuffle[Identities], labels: Labels) -> 
             relation_names=names,
         )
         sampler.sift(some)
-        fingerprints.append(Fingerprints.of(task.spec, *some.hashes_of_ends, some.relations, names))
+        fingerprints.append(Fingerprints.of(shares, *some.hashes_of_ends, some.relations, names))
 
     found = Summaries.concatenated(summed_up)
     found.relations[:] = take(labels.kept_relations, found.relations)

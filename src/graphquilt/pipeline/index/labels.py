@@ -13,7 +13,6 @@ from graphquilt.kernels.columns import I32, I64, Columns, Mask, RaggedBy
 from graphquilt.kernels.grouping import take
 from graphquilt.method.weights import Moments
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.distinct import Fingerprints
 from graphquilt.pipeline.index.holdout import Period
 from graphquilt.pipeline.index.origins import Origin, Origins, matching
 from graphquilt.pipeline.index.reserve import Reserve
@@ -54,9 +53,8 @@ class SplitFacts(Frozen):
 
 
 class SplitLabels(SplitFacts):
-    """With the samples that tonight takes of a new split."""
+    """With the sample that tonight takes of a new split."""
 
-    fingerprints: Fingerprints
     sampled_times: list[int]
 
 
@@ -72,6 +70,8 @@ class Labels(Frozen):
     """Those that have edges with times."""
     undated_relations: list[str]
     """Those that may have edges without."""
+    states: list[str]
+    """Those whose tables are all declared to be states."""
     last_time: int | None
     """That of the latest edge, whether or not it is believed."""
     leads_to: list[tuple[str, str]]
@@ -88,6 +88,10 @@ class Labels(Frozen):
     def relations_with_edges(self) -> list[str]:
         """The relations by which degrees are counted. A name that no edge uses must not change a digest."""
         return [name for name, edges in self.relations.items() if edges.count]
+
+    @property
+    def rows(self) -> dict[str, int]:
+        return {name: edges.count for name, edges in self.relations.items()}
 
     @property
     def sales(self) -> dict[int, tuple[int, ...]]:
@@ -134,7 +138,6 @@ class KeptLabels(Frozen):
 class Listed(Outputs):
     labels: Labels
     codes: LabelCodes
-    fingerprints: Fingerprints
     night: Night
     last_axes: Axes
     kept: Cached[KeptLabels]
@@ -171,6 +174,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         for name, sums in split.relations.items():
             edges[name] += sums
     check_count("relations", len(edges), MOST_RELATIONS)
+    in_logs = {name for split in splits if not split.tally.declared.is_state for name in split.relations}
     reserve = Reserve.of(task)
     labels = Labels(
         types={use.name: use.textual for use in reconcile(use for split in splits for use in split.types)},
@@ -179,6 +183,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         tables=tables,
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
         undated_relations=sorted({name for split in splits for name in _undated_relations(split)}),
+        states=sorted(edges.keys() - in_logs),
         last_time=max((time for split in splits for time in split.marks.times), default=None),
         leads_to=sorted({pair for split in splits for pair in split.leads_to}),
         reserve=reserve,
@@ -199,7 +204,6 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
             *codes_in(labels.types, [[use.name for use in split.types] for split in new]),
             *codes_in(labels.relations_with_edges, [list(split.relations) for split in new]),
         ),
-        fingerprints=Fingerprints.merged(split.fingerprints for split in new),
         night=Night.of(task),
         last_axes=Axes.read(task.blobs, task.spec.previous, task.spec.lost)
         if task.spec.previous

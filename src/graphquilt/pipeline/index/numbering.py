@@ -22,7 +22,8 @@ from graphquilt.pipeline.held import Mark, Marked, are_giants
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
 from graphquilt.pipeline.index.directory import KeptSummaries, Mentions, patch_directory, random_order
-from graphquilt.pipeline.index.distinct import Fingerprints, count_distinct
+from graphquilt.pipeline.index.distinct import Fingerprints, Shares, count_distinct
+from graphquilt.pipeline.index.foresight import KnownEnds, NewRows, foreseen
 from graphquilt.pipeline.index.labels import LabelCodes, Labels
 from graphquilt.pipeline.index.overlap import Findings, beyond_hubs
 from graphquilt.pipeline.index.parse import SplitKeys
@@ -200,7 +201,9 @@ def census(
     tonight: Sample,
     last_night: Imprints,
     dated: Findings | None,
-    new_edges: Fingerprints,
+    new_rows: NewRows | None,
+    their_ends: KnownEnds | None,
+    new_edges: Sequence[Fingerprints],
     kept_edges: Sequence[Fingerprints],
 ) -> Census | Replan:
     """Report the size of the graph, so that the driver knows early if tonight's looks wrong.
@@ -229,11 +232,12 @@ def census(
     sizes = {short_name(name): labels.relations[name].count for name in counts.hubs}
     return Census(
         nodes=nodes,
-        edges={name: edges.count for name, edges in labels.relations.items()},
+        edges=labels.rows,
         connected=counts.connected,
         at_hubs=counts.at_hubs,
         hubs=largest_that_fit(hubs, sizes),
-        distinct=count_distinct(task.spec, [new_edges, *kept_edges], labels.relations),
+        states=[short_name(name) for name in labels.states if name in counts.hubs],
+        distinct=count_distinct(Shares.of(task.spec, labels.rows), [*new_edges, *kept_edges]),
         tables=labels.tables,
         stray_times=labels.period.strays,
         end=None if labels.period.end == UNDATED else labels.period.end,
@@ -243,6 +247,7 @@ def census(
         undated=[short_name(name) for name in labels.undated_relations],
         dated=dated.logs if dated else {},
         overlaps=dated.overlaps if dated else {},
+        foreseen=foreseen(new_rows, their_ends, labels) if new_rows and their_ends else {},
         checksum=labels.checksum,
         survivors=counts.survivors,
         renamed=tonight.compare(last_night, labels.relations_with_edges, list(labels.types)),

@@ -6,7 +6,7 @@ have passed, and no stated window still covers them. Any other row that is gone 
 
 import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final, Self, TypeVar
 
 import numpy as np
@@ -25,10 +25,12 @@ from graphquilt.pipeline.facts import (
     Rewritten,
     short_name,
 )
+from graphquilt.pipeline.index.foresight import NewRows
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.row_sample import (
     FEWEST_NEWEST,
     Candidates,
+    DatedEvents,
     Events,
     LastSeen,
     Rows,
@@ -47,6 +49,8 @@ _STANDARD_ERRORS: Final = 3
 _MOST_TYPES: Final = 8
 _MOST_TABLES: Final = 16
 _RECENT_DAYS: Final = 28
+_FEWEST_DAYS: Final = 3
+"""The median of fewer may be an import."""
 _THIN_DAY: Final = 1 / 4
 """As a share of the rows of a usual day."""
 
@@ -61,6 +65,7 @@ class Findings(Frozen):
 class Compared(Outputs):
     sample: Kept[BlobRef]
     findings: Findings
+    new_rows: NewRows
 
 
 @step("index", per="run")
@@ -69,11 +74,11 @@ def compare_rows(
     labels: Labels,
     rows: Candidates,
     runners_up: Sequence[Rows],
-    events: Events,
+    events: DatedEvents,
     nodes: LastSeen,
     kept_rows: Candidates | None,
     kept_runners_up: Sequence[Rows],
-    kept_events: Events | None,
+    kept_events: DatedEvents | None,
     kept_nodes: LastSeen | None,
 ) -> Compared:
     """Look for the last run's sample among tonight's rows, and keep tonight's for the next run."""
@@ -85,11 +90,12 @@ def compare_rows(
     found = _joined(Rows, sent, *more)
     is_extreme = found.extremes(scope.newest)
     is_sampled = found.hashes <= np.append(scope.limits, -1)[found.relations]
+    events = _joined(DatedEvents, events, kept_events).merged()
     sample = RowSample(
         scope=scope,
         sought=np.unique(found.hashes[is_extreme]),
         rows=found.where(is_extreme | is_sampled).merged(),
-        events=_joined(Events, events, kept_events).merged(),
+        events=_joined(Events, events),
         nodes=_joined(LastSeen, nodes, kept_nodes).sampled(scope),
     )
     last = RowSample.of_last_run(task)
@@ -98,13 +104,24 @@ def compare_rows(
     starts = [] if snapshot.since is None else [snapshot.since, *snapshot.later_starts]
     logs = {}
     overlaps = {}
-    for name in scope.relations:
+    new_rows = [NewRows.empty()]
+    late = {name: day for name, day in last.scope.late.items() if name in scope.relations} if last else {}
+    for code, name in enumerate(scope.relations):
         ours = _Relation.of(sample, name)
         if ours.tables:
             logs[short_name(name)] = ours.log()
         if last and name in last.scope.relations and (theirs := _Relation.of(last, name)).tables:
-            overlaps[short_name(name)] = _overlap(ours, theirs, still_there, starts)
-    return Compared(sample.write(task), Findings(logs=logs, overlaps=overlaps))
+            its_events = events.where(events.relations == code)
+            new = _new_rows(ours, theirs)
+            codes = np.full_like(new.relations, labels.dated_relations.index(name))
+            new_rows.append(NewRows(codes, new.sources, new.targets))
+            if _has_late_rows(ours, theirs):
+                late[name] = ours.end // DAY
+            overlaps[short_name(name)] = _overlap(
+                ours, theirs, its_events, still_there, starts, late.get(name, 0)
+            )
+    sample = replace(sample, scope=scope.model_copy(update={"late": late}))
+    return Compared(sample.write(task), Findings(logs=logs, overlaps=overlaps), _joined(NewRows, *new_rows))
 
 
 def _joined(kind: type[T], *parts: T | None) -> T:
@@ -147,19 +164,41 @@ class _Relation:
         return self.rows.times[self.tables[table]]
 
     def log(self) -> Log:
-        tables = [Log(end=self.times(table)[-1]) for table in self.tables]
-        dated = self.rows.times[self.rows.times != UNDATED]
         return Log(
             end=self.end,
-            tables=tables if 1 < len(tables) <= _MOST_TABLES else [],
-            lull=self.end - dated[-FEWEST_NEWEST] if len(dated) >= FEWEST_NEWEST else None,
+            tables=list(map(self._log_of, self.tables)) if 1 < len(self.tables) <= _MOST_TABLES else [],
+            lull=_lull(self.rows.times[self.rows.times != UNDATED]),
         )
+
+    def _log_of(self, table: int) -> Log:
+        times = self.times(table)
+        has_heir = any(self._follows(other, times) for other in self.tables if other != table)
+        feed = None if has_heir else short_name(self.sample.scope.title(table))
+        return Log(end=times[-1], lull=_lull(times), feed=feed)
+
+    def _follows(self, table: int, earlier: I64) -> bool:
+        """Whether the table was empty or thin until those times ended, as a live one is by its archive."""
+        times, end = self.times(table), int(earlier[-1])
+        if times[0] >= end:
+            return True
+        sampled = times[self.rows.hashes[self.tables[table]] <= self.limit]
+        since = max(int(earlier[0]), end - (self.end - end))
+        before, after = (
+            np.count_nonzero((sampled > since) & (sampled <= end)),
+            np.count_nonzero(sampled > end),
+        )
+        return bool(after >= FEWEST_NEWEST and before * (self.end - end) <= _THIN_DAY * after * (end - since))
 
     def hubs(self) -> I64:
         """The nodes that have several of the sampled rows, and over 1% of them, in ascending order."""
         sampled = self.rows.where(self.rows.hashes <= self.limit)
         nodes, degrees = np.unique(np.concatenate([sampled.sources, sampled.targets]), return_counts=True)
         return nodes[degrees > max(len(sampled.hashes) // EDGES_PER_HUB, FEWEST_NODES)]
+
+    def largest_shares(self) -> list[float]:
+        sampled = self.rows.where(self.rows.hashes <= self.limit)
+        largest = np.sort(_degrees(sampled))[:-FEWEST_NODES:-1]
+        return [round(int(degree) / int(sampled.counts.sum()), 4) for degree in largest]
 
     def middles(self) -> Iterator[int]:
         """For each table, a time before which it has half of its rows at most."""
@@ -168,7 +207,32 @@ class _Relation:
             yield int(self.rows.times[sampled[len(sampled) // 2] if len(sampled) else places[0]])
 
 
-def _overlap(ours: _Relation, theirs: _Relation, found: I64, starts: Sequence[int]) -> Overlap:
+def _lull(times: I64) -> int | None:
+    return int(times[-1] - times[-FEWEST_NEWEST]) if len(times) >= FEWEST_NEWEST else None
+
+
+def _degrees(rows: Rows) -> I64:
+    _, nodes = np.unique(np.concatenate([rows.sources, rows.targets]), return_inverse=True)
+    return np.bincount(nodes, np.tile(rows.counts, 2)).astype(np.int64)
+
+
+def _new_rows(ours: _Relation, theirs: _Relation) -> Rows:
+    """In a random order. A large table's newest rows are of one moment, so only its sampled count."""
+    rows = ours.rows.where(ours.rows.times > theirs.end)
+    is_sampled = rows.hashes <= ours.limit
+    if len(is_sampled) < _THIN_DAY * (int(is_sampled.sum()) + 1) * 2**63 / ours.limit:
+        rows = rows.where(is_sampled)
+    return rows.take(np.argsort(rows.hashes)[: ours.sample.scope.newest])
+
+
+def _has_late_rows(ours: _Relation, theirs: _Relation) -> bool:
+    rows = ours.rows.where((ours.rows.hashes <= theirs.limit) & (ours.rows.times <= theirs.end))
+    return not np.isin(rows.hashes[rows.times != UNDATED], theirs.rows.hashes).all()
+
+
+def _overlap(
+    ours: _Relation, theirs: _Relation, events: DatedEvents, found: I64, starts: Sequence[int], late: int
+) -> Overlap:
     """`found` has the sorted hashes of their rows that are still there, and were sought or are sampled."""
     is_sampled = theirs.rows.hashes <= min(ours.limit, theirs.limit)
     is_known = is_sampled | _are_among(theirs.rows.hashes, theirs.sample.sought)
@@ -192,7 +256,7 @@ def _overlap(ours: _Relation, theirs: _Relation, found: I64, starts: Sequence[in
         passed = _passed(
             times, is_gone[known] & ~_are_covered(times, is_gone[known], starts), before=latest_middle
         )
-        if not _has_moved(theirs.rows.take(known), is_gone[known], is_sampled[known], passed, span):
+        if not _has_moved(theirs.rows.take(known), is_gone[known], is_sampled[known], passed, span, late):
             passed = 0
         is_passed[known[:passed]] = True
         newer_half = known[(passed + len(known)) // 2 :][::-1]
@@ -208,9 +272,11 @@ def _overlap(ours: _Relation, theirs: _Relation, found: I64, starts: Sequence[in
     return Overlap(
         days=days,
         thin_days=_thin_days(ours, theirs),
+        expired_hubs=[] if has_common_days else theirs.largest_shares(),
         lost=max(losses, key=lambda loss: loss.least_share, default=None),
         gone_back=gone_back[0] if gone_back else None,
-        rewritten=_rewritten(ours.events, theirs.events),
+        # On a day that has expired, a late row may take the place of one that went.
+        rewritten=_rewritten(events.where(events.times >= until), theirs.events),
         common=_common_days(ours, theirs, staying, range(since, until)) if has_common_days else None,
     )
 
@@ -245,21 +311,22 @@ def _are_covered(times: I64, is_gone: Mask, starts: Sequence[int]) -> Mask:
     return times >= max((start for start in starts if start <= oldest), default=min(starts))
 
 
-def _has_moved(rows: Rows, is_gone: Mask, is_sampled: Mask, passed: int, span: int) -> bool:
+def _has_moved(rows: Rows, is_gone: Mask, is_sampled: Mask, passed: int, span: int, late: int) -> bool:
     """Whether the table's start has moved on, so that only stragglers are left before the rows that went.
 
     It has not if half a usual day's rows are left there, or if all are and they lead right up to the gap.
+    Rows were seen to come late until the day `late`, so a few from before then show nothing.
     """
     is_passed = np.arange(len(is_gone)) < passed
     since, _ = _busiest_stretch(rows.where(is_passed & is_gone & is_sampled), span)
     is_older = is_sampled & (rows.times < since)
-    left = rows.times[is_older & ~is_gone]
-    if len(left) < FEWEST_NODES:
-        return True
-    just_before = rows.sources[is_older & (rows.times >= since - span)]  # One late basket has many rows.
-    if len(left) == is_older.sum() and _count(just_before) >= FEWEST_NODES:
+    is_before_gap = rows.times < rows.times[is_gone].min(initial=since)
+    just_before = rows.sources[is_before_gap & (rows.times >= since - span)]  # A basket has many rows.
+    fewest = FEWEST_NODES if late >= (since - span) // DAY else 2
+    if not is_gone[is_older].any() and _count(just_before) >= fewest:
         return False
-    return _GONE_FOR_EACH_KEPT * len(left) < _usual_day(rows.times[is_sampled & ~is_passed])
+    left = int(np.count_nonzero(is_older & ~is_gone))
+    return left < FEWEST_NODES or _GONE_FOR_EACH_KEPT * left < _usual_day(rows.times[is_sampled & ~is_passed])
 
 
 def _usual_day(times: I64) -> float:
@@ -270,9 +337,12 @@ def _usual_day(times: I64) -> float:
 
 def _thin_days(ours: _Relation, theirs: _Relation) -> int:
     limit = min(ours.limit, theirs.limit)
-    usual = _usual_day(theirs.rows.times[theirs.rows.hashes <= limit])
+    before = theirs.rows.times[(theirs.rows.hashes <= limit) & (theirs.rows.times != UNDATED)]
     days = ours.rows.times[ours.rows.hashes <= limit] // DAY
     _, counts = np.unique(days[days > theirs.end // DAY], return_counts=True)
+    usual = _usual_day(before)
+    if _count(before // DAY) < _FEWEST_DAYS:
+        usual = min(usual, counts.max(initial=0))
     return int(np.logical_and.accumulate(counts[::-1] < _THIN_DAY * usual).sum())
 
 
@@ -340,8 +410,6 @@ def _common_days(ours: _Relation, theirs: _Relation, staying: Rows, expired: ran
     limit = min(ours.limit, theirs.limit)
     scale = 2**63 / limit
     tonight = ours.rows.where(ours.rows.hashes <= limit)
-    _, nodes = np.unique(np.concatenate([staying.sources, staying.targets]), return_inverse=True)
-    degrees = np.bincount(nodes, np.tile(staying.counts, 2))
     has_expired = (theirs.nodes.times >= expired.start) & (theirs.nodes.times < expired.stop)
     by_type = np.bincount(theirs.nodes.types)
     expired_by_type = np.bincount(theirs.nodes.types[has_expired])
@@ -353,7 +421,7 @@ def _common_days(ours: _Relation, theirs: _Relation, staying: Rows, expired: ran
         distinct_before=round(scale * len(staying.counts)),
         distinct=round(scale * len(tonight.counts)),
         sampled_share=1 / scale,
-        at_hubs_before=beyond_hubs(degrees.astype(np.int64), staying.counts.sum()) / staying.counts.sum(),
+        at_hubs_before=beyond_hubs(_degrees(staying), staying.counts.sum()) / staying.counts.sum(),
         hubs_expired=_given_up(theirs.rows.where(theirs.rows.hashes <= limit), staying),
         expired_nodes={
             short_name(theirs.sample.scope.types[kind]): expired_by_type[kind] / by_type[kind]

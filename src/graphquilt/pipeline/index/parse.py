@@ -17,7 +17,7 @@ from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.method.recency import UNDATED
 from graphquilt.method.weights import lifted, logarithms, moments
-from graphquilt.pipeline.index.distinct import Fingerprints, sum_rows
+from graphquilt.pipeline.index.distinct import sum_rows
 from graphquilt.pipeline.index.labels import (
     MOST_RELATIONS,
     MOST_TYPES,
@@ -169,7 +169,6 @@ def _with_samples(task: Task, facts: SplitFacts, edges: SplitEdges, reserve: Res
     is_sampled = tickets_of(sources, targets) < reserve.sampled
     return SplitLabels(
         **dict(facts),
-        fingerprints=Fingerprints.of(task.spec, sources, targets, edges.relations, list(facts.relations)),
         sampled_times=edges.times[is_sampled[: len(edges.times)]].tolist(),
     )
 

@@ -11,6 +11,7 @@ from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline.common import locate
 from graphquilt.pipeline.held import ArcValues, Mark, Marked, count_holders, holders_of_slices
+from graphquilt.pipeline.index.distinct import Fingerprints, Shares
 from graphquilt.pipeline.index.labels import Labels, SplitLabels, codes_in
 from graphquilt.pipeline.index.parse import SplitEdges
 from graphquilt.pipeline.index.reserve import lasting_tickets
@@ -40,13 +41,24 @@ class RoutedArcs(ArcValues):
 
 class Routed(Outputs):
     arcs: Shuffle[RoutedArcs]
+    fingerprints: Fingerprints
 
 
 @step("index", per="split")
 def route(
     task: Task, edges: SplitEdges, replies: Shuffle[Marked], own: SplitLabels, labels: Labels
 ) -> Routed:
-    """Send each edge, as an arc, to the holder of each of its ends."""
+    """Send each edge, as an arc, to the holder of each of its ends.
+
+    The distinct edges are sampled here, since each relation's share depends on its size in the whole graph.
+    """
+    fingerprints = Fingerprints.of(
+        Shares.of(task.spec, labels.rows),
+        take(edges.keys, edges.sources),
+        take(edges.keys, edges.targets),
+        edges.relations,
+        list(own.relations),
+    )
     nodes = Marked.received(replies)
     _, codes = codes_in(labels.relations_with_edges, [list(own.relations)])
     ends = np.stack([edges.sources, edges.targets])
@@ -62,7 +74,7 @@ def route(
 
     # The arcs from the edges' sources come first, and then those from their targets.
     values = ArcValues.concatenated([values, replace(values, kinds=values.kinds + 1)])
-    return Routed(to_holders(task, nodes, ends.ravel(), ends[::-1].ravel(), values))
+    return Routed(to_holders(task, nodes, ends.ravel(), ends[::-1].ravel(), values), fingerprints)
 
 
 def holders_of_arcs(task: Task, nodes: Marked, tails: I32, heads: I32, times: I64) -> I32:

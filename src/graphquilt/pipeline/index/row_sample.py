@@ -12,6 +12,7 @@ from typing import Any, Final, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
+from pydantic import Field
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.dataflow.transport import pack_sections, unpack_sections
@@ -73,13 +74,13 @@ class Rows(Columns):
             yield dated[order[bounds[pair] : bounds[pair + 1]]]
 
     def newest_of(self, some: Mask) -> Mask:
-        """Among these rows, each table's newest of each relation. Its oldest comes too."""
+        """Among these rows, each table's newest of each relation. Its oldest come too."""
         chosen = some.copy()
         chosen[some] = self.where(some).extremes(1)
         return chosen
 
     def extremes(self, newest: int) -> Mask:
-        """Each table's oldest row of each relation, and so many of its newest, counting their repeats."""
+        """Each table's few oldest rows of each relation, and so many of its newest, counting repeats."""
         pairs = np.where(self.times == UNDATED, np.int32(-1), self.tables * _MOST_RELATIONS + self.relations)
         heaps, oldest = _no_extremes(pairs.max(initial=0) + 1, newest)
         return _extremes(
@@ -88,7 +89,7 @@ class Rows(Columns):
 
 
 def _no_extremes(pairs: int, newest: int) -> tuple[I64, I64]:
-    return np.zeros((pairs, newest), np.int64), np.full(pairs, _HIGHEST)
+    return np.zeros((pairs, newest), np.int64), np.full((pairs, FEWEST_NEWEST), -_HIGHEST)
 
 
 @inline
@@ -104,22 +105,29 @@ def _replace_lowest(heap: I64, value: int) -> None:
     heap[at] = value
 
 
-@kernel("b1[::1](i4[::1], i8[::1], i8[::1], i4[::1], i8[:, ::1], i8[::1])")
+@kernel("b1[::1](i4[::1], i8[::1], i8[::1], i4[::1], i8[:, ::1], i8[:, ::1])")
 def _extremes(pairs: I32, times: I64, row_hashes: I64, counts: I32, heaps: I64, oldest: I64) -> Mask:
-    """Each pair keeps its highest ranks in a heap. Logs are mostly in order, so we start at the end."""
+    """Each pair keeps its highest ranks in a heap, and the negatives of its lowest in another.
+
+    Logs are mostly in order, so each heap starts at its own end.
+    """
     ranks = times << _TIE_BITS | row_hashes >> (63 - _TIE_BITS)
     for row in range(len(pairs) - 1, -1, -1):
         pair = pairs[row]
         if pair < 0:
             continue
-        oldest[pair] = min(oldest[pair], ranks[row])
         for _ in range(counts[row]):
             if ranks[row] <= heaps[pair, 0]:
                 break
             _replace_lowest(heaps[pair], ranks[row])
+    for row, pair in enumerate(pairs):
+        for _ in range(counts[row] * (pair >= 0)):
+            if -ranks[row] <= oldest[pair, 0]:
+                break
+            _replace_lowest(oldest[pair], -ranks[row])
     chosen = np.empty(len(pairs), np.bool_)
     for row, pair in enumerate(pairs):
-        chosen[row] = pair >= 0 and (ranks[row] >= heaps[pair, 0] or ranks[row] == oldest[pair])
+        chosen[row] = pair >= 0 and (ranks[row] >= heaps[pair, 0] or -ranks[row] >= oldest[pair, 0])
     return chosen
 
 
@@ -134,8 +142,15 @@ class Events(Columns):
 
     def merged(self) -> Self:
         firsts, places = _distinct(self.hashes)
-        sums = _sums(places, self.counts), _sums(places, self.others)
-        return type(self)(self.hashes[firsts], self.relations[firsts], *sums)
+        return replace(
+            self.take(firsts), counts=_sums(places, self.counts), others=_sums(places, self.others)
+        )
+
+
+class DatedEvents(Events):
+    """Tonight's. They are kept without their times."""
+
+    times: I64
 
 
 class LastSeen(Columns):
@@ -199,6 +214,8 @@ class Scope(Frozen):
     """The bounds of the input's times, if both were given."""
     fewest_nodes: int = 0
     """How many are sampled of each type of each relation, if it has so many."""
+    late: dict[str, int] = Field(default_factory=dict)
+    """By relation, the last day on which a run found a row that was no newer than the run before."""
 
     @classmethod
     def of(cls, snapshot: Snapshot, labels: Labels) -> Self:
@@ -283,7 +300,7 @@ class SampledRows(Outputs):
     rows: Candidates
     runners_up: Rows
     """The rest of the newest. Only a few parts of the graph can have any that matter, and are asked."""
-    events: Events
+    events: DatedEvents
     nodes: LastSeen
 
 
@@ -424,11 +441,12 @@ def _sample(task: Task, sifted: _Sifted, scope: Scope, sought: I64, share: float
     moments = hashes(0, seeds ^ rows.times)
     of_sources, of_targets = hashes(0, moments ^ sources), hashes(1, moments ^ targets)
     ends = _Ends.low(of_sources, of_targets, np.where(is_dated, limits, -1))
-    events = Events(
+    events = DatedEvents(
         hashes=ends.of(of_sources, of_targets),
         relations=ends.of(relations, relations),
         counts=ends.of(rows.counts, rows.counts),
         others=ends.of(targets * rows.counts, sources * rows.counts),
+        times=ends.of(rows.times, rows.times),
     )
     in_scope = np.flatnonzero(limits >= 0)
     ends = _Ends(in_scope, in_scope)

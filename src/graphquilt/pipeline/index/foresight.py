@@ -1,0 +1,79 @@
+"""How well last night's vectors foresaw tonight's new rows.
+
+Recall on the newest edges may ask only about the reserved ones, of which a small shop has ten a day, and best
+sellers give much of it. Last night's vectors have seen none of the new rows, so any may be asked about here.
+A source's targets are set against the day's other targets, so best sellers count for nothing.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from graphquilt.dataflow import Task, step
+from graphquilt.kernels.columns import F64, I32, I64, Columns
+from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.quantization import Codes8
+from graphquilt.pipeline.facts import FEWEST_NODES, Foreseen, short_name
+from graphquilt.pipeline.history import History, last_codes
+from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.returning import can_drift
+from graphquilt.published.format import published_vectors
+
+_FEWEST_ENDS: Final = 2 * FEWEST_NODES
+"""With fewer sources, the standard error is itself too uncertain."""
+
+
+class NewRows(Columns):
+    """Some of the rows that are later than all that their relation had in the continued run."""
+
+    relations: I32
+    """Places in `Labels.dated_relations`."""
+    sources: I64
+    targets: I64
+    """Both are hashes of keys."""
+
+
+class KnownEnds(Columns):
+    hashes: I64
+    codes: Codes8
+    """Last night's."""
+
+
+@step("index", per="shard")
+def find_ends(task: Task, rows: NewRows, keys: Keys, history: History, labels: Labels) -> KnownEnds:
+    """Read last night's vectors of the new rows' ends, if it trained them."""
+    hashes = keys.hashes(list(labels.types))
+    ranks = np.flatnonzero(can_drift(history, np.isin(hashes, np.append(rows.sources, rows.targets))))
+    return KnownEnds(hashes[ranks], last_codes(task, history.tables[ranks], history.rows[ranks]))
+
+
+def foreseen(rows: NewRows, ends: KnownEnds, labels: Labels) -> dict[str, Foreseen]:
+    ends = ends.take(np.argsort(ends.hashes))
+    rows = rows.where(np.isin(rows.sources, ends.hashes) & np.isin(rows.targets, ends.hashes))
+
+    def vectors(hashes: I64) -> F64:
+        return published_vectors(ends.codes[ends.hashes.searchsorted(hashes)]).astype(np.float64)
+
+    found = {}
+    for code in np.unique(rows.relations).tolist():
+        its = rows.where(rows.relations == code)
+        # Each target has one row and each source one vote, so that neither a sale nor a robot decides.
+        targets, firsts = np.unique(its.targets, return_index=True)
+        sources, voters, counts = np.unique(its.sources[firsts], return_inverse=True, return_counts=True)
+        if len(sources) < _FEWEST_ENDS:
+            continue
+        asking = vectors(sources)
+        chosen = np.zeros_like(asking)
+        np.add.at(chosen, voters, vectors(targets) / counts[voters, None])
+        leads = (_centred(asking) * _centred(chosen)).sum(axis=1)
+        found[short_name(labels.dated_relations[code])] = Foreseen(
+            edges=len(targets),
+            lead=round(float(leads.sum()) / (len(leads) - 1), 4),
+            standard_error=round(float(leads.std(ddof=1)) / math.sqrt(len(leads)), 4),
+        )
+    return found
+
+
+def _centred(vectors: F64) -> F64:
+    return np.asarray(vectors - vectors.mean(axis=0))
