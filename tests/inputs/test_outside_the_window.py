@@ -223,11 +223,11 @@ def test_text_whose_own_times_bear_out_its_folder_is_scanned_only_once(graph, bl
     assert (second.edge_rows, second.fingerprint) == (1, first.fingerprint)
 
 
-def test_a_counted_write_must_be_whole_only_if_it_has_rows_inside(graph, rows_of):
+def test_a_counted_write_must_be_whole_unless_it_is_of_a_day_outside(graph, rows_of):
     write(graph / "2-00000-of-00001.parquet", rows_of_day(2))
     for day in (1, 4):
-        write(graph / f"{day}-00000-of-00003.parquet", rows_of_day(day))
-        write(graph / f"{day}-00001-of-00003.parquet", rows_of_day(day)[:0])
+        write(graph / f"2027-01-0{day}/a-00000-of-00003.parquet", rows_of_day(day))
+        write(graph / f"2027-01-0{day}/a-00001-of-00003.parquet", rows_of_day(day)[:0])
     assert sources(rows_of(graph, **DAYS_2_AND_3)) == [20, 21, 22, 23]
     with pytest.raises(BadInputError, match="one of 3 parts"):
         find_files(str(graph))
@@ -235,3 +235,25 @@ def test_a_counted_write_must_be_whole_only_if_it_has_rows_inside(graph, rows_of
         write(graph / "3-00000-of-00002.parquet", rows)
         with pytest.raises(BadInputError, match=r"3-00000-of-00002\.parquet is one of 2 parts"):
             rows_of(graph, **DAYS_2_AND_3)
+
+
+@pytest.mark.parametrize("name", ["history", "2027-01-09/history"])
+def test_the_old_parts_of_a_write_do_not_excuse_its_missing_ones(graph, rows_of, name):
+    write(graph / "today.parquet", rows_of_day(3))
+    write(graph / f"{name}-00000-of-00002.parquet", rows_of_day(1))
+    with pytest.raises(BadInputError, match="one of 2 parts"):
+        rows_of(graph, **DAYS_2_AND_3)
+
+
+def test_the_next_days_first_part_condemns_no_other_day(graph, rows_of):
+    for day, part in (2, 1), (2, 2), (4, 1):
+        write(graph / f"a_{part}_of_2_2027010{day}T010{part}.parquet", rows_of_day(day))
+    assert len(rows_of(graph, **DAYS_2_AND_3)) == 8
+
+
+@pytest.mark.parametrize("column", ["updated_by", "date"])
+def test_compressed_text_outside_the_window_may_be_half_written(graph, rows_of, column):
+    write(graph / "date=2027-01-02/a.csv", f"src,dst,{column}\n1,2,2027-01-02\n")
+    packed = gzip.compress(f"src,dst,{column}\n".encode() + b"3,4,2027-01-04\n" * 1_000_000)
+    write(graph / "date=2027-01-04/a.csv.gz", packed[: len(packed) // 2])
+    assert len(rows_of(graph, **BY_FOLDER)) == 1

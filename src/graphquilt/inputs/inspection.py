@@ -67,10 +67,16 @@ def inspect(
         published_strings = partial(set, earlier.kept_strings)
     elif earlier:  # Its version surveyed no times, and so kept all such files.
         listed = list(map(windowing.unsurveyed, listed))
+    naming.refuse_flawed(file.source for file in listed if not _is_of_a_day_outside(file))
     kept = windowing.apply_windows(listed, keeps_undated=keeps_undated)
-    naming.refuse_flawed(file.source for file in kept)
     files, remarks, kept_strings = _with_kinds_of_ids(_bind(kept, assumed), published_strings)
     return Inspected(files, remarks, listed, kept_strings)
+
+
+def _is_of_a_day_outside(file: BoundFile) -> bool:
+    """Only then do the parts of a write that are there tell the times of those that are missing."""
+    day = naming.day_in(file.source.name) if file.source.flaw else None
+    return bool(day and windowing.keeps_to_a_day_outside(file, day))
 
 
 def has_times(graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog) -> bool:
@@ -180,7 +186,7 @@ def _has_column(file: SourceFile, column: str, settings: InputSettings, known: K
         return column in metadata.columns
     try:
         if file.is_text or (settings.csv_delimiter and text.is_unnamed_text(file)):
-            return text.may_have_column(file, column)
+            return text.may_have_column(file, column) and bool(_readable(file, settings, known, Spool()))
         return column in parquet.read_metadata(file).columns
     except (BadInputError, AccessDeniedError):
         return False

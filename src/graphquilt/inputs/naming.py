@@ -7,6 +7,8 @@ succeed with the wrong edges. Those are recognised here by their names and refus
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from datetime import UTC, datetime
 from pathlib import PurePosixPath
 from typing import Final, TypeAlias
 
@@ -57,6 +59,7 @@ _SERIAL: Final = re.compile(r"[a-f]*\d[\da-f]*")
 _COUNTED: Final = re.compile(r"(?<!\d)(\d{1,9})[-_]of[-_](\d{1,9})(?!\d)(?:-[\da-f]{16,})?(?=[^/]*$)")
 """Beam and TensorFlow count their parts so. Hugging Face adds a hash of each."""
 _YEAR: Final = re.compile(r"(19|20)\d\d")
+_DAY: Final = re.compile(r"(?<!\d)((?:19|20)\d\d)(?:[-_/]|/month=)?(\d\d)(?:[-_/]|/day=)?(\d\d)")
 _Write: TypeAlias = tuple[str, str]
 """What comes before and after the count in its parts' names."""
 
@@ -165,7 +168,7 @@ def miscounted_parts(source: str, names: Iterable[str], empty: Iterable[str]) ->
         if write in writes and part[2] == writes[write][0][2]:
             numbers[write].add(int(part[1]))
     flaws = {}
-    short = defaultdict[tuple[str, str, int], list[_Write]](list)
+    short = defaultdict[tuple[str, str, datetime | None, int], list[_Write]](list)
     for write, parts in writes.items():
         if rivals := _of_two_writes(parts):
             flaws[write] = (
@@ -173,15 +176,16 @@ def miscounted_parts(source: str, names: Iterable[str], empty: Iterable[str]) ->
                 "Remove the parts of one, or give each a folder if they differ"
             )
         elif len(numbers[write]) != int(parts[0][2]):
-            short[write[0], _form_of(write[1]), int(parts[0][2])].append(write)
-    for (_, _, total), alike in short.items():  # Some writers end each part's name with its own time.
+            short[write[0], _form_of(write[1]), day_in(write[1]), int(parts[0][2])].append(write)
+    for (*_, total), alike in short.items():  # Some writers end each part's name with its own time.
         counts = Counter(number for write in alike for number in numbers[write])
-        for write in alike if len(counts) != total or len(set(counts.values())) > 1 else ():
-            flaws[write] = (
-                f"{source}: {writes[write][0].string} is one of {total} parts, but there are "
-                f"{len(numbers[write])}, as if a write or a copy had not finished. Wait, or write them "
-                "again. If these are all, rename them"
+        if len(counts) != total or len(set(counts.values())) > 1:
+            flaw = (
+                f"{source}: {writes[alike[-1]][0].string} is one of {total} parts, but there are "
+                f"{counts.total()}, as if a write or a copy had not finished. "
+                "Wait, or write them again. If these are all, rename them"
             )
+            flaws |= dict.fromkeys(alike, flaw)
     return {part.string: flaw for write, flaw in flaws.items() for part in writes[write]}
 
 
@@ -191,6 +195,14 @@ def _of_two_writes(parts: Sequence[re.Match[str]]) -> str | None:
         twin = by_number.setdefault(int(part[1]), part.string)
         if (other := twin if int(parts[0][2]) == int(part[2]) else parts[0].string) != part.string:
             return f"{other} and {part.string}"
+    return None
+
+
+def day_in(name: str) -> datetime | None:
+    """The midnight of the last date in a path."""
+    for year, month, day in reversed(_DAY.findall(name)):
+        with suppress(ValueError):
+            return datetime(int(year), int(month), int(day), tzinfo=UTC)
     return None
 
 

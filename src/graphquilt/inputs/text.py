@@ -109,7 +109,8 @@ def may_have_column(file: SourceFile, column: str) -> bool:
     with as_bad_input(file.name):
         packed = pa.PythonFile(RangeFile(file.read, file.size), "r")
         head = pa.input_stream(packed, compression=_codec(file)).read(LONGEST_LINE)
-    return column.encode() in _PREAMBLE.sub(b"", head, count=1).partition(b"\n")[0]
+    header = _PREAMBLE.sub(b"", head, count=1).partition(b"\n")[0]
+    return bool(re.search(rb"(?<!\w)%b(?!\w)" % re.escape(column.encode()), header))
 
 
 def _codec(file: SourceFile) -> str | None:

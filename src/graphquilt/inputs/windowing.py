@@ -5,6 +5,7 @@ Its folder's name may tell, or else its blocks' spans, or else a `Survey` of its
 """
 
 from collections.abc import Sequence
+from datetime import datetime, timedelta
 from functools import partial
 
 import pyarrow as pa
@@ -15,6 +16,8 @@ from graphquilt.inputs.files import NO_ROWS
 from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.spans import Span, Survey, Window
 from graphquilt.settings import IGNORED, InputSettings
+
+_WIDEST_ZONE = 14 * 3600
 
 
 class FolderTimes:
@@ -134,6 +137,16 @@ def apply_windows(files: list[BoundFile], *, keeps_undated: bool) -> list[BoundF
 
 def is_outside(file: BoundFile) -> bool:
     return not _within_window(file, keeps_undated=True).metadata.rows
+
+
+def keeps_to_a_day_outside(file: BoundFile, midnight: datetime) -> bool:
+    """Whether the window has nothing of that day, and the file no time beyond it, in any zone."""
+    start, end = midnight.timestamp(), (midnight + timedelta(days=1)).timestamp()
+    since, until = Window.of(file.table.settings).bounds
+    span = Span.around([*spans_of(file), file.metadata.survey.span])
+    if span is None or (start < until and since < end):
+        return False
+    return start - _WIDEST_ZONE <= span.earliest and span.latest <= end + _WIDEST_ZONE and is_outside(file)
 
 
 def _within_window(file: BoundFile, *, keeps_undated: bool) -> BoundFile:
