@@ -11,7 +11,6 @@ from graphquilt.storage.catalog import barrier, generations
 from graphquilt.storage.catalog.decisions import Decision
 from tests import earlier_homes
 from tests.known_bugs.expected import open_bug, where_it_shows
-from tests.pipeline.test_erasure import leaning, night, purchases
 from tests.published_runs import publish, random_nodes
 from tests.runs.test_backups import contents
 
@@ -30,16 +29,6 @@ def test_a_late_deletion_spares_a_bucket_that_was_copied_back_and_not_yet_verifi
             Bucket.delete(*request)
         with where_it_shows():
             assert blobs.audit([vectors], deep=True) != [0]
-
-
-@open_bug("ni1")
-def test_a_refresh_forgets_erased_purchases_as_a_night_does(tmp_path):
-    kept = [purchases(30, 1)]
-    before = night(tmp_path, "before", kept, secret=2)
-    full, refresh = (night(tmp_path, how, kept, before.manifest, how) for how in ("full", "incremental"))
-    assert refresh.spec.is_incremental and leaning(full, kept) < leaning(before, kept) / 6
-    with where_it_shows():
-        assert leaning(refresh, kept) < leaning(before, kept) / 6
 
 
 @open_bug("uc8")

@@ -11,6 +11,9 @@ NODES, COMMUNITIES, COUNT = 4000, 40, 80
 PEOPLE = NODES + np.arange(COUNT)
 SECRETS = np.arange(COUNT) % COMMUNITIES
 ADDRESSES = np.stack([PEOPLE, PEOPLE + COUNT])
+SESSIONS = np.stack([PEOPLE.repeat(40), NODES + COUNT + np.arange(40 * COUNT)])
+CARDS = np.stack([PEOPLE.repeat(3), NODES + 2 * COUNT + np.arange(3 * COUNT)])
+BILLS = np.stack([CARDS[0] + COUNT, CARDS[1]])
 
 
 def purchases(each, shift):
@@ -43,6 +46,8 @@ KEPT = {
     "an address, many times": [ADDRESSES] * 5,
     "an address and one purchase": [ADDRESSES, purchases(1, 1)],
     "a household": [ADDRESSES, ADDRESSES + COUNT],
+    "many sessions": [SESSIONS],
+    "cards that are billed to an address": [ADDRESSES, CARDS, BILLS],
 }
 
 
@@ -59,12 +64,43 @@ def test_private_neighbours_do_not_hand_the_old_vector_back(tmp_path, kept, cont
 
 @pytest.mark.parametrize("gained", [0, 3])
 def test_a_refresh_does_not_start_from_the_old_vector_of_one_who_has_lost_few_edges(tmp_path, gained):
-    """What is left comes from the kept neighbours, which the refresh does not train."""
     kept = [purchases(30, 1), purchases(gained, 1)]
     before = night(tmp_path, "before", kept[:1], secret=2)
     after = night(tmp_path, "after", kept, before.manifest, "incremental")
     assert after.spec.is_incremental
     assert leaning(after, kept) < leaning(before, kept[:1]) / 3
+
+
+@pytest.mark.parametrize("gained", [0, 3])
+def test_a_refresh_forgets_erased_purchases_as_a_night_does(tmp_path, gained):
+    """Nor does a later one learn them back from the products, whose published vectors have not moved."""
+    kept = [purchases(30, 1), purchases(gained, 1)]
+    before = night(tmp_path, "before", kept[:1], secret=2)
+    last = before
+    for name in "first", "second":
+        last = night(tmp_path, name, kept, last.manifest, "incremental")
+        assert last.spec.is_incremental
+        assert leaning(last, kept) < leaning(before, kept[:1]) / 6
+        kept.append(purchases(1, 1))
+
+
+@pytest.mark.parametrize("continuation", ["incremental", "full"])
+def test_one_who_is_cut_off_forgets_though_most_of_their_edges_and_every_relation_are_left(
+    tmp_path, continuation
+):
+    before = night(tmp_path, "before", [SESSIONS, purchases(12, 0)])
+    after = night(tmp_path, "after", [SESSIONS], before.manifest, continuation)
+    assert leaning(after, [SESSIONS]) < 0.1 * leaning(before, [SESSIONS])
+
+
+@pytest.mark.parametrize("private", [[SESSIONS], [ADDRESSES, CARDS, BILLS]], ids=["sessions", "cards"])
+def test_private_neighbours_do_not_outweigh_the_one_purchase_that_is_left(tmp_path, private):
+    kept = [*private, purchases(1, 1)]
+    before = night(tmp_path, "before", kept, secret=12)
+    by_chance = leaning(night(tmp_path, "fresh", kept), kept)
+    for how in "incremental", "full":
+        after = night(tmp_path, how, kept, before.manifest, how)
+        assert leaning(after, kept) - by_chance < 0.1 * (leaning(before, kept) - by_chance)
 
 
 def test_refreshes_hand_on_the_same_baselines_whichever_pairs_were_erased(tmp_path):

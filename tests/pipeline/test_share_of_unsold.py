@@ -110,7 +110,7 @@ def test_with_times_and_in_a_small_refresh_that_reads_the_cache(tmp_path, monkey
     night = embed(tmp_path, orders)
     assert are_new(night, orders).mean() == pytest.approx(0.01, rel=0.1)
     refresh = embed(tmp_path, orders, unsold=400, last=night)
-    assert refresh.spec.borrows_cache
+    assert refresh.spec.cache.new_splits < refresh.spec.snapshot.splits / 4
     assert_fair(refresh, orders)
     reread = run(refresh.spec.model_copy(update={"cache": None}), refresh.blobs)
     assert reread.facts("write_manifest", "digest") == refresh.facts("write_manifest", "digest")

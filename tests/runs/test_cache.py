@@ -256,6 +256,20 @@ def test_a_night_reads_and_copies_only_the_new_files(lake, tmp_path, monkeypatch
     assert copied < 1.5 * sum(file.stat().st_size for file in new)
 
 
+def test_a_refresh_hands_on_no_cache_that_has_erased_rows(lake, tmp_path):
+    home, person = tmp_path / "home", "someone-who-came-once"
+    others = set(lake._files())
+    lake._add(lake.today, lake._rows(lake.today, 3, src=[person] * 3))
+    before = night(lake, home)
+    arcs = cached(home, before, "collect.arcs")
+    (set(lake._files()) - others).pop().unlink()
+    refresh = night(lake, home, incremental=True)
+    assert refresh.spec.is_incremental and refresh.spec.cache.new_splits == 1
+    keys = read_columns(Home(home).blobs(), Keys, cached(home, refresh, "number.keys"))
+    assert person not in keys.ids(textual=True).to_pylist()
+    assert not any(file_of(home, ref).exists() for ref in arcs)
+
+
 def test_an_erased_person_leaves_the_cache_by_the_next_night(lake, tmp_path):
     home = tmp_path / "home"
     night(lake, home)

@@ -37,6 +37,8 @@ class CacheUse(Frozen):
     """The other splits' edges are kept in so many parts."""
     by_partition: bool = False
     """Whether those were a run's partitions, and not its shards."""
+    has_erased: bool = Field(default=False, exclude_if=lambda has: not has)
+    """Whether one of its files has gone or changed, so that it may have rows that were erased."""
 
 
 class RunSpec(Frozen):
@@ -81,9 +83,13 @@ class RunSpec(Frozen):
 
     @property
     def borrows_cache(self) -> bool:
-        """Whether it hands on the cache as it found it. A refresh does, until too many splits are new."""
+        """Whether it hands on the cache as it found it. A refresh does, while few splits are new.
+
+        It never hands on rows that may have been erased.
+        """
         is_little_new = self.splits_to_read <= self.snapshot.splits / 4
-        return self.is_incremental and self.cache is not None and is_little_new
+        is_whole = self.cache is not None and not self.cache.has_erased
+        return self.is_incremental and is_whole and is_little_new
 
     @property
     def is_turned(self) -> bool:

@@ -124,6 +124,8 @@ class Identity(NamedTuple):
     digest: str
     """It is empty if a file has no checksum."""
     window: Window
+    excerpts: tuple[int, ...] = ()
+    """A hash of each. They stay the same when a new file joins the split."""
 
 
 IDENTITIES = TypeAdapter(list[Identity])
@@ -138,8 +140,11 @@ class Split(Frozen):
         apart = {"settings": {"since", "until"}, "file": {"extents"}}
         text = self.model_dump_json(exclude={"excerpts": {"__all__": apart}})
         is_pinned = all(excerpt.file.checksum for excerpt in self.excerpts)
+        texts = (excerpt.model_dump_json(exclude=apart).encode() for excerpt in self.excerpts)
         return Identity(
-            xxhash.xxh3_128_hexdigest(text.encode()) * is_pinned, Window.of(self.excerpts[0].settings)
+            xxhash.xxh3_128_hexdigest(text.encode()) * is_pinned,
+            Window.of(self.excerpts[0].settings),
+            tuple(map(xxhash.xxh3_64_intdigest, texts)),
         )
 
 

@@ -1,73 +1,106 @@
-"""Keeping a node from learning its lost edges back from its neighbours.
+"""Keeping a node from learning its lost edges back from its private neighbours.
 
-A node that has one neighbour, such as a person's address, is an *echo*: its vector is a copy of that
-neighbour's. It has not changed when the person's purchases are erased, and would hand the old vector back.
-So would all of a small component that those purchases had tied to the graph.
+A person's address, cards and sessions reach the graph only through that person, and are *echoes*: their
+vectors are copies of the person's. They have not changed when the purchases are erased, and would hand the
+old vector back. So would all of a component that those purchases had tied to the graph.
 """
 
 import numpy as np
 
+from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I32, I64, Mask
-from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.randomness import random_vectors
-from graphquilt.method import handles
-from graphquilt.method.arcs import Arcs
+from graphquilt.kernels.top_k import Targets, TopK
+from graphquilt.method import handles, tuning
+from graphquilt.method.arcs import Arcs, count_arcs_in
 from graphquilt.method.model import Model
 
-_MOST_NODES = 32
-"""Of a stranded component, and among the neighbours of a node that its echoes could mislead."""
-_MOST_INNER_NODES = 4
-"""Those that are no echoes. A household has so few, and a ring, which should stay where it is, has more."""
+_ARCS_OF_A_HOUSEHOLD = 64
+_ARCS_PER_TIE = 8
+"""A larger group with more arcs for each of a node's ties to it has a place of its own, as a ring does."""
+_SAMPLE_OF_THE_GRAPH = 4096
 
 
-def silence(model: Model, nodes: I64, arcs: Arcs, bereft: Mask, *, restart: bool) -> None:
-    """Bring the echoes of the `bereft` nodes to them. On a `restart`, those first go among their others."""
-    rows = np.flatnonzero(bereft & (arcs.counts() <= _MOST_NODES)).astype(np.int32)
-    is_echo = _are_echoes(nodes, arcs)
+def silence(model: Model, nodes: I64, arcs: Arcs, lengths: I64, forgetting: Mask) -> None:
+    """Put the `forgetting` nodes among their neighbours that are no echoes, and bring the echoes along.
+
+    `lengths` says how many arcs each row has in its own partition.
+    """
+    is_forgetting = np.pad(forgetting, (0, len(nodes) - arcs.nodes))
+    groups = _components(arcs.bounds, arcs.heads, is_forgetting)
+    rows = np.flatnonzero(forgetting).astype(np.int32)
     theirs = arcs.of_nodes(rows)
-    echoes = theirs.where(is_echo[theirs.heads])
-    if restart:
-        others = theirs.where(~is_echo[theirs.heads]).normalised(handles.damping(nodes))
-        has_both = (echoes.counts() > 0) & (others.counts() > 0)
-        model.set(rows[has_both], others.sums(model.table)[has_both])
-    model.table[echoes.heads] = model.table[rows[echoes.tails()]]
+    people, reached = rows[theirs.tails()], groups[theirs.heads]
+    owners = np.full(len(nodes), -1, np.int32)
+    np.maximum.at(owners, reached, people)
+    is_private = _are_dependent(groups, nodes, arcs, lengths, np.bincount(reached, minlength=len(nodes)))
+    is_private[reached[owners[reached] != people]] = False
+    is_echo = is_private[groups] & ~is_forgetting
+
+    others = theirs.where(~is_echo[theirs.heads]).normalised(handles.damping(nodes))
+    has_both = (others.counts() > 0) & (others.counts() < theirs.counts())
+    model.set(rows[has_both], others.sums(model.table)[has_both])
+    brought = np.flatnonzero(is_echo & np.isin(owners[groups], rows[has_both]))
+    model.table[brought] = model.table[owners[groups[brought]]]
 
 
-def scatter_stranded(model: Model, nodes: I64, arcs: Arcs, uprooted: Mask, seed: int) -> None:
-    """Put each small component that has an `uprooted` node in a random direction, as a fresh run would."""
-    largest = min(_MOST_NODES, len(nodes) // 4)  # The whole of a tiny graph is not stranded.
-    firsts = _small_components(
-        arcs.bounds, arcs.heads, _are_echoes(nodes, arcs), np.flatnonzero(uprooted), largest
-    )
-    rows = np.flatnonzero(firsts >= 0).astype(np.int32)
-    model.set(rows, random_vectors(seed, nodes[firsts[rows]]))
+def scatter_stranded(
+    model: Model, nodes: I64, arcs: Arcs, lengths: I64, forgetting: Mask, uprooted: Mask, seed: int
+) -> None:
+    """Put each component that has been cut off in a random direction, as a fresh run would.
+
+    One that was apart before must stay where it is. So one of its nodes must be `uprooted`, or be
+    `forgetting` and still lie near the rest of the graph.
+    """
+    groups = _components(arcs.bounds, arcs.heads, np.zeros(len(nodes), np.bool_))
+    own = groups[: arcs.nodes]
+    ties = np.bincount(own, arcs.counts() * forgetting, len(nodes)).astype(np.int64)
+    is_apart = _are_dependent(groups, nodes, arcs, lengths, ties)
+    is_cut_off = uprooted.copy()
+    if len(doubtful := np.flatnonzero(is_apart[own] & forgetting & ~uprooted).astype(np.int32)):
+        rest = np.flatnonzero(~is_apart[groups] & (count_arcs_in(arcs.heads, len(nodes)) > 0))
+        codes = fixed_point.as_codes(model.table[rest[:: len(rest) // _SAMPLE_OF_THE_GRAPH + 1]])
+        nearest = TopK(model.vectors(doubtful), 1)
+        nearest.scan(Targets(codes, np.zeros(len(codes), np.float32), np.arange(len(codes))))
+        is_cut_off[doubtful] = nearest.ranked()[1][:, 0] > tuning.NEAR_ENOUGH
+    ties = np.bincount(own, arcs.counts() * is_cut_off, len(nodes)).astype(np.int64)
+    rows = np.flatnonzero(_are_dependent(groups, nodes, arcs, lengths, ties)[groups]).astype(np.int32)
+    model.set(rows, random_vectors(seed, nodes[groups[rows]]))
 
 
-def _are_echoes(nodes: I64, arcs: Arcs) -> Mask:
-    """Of another partition's node, only the degree is known."""
-    return np.append(arcs.counts() == 1, handles.degrees(nodes[arcs.nodes :]) == 1)
+def _are_dependent(groups: I32, nodes: I64, arcs: Arcs, lengths: I64, ties: I64) -> Mask:
+    """Whether each group is known to have no other neighbours, and is placed by its `ties`."""
+    # A refresh leaves out the arcs of most nodes. They have fewer than the next grade begins with.
+    by_grade = np.ceil(handles.degrees(nodes + 1)) - 1
+    is_seen = np.pad(arcs.counts() > 0, (0, len(nodes) - arcs.nodes))
+    leads_on = ~is_seen & (count_arcs_in(arcs.heads, len(nodes)) < np.where(lengths, lengths, by_grade))
+
+    def sums(values: I64 | Mask | None) -> I64:
+        return np.bincount(groups, values, len(nodes)).astype(np.int64)
+
+    is_slight = sums(lengths) <= np.maximum(_ARCS_OF_A_HOUSEHOLD, _ARCS_PER_TIE * ties)
+    is_the_graph = sums(None) > len(nodes) // 4
+    return np.asarray((ties > 0) & (sums(leads_on) == 0) & is_slight & ~is_the_graph)
 
 
-@kernel("i4[::1](i8[::1], i4[::1], b1[::1], i8[::1], i8)")
-def _small_components(bounds: I64, heads: I32, is_echo: Mask, starts: I64, largest: int) -> I32:
-    """For each row, the first of the `starts` in its component, if that is known to be small. Else -1."""
-    firsts = np.full(len(is_echo), -1, np.int32)
-    found = np.empty(largest + 1, np.int64)
-    for start in starts:
-        found[0], size, visited, inner = start, 1, 0, 0
-        is_small = firsts[start] < 0 and bounds[start] < bounds[start + 1]
-        while is_small and visited < size:
-            row = found[visited]
-            visited += 1
-            inner += not is_echo[row]
-            if row >= len(bounds) - 1:
-                is_small = is_echo[row]
-                continue
-            for head in heads[bounds[row] : bounds[row + 1]][: largest + 1]:
-                if size <= largest and head not in found[:size]:
-                    found[size] = head
-                    size += 1
-            is_small = size <= largest and inner <= _MOST_INNER_NODES
-        for row in found[: size * is_small]:
-            firsts[row] = start
-    return firsts
+@inline
+def _root(parents: I32, row: int) -> int:
+    while parents[row] != row:
+        parents[row] = parents[parents[row]]
+        row = parents[row]
+    return row
+
+
+@kernel("i4[::1](i8[::1], i4[::1], b1[::1])")
+def _components(bounds: I64, heads: I32, left_out: Mask) -> I32:
+    """For each row, the first row of its component. One that is `left_out` is alone in its own."""
+    parents = np.arange(len(left_out)).astype(np.int32)
+    for tail in range(len(bounds) - 1):
+        for head in heads[bounds[tail] : bounds[tail + 1]]:
+            if not (left_out[tail] or left_out[head]):
+                one, other = _root(parents, tail), _root(parents, head)
+                parents[max(one, other)] = min(one, other)
+    for row in range(len(parents)):
+        parents[row] = parents[parents[row]]
+    return parents

@@ -28,7 +28,7 @@ NO_TICKET = (1 << 63) - 1
 _SMALLEST_GIANT = 16 * MOST_ARCS
 _DEGREE_OF_A_LODGER = 2 * MOST_ARCS
 """Hubs gather in a few partitions, which train only samples of their arcs and could not hold them all."""
-_OWNER_SHIFT = 8
+_OWNER_SHIFT = 9
 
 
 class Mark(IntEnum):
@@ -48,6 +48,8 @@ class Mark(IntEnum):
     """Its edges or their times differ from last night's."""
     VOLUNTEER = 128
     """Its list may be tried: see `index.volunteers`."""
+    FORGETTING = 256
+    """As in `History`."""
 
 
 def count_holders(spec: RunSpec) -> int:

@@ -14,6 +14,7 @@ from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures, tuning
+from graphquilt.method.arcs import MOST_ARCS
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.graph_sample import quota_of_shard
@@ -55,12 +56,19 @@ class History(Columns):
     """Whether it is touched, or they have other times."""
     rewired: Mask
     """Whether it is new, or they differ in more than their weights."""
+    forgetting: Mask
+    """Whether it may have lost edges that its old vector told of. Its neighbours were drawn to that vector.
+
+    A gain may hide a loss, so any old node that is rewired counts, but for a hub that has hardly changed.
+    """
     displaced: Mask
     """Whether it is new, or has changed so much that last night's vector is no guide to its neighbours."""
-    bereft: Mask
-    """Whether it has edges, and has surely lost some, since last night or since the last full night."""
+    gained: Mask
+    """Whether it has more edges, and its signature shows no loss."""
+    grown: Mask
+    """Whether it has gained over a quarter, so that its new edges outweigh what the old neighbours recall."""
     uprooted: Mask
-    """Whether those were half of its edges, or all of a relation, and so may have tied it to the graph."""
+    """Whether it has lost half of its edges or a relation since the last night, and so maybe its ties."""
     shrunken: Mask
     """Whether it has lost most of its edges."""
     settled: Mask
@@ -73,6 +81,7 @@ class History(Columns):
     """Whether it is trained tonight, as every node is unless the run is incremental.
 
     Such a run trains the touched nodes, and a few others as *controls* by which the gate judges it.
+    The holders add the neighbours of those that are `forgetting`, which are not published either.
     """
     baselines: I64
     """After an incremental run, how the last full night had each node that has been rewired since. Else zero.
@@ -189,9 +198,9 @@ def compare_with_last_run(
     changed = signatures.have_changed(agreeing, before.degrees, degrees)
     touched = changed | (signed.checksums != before.checksums)
     is_overdue = signatures.have_left(before.baselines, signed.signatures, degrees)
-    bereft = rewired & (degrees <= before.degrees)
     uprooted = (2 * degrees <= before.degrees) & (agreeing < signatures.LANES) & (before.degrees > 0)
     uprooted |= by_relation.relation_counts < before.relation_counts
+    gained = (degrees > before.degrees) & (signed.signatures <= before.signatures).all(axis=1) & ~uprooted
     baselines = np.zeros(len(keys), np.int64)
     if task.spec.is_incremental:
         changed |= is_overdue & rewired
@@ -207,7 +216,6 @@ def compare_with_last_run(
         rewired |= before.baselines != 0
         touched |= rewired
         stale = np.ones(len(keys), np.bool_)
-    bereft |= touched & (degrees <= signatures.degrees_of(before.baselines))
     uprooted |= touched & (before.baselines == _UPROOTED)
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
@@ -228,8 +236,10 @@ def compare_with_last_run(
         touched=touched,
         renewed=touched | (signed.timings != before.timings),
         rewired=rewired,
+        forgetting=rewired & (before.degrees > 0) & (changed | (degrees < MOST_ARCS)),
         displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
-        bereft=(bereft | uprooted) & (degrees > 0),
+        gained=gained,
+        grown=gained & (4 * degrees > 5 * before.degrees),
         uprooted=uprooted & (degrees > 0),
         shrunken=2 * degrees < before.degrees,
         settled=before.degrees >= SEVERAL_EDGES,

@@ -62,11 +62,16 @@ class Members(Columns):
         )
 
 
+class Told(Owners):
+    lengths: I64
+    """How many arcs each node is trained on."""
+
+
 class Assigned(Outputs):
     members: Shuffle[Members]
     owners: Owners
     """Of the holder's own rows."""
-    told: Shuffle[Owners]
+    told: Shuffle[Told]
     """Of its residents, for their shards."""
 
 
@@ -78,10 +83,11 @@ def assign(task: Task, nodes: HeldNodes, adjacency: Adjacency, bids: Bids, price
     sent = np.flatnonzero((owners != task.index) | (not task.spec.keeps_cut)).astype(np.int32)
     order, bounds = group(owners[sent], shape.partitions)
     residents = np.count_nonzero(nodes.tails.holders(task.spec) == task.index)
+    told = Told(owners[:residents], adjacency.arcs.counts()[:residents])
     return Assigned(
         members=Shuffle(Members.of(nodes.handles, adjacency.arcs, sent[order]), bounds),
         owners=Owners(owners),
-        told=Shuffle(Owners(owners[:residents]), ask(nodes.own[:residents], shape.shards).bounds),
+        told=Shuffle(told, ask(nodes.own[:residents], shape.shards).bounds),
     )
 
 
@@ -91,29 +97,52 @@ class Rewired(Columns):
     changed: Mask
     touched: Mask
     rewired: Mask
-    bereft: Mask
+    forgetting: Mask
+    gained: Mask
+    grown: Mask
     uprooted: Mask
     base_bias: F32
     arcs: I64
     """These two are zero, but for the members that an incremental run does not train."""
 
 
+class News(Columns):
+    """What a partition learns of its neighbours in others. The flags are as in `History`."""
+
+    changed: Mask
+    forgetting: Mask
+    """Unless it has `grown`."""
+    lengths: I64
+    """As in `Told`. Only a continued run needs them."""
+
+
 class Noted(Outputs):
     owners: Owners
+    news: News
     rewired: Shuffle[Rewired]
 
 
 @step("cut", per="shard")
-def note_owners(task: Task, own: Marked, told: Shuffle[Owners], history: History, degrees: Degrees) -> Noted:
+def note_owners(task: Task, own: Marked, told: Shuffle[Told], history: History, degrees: Degrees) -> Noted:
     """Learn where each of the shard's nodes has gone, and tell that partition how it has changed."""
     ranks, _ = group(holders_of_shard(task, own), count_holders(task.spec))
     owners = scatter(told.rows.partitions, ranks)
+    lengths = scatter(told.rows.lengths, ranks) * task.spec.continues
     order, bounds = group(owners, layout(task.spec).partitions)
     kept = np.where(task.spec.is_incremental & ~history.touched, history.base_bias, np.float32(0))
     arcs = np.zeros(len(owners), np.int64)
     if task.spec.is_incremental:
-        arcs = np.minimum(degrees.of(), MOST_ARCS) * ~history.stale
+        arcs = np.minimum(degrees.of(), MOST_ARCS) * (~history.stale & (lengths == 0))
     flags = Rewired(
-        history.changed, history.touched, history.rewired, history.bereft, history.uprooted, kept, arcs
+        history.changed,
+        history.touched,
+        history.rewired,
+        history.forgetting,
+        history.gained,
+        history.grown,
+        history.uprooted,
+        kept,
+        arcs,
     )
-    return Noted(Owners(owners), Shuffle(flags.take(order), bounds))
+    news = News(history.changed, history.forgetting & ~history.grown, lengths)
+    return Noted(Owners(owners), news, Shuffle(flags.take(order), bounds))

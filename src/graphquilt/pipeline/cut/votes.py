@@ -109,7 +109,8 @@ def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Ni
     """Merge the arcs of the partition's residents, and let those bid for where their neighbours were."""
     arcs = trainable_arcs(task, nodes, raw, labels)
     if task.spec.is_incremental:
-        arcs = arcs.of_tails(nodes.tails.has(Mark.STALE))
+        is_bystander = arcs.where(nodes.marked.has(Mark.FORGETTING)[arcs.heads]).counts() > 0
+        arcs = arcs.of_tails(nodes.tails.has(Mark.STALE) | is_bystander & ~nodes.tails.has(Mark.GIANT))
     terms = _terms(task, nodes.tails, arcs)
     votes = np.where(is_hub(task, nodes.handles), np.int32(NOWHERE), nodes.marked.last_owners)
     rests = hashes(derive("rest", night.number), nodes.own) % tuning.NIGHTS_PER_REST == 0

@@ -132,6 +132,7 @@ def number(
         Mark.ESTABLISHED: established,
         Mark.STALE: history.stale,
         Mark.RENEWED: history.renewed,
+        Mark.FORGETTING: history.forgetting,
         Mark.GIANT: are_giants(task.spec, by_relation.of()),
         Mark.VOLUNTEER: np.bincount(volunteers.numbers // shards, minlength=len(keys)) > 0,
     }

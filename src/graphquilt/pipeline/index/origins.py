@@ -23,6 +23,7 @@ class Origin(NamedTuple):
     number: int
     identity: str
     window: Window
+    excerpts: tuple[int, ...]
     times: Span | None
     """Of all its rows, within the window or not."""
 
@@ -59,7 +60,14 @@ def cache_use(spec: RunSpec, blobs: Blobs, index: BlobRef) -> CacheUse | None:
     found = _match(blobs, spec.snapshot, last.by_split)
     if not parts or len(found.kept) < _LEAST_KEPT_SHARE * found.last_night:
         return None
-    return CacheUse(index=index, new_splits=len(found.new), parts=len(parts), by_partition=last.by_partition)
+    tonight = {each for split in read_identities(blobs, spec.snapshot) for each in split.excerpts}
+    return CacheUse(
+        index=index,
+        new_splits=len(found.new),
+        parts=len(parts),
+        by_partition=last.by_partition,
+        has_erased=not all(each.identity and tonight.issuperset(each.excerpts) for each in last.by_split),
+    )
 
 
 def matching(task: Task) -> Matching:
@@ -73,7 +81,7 @@ def _match(blobs: Blobs, snapshot: Snapshot, origins: list[Origin]) -> Matching:
     place_of = {origin.identity: place for place, origin in enumerate(origins) if origin.identity}
     kept = {
         split: place_of[identity]
-        for split, (identity, window) in enumerate(read_identities(blobs, snapshot))
+        for split, (identity, window, _) in enumerate(read_identities(blobs, snapshot))
         if identity in place_of and origins[place_of[identity]].holds_for(window)
     }
     if len(kept) == snapshot.splits:

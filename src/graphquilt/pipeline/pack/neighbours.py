@@ -6,25 +6,20 @@ from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.grouping import bounds_of, group, inverse
 from graphquilt.pipeline.common import Addresses, Owners, Rows
-from graphquilt.pipeline.history import History
+from graphquilt.pipeline.cut.assignment import News
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.pack.subgraphs import Enquiries
 from graphquilt.pipeline.wanted import Wanted, answer
 
 
-class Changed(Columns):
-    changed: Mask
-    """As in `History`."""
-
-
 class Addressed(Outputs):
     own: Lookup[Addresses]
     answers: Shuffle[Addresses]
-    changed: Shuffle[Changed]
+    news: Shuffle[News]
 
 
 @step("pack", per="shard")
-def address(task: Task, owners: Owners, sent: Shuffle[Enquiries], history: History) -> Addressed:
+def address(task: Task, owners: Owners, sent: Shuffle[Enquiries], news: News) -> Addressed:
     """Work out where each of the shard's nodes has ended up, and tell the partitions that have asked."""
     partitions = owners.partitions
     first_rows = sent.rows.first_rows
@@ -32,8 +27,7 @@ def address(task: Task, owners: Owners, sent: Shuffle[Enquiries], history: Histo
     rows = inverse(order) - bounds[partitions] + first_rows[partitions]
     addresses = Addresses(partitions, rows.astype(np.int32))
     wanted = Shuffle(Wanted(sent.rows.gaps), bounds_of(sent.rows.lengths))
-    changed = answer(wanted, Changed(history.changed))
-    return Addressed(Lookup.write(task, addresses), answer(wanted, addresses), changed)
+    return Addressed(Lookup.write(task, addresses), answer(wanted, addresses), answer(wanted, news))
 
 
 class Neighbours(Columns):
@@ -51,12 +45,13 @@ class Neighbours(Columns):
 class Found(Outputs):
     every: Neighbours
     changed: Neighbours
+    """Those that have changed or are forgetting."""
+    news: News
+    """In the order of their rows here."""
 
 
 @step("pack", per="partition")
-def find_neighbours(
-    task: Task, enquired: Rows, answers: Shuffle[Addresses], changed: Shuffle[Changed]
-) -> Found:
+def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Addresses], news: Shuffle[News]) -> Found:
     """Group the partition's outside neighbours by owner.
 
     Both the answers and an owner's rows are in order of shard and rank, so each owner's table is later read
@@ -65,5 +60,5 @@ def find_neighbours(
     outside = answers.rows
     order, bounds = group(outside.partitions, layout(task.spec).partitions)
     every = Neighbours(bounds=bounds, rows_there=outside.rows[order], rows_here=enquired.rows[order])
-    is_changed = changed.rows.changed[order] if task.spec.continues else np.zeros(len(order), np.bool_)
-    return Found(every, every.where(is_changed))
+    is_changed = (news.rows.changed | news.rows.forgetting)[order] & task.spec.continues
+    return Found(every, every.where(is_changed), news.rows.take(np.argsort(enquired.rows)))

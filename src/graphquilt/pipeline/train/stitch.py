@@ -6,20 +6,20 @@ judges what it hands on, and tries again if that fails.
 
 from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import I32, U8
+from graphquilt.kernels.columns import I32, I64, U8, Mask
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import echoes, gate, steadying, stitching, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
 from graphquilt.method.witnesses import Witnesses
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph, Vectors
-from graphquilt.pipeline.cut.assignment import Rewired
+from graphquilt.pipeline.cut.assignment import News, Rewired
 from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.neighbours import Neighbours
@@ -50,9 +50,29 @@ _WORST_ERROR = 100.0
 """Stands for one that is not finite, which no receipt could hold."""
 
 
+class _Surroundings(NamedTuple):
+    """What a continued run knows of the rows of other partitions too."""
+
+    changed: I32
+    lengths: I64
+    bystanders: Mask
+    """The own nodes that have not changed, and have a neighbour that is forgetting."""
+
+    @classmethod
+    def of(cls, graph: Graph, flags: Rewired, outside: News) -> Self:
+        arcs = graph.arcs
+        ties = arcs.where(np.append(flags.forgetting & ~flags.grown, outside.forgetting)[arcs.heads])
+        return cls(
+            changed=np.flatnonzero(np.append(flags.changed, outside.changed)).astype(np.int32),
+            lengths=np.append(arcs.counts(), outside.lengths),
+            bystanders=(ties.counts() > 0) & ~flags.changed,
+        )
+
+
 class _Round(NamedTuple):
     turn: int
-    flags: Rewired | None
+    flags: Rewired | None = None
+    around: _Surroundings | None = None
     following: I32 | None = None
     """If only the changed rows are exchanged, these are they. They alone can follow one another."""
 
@@ -75,6 +95,7 @@ def stitch(
     proposals: Proposals | None,
     night: Night,
     flags: Shuffle[Rewired] | None,
+    outside: News | None,
 ) -> Stitched | Refused:
     """Do an early round, and hand the vectors on to the next."""
 
@@ -83,10 +104,10 @@ def stitch(
 
     gather = partial(gather_model, task, graph, vectors, halo, neighbours, handed)
     objective = _objective(task, turn, night, graph, sample, proposals)
-    following = None
-    if flags and halo and neighbours:
-        following = np.append(np.flatnonzero(flags.rows.changed).astype(np.int32), neighbours.rows_here)
-    this_round = _Round(turn, flags.rows if flags else None, following)
+    this_round = _Round(turn)
+    if flags and outside:
+        around = _Surroundings.of(graph, flags.rows, outside)
+        this_round = _Round(turn, flags.rows, around, around.changed if neighbours else None)
     outcome = _train_until_passed(task, this_round, graph, gather, objective, finish)
     if isinstance(outcome, Refused):
         return outcome
@@ -110,6 +131,7 @@ def last_stitch(
     night: Night,
     last_night: Vectors | None,
     flags: Shuffle[Rewired] | None,
+    outside: News | None,
 ) -> Lookup[Embedding] | Refused:
     """Do the last round, smooth the vectors for publishing, and take back what they have only wandered."""
 
@@ -130,7 +152,9 @@ def last_stitch(
 
     gather = partial(gather_model, task, graph, vectors, halo, neighbours, handed)
     objective = _objective(task, tuning.STITCHES, night, graph, sample, proposals)
-    this_round = _Round(tuning.STITCHES, flags.rows if flags else None)
+    this_round = _Round(tuning.STITCHES)
+    if flags and outside:
+        this_round = _Round(tuning.STITCHES, flags.rows, _Surroundings.of(graph, flags.rows, outside))
     outcome = _train_until_passed(task, this_round, graph, gather, objective, finish)
     if isinstance(outcome, Refused):
         return outcome
@@ -160,7 +184,7 @@ def _train_until_passed(
     finish: Callable[[Model], U8],
 ) -> tuple[Model, U8] | Refused:
     """The trained model, and the codes to hand on. Those are what is judged."""
-    turn, flags, _ = this_round
+    turn, flags, around, _ = this_round
     threshold = gate.limit_after_training(task.spec.settings.max_alignment_error)
     arcs = graph.arcs
     # An attempt whose vectors passed here, and then failed as they would be published, is spent.
@@ -170,19 +194,20 @@ def _train_until_passed(
         judged = judged[flags.touched]
     for attempt in ATTEMPTS[len(errors) :]:
         model = gather()
-        # A refresh publishes no node that is untouched, and so it hears the old echoes in every round.
-        if flags and flags.bereft.any():
-            if turn == 1 or task.spec.is_incremental:
-                echoes.silence(model, graph.handles, arcs, flags.bereft, restart=turn == 1)
+        if flags and around and flags.forgetting.any():
+            if turn < tuning.STITCHES:
+                echoes.silence(model, graph.handles, arcs, around.lengths, flags.forgetting)
             seed = derive(task.spec.settings.seed, "stranded")
-            echoes.scatter_stranded(model, graph.handles, arcs, flags.uprooted, seed)
+            echoes.scatter_stranded(
+                model, graph.handles, arcs, around.lengths, flags.forgetting, flags.uprooted, seed
+            )
         witnesses = Witnesses.of(model, graph.handles, arcs, among=judged)
         _train(task, this_round, attempt, model, objective)
         codes = finish(model)
         error = witnesses.error(codes)
         if turn == tuning.STITCHES:
             if task.spec.is_incremental:
-                error *= 2  # Its witnesses are few, and could pass by luck. Its steps are half as long.
+                error *= 2  # Its witnesses are few, and could pass by luck.
             error = max(error, gate.probed_error(model, graph.handles, arcs, codes) or 0)
         if error <= attempt.share_of_threshold * threshold:
             return model, codes
@@ -197,16 +222,16 @@ def _train_until_passed(
 
 
 def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objective: Objective) -> None:
-    turn, flags, following = this_round
+    turn, flags, around, following = this_round
     is_last = turn == tuning.STITCHES
     early = tuning.EARLY_CONTINUED if flags else tuning.EARLY_STITCH
     phase = tuning.LAST_STITCH if is_last else early
     moving = stitching.moving_rows(objective, turn, flags.changed if flags else None)
-    if flags and task.spec.is_incremental:
-        phase = tuning.LAST_REFRESH if is_last else tuning.EARLY_REFRESH
-        moving &= flags.touched if following is None else flags.changed
+    if flags and around and task.spec.is_incremental:
+        phase = phase if is_last else tuning.EARLY_REFRESH
+        moving &= flags.touched if following is None else flags.changed | flags.rewired | around.bystanders
         if following is not None:
-            objective = stitching.favouring(objective, moving, following)
+            objective = stitching.favouring(objective, moving, following, flags.touched)
     elif flags and turn == 1 and attempt.effort == 1:
         # An untouched node that suits its neighbours could only wander.
         moving &= flags.touched | stitching.misfits(model, objective)
@@ -214,6 +239,10 @@ def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objec
         # Any node with other edges may have had one erased, of which its old vector would still tell.
         blended = moving & (flags.changed | flags.rewired) if flags and task.spec.is_incremental else moving
         stitching.blend(model, objective, blended)
+    elif flags and around and not attempt.recut:
+        # The bystanders shed what they took from a node's old vector, and then it starts among them again.
+        restarting = flags.forgetting & (task.spec.is_incremental & ~flags.gained | ~flags.changed)
+        stitching.blend(model, objective, moving & (restarting if is_last else around.bystanders))
     phase = phase._replace(epochs=phase.epochs * attempt.effort)
     seed = derive(task.spec.settings.seed, attempt.seed, turn, task.index)
     with stitching.meeting_halfway(model, objective, turn, moving, following):
