@@ -89,7 +89,7 @@ def test_the_index_offers_a_changed_node_only_as_it_is_now(home, monkeypatch, st
 
 def test_superseded_rows_do_not_make_the_search_of_a_small_type_inexact(home, monkeypatch):
     monkeypatch.setattr(search, "FIRST_CELLS", 2)
-    monkeypatch.setattr(search, "_MOST_NODES", 0)
+    monkeypatch.setattr(search, "_LATE_SHARE", float("inf"))
     monkeypatch.setattr(search, "_FEWEST_WATCHED", 1)
     queries = np.random.default_rng(0).normal(size=(20, 128))
     with graphquilt.open(home, "two") as run:

@@ -10,7 +10,9 @@ import pytest
 
 import graphquilt
 from graphquilt.kernels.quantization import decode, encode
+from graphquilt.kernels.top_k import Targets
 from graphquilt.published import index, router, search, stock
+from graphquilt.published.cell_cache import Cached
 from graphquilt.published.scan import vectors_of
 from graphquilt.storage.blobs.folder import FolderBlobs
 
@@ -67,7 +69,7 @@ def test_a_tenth_of_the_nodes_holds_nearly_all_of_the_exact_answer(run, method, 
 
 @pytest.mark.parametrize("strangers", [1, 100_000])
 def test_ids_that_the_run_lacks_do_not_make_the_search_of_a_small_stock_inexact(run, monkeypatch, strangers):
-    monkeypatch.setattr(search, "_MOST_NODES", 0)
+    monkeypatch.setattr(search, "_LATE_SHARE", float("inf"))
     known = PRODUCTS[run.find("product", PRODUCTS).known][::3][: index.SMALL_TYPE]
     only = [*known, *(f"new {each}" for each in range(strangers))]
     nearest = partial(run.nearest, np.random.default_rng(0).normal(size=(20, 128)), "product")
@@ -144,11 +146,26 @@ def test_the_most_promising_cells_are_found_however_many_there_are():
     assert all(set(some) <= set(found) for some, found in zip(best, chosen, strict=True))
 
 
-def test_a_search_of_a_vast_type_gives_up_on_a_query_that_is_near_nothing(run, monkeypatch):
-    monkeypatch.setattr(search, "_MOST_NODES", 5000)
-    [found] = run.nearest(np.random.default_rng(0).normal(size=128), "product", k=20)
-    assert len(found) == 20
-    assert 0 < run._cell_cache._arena.used < 5000
+def found_among(cell_count, best_cells):
+    """The share of the best that a search finds, if the cells promise less and less and those have them."""
+    angles = np.linspace(0.5, 1.5, cell_count)
+    vectors = np.zeros((cell_count, 128), np.float32)
+    vectors[:, 0], vectors[:, 1] = np.cos(angles), np.sin(angles)
+    biases = np.zeros(cell_count, np.float32)
+    routes = router.Router(encode(vectors), biases)
+    vectors[best_cells] = query = np.eye(1, 128, dtype=np.float32)
+    rows = np.arange(cell_count)
+    ids = pa.array(rows)
+    cached = Cached(
+        Targets(encode(vectors), biases, rows), rows, rows, {row: ids[row:] for row in range(cell_count)}
+    )
+    cells = search.Cells(np.arange(cell_count + 1), routes, lambda _: cached)
+    [found] = search.Search("product", len(best_cells)).best(cells, query, [set()])
+    return np.isin(best_cells, [one.id for one in found]).mean()
+
+
+def test_a_search_of_a_vast_type_looks_beyond_the_many_cells_that_are_near_by_chance():
+    assert found_among(200_000, np.arange(1000, 1020)) == 1
 
 
 STOCKS = {
@@ -183,7 +200,7 @@ def test_a_stock_gives_full_lists_of_the_best_that_it_has(run, monkeypatch, name
 
 
 def test_a_list_is_full_even_if_all_the_stock_is_further_off_than_a_search_would_go(run, monkeypatch):
-    monkeypatch.setattr(search, "_MOST_NODES", 0)
+    monkeypatch.setattr(search, "_LATE_SHARE", float("inf"))
     furthest = [one.id for one in run.similar("shopper", 0, "product", k=10**6, exact=True)[-30:]]
     only = furthest + [f"unknown {number}" for number in range(5000)]  # So many filter the type's cells.
     assert [one.id for one in run.similar("shopper", 0, "product", k=20, only=only)] == furthest[:20]

@@ -5,7 +5,7 @@ tell little, and it begins again with four times as many. In the end it may scan
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
-from itertools import islice, pairwise
+from itertools import islice
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -20,8 +20,9 @@ from graphquilt.published.router import Router
 
 FIRST_CELLS: Final = 128
 _GROWTH: Final = 4
-_MOST_NODES: Final = 16_000_000
-"""No round scans more, unless a list is still short. Reading them takes seconds."""
+_FIRST_SHARE: Final = 1 / 128
+"""The first round scans at least so many of the cells. The more there are, the more look promising by chance,
+and push a cell that has some of the best so far back that no sign of it shows among the first."""
 _FEWEST_WATCHED: Final = 150
 _WATCHED_PER_RESULT: Final = 2
 """The results alone are too few to show that further cells still have some. The next best show it too."""
@@ -119,7 +120,7 @@ class Search(NamedTuple):
     with_bias: bool = False
     relation: str | None = None
     # Finds all of the best 50, where the index found at least .98 of them on the graphs that we tried. Off,
-    # because it scans all of a type, and the index about 16,000 nodes. Turn it on if no neighbour may be
+    # because it scans all of a type, and the index 16,000 nodes or more. Turn it on if no neighbour may be
     # missed. See journal/one-search-index.md.
     exact: bool = False
 
@@ -141,17 +142,15 @@ class Search(NamedTuple):
 
         watched = max(_FEWEST_WATCHED, _WATCHED_PER_RESULT * self.k)
         most_late = _LATE_SHARE * watched
-        cell_count = len(cells.bounds) - 1
-        for count, following in pairwise(_rounds(cell_count)):
+        for count in _rounds(len(cells.bounds) - 1):
             if self.exact or not cells.router or not is_open.any():
                 break
-            is_last = following / cell_count * size > _MOST_NODES
             for rows in _blocks(np.flatnonzero(is_open), np.maximum(watched + spare, count)):
                 chosen = cells.router.route(queries[rows], count, with_bias=self.with_bias)
                 places, scores = self._scan(cells, queries[rows], watched + spare[rows], chosen)
                 is_full = (places != NOBODY).sum(axis=1) == watched + spare[rows]
                 late = _count_among(cells.holding(places), chosen[:, count // 2 :])
-                done = is_full & (is_last | (late <= most_late))
+                done = is_full & (late <= most_late)
                 settle(rows[done], places[done], scores[done])
             most_late *= 2
         for rows in _blocks(np.flatnonzero(is_open), np.minimum(self.k + spare, size)):
@@ -191,12 +190,11 @@ class Search(NamedTuple):
 
 
 def _rounds(cell_count: int) -> Iterator[int]:
-    """How many cells each round scans. The last has them all."""
-    count = FIRST_CELLS
+    """How many cells each round scans, before the one that scans them all."""
+    count = max(FIRST_CELLS, int(_FIRST_SHARE * cell_count))
     while count * _GROWTH <= cell_count:
         yield count
         count *= _GROWTH
-    yield cell_count
 
 
 def _blocks(rows: I64, lengths: I64) -> Iterator[I64]:
