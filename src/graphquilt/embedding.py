@@ -26,6 +26,7 @@ from graphquilt.runs.copies import SNAPSHOT_LOST
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportStatus
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.local_scratch import sweep_local_scratch
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
@@ -114,6 +115,8 @@ def carried_out(
         if record.facts and record.facts.census:
             for line in record.facts.census.skipped:
                 say(line)
+        if scheduler:  # This machine may have begun a run alone, and retention now sees only the workers.
+            sweep_local_scratch(ledger, blobs)
         current = submitter.current()
         yield Outcome(record, current, wait_for_export=lambda: exports.wait(exported) if exported else None)
 

@@ -9,10 +9,11 @@ Modules log through `logging.getLogger(__name__)` as usual:
 import json
 import logging
 import os
+import sys
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from datetime import UTC, datetime
 from pathlib import Path
@@ -38,7 +39,7 @@ def context(**fields: object) -> Iterator[None]:
 
 def configure(file: Path | None = None, **fields: object) -> None:
     """Send this process's logs to the file, or else to standard error, with these fields on every line."""
-    handler = logging.FileHandler(file) if file else logging.StreamHandler()
+    handler = _LogFile(file) if file else logging.StreamHandler()
     handler.setFormatter(_JsonLines(fields))
     handler.addFilter(_Repeats())
     # Libraries log only warnings and errors, because some would log every request.
@@ -49,7 +50,7 @@ def configure(file: Path | None = None, **fields: object) -> None:
 @contextmanager
 def diverted_to(file: Path) -> Iterator[None]:
     """Send our own logs to the file inside the block. The rest of the caller's logging is left as it is."""
-    handler = logging.FileHandler(file)
+    handler = _LogFile(file)
     handler.setFormatter(_JsonLines({}))
     logger = logging.getLogger("graphquilt")
     level = logger.level
@@ -63,6 +64,27 @@ def diverted_to(file: Path) -> Iterator[None]:
         logger.removeHandler(handler)
         logger.setLevel(level)
         handler.close()
+
+
+class _LogFile(logging.FileHandler):
+    """Drops the lines that the disk will not take, since no command may fail for its log."""
+
+    def __init__(self, file: Path) -> None:
+        super().__init__(file, delay=True)
+        with suppress(OSError):
+            self.stream = self._open()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        with suppress(OSError):
+            super().emit(record)
+
+    def handleError(self, record: logging.LogRecord) -> None:  # noqa: N802
+        if not isinstance(sys.exception(), OSError):
+            super().handleError(record)
+
+    def close(self) -> None:
+        with suppress(OSError):
+            super().close()
 
 
 class _Repeats(logging.Filter):

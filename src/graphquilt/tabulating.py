@@ -47,6 +47,7 @@ from graphquilt.runs.exporting.exporter import in_this_process
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.exporting.unrecorded import until_rolled_back
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.local_scratch import sweep_local_scratch
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import SPACE_PREFIX
@@ -113,6 +114,7 @@ def tabulate(
         patiently(partial(ledger.find_again, run.id, run.space))
         if home.log_file:
             stack.enter_context(logs.diverted_to(home.log_file))
+        stack.callback(sweep_local_scratch, ledger, blobs)
         caller = None
         if not home.cluster:  # This comes first, so that the task processes load while the input is pinned.
             workers = workers or min(usable_cores(), max(2, wanted.source.nodes // SOURCES_PER_WORKER))

@@ -101,3 +101,18 @@ def test_a_script_that_repeats_a_failed_rollback_does_not_go_back_twice(fleet, r
         run.export(tmp_path / "place")
     rollback(Home(fleet.home))
     assert fleet.ledger.current().id == "sun"
+
+
+def test_a_request_that_arrives_again_late_does_not_reopen_its_export(fleet, run, place, monkeypatch):
+    catalog, requests = fleet.ledger.catalog, []
+
+    def commit(commit=catalog.commit, **request):
+        if any(key.startswith("exports/") for key in request.get("put", ())):
+            requests.append(request)
+        return commit(**request)
+
+    monkeypatch.setattr(catalog, "commit", commit)
+    with fleet.leading():
+        fleet.client.export(fleet.ledger.current(), ExportOptions(place=place))
+    commit(**requests[0])
+    assert [export.state for export in fleet.exports.all()] == ["complete"]

@@ -117,9 +117,10 @@ def test_whoever_names_the_place_again_means_the_one_that_they_see(fleet, mount)
 
 
 @pytest.mark.parametrize("by_fleet", [True, False])
-def test_an_export_that_an_earlier_version_recorded_is_finished(fleet, place, by_fleet):
+@pytest.mark.parametrize("lacks", ["signs", "stamp"])
+def test_an_export_that_an_earlier_version_recorded_is_finished(fleet, place, by_fleet, lacks):
     export = fleet.request("night", place)
-    older = export.model_dump_json(exclude={"signs", "after_rollback"})
+    older = export.model_dump_json(exclude={lacks, "signs", "after_rollback"})
     fleet.ledger.catalog.commit(expect={}, put={export.key: older.encode()})
     if by_fleet:
         fleet.end_due()

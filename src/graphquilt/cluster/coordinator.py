@@ -22,6 +22,7 @@ from graphquilt.cluster.handicaps import (
 from graphquilt.cluster.leader import Leader
 from graphquilt.cluster.reports import RoleState
 from graphquilt.cluster.scheduler import Scheduler
+from graphquilt.cluster.timekeeper import LOOK_SECONDS, Timekeeper
 from graphquilt.driver import election
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.fleet import Fleet
@@ -75,8 +76,15 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     handicaps = Handicaps(len(home.require_cluster().having("worker")), partial(_count_workers_up, home))
     Jobs().repeat(handicaps.count_workers, COUNT_WORKERS_SECONDS)
     handicaps.own_loss.start()
+    timekeeper = Timekeeper(ledger, home.data_dir(node.name) / "deadlines.json")
+    Jobs().repeat(timekeeper.take_note, LOOK_SECONDS)
     while True:
         term, failovers = _win_election(ledger, node.name, address, scheduler, state, handicaps)
+        try:
+            timekeeper.catch_up(term.fence)
+        except UnavailableError:
+            term.lease.release()
+            continue
         blobs.refresh()  # The last leader may have used new stores a moment ago.
         engine = DaskEngine(
             address,

@@ -46,9 +46,11 @@ def _suits(previous: RunRecord, run: RunRecord) -> bool:
 
 
 def leave(blobs: Blobs, run: RunRecord, results: Sequence[tuple[Step, Sequence[Result]]]) -> BlobRef | None:
-    """Write the index of a complete run's cache."""
-    copies = known_blobs(blobs, run.spec.snapshot.known_files)
-    return cache.write_index(blobs, run.space_of("index") + FOR_NEXT_RUN, run.spec, results, copies)
+    """Write the index of a complete run's cache. If it has borrowed one that is lost, it leaves none."""
+    with suppress(BlobLostError):
+        copies = known_blobs(blobs, run.spec.snapshot.known_files)
+        return cache.write_index(blobs, run.space_of("index") + FOR_NEXT_RUN, run.spec, results, copies)
+    return None
 
 
 def plan_without_lost_cache(run: RunRecord, blobs: Blobs, missed: Collection[str]) -> Replan | None:

@@ -59,9 +59,11 @@ def give(place: str) -> Stamp:
 
 def bears(place: str, stamp: Stamp) -> bool:
     """Whether this machine sees the very place that was given the stamp."""
+    if stamp == Stamp():  # Its client was of an earlier version, or found the bucket down.
+        return is_object_url(place) or os.access(place, os.F_OK)
     signs = set(stamp.signs)
     if is_object_url(place):  # One server may have several addresses.
-        return not signs or _server() in signs or any(map(signs.intersection, _objects_around(place)))
+        return _server() in signs or any(map(signs.intersection, _objects_around(place)))
     with suppress(OSError):
         time = Path(place).stat().st_mtime_ns
         return time == stamp.time or not signs.isdisjoint(_lasting_signs(Path(place), time < stamp.time))

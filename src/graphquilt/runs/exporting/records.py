@@ -19,7 +19,7 @@ from graphquilt.published.export.stamps import Stamp
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, run_key
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog import readable_values
+from graphquilt.storage.catalog import ABSENT, readable_values
 
 ExportState: TypeAlias = Literal[
     "waiting", "writing", "left to the client", "complete", "refused", "failed", "dropped"
@@ -237,7 +237,10 @@ class Exports:
         for delivery in self.deliveries(run):
             if self.has_ended(delivery, run):
                 self.forget(delivery)
-        self._catalog.commit(expect={}, put=export.entry())
+        while True:  # A copy of this commit may arrive late, and must not open the export again.
+            entry = self._catalog.get(export.key)
+            if self._catalog.commit(expect={export.key: entry.revision if entry else ABSENT}, put=export.entry()):
+                return
 
     def change(
         self,

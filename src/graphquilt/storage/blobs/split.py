@@ -10,6 +10,7 @@ from contextlib import suppress
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, Fill
+from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.blobs.readings import Reading
 from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.formats import CACHED, CHECKPOINT
@@ -49,6 +50,10 @@ class SplitBlobs(Blobs):
     def copies(self) -> int:
         return self._scratch.copies
 
+    @property
+    def scratch(self) -> Blobs:
+        return self._scratch
+
     def is_in_home(self, space: str) -> bool:
         return not is_scratch(space) or (self._checkpoints and space.endswith(CHECKPOINT))
 
@@ -87,6 +92,8 @@ class SplitBlobs(Blobs):
         if not is_scratch(space) or space.endswith(CHECKPOINT):  # Another driver may have put it there.
             self._home.sweep(space, keep, decided_by=decided_by)
             self._scratch.sweep(space + CACHED)
+        elif isinstance(self._home, FolderBlobs):  # An embedded run keeps all its scratch there.
+            self._home.sweep(space, keep)
 
     def adopt(self) -> list[str]:
         return self._home.adopt()

@@ -1,4 +1,4 @@
-"""Open bugs of scratch, the cache and the temporary folder."""
+"""Scratch, the cache and the temporary folder: what is left there, who can read it, and if it is lost."""
 
 import logging
 import os
@@ -14,27 +14,25 @@ from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
 from graphquilt.home.guest import guest_blobs, invite
 from graphquilt.runs import caches
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.local_scratch import sweep_local_scratch
 from graphquilt.runs.records import TaskId
 from graphquilt.settings import RunSettings
 from tests.driver.bench import ref, step
 from tests.driver.fakes import MemoryBlobs, toy_run
-from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.published_runs import publish, random_nodes
 from tests.runs.test_cache import ROWS, Lake, night
 
 
-@open_bug("dr4")
 def test_a_driver_on_dask_sweeps_the_scratch_that_an_embedded_run_left_in_the_home(tmp_path):
     home, space = Home(tmp_path), "run-0-parse.scratch"
     with closing(home.blobs()) as embedded:
         embedded.put_sections(space, [b"ids and edges"])
         with closing(guest_blobs(invite(home), here=None, catalog_identity=home.catalog_identity)) as on_dask:
             on_dask.sweep(space)
-        with where_it_shows():
-            assert space not in embedded.spaces()
+        assert space not in embedded.spaces()
 
 
-@open_bug("dr5")
 def test_scratch_stays_private_after_the_temporary_folder_was_emptied(s3_url, request):
     umask = os.umask(0o022)
     request.addfinalizer(lambda: os.umask(umask))
@@ -44,27 +42,23 @@ def test_scratch_stays_private_after_the_temporary_folder_was_emptied(s3_url, re
         blob = blobs.put_sections("run-0-parse.scratch", [b"ids and edges"])
     [file] = home.path.parent.rglob(blob.digest)
     folders = [folder for folder in file.parents if home.path.parent in folder.parents]
-    with where_it_shows():
-        assert any(path.stat().st_mode & 0o077 == 0 for path in (file, *folders))
+    assert any(path.stat().st_mode & 0o077 == 0 for path in (file, *folders))
 
 
-@open_bug("us4")
 def test_a_table_leaves_no_copy_of_its_run_in_the_temporary_folder(s3_url, tmp_path):
     record = publish(s3_url, random_nodes(shopper=list(range(100)), product=list(range(100))))
     with graphquilt.open(s3_url) as run:
         run.recommend_all("shopper", among="product", out=tmp_path / "lists", workers=1)
     assert (tmp_path / "lists" / "_SUCCESS").exists()
-    with where_it_shows():
-        assert list(Home(s3_url).path.glob(f"scratch/{record.space}*/*")) == []
+    assert list(Home(s3_url).path.glob(f"scratch/{record.space}*/*")) == []
 
 
-@open_bug("us5")
-def test_a_log_on_a_full_disk_fails_no_command():
-    with where_it_shows(OSError, "No space left"), logs.diverted_to(Path("/dev/full")):
+def test_a_log_on_a_full_disk_fails_no_command(capsys):
+    with logs.diverted_to(Path("/dev/full")):
         logging.getLogger("graphquilt").error("a line for which there is no room")
+    assert not capsys.readouterr().err
 
 
-@open_bug("st6")
 def test_a_refresh_is_published_though_the_cache_is_lost_after_its_last_task(tmp_path, monkeypatch):
     monkeypatch.setattr("graphquilt.inputs.splits.split_rows", lambda _: ROWS)
     lake, home = Lake(tmp_path / "lake", seed=0), tmp_path / "home"
@@ -77,11 +71,9 @@ def test_a_refresh_is_published_though_the_cache_is_lost_after_its_last_task(tmp
         return leave(*arguments)
 
     monkeypatch.setattr(caches, "leave", leave_after_a_loss)
-    with where_it_shows(GraphquiltError, "no sound copy"):
-        assert night(lake, home, incremental=True).manifest
+    assert night(lake, home, incremental=True).manifest
 
 
-@open_bug("kn27")
 def test_low_disk_keeps_a_checkpoint_until_the_next_one():
     run = toy_run(MemoryBlobs(), 1)
     run = run.changed(spec=run.spec.model_copy(update={"settings": RunSettings(low_disk=True)}))
@@ -96,5 +88,14 @@ def test_low_disk_keeps_a_checkpoint_until_the_next_one():
     backlog.free(at_once=True)
     backlog.lose([ref("y")])
     assert backlog.steps["y"].due
-    with where_it_shows():
-        assert not backlog.steps["x"].due
+    assert not backlog.steps["x"].due
+
+
+def test_a_machine_sweeps_its_scratch_of_runs_that_have_ended_elsewhere(s3_url):
+    nodes, home = random_nodes(product=[1, 2]), Home(s3_url)
+    ended, failed = publish(s3_url, nodes, "ended"), publish(s3_url, nodes, "failed", state="failed")
+    with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
+        for space in ended.space, failed.space, "run-erased":
+            blobs.put_sections(f"{space}-parse.scratch", [b"ids and edges"])
+        sweep_local_scratch(Ledger(catalog), blobs)
+        assert blobs.scratch.spaces() == {f"{failed.space}-parse.scratch"}
