@@ -11,6 +11,7 @@ from graphquilt.errors import AccessDeniedError, GraphquiltError, RefusedError
 from graphquilt.home import Home
 from graphquilt.published.export import places
 from graphquilt.published.export.options import ExportOptions
+from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import Exports
 from tests.export.looking import contents, exported_run
 from tests.export.test_exporter import fleet, out_of_reach  # noqa: F401
@@ -116,3 +117,19 @@ def test_a_request_that_arrives_again_late_does_not_reopen_its_export(fleet, run
         fleet.client.export(fleet.ledger.current(), ExportOptions(place=place))
     commit(**requests[0])
     assert [export.state for export in fleet.exports.all()] == ["complete"]
+
+
+def test_the_leader_passes_over_an_export_that_ended_while_it_wrote_another(fleet, tmp_path, s3_url):
+    def meanwhile(task):
+        fleet.before = lambda task: task
+        ExportClient(fleet.ledger, fleet.blobs, print, has_fleet=False).wait(queued)
+        for name in contents(s3_url):
+            places.Bucket(s3_url).remove(name)
+        return task
+
+    fleet.request("mon", tmp_path / "place")
+    queued = fleet.request("tue", s3_url)
+    fleet.before = meanwhile
+    fleet.end_due()
+    assert fleet.exports.latest(queued).state == "complete"
+    assert not contents(s3_url)

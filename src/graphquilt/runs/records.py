@@ -111,6 +111,8 @@ class RunOptions(Frozen):
     """Whether that was taken from the newest edge, since nothing stated it."""
     deadline: float | None = None
     """The seconds that it may take, from when it was submitted or resumed."""
+    timed_from: float | None = None
+    """If its ID was repeated: when those began, by that client's wall clock."""
     checks: CheckSettings = Field(default_factory=CheckSettings.model_construct)
     flags: tuple[str, ...] | None = None
     """The settings that were given as flags, and not in graphquilt.toml. Version 0.3 did not record them."""

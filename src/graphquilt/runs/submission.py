@@ -420,6 +420,9 @@ class Submitter:
             stored = stored._replace(record=_with_economies(stored.record, settings))
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = _amended(stored.record.terms, request, self._config.checks)
+            if terms.deadline:
+                timed_from = time.time() - self._ledger.seconds_used(stored.record)
+                terms = terms.model_copy(update={"timed_from": timed_from})
             if self._ledger.reopen(stored, terms, _export_entry(stored.record, request)):
                 return self._ledger.run(request.run_id)
         while request.backfill and (changes := promotion.as_backfill(stored.record)):

@@ -42,7 +42,11 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
         record(export, {"state": "writing"})  # This tells the client that a worker has reached the place.
         return written
 
-    for export, run in exports.due():
+    for listed, run in exports.due():
+        # Hours may have passed, in which its client wrote it, and someone deleted it.
+        export = patiently(partial(exports.latest, listed))
+        if export is None or export.state not in OPEN:
+            continue
         # If a claim that was made has gone, the place was emptied, perhaps for the next night.
         may_claim = export.state != "writing" and not export.client_has_claimed
         stamp = patiently(partial(exports.stamp_of, export))
