@@ -6,6 +6,6 @@
 
 **The cause.** The leader went down a list that it had read before the table.
 
-**The fix.** It reads each record again when its turn comes.
+**The fix.** It reads the records again after each export. It also takes vectors before tables, since each new leader begins a table anew, which could have kept a night's export waiting for good (K30).
 
-**The test** is `test_the_leader_passes_over_an_export_that_ended_while_it_wrote_another`.
+**The tests** are `test_the_leader_passes_over_an_export_that_ended_while_it_wrote_another` and `test_a_new_leader_writes_vectors_before_it_begins_a_table_again`.

@@ -10,9 +10,10 @@ from graphquilt.driver.caller import Caller
 from graphquilt.errors import AccessDeniedError, GraphquiltError, RefusedError
 from graphquilt.home import Home
 from graphquilt.published.export import places
-from graphquilt.published.export.options import ExportOptions
+from graphquilt.published.export.options import ExportOptions, TableOptions
+from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.client import ExportClient
-from graphquilt.runs.exporting.records import Exports
+from graphquilt.runs.exporting.records import ExportRecord, Exports
 from tests.export.looking import contents, exported_run
 from tests.export.test_exporter import fleet, out_of_reach  # noqa: F401
 
@@ -133,3 +134,13 @@ def test_the_leader_passes_over_an_export_that_ended_while_it_wrote_another(flee
     fleet.end_due()
     assert fleet.exports.latest(queued).state == "complete"
     assert not contents(s3_url)
+
+
+def test_a_new_leader_writes_vectors_before_it_begins_a_table_again(fleet, tmp_path, monkeypatch):
+    run, order = fleet.publish("mon"), []
+    table = TableOptions(type="product", among="product", k=1, with_bias=False, code_version="1")
+    fleet.exports.put(ExportRecord.of(run, ExportOptions(place="/lists", table=table), with_run=False), run)
+    fleet.request("tue", tmp_path / "place")
+    monkeypatch.setattr(exporter, "write", lambda _, export, *__, **___: order.append(export.run_id) or {})
+    fleet.end_due()
+    assert order == ["tue", "mon"]

@@ -10,7 +10,6 @@ import graphquilt
 from graphquilt import logs
 from graphquilt.dataflow.tasks import Output, Result
 from graphquilt.driver.backlog import Backlog
-from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
 from graphquilt.home.guest import guest_blobs, invite
 from graphquilt.runs import caches
@@ -74,7 +73,7 @@ def test_a_refresh_is_published_though_the_cache_is_lost_after_its_last_task(tmp
     assert night(lake, home, incremental=True).manifest
 
 
-def test_low_disk_keeps_a_checkpoint_until_the_next_one():
+def is_repeated_under_low_disk(*, is_in_home):
     run = toy_run(MemoryBlobs(), 1)
     run = run.changed(spec=run.spec.model_copy(update={"settings": RunSettings(low_disk=True)}))
     plan = [
@@ -83,12 +82,17 @@ def test_low_disk_keeps_a_checkpoint_until_the_next_one():
         step("z", 1, reads_all=(Output("y", "out"),)),
     ]
     backlog = Backlog(run, plan)
+    backlog.always_keeps_checkpoints = is_in_home
     for name in "xy":
         backlog.finish(TaskId(name, 0), Result(blobs={"out": ref(name)}))
     backlog.free(at_once=True)
     backlog.lose([ref("y")])
     assert backlog.steps["y"].due
-    assert not backlog.steps["x"].due
+    return bool(backlog.steps["x"].due)
+
+
+def test_low_disk_keeps_a_checkpoint_that_lies_in_the_home():
+    assert not is_repeated_under_low_disk(is_in_home=True)
 
 
 def test_a_machine_sweeps_its_scratch_of_runs_that_have_ended_elsewhere(s3_url):

@@ -89,6 +89,8 @@ class Backlog:
     def __init__(self, run: RunRecord, plan: Sequence[Step]) -> None:
         self.steps = {step.name: StepState(step, run, position) for position, step in enumerate(plan)}
         self.is_low_on_disk = run.spec.settings.low_disk
+        self.always_keeps_checkpoints = False
+        """Whether they lie in the home, so that freeing them early would spare the workers' disks little."""
         self._own_spaces = run.space_of("")
         self._claims: dict[str, list[BlobRef]] = {}
         """Every entry of the steps' `stored`, by digest. Several results may name the same blob."""
@@ -166,8 +168,12 @@ class Backlog:
             if state.due:  # One of its tasks may be writing the same bytes at this moment.
                 continue
             for output, stored in state.stored.items():
-                spares_work = output in state.step.caches or state.step.checkpointed.get(output) in unfinished
-                if stored and (self.is_low_on_disk or not spares_work):
+                is_checkpoint = state.step.checkpointed.get(output) in unfinished
+                if self.is_low_on_disk:
+                    is_kept = is_checkpoint and self.always_keeps_checkpoints
+                else:
+                    is_kept = is_checkpoint or output in state.step.caches
+                if stored and not is_kept:
                     unneeded += map(stored.pop, sorted(stored.keys() - state.needed(output, stored)))
         return [ref for ref in unneeded if self._drop_claim(ref)]
 

@@ -24,6 +24,8 @@ from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State, TaskId
 from graphquilt.runs.retention import INTERRUPTED, free_abandoned, free_cache
 from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs.split import SplitBlobs
+from graphquilt.storage.formats import CHECKPOINT
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -250,9 +252,10 @@ class Driver:
     def _give_up_caches(self, schedule: Schedule, loop: Loop) -> None:
         def free_our_own() -> None:
             schedule.backlog.is_low_on_disk = True
+            schedule.backlog.always_keeps_checkpoints = False
             schedule.unneeded += schedule.backlog.free(at_once=True)
 
-        if not schedule.backlog.is_low_on_disk:
+        if schedule.backlog.always_keeps_checkpoints or not schedule.backlog.is_low_on_disk:
             log.warning("the disks are full, so the caches are given up")
             loop.post(free_our_own)
         if self._run.continues:
@@ -271,6 +274,9 @@ class Driver:
         ends = [receipt.cost.ended for receipt in receipts]
         latest = max(self._fleet.ledger.latest_in_history(run), run.snapshot_cost.ended, *ends)
         schedule = Schedule(run, load_pipeline().plan(run.spec), self._fleet, loop)
+        blobs = self._fleet.blobs
+        is_in_home = isinstance(blobs, SplitBlobs) and blobs.is_in_home(CHECKPOINT)
+        schedule.backlog.always_keeps_checkpoints = is_in_home
         schedule.timeline_offset = latest - loop.now()
         progress = self._fleet.ledger.progress(run)
         schedule.resume(receipts, progress.disputed, progress.steps)

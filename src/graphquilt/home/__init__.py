@@ -234,8 +234,8 @@ class Home:
         from graphquilt.storage.blobs.split import SplitBlobs, fill_from
 
         folder = _local_folder(self.config.scratch.folder or self.path.parent, self.location) / "scratch"
-        fill = fill_from(precious, Disk(folder)) if for_tasks else None
-        return SplitBlobs(home=precious, scratch=FolderBlobs(folder), fill=fill)
+        fill = fill_from(precious, Disk(folder, is_private=True)) if for_tasks else None
+        return SplitBlobs(home=precious, scratch=FolderBlobs(folder, is_private=True), fill=fill)
 
     def catalog_identity(self) -> str:
         """Whoever writes or deletes a blob asks for this first."""

@@ -260,7 +260,7 @@ def _serve() -> None:
         Path(folder),
         socket.socket(fileno=int(listener)),
         invitation.server_context(),
-        fill=fill_from(home, Disk(Path(folder))),
+        fill=fill_from(home, Disk(Path(folder), is_private=True)),
     )
 
 

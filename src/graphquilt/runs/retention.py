@@ -321,7 +321,8 @@ def _backfills(ledger: Ledger, runs: Sequence[RunRecord], keep: int) -> set[str]
     oldest = published[-keep] if len(published) >= keep else 0
     recent = [run for run in runs if run.state == "held" and run.is_deliverable and run.order > oldest]
     exports = Exports(ledger).all() if recent else []
-    exported = {export.space for export in exports if export.state == "complete"}
+    exported = {export.space for export in exports if export.state == "complete" and not export.options.table}
+    exported -= {export.space for export in exports if export.with_run and export.state != "complete"}
     return {run.id for run in recent if run in recent[-keep:] or run.space not in exported}
 
 

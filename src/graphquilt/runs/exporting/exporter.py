@@ -42,11 +42,16 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
         record(export, {"state": "writing"})  # This tells the client that a worker has reached the place.
         return written
 
-    for listed, run in exports.due():
-        # Hours may have passed, in which its client wrote it, and someone deleted it.
-        export = patiently(partial(exports.latest, listed))
-        if export is None or export.state not in OPEN:
-            continue
+    tried: set[tuple[str, float]] = set()
+
+    def next_due() -> tuple[ExportRecord, RunRecord] | None:
+        """Hours may have passed since the last. Tables come last, since each leader begins them anew."""
+        due = [(export, run) for export, run in exports.due() if (export.key, export.requested) not in tried]
+        return min(due, key=lambda each: each[0].options.table is not None, default=None)
+
+    while chosen := next_due():
+        export, run = chosen
+        tried.add((export.key, export.requested))
         # If a claim that was made has gone, the place was emptied, perhaps for the next night.
         may_claim = export.state != "writing" and not export.client_has_claimed
         stamp = patiently(partial(exports.stamp_of, export))

@@ -239,7 +239,9 @@ class Exports:
                 self.forget(delivery)
         while True:  # A copy of this commit may arrive late, and must not open the export again.
             entry = self._catalog.get(export.key)
-            if self._catalog.commit(expect={export.key: entry.revision if entry else ABSENT}, put=export.entry()):
+            if self._catalog.commit(
+                expect={export.key: entry.revision if entry else ABSENT}, put=export.entry()
+            ):
                 return
 
     def change(

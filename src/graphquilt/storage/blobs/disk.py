@@ -20,6 +20,7 @@ from typing import Final, NamedTuple, Protocol
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
 from graphquilt.hangs import lock_within
+from graphquilt.paths import close_to_others
 from graphquilt.storage.blobs import removal
 from graphquilt.storage.blobs.failed_copies import FailedCopies
 from graphquilt.storage.blobs.holders import Holders
@@ -99,12 +100,19 @@ class Disk:
     """Files at `root/space/digest`. Safe to share between threads and between processes."""
 
     def __init__(
-        self, root: Path, name: str = OF_A_HOME, *, cache_tables: bool = False, volume: Volume | None = None
+        self,
+        root: Path,
+        name: str = OF_A_HOME,
+        *,
+        cache_tables: bool = False,
+        volume: Volume | None = None,
+        is_private: bool = False,
     ) -> None:
-        """`name` is that of the store whose disk it is."""
+        """`name` is that of the store whose disk it is. That is always private, and a home may be shared."""
+        self._is_private = is_private or name != OF_A_HOME
         self.root = root.absolute()
         self.name = name
-        self.stamp = Stamp(self.root, name, is_private=name != OF_A_HOME)
+        self.stamp = Stamp(self.root, name, is_private=self._is_private)
         self.holders = Holders(self.root, name)
         self.notice = Notice(self.root)
         self._volume = volume
@@ -127,10 +135,12 @@ class Disk:
         if not durable and self.notice.is_given():
             raise OSError(errno.ESHUTDOWN, "this worker is leaving")
         target = Path(self._path(space, digest))
-        make_folder(self._incoming)
+        self._make_folders()
         draft = self._incoming / uuid.uuid4().hex
+        # If a temporary folder was emptied, another user may have made ours again.
+        mode = 0o600 if self._is_private and not durable else 0o666
         try:
-            with draft.open("xb") as file:
+            with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
                 for chunk in chunks:
                     self._check_room(chunk.nbytes)
                     file.write(chunk)
@@ -162,6 +172,12 @@ class Disk:
         if durable and self.name != OF_A_HOME:
             with suppress(OSError):
                 self.holders.note([(space, digest, self.name)])
+
+    def _make_folders(self) -> None:
+        if not self._incoming.is_dir():
+            make_folder(self._incoming)
+            if self._is_private:
+                close_to_others(self.root)
 
     def _sync_folders(self, file: Path) -> None:
         sync_folder(file.parent)
@@ -248,7 +264,7 @@ class Disk:
         The turns only spare work. So if one lasts too long, those who wait form a new queue beside it.
         """
         _check_digest(digest)
-        make_folder(self._incoming)
+        self._make_folders()
         for queue in count():
             with (self._incoming / f"{digest}.{queue}").open("a") as lock:
                 if lock_within(lock.fileno(), TURN_SECONDS):

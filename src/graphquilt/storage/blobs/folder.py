@@ -24,6 +24,7 @@ class FolderBlobs(Blobs):
         catalog_identity: Callable[[], str] = no_catalog,
         *,
         has_catalog: Callable[[], bool] | None = None,
+        is_private: bool = False,
     ) -> None:
         """Without `catalog_identity` it is a temporary folder, which no catalog owns.
 
@@ -31,7 +32,7 @@ class FolderBlobs(Blobs):
         """
         self._catalog_identity = functools.cache(catalog_identity)
         self._has_catalog = has_catalog
-        self._disk = Disk(Path(path))
+        self._disk = Disk(Path(path), is_private=is_private)
         self._turn = threading.Lock()
         self._has_seen_stamp = False
 
