@@ -6,7 +6,7 @@
 
 **Cause.** The first renewed its lease although it could not work.
 
-**Fix.** `GivingWay` ends a turn after 20 s without workers, if another command of that run is there. The time doubles with each use.
+**Fix.** `GivingWay` ends a turn after 20 s without workers, if another command has asked for that turn. The time doubles with each use.
 
 **Cost.** Two commands of one run may swap turns while their workers are slow to come.
 

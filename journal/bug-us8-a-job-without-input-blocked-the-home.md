@@ -6,7 +6,7 @@
 
 **Cause.** A command takes the turn before its snapshot, so that the workers load meanwhile, and kept it however long that took.
 
-**Fix.** It gives the turn up after 20 s if any other command is there, as in hi2.
+**Fix.** It gives the turn up after 20 s if another command asks for it, as in hi2.
 
 **Cost.** None.
 

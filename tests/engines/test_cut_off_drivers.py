@@ -121,11 +121,16 @@ def test_a_job_on_dask_leaves_the_turn_to_others_while_it_waits_for_its_input(co
         with closing(commands.home.catalog()) as catalog:
             assert election.leader(catalog)
             Turns(Ledger(catalog), "another").announce()
-            eventually(lambda: election.leader(catalog) is None)
+            time.sleep(5)
+            assert election.leader(catalog), "a name alone may be that of a dead command"
+            another = giving_way.GivingWay(catalog)
+            eventually(lambda: another.ask() or election.leader(catalog) is None)
+            assert engine.close.called
         raise UsageError("enough")
 
     monkeypatch.setattr(giving_way, "IDLE_SECONDS", 1)
-    monkeypatch.setattr(caller, "join", Mock())
+    engine = Mock(machines=dict)
+    monkeypatch.setattr(caller, "join", lambda *given, **_: Mock(engine=engine, term=given[4]))
     monkeypatch.setattr(submission, "take_snapshot", wait_for_the_input)
     with pytest.raises(UsageError, match="enough"):
         graphquilt.embed(commands.graph, home=commands.home.location, scheduler="tcp://127.0.0.1:1")

@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from graphquilt.home import DATA_DIR_VARIABLE
-from graphquilt.storage.blobs import DIRECTIONS
+from graphquilt.storage.blobs import is_scratch
 from tests.engines.stock_dask import StockDask
 from tests.local_cluster import eventually
 from tests.runs.calm_run import DIGEST, PARTITIONS, starts_before_the_stitch
@@ -103,7 +103,7 @@ def test_no_task_is_repeated_if_all_workers_leave_before_others_come(cli, dask, 
     assert cli.status()["digest"] == DIGEST
     assert starts_before_the_stitch(cli) == starts
     with closing(cli.home.blobs()) as blobs:
-        assert not [space for space in blobs.spaces() if space.startswith(DIRECTIONS)]
+        assert not [space for space in blobs.spaces() if is_scratch(space)]
 
 
 def test_workers_hand_over_their_scratch_to_the_next_driver(cli, dask, tmp_path):
@@ -119,3 +119,17 @@ def test_workers_hand_over_their_scratch_to_the_next_driver(cli, dask, tmp_path)
     (tmp_path / "go").touch()
     cli.finish(driver)
     assert starts_before_the_stitch(cli) == starts
+
+
+def test_cancel_frees_what_a_killed_driver_has_parked(cli, dask):
+    driver = run_until_saved(cli, dask)
+    with closing(cli.home.blobs()) as blobs:
+        before = blobs.spaces()
+        for name in SPOT:
+            dask.processes[name].terminate()
+        eventually(lambda: have_left(dask))
+        assert (parked := blobs.spaces() - before)
+        driver.kill()
+        cli.finish(driver, -signal.SIGKILL)
+        cli.finish(cli.start("cancel", "a"))
+        assert not parked & blobs.spaces()

@@ -4,6 +4,7 @@ import gzip
 import json
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
@@ -11,8 +12,10 @@ import pytest
 from deltalake import write_deltalake
 
 from graphquilt import Table
-from graphquilt.errors import BadInputError
+from graphquilt.errors import AccessDeniedError, BadInputError
 from graphquilt.inputs import files, text
+from graphquilt.inputs.inspection import _has_column
+from graphquilt.inputs.known import KnownFiles
 from graphquilt.inputs.snapshot import fingerprint, read_rows, take_snapshot
 from graphquilt.inputs.sources import find_files
 from graphquilt.published.filters import Given, rows_of_split
@@ -257,3 +260,20 @@ def test_compressed_text_outside_the_window_may_be_half_written(graph, rows_of, 
     packed = gzip.compress(f"src,dst,{column}\n".encode() + b"3,4,2027-01-04\n" * 1_000_000)
     write(graph / "date=2027-01-04/a.csv.gz", packed[: len(packed) // 2])
     assert len(rows_of(graph, **BY_FOLDER)) == 1
+
+
+def test_one_days_parts_do_not_complete_another_days(graph, rows_of):
+    for day, part in (1, 1), (3, 0):
+        write(graph / f"a-0000{part}-of-00002-2027010{day}.parquet", rows_of_day(day))
+    with pytest.raises(BadInputError, match="one of 2 parts"):
+        rows_of(graph, **DAYS_2_AND_3)
+
+
+def test_a_file_that_may_not_be_read_may_have_late_rows():
+    def has_times(answer):
+        file = files.SourceFile("a.parquet", "edges", 100, Mock(side_effect=AccessDeniedError(answer)))
+        return _has_column(file, "date", InputSettings(), KnownFiles())
+
+    assert not has_times("403: InvalidObjectState")
+    with pytest.raises(AccessDeniedError):
+        has_times("403: AccessDenied")

@@ -76,10 +76,9 @@ class Caller:
         """Undoes all that belongs to this process's term."""
         self._fleet: Fleet | None = None
         self._has_joined = False
-        self._giving_way = GivingWay()
+        self._giving_way = GivingWay(ledger.catalog)
         self._is_submitted = False
-        self._led: str | None = None
-        """The run that we lead, or led last."""
+        self._has_led = False
         self._clock = (0, 0.0)
         """A revision of our run's record, and when the run's time would have begun had it never stopped."""
         self._deadline = math.inf
@@ -140,6 +139,9 @@ class Caller:
             elif not self._fleet and (term := patiently(self._campaign, GIVE_UP_SECONDS)):
                 self._fleet = self._begin_turn(term)
                 continue  # An older run may have been resumed meanwhile.
+            elif not self._fleet:
+                with suppress(UnavailableError):
+                    self._giving_way.ask()
             if not (due and self._fleet):
                 self._say_once("waiting for another `graphquilt run` on this home")
                 time.sleep(POLL_SECONDS)
@@ -168,7 +170,7 @@ class Caller:
     def _clear_up_after_a_killed_driver(self, run_id: str) -> None:
         """It may have died just after it had ended the run. A snapshot is the last thing to be swept."""
         run = self._ledger.run(run_id)
-        if self._led or run.is_resumable or self._ledger.queue():
+        if self._has_led or run.is_resumable or self._ledger.queue():
             return
         if run.snapshot_spaces() & self._blobs.spaces() and (term := self._campaign()):
             with self._turn:
@@ -288,19 +290,14 @@ class Caller:
             is_rejoining=self._has_joined,
         )
         self._has_joined = True
-        look = partial(self._giving_way.look, term, partial(self._is_in_the_way, fleet))
+        look = partial(self._giving_way.look, fleet, partial(self._is_idle, fleet))
         self._turn.enter_context(closing(Jobs())).repeat(look, 4 * WATCH_SECONDS)
         return fleet
 
-    def _is_in_the_way(self, fleet: Fleet) -> bool:
-        """Without our input we hold up every other command. Without workers, those of the same run."""
-        if not self._is_submitted:
-            return bool(self.turns.runs_of_others())
-        if not self._led or any(
-            each.code_version or each.is_starting for each in fleet.engine.machines().values()
-        ):
-            return False
-        return self._led in self.turns.runs_of_others()
+    def _is_idle(self, fleet: Fleet) -> bool:
+        """Whether we lack our input, or lead a run without workers."""
+        has_workers = any(each.code_version or each.is_starting for each in fleet.engine.machines().values())
+        return not self._is_submitted or (self._has_led and not has_workers)
 
     def _gather(self, fleet: Fleet) -> None:
         if self._scheduler:
@@ -309,7 +306,7 @@ class Caller:
     def _lead(self, run: RunRecord, fleet: Fleet) -> None:
         ledger = self._ledger
         fence = fleet.term.fence
-        self._led = run.id
+        self._has_led = True
         self._gather(fleet)
         stored = patiently(partial(ledger.find, run.id))
         if stored.record.state == "running":

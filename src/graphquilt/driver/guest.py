@@ -3,7 +3,7 @@
 import time
 from collections import Counter
 from collections.abc import Callable, Collection
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from functools import partial
 from typing import TYPE_CHECKING, Final, TypeAlias
 
@@ -59,8 +59,7 @@ def join(
     turn.callback(blobs.close)
     engine = WithoutDeadLink(_connect(scheduler, invitation, term, is_rejoining=is_rejoining))
     turn.callback(engine.close)
-    parking = turn.enter_context(closing(Parking(blobs)))
-    return Fleet(engine, ledger, blobs, Permits(home), term, Health(), parking=parking)
+    return Fleet(engine, ledger, blobs, Permits(home), term, Health(), parking=Parking(blobs))
 
 
 def look_after(fleet: Fleet, jobs: Jobs, say_once: Callable[[str], None]) -> None:

@@ -3,7 +3,6 @@
 Only this driver knows what it has parked. It puts all of it back before it takes any blob for lost.
 """
 
-import secrets
 import threading
 from collections.abc import Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +10,8 @@ from contextlib import suppress
 from typing import Final
 
 from graphquilt.errors import BlobLostError, UnavailableError
-from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
+from graphquilt.storage.formats import CHECKPOINT, SCRATCH
 
 _AT_ONCE: Final = 4
 
@@ -19,10 +19,7 @@ _AT_ONCE: Final = 4
 class Parking:
     def __init__(self, blobs: Blobs) -> None:
         self._blobs = blobs
-        self._space = DIRECTIONS + secrets.token_hex(4)
-        """If we are killed, the next driver frees it with our directions."""
         self._parked: set[BlobRef] = set()
-        self._is_used = False
         self._putting_back = threading.Lock()
 
     def park(self, refs: Sequence[BlobRef]) -> None:
@@ -31,7 +28,6 @@ class Parking:
                 self._blobs.put(Sealed(self._in_home(ref), self._blobs.read_whole(ref).data))
                 self._parked.add(ref)
 
-        self._is_used |= bool(refs)
         with ThreadPoolExecutor(_AT_ONCE) as pool:
             list(pool.map(park_one, [ref for ref in refs if ref not in self._parked]))
 
@@ -49,10 +45,6 @@ class Parking:
         with self._putting_back, ThreadPoolExecutor(_AT_ONCE) as pool:
             list(pool.map(put_one_back, [ref for ref in needed if ref in self._parked]))
 
-    def close(self) -> None:
-        if self._is_used:
-            with suppress(UnavailableError):
-                self._blobs.sweep(self._space)
-
     def _in_home(self, ref: BlobRef) -> BlobRef:
-        return ref._replace(space=self._space)
+        """As a checkpoint of its run, it is freed with the rest, whoever ends that run."""
+        return ref._replace(space=f"{ref.space.removesuffix(SCRATCH)}-parked{CHECKPOINT}")

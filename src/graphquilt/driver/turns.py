@@ -98,14 +98,6 @@ class Turns:
         with suppress(UnavailableError):
             self._ledger.catalog.commit(expect={}, delete=[self._key])
 
-    def runs_of_others(self) -> set[str]:
-        """The runs for which another command may be waiting."""
-        return {
-            run_id
-            for run_id, commands in self._commands().items()
-            if any(key != self._key and command.lives() is not False for key, command in commands.items())
-        }
-
     def next_run(self, own: RunRecord) -> RunRecord | None:
         """The run that we may drive now, or None if we must wait for another command."""
         commands = self._commands()

@@ -188,8 +188,13 @@ def _has_column(file: SourceFile, column: str, settings: InputSettings, known: K
         if file.is_text or (settings.csv_delimiter and text.is_unnamed_text(file)):
             return text.may_have_column(file, column) and bool(_readable(file, settings, known, Spool()))
         return column in parquet.read_metadata(file).columns
-    except (BadInputError, AccessDeniedError):
-        return False
+    except BadInputError as error:
+        if isinstance(error.__cause__, PermissionError):
+            raise
+    except AccessDeniedError as error:
+        if "InvalidObjectState" not in f"{error} {error.__cause__}":
+            raise
+    return False
 
 
 def _open_file(file: SourceFile, table: FoundTable, known: KnownFiles, spool: Spool) -> BoundFile | None:
