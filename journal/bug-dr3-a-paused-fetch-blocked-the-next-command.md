@@ -8,6 +8,6 @@
 
 **Fix.** That lock only spares work. After 10 s, those who wait form a new queue, so that one more of them fetches the blob, and not all.
 
-**Cost.** A fetch that takes over 10 s is made twice on that machine.
+**Cost.** A fetch that takes over 10 s is joined by one more on that machine every 10 s.
 
 **Test.** `test_a_task_fetches_a_blob_at_which_another_command_was_paused`.

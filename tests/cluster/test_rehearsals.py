@@ -14,7 +14,7 @@ from graphquilt.home import Home
 from graphquilt.pin import connected
 from graphquilt.published.export import places
 from graphquilt.published.export.options import ExportOptions
-from graphquilt.runs.exporting.records import Exports
+from graphquilt.runs.exporting.records import ExportRecord, Exports
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.submission import Submission, Submitter
@@ -22,6 +22,9 @@ from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 from tests.cluster.test_warnings import report
 from tests.local_cluster import LocalCluster, eventually
 from tests.runs.commands import Commands
+from tests.runs.conftest import nights
+
+__all__ = ["nights"]
 
 
 def test_only_the_marks_of_our_own_members_tell_of_a_later_epoch(idle_cluster, tmp_path):
@@ -69,3 +72,11 @@ def test_a_rehearsal_writes_nothing_to_the_place_of_the_originals_export(tmp_pat
         assert (place / "_SUCCESS").exists()
     finally:
         copy.call("cluster", "down")
+
+
+def test_a_catalog_remembers_that_it_was_restored_elsewhere(nights):
+    export = ExportRecord.of(nights.submit("night"), ExportOptions(place="/place"), with_run=True)
+    keys = tuple(Key(1, _text(name), _text(value.decode()), 0) for name, value in export.entry().items())
+    original = Backup(keys=keys)
+    assert not original.was_restored_elsewhere
+    assert original.with_exports_left_to_clients().was_restored_elsewhere

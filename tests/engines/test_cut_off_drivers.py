@@ -6,6 +6,7 @@ import sys
 import threading
 import time
 from contextlib import closing
+from itertools import islice
 from unittest.mock import Mock
 
 import pytest
@@ -21,6 +22,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.blobs import notice
 from graphquilt.storage.formats import seal_sections
 from graphquilt.storage.transport import filling, routes
+from graphquilt.storage.transport.connections import Timing
 from tests import namespaces
 from tests.engines.stock_dask import StockDask
 from tests.local_cluster import eventually
@@ -90,9 +92,10 @@ LISTING = to_json([FETCHED])
 
 def test_a_store_whose_bucket_is_silent_does_not_keep_a_task_waiting():
     given_up = threading.Event()
+    signs_of_life = routes._filling(lambda refs, deep: given_up.wait(120), LISTING, deep=False)
     try:
         with pytest.raises(routes.RefusalError, match="does not answer"):
-            list(routes._filling(lambda refs, deep: given_up.wait(60), LISTING, deep=False))
+            list(islice(signs_of_life, int(3 * Timing().late / filling.CHUNK_SECONDS)))
     finally:
         given_up.set()
 

@@ -12,6 +12,7 @@ import graphquilt
 from graphquilt.cluster.gateway import Gateway
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
+from graphquilt.home.guest import invite
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import Lease, barrier
 from graphquilt.storage.catalog.holds import LASTING, Holds
@@ -192,4 +193,10 @@ def test_a_table_that_an_upgraded_reader_makes_shuts_no_older_release_out(scene,
     home, beside = scene
     node_type, *_ = earlier_homes.exported(beside, "night")
     command(home, "similar", node_type, "--all", "--workers", 1, "--out", tmp_path / "lists")
+    assert Release("0.4-late", tmp_path).command(home, "rollback")[0] == 0
+
+
+def test_a_readers_guests_shut_no_older_release_out(scene, tmp_path):
+    home, _ = scene
+    invite(Home(home, is_reader=True)).open_home().catalog_identity()
     assert Release("0.4-late", tmp_path).command(home, "rollback")[0] == 0

@@ -1,11 +1,13 @@
 """Open bugs of homes that are put back or upgraded, and of erasure."""
 
+import shutil
 from contextlib import closing
 
 import pytest
 
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
+from graphquilt.runs import completion
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import barrier, generations
 from graphquilt.storage.catalog.decisions import Decision
@@ -13,6 +15,7 @@ from tests import earlier_homes
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.published_runs import publish, random_nodes
 from tests.runs.test_backups import contents
+from tests.runs.test_unknown_runs import is_there, write
 
 
 @open_bug("kn19")
@@ -52,3 +55,36 @@ def test_a_copy_of_a_bucket_that_lacks_only_its_last_commits_is_not_restored(s3_
             Bucket(s3_url).put(f"copy/{name}", content)
     with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
         earlier_homes.command(tmp_path / "restored", "restore", f"{s3_url}/copy")
+
+
+@open_bug("wb2")
+def test_a_cancelled_run_is_freed_while_two_stores_are_silent(nights, monkeypatch):
+    work = write(nights, nights.submit("monday"))
+    monkeypatch.setattr(type(nights.blobs), "disks", lambda _: {"up": "disk", "down": "", "off": ""})
+    assert nights.command("cancel", "monday").exit_code == 0
+    nights.clean_up(keep=1)
+    with where_it_shows():
+        assert not is_there(nights, work)
+
+
+@open_bug("wb5")
+def test_cancel_frees_a_run_whose_driver_died_as_it_published(nights):
+    work = write(nights, run := nights.submit("monday"))
+    completion.store(nights.blobs, run)
+    assert nights.command("cancel", "monday").exit_code == 0
+    with where_it_shows():
+        assert not is_there(nights, work)
+
+
+@open_bug("wb6")
+def test_a_copy_that_lacks_its_folders_restore_is_not_restored(tmp_path):
+    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    earlier_homes.command(home := tmp_path / "home", "upload", graph, "store://first")
+    earlier_homes.command(home, "backup", tmp_path / "backup")
+    earlier_homes.command(home, "restore", tmp_path / "backup")
+    earlier_homes.command(home, "upload", graph, "store://second")
+    shutil.copytree(
+        home, tmp_path / "copy", ignore=shutil.ignore_patterns("pointers", "restored", generations.FENCE)
+    )
+    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
+        earlier_homes.command(tmp_path / "new", "restore", tmp_path / "copy")

@@ -8,6 +8,7 @@ from unittest.mock import Mock
 import pytest
 
 import graphquilt
+from graphquilt.driver.driver import Driver
 from graphquilt.driver.recorder import End
 from graphquilt.home import Home
 from graphquilt.pipeline.plan import plan
@@ -221,3 +222,13 @@ def test_adopt_spares_what_a_held_refresh_that_the_catalog_has_dropped_shares(tm
         assert blobs.audit([*refs, unshared], deep=True) == [1] * len(refs) + [0]
         earlier_homes.command(home, "adopt", "--delete-unknown")
         assert not blobs.spaces()
+
+
+def test_a_run_that_starts_again_leaves_all_but_its_scratch_to_retention(nights, revived):
+    run = nights.ledger.run("noon")
+    scratch = write(nights, run, "pack.scratch")
+    fleet = Mock(ledger=nights.ledger, blobs=nights.blobs, code_version="next", term=Mock(fence=nights.fence))
+    driver = Driver(run, fleet)
+    driver._schedule = Mock(**{"backlog.stored.return_value": [revived[1], scratch]})
+    driver._restart(run.spec, "for a test")
+    assert [is_there(nights, ref) for ref in (revived[1], scratch)] == [True, False]

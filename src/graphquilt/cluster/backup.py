@@ -41,6 +41,8 @@ _OF_HOLDS: Final = (LIVE.encode(), LASTING.encode(), LAPSED.encode())
 _OF_THE_MEMBERS: Final = (b"asking-witnesses", b"witnessed/", b"restarts/", b"passed-over/", b"era")
 """The keys that members keep for themselves, or did in version 0.4. They mean nothing in another epoch."""
 
+_ELSEWHERE = "the catalog was restored on other machines or disks"
+
 
 class Key(NamedTuple):
     """Its name and its value are in Base64, as etcd gives them."""
@@ -140,14 +142,16 @@ class Backup(Frozen):
         keys = {key.name: key for key in self.keys} | {key.name: key for key in latest.keys if key.is_a_hold}
         return self.model_copy(update={"keys": tuple(sorted(keys.values()))})
 
+    @property
+    def was_restored_elsewhere(self) -> bool:
+        """As far as that has mattered to any export."""
+        return any(_ELSEWHERE.encode() in b64decode(value) for value in self.values("exports/").values())
+
     def with_exports_left_to_clients(self) -> Self:
         """A client that is waiting writes its export. Otherwise that takes a repeat of its command."""
         from graphquilt.runs.exporting.records import OPEN, ExportRecord  # A supervisor must stay light.
 
-        left = {
-            "state": "left to the client",
-            "reason": "the catalog was restored on other machines or disks",
-        }
+        left = {"state": "left to the client", "reason": _ELSEWHERE}
         changed = {}
         for name, value in self.values("exports/").items():
             with suppress(ValidationError):

@@ -54,7 +54,7 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         epoch = _next_epoch(
             answers, [each.epoch for each in (chosen, *folders.values())], chosen.epoch.catalog
         )
-        if is_elsewhere:
+        if is_elsewhere or (best and best.was_restored_elsewhere):
             chosen = chosen.with_exports_left_to_clients()
         steps.enter(epoch, chosen.with_holds_of(best) if best else chosen)
     _await_forming(home, present, epoch)

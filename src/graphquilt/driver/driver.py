@@ -23,7 +23,7 @@ from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State, TaskId
 from graphquilt.runs.retention import INTERRUPTED, free_abandoned, free_cache
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.blobs.split import SplitBlobs
 from graphquilt.storage.formats import CHECKPOINT
 
@@ -190,7 +190,12 @@ class Driver:
         spec = self._with_cache(spec)
         self._run = self._patiently(partial(self._recorder().restart, spec, self._fleet.code_version, why))
         log.warning("restarted", extra={"reason": self._run.restarted})
-        abandoned = self._schedule.backlog.stored() if self._schedule else []
+        # The rest is left to retention, since a catalog that has gone back may not know that it is published.
+        abandoned = (
+            [ref for ref in self._schedule.backlog.stored() if is_scratch(ref.space)]
+            if self._schedule
+            else []
+        )
         self._schedule = None
         self._patiently(partial(self._fleet.blobs.delete, abandoned))
 

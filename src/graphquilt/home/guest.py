@@ -58,6 +58,8 @@ class Invitation(Frozen):
     certificate: str
     """The only one that the stores and their clients trust."""
     key: str = Field(repr=False)
+    is_reader: bool = False
+    """As for a table, which shuts no older release out."""
 
     @property
     def name(self) -> str:
@@ -65,7 +67,7 @@ class Invitation(Frozen):
         return f"graphquilt-{self.catalog}-{zlib.crc32(self.home.encode()):08x}"
 
     def open_home(self) -> Home:
-        return Home(self.home, is_guest=True, generation=self.generation)
+        return Home(self.home, is_guest=True, is_reader=self.is_reader, generation=self.generation)
 
     def keys(self) -> wire.Keys:
         certificate = self.certificate.encode()
@@ -92,6 +94,7 @@ def invite(home: Home) -> Invitation:
         scratch=home.config.scratch,
         certificate=certificate,
         key=key,
+        is_reader=home.storage.is_reader,
     )
 
 

@@ -31,7 +31,7 @@ class OwnStorage:
         self._location = location
         self._bucket = bucket
         self._generation = generation
-        self._is_reader = is_reader
+        self.is_reader = is_reader
         self._log: BucketCatalog | None = None
         """The client of the catalog, which is shared because each replays the log. It outlasts `close`."""
 
@@ -120,8 +120,8 @@ class OwnStorage:
 
     def new_log(self) -> BucketCatalog:
         if self._bucket:
-            return BucketCatalog(self.files(), is_reader=self._is_reader)
-        return FolderCatalog(Path(self.root), is_reader=self._is_reader)
+            return BucketCatalog(self.files(), is_reader=self.is_reader)
+        return FolderCatalog(Path(self.root), is_reader=self.is_reader)
 
     def blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
         if self._bucket:

@@ -45,18 +45,22 @@ class _Probe:
         self._fill = fill
         self._digest = secrets.token_hex(32)
         self._lock = threading.Lock()
-        self._asked_at = 0.0
+        self._asked_at = self._last_took = 0.0
         self._question: Future[None] | None = None
 
     def is_silent(self, like: BlobRef) -> bool:
         with self._lock:
             age = time.monotonic() - self._asked_at
             if self._question and not self._question.done():
-                return age >= SILENT_SECONDS
+                return age >= max(SILENT_SECONDS, 3 * self._last_took)  # The home may be slow for all.
             if age >= _PROBE_SECONDS:
                 self._asked_at = time.monotonic()
                 self._question = _begin(self._fill, [like._replace(digest=self._digest)], deep=False)
+                self._question.add_done_callback(self._note_answer)
             return False
+
+    def _note_answer(self, _: Future[None]) -> None:
+        self._last_took = time.monotonic() - self._asked_at
 
 
 _probes: dict[Fill, _Probe] = {}
