@@ -120,6 +120,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Checking zones, spot machines, tables and the server from outside](checking-zones-and-the-server.md) | Their promises, every record, and why the loser of a race has its 5 s again |
 | [Checking Dask, Ray and backups from outside](checking-dask-ray-and-backups.md) | 28 records, and a second reading of the checker's rules |
 | [The seconds after a zone is lost](the-seconds-after-a-zone-is-lost.md) | How much of that wait is ours |
+| [What a resumed member can still do](what-a-resumed-member-can-do.md) | Why four members need a second fault to lose a commit, and what three machines cannot be given |
 | [Three members and a zone](three-members-and-a-zone.md) | Why three cannot outlast every loss of a zone and a store |
 | [A refusal is no outage](refusals-and-slow-links.md) | Which of a bucket's errors last, and slow transfers |
 

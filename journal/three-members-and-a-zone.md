@@ -1,7 +1,5 @@
 # Three members cannot outlast every loss of a zone and a store
 
-This was written on a branch from 9a4aec29 that was never merged. The commits, tests and changes of code that it names are that branch's.
-
 **The problem.** With three catalog members and `copies = 3`, the blobs outlast a zone and one more store. The catalog stops if that store was a witness ([seed 12](checking-zones-and-the-server.md)). Could other rules for witnesses go on?
 
 **No, unless a promise goes.** The premise is [the catalog's own](../docs/catalog.md): no answer is stale if one member is resumed from a snapshot with its memory, and no answer depends on clocks.
@@ -25,3 +23,5 @@ The cause is that the two sets of survivors share only B. The twelve losses form
 | Drop a witness that has been silent for some time | The suspended machines see no time pass |
 | Give up the promise about memory | It would trade a wait for a stale answer |
 | Wait, and lose nothing. Six members go on after all twelve | **Kept.** `cluster up --zones 3` makes six |
+
+After seed 12 failed, its layout had been given six members (K43). The original is back, as `--layout thin`.

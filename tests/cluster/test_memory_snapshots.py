@@ -168,7 +168,7 @@ def test_a_member_that_is_resumed_with_its_memory_stops_its_etcd(relay: Relay) -
     assert_whole(cluster, {KEY})
 
 
-def test_a_resumed_leader_that_splits_the_members_two_against_two_loses_nothing(four: LocalCluster) -> None:
+def split_two_against_two(four: LocalCluster) -> None:
     """A leads the same term twice, so Raft notices nothing. Two lives from one set of disks stand in for it.
 
     Its supervisor wakes late, as if its next mark were far off.
@@ -233,6 +233,10 @@ def test_a_resumed_leader_that_splits_the_members_two_against_two_loses_nothing(
     assert [has_in_its_etcd(name, f"test/{KEY}") for name in (A, B, C, D)] == [False, True, True, False]
 
     four.resume(A)
+
+
+def test_a_resumed_leader_that_splits_the_members_two_against_two_loses_nothing(four: LocalCluster) -> None:
+    split_two_against_two(four)
     assert answer(four) is None
     await_reason(four, B, "cluster restore")
     restore.restore(four.home)

@@ -5,11 +5,13 @@ import re
 import shutil
 from collections.abc import Iterator
 from contextlib import closing
+from itertools import combinations, product
 from pathlib import Path
 
 import pytest
 
 from graphquilt.cluster import local
+from graphquilt.cluster.membership.panel import Panel
 from graphquilt.cluster.zones import weaknesses
 from graphquilt.driver.guest import _name_crowded_zone
 from graphquilt.engines import Machine
@@ -32,6 +34,24 @@ def described(layout: str, copies: int = 2) -> ClusterDescription:
         for number, word in enumerate(words.split())
     ]
     return ClusterDescription.model_validate({"nodes": nodes, "copies": copies})
+
+
+def test_three_members_go_on_after_as_many_losses_of_a_zone_and_a_store_as_is_safe() -> None:
+    """Of two sets of survivors that share only a member, one must wait, since that one may have gone back."""
+    cluster = described("mcw s s|mcw s s|mcw s s", copies=3)
+
+    def goes_on(left: set[str]) -> bool:
+        panels = (Panel.of(cluster, member) for member in cluster.having("catalog") if member.name in left)
+        return all(panel.are_enough(panel.names & left, panel.members) for panel in panels)
+
+    survivors = [
+        {node.name for node in cluster.nodes if node.zone != zone and node != store}
+        for zone, store in product("abc", cluster.having("store"))
+        if store.zone != zone
+    ]
+    rivals = [(one, other) for one, other in combinations(survivors, 2) if len(one & other) == 1]
+    assert len(survivors) == 12
+    assert [goes_on(one) + goes_on(other) for one, other in rivals] == [1] * 6
 
 
 @pytest.mark.parametrize("zones", [3, 4, 5, 9])
