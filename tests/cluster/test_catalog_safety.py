@@ -477,6 +477,30 @@ def test_a_leader_through_which_no_commit_passes_says_so_and_stands_down(
         assert [each.look() for each in checkups.values() for _ in range(2)] == [None] * 4
 
 
+@pytest.mark.parametrize(("slow", "hands_over"), [("BCD", True), ("BC", False), ("ABCD", False)])
+def test_a_leader_hands_over_if_only_its_links_are_slow(idle_cluster, monkeypatch, slow, hands_over) -> None:
+    names = dict(zip((A, B, C, D), "ABCD", strict=True))
+    clock, hand_over = [1.0], Mock()
+
+    def its_etcd(_, node) -> Mock:
+        def status() -> Mock:
+            clock[0] += 0.6 * (names[node.name] in slow)
+            return Mock(is_leader=node.name == A)
+
+        voters = [Mock(node=name, is_learner=False) for name in names]
+        return Mock(node=node, status=status, identities=lambda: voters, awaited=list, hand_over=hand_over)
+
+    monkeypatch.setattr(checkup, "Admin", its_etcd)
+    monkeypatch.setattr(checkup, "time", Mock(monotonic=lambda: clock[0]))
+    node = idle_cluster.description.node(A)
+    leader = checkup.Checkup(idle_cluster.home, node, Mock(slot=lambda: None), Mock(), Mock())
+    for _ in range(3):
+        assert not hand_over.called
+        leader.look()
+        clock[0] += checkup.STAND_DOWN_SECONDS
+    assert hand_over.called == hands_over
+
+
 def test_a_member_through_which_no_read_passes_is_not_ready(members: LocalCluster) -> None:
     members.kill(B, C)
     await_reason(members, A, "a quorum")

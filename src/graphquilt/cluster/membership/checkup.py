@@ -1,6 +1,7 @@
 """What a member that votes keeps checking: that commits pass, and that its copy is like the others'."""
 
 import logging
+import random
 import socket
 import time
 from contextlib import suppress
@@ -28,6 +29,8 @@ REPORT_SECONDS: Final = 10.0
 """A member says that it is not ready once it has failed for this long. An election takes less."""
 STAND_DOWN_SECONDS: Final = 20.0
 COMPARE_SECONDS: Final = 30.0
+FAR_SECONDS: Final = 0.2
+"""A commit takes about ten round trips to etcd's leader, so with longer ones than this it barely passes."""
 
 
 class Checkup:
@@ -49,6 +52,7 @@ class Checkup:
         self._passed_at = self._compared_at = time.monotonic()
         self._stuck_since: float | None = None
         """Since when it has led, and no commit has passed."""
+        self._far_since: float | None = None
         self.voters: list[str] = []
 
     def look(self) -> str | None:
@@ -61,6 +65,8 @@ class Checkup:
         if is_stuck and since and now - since > STAND_DOWN_SECONDS:
             # etcd hands over only to a member that has its whole log, so we make the others elect one.
             raise UnavailableError("it leads, but no commit passes through it")
+        with suppress(UnavailableError):
+            self._hand_over_if_far()
         with suppress(UnavailableError):
             self._count_voters()
             if not is_stuck:
@@ -126,6 +132,25 @@ class Checkup:
             self._others = [*self._others[1:], other]
         return was_any_sent
 
+    def _hand_over_if_far(self) -> None:
+        """Slow links carry Raft's heartbeats, so etcd would keep this leader."""
+        since, self._far_since = self._far_since, None
+        if not (self._is_formed and self._me.status().is_leader):
+            return
+        far = []
+        for other in self._others:
+            with suppress(UnavailableError):
+                if _is_near(other):
+                    return
+                far.append(other.node.name)
+        heirs = [each for each in self._me.identities() if each.node in far and not each.is_learner]
+        # With one other, either may be the distant one. If our own etcd is as slow, we are only busy.
+        if len(heirs) > 1 and _is_near(self._me):
+            self._far_since = since or time.monotonic()
+            if since and time.monotonic() - since > STAND_DOWN_SECONDS:
+                log.warning("this member's links to all the others are slow, so it lets another lead etcd")
+                self._me.hand_over(random.choice(heirs))
+
     def _is_the_odd_one(self) -> bool:
         with suppress(UnavailableError):
             if slot := self._disk.slot():
@@ -134,6 +159,15 @@ class Checkup:
                 )
                 return found.has_a_majority(len(self._names))
         return False
+
+
+def _is_near(member: Admin) -> bool:
+    for _ in range(2):  # The first call may have to connect.
+        began = time.monotonic()
+        member.status()
+        if time.monotonic() - began < FAR_SECONDS:
+            return True
+    return False
 
 
 def _is_from_dns(error: BaseException) -> bool:
