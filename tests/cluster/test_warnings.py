@@ -68,6 +68,13 @@ def test_a_member_that_etcd_lists_and_that_cannot_vote_is_named(idle_cluster: Lo
     assert warning.startswith(f"the catalog has no vote from {last}:")
 
 
+@pytest.mark.parametrize(("members", "stores", "warns"), [(3, 3, True), (3, 4, False), (4, 3, False)])
+def test_init_warns_of_a_catalog_with_no_fourth_machine(tmp_path: Path, members, stores, warns) -> None:
+    hosts = [f"--catalog=m[1-{members}]", f"--stores=m[1-{stores}]", "--workers=w"]
+    result = CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts])
+    assert (result.exit_code, "only three machines" in result.output) == (0, warns)
+
+
 def test_stores_that_share_a_host_are_named_unless_it_is_loopback(idle_cluster: LocalCluster) -> None:
     assert list(concerns(idle_cluster.home, {}, None)) == []
     file = idle_cluster.home.description_file
