@@ -8,6 +8,9 @@
 
 **The fix.** It knows every store that has a key in the list, and that key stays.
 
-**The cost.** None.
+The first case still failed after that, since its other stores had restarted, and their earlier starts were still listed. Any power cut that kills two disks is like that.
+So in a write-off's verdict, a disk now answers for its own earlier starts. `cluster status` names the stores that have only restarted if none has lost a disk.
 
-**The test** is `test_an_interrupted_write_off_of_stores_that_were_taken_out_can_be_repeated`.
+**The cost.** Once two stores have been written off, a third that has started from a snapshot is not waited for.
+
+**The tests** are `test_after_a_power_cut_only_the_stores_that_lost_their_disks_are_written_off` and `test_an_interrupted_write_off_of_stores_that_were_taken_out_can_be_repeated`.

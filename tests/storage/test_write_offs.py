@@ -79,6 +79,23 @@ def test_a_write_off_outlasts_whatever_becomes_of_the_other_stores(last_night, f
     assert len(disk_list.listed_disks(last_night.stores.catalog)) == 4
 
 
+def test_after_a_power_cut_only_the_stores_that_lost_their_disks_are_written_off(last_night):
+    last_night.replace(lost := last_night.holders())
+    last_night.restart(last_night.stores.nodes)
+    last_night.write_off(lost)
+    assert not last_night.is_waited_for()
+
+
+def test_a_store_that_started_from_a_snapshot_is_still_waited_for(last_night):
+    dead, rolled_back = last_night.holders()
+    rolled_back.file(last_night.ref).unlink()
+    (rolled_back.folder / ".holders").unlink()
+    last_night.replace([dead])
+    last_night.restart([rolled_back])
+    last_night.write_off([dead])
+    assert last_night.is_waited_for()
+
+
 def test_a_blob_is_waited_for_until_both_its_disks_are_written_off(last_night, capsys):
     last_night.replace(lost := last_night.holders())
     assert last_night.is_waited_for()

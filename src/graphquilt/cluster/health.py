@@ -18,7 +18,7 @@ from graphquilt.home import Home, Node, Port, Role
 from graphquilt.runs.ledger import COUNTED, RELIEVED, SHORT, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import value_of
-from graphquilt.storage.catalog.disk_list import listed_disks
+from graphquilt.storage.catalog.disk_list import ListedDisk, listed_disks
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 
 _LEADER_SECONDS = 2.0
@@ -161,9 +161,11 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
             counted = value_of(catalog, COUNTED).decode().split()
             view.short_of_copies = int(value_of(catalog, SHORT, b"0"))
             view.counted = counted
-            disks = Counter(disk.store for disk in listed_disks(catalog))
+            disks = listed_disks(catalog)
             stores = {node.name for node in home.require_cluster().having("store")}
-            view.missing_disks = sorted(name for name in disks if disks[name] > 1 or name not in stores)
+            # After a power cut, the few that have lost a disk must not be hidden among all that restarted.
+            replaced = _with_missing_disks({disk.at_any_start() for disk in disks}, stores)
+            view.missing_disks = replaced or _with_missing_disks(disks, stores)
             _, unreadable = ledger.records()
             view.unreadable_runs = list(unreadable)
             view.kept_versions = {
@@ -174,6 +176,11 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
     reader.start()
     reader.join(_LEADER_SECONDS)
     return view
+
+
+def _with_missing_disks(listed: set[ListedDisk], stores: set[str]) -> list[str]:
+    disks = Counter(disk.store for disk in listed)
+    return sorted(name for name in disks if disks[name] > 1 or name not in stores)
 
 
 def _doubts_of_copies(home: Home, answers: Mapping[str, NodeReport], known: _CatalogView) -> Iterator[str]:

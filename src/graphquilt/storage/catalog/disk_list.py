@@ -43,6 +43,9 @@ class ListedDisk(NamedTuple):
     store: str
     id: str
 
+    def at_any_start(self) -> "ListedDisk":
+        return self._replace(id=self.id.partition("-")[0])
+
 
 def listed_disks(catalog: Catalog) -> set[ListedDisk]:
     return {

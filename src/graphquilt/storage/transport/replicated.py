@@ -368,11 +368,18 @@ class ReplicatedBlobs(Blobs):
         return [blob.ref for blob in blobs if is_lost(blob)]
 
     def _holders_of_lost(
-        self, blobs: Iterable[Findings], *, overdue: bool
+        self, blobs: Iterable[Findings], *, overdue: bool, trusts_restarts: bool = False
     ) -> dict[BlobRef, dict[str, list[str]]]:
         if not (lost := self._hopeless(blobs, overdue=overdue)):
             return {}
-        return holders_of_lost(self._stores, self._ring, lost, self._listed_disks(), overdue=overdue)
+        return holders_of_lost(
+            self._stores,
+            self._ring,
+            lost,
+            self._listed_disks(),
+            overdue=overdue,
+            trusts_restarts=trusts_restarts,
+        )
 
     def on_no_disk(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
         if not (refs and all(self.disks().values())):
@@ -412,7 +419,7 @@ class ReplicatedBlobs(Blobs):
             raise UnavailableError(f"{', '.join(sorted(deaf))} could not record the write-off, so repeat it")
         lost = {
             ref
-            for ref, records in self._holders_of_lost(gone, overdue=True).items()
+            for ref, records in self._holders_of_lost(gone, overdue=True, trusts_restarts=True).items()
             # It may never have had more than two copies, and a holder on record may have been replaced since.
             if len(written_off(records)) >= COPIES
             or are_all_accounted_for(records, copies_wanted(ref.space, self.copies))

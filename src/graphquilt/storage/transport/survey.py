@@ -131,9 +131,22 @@ def find_strays(
 
 
 def holders_of_lost(
-    stores: StoreConnections, ring: Ring, refs: Sequence[BlobRef], disks: set[ListedDisk], *, overdue: bool
+    stores: StoreConnections,
+    ring: Ring,
+    refs: Sequence[BlobRef],
+    disks: set[ListedDisk],
+    *,
+    overdue: bool,
+    trusts_restarts: bool,
 ) -> dict[BlobRef, dict[str, list[str]]]:
-    """The blobs of which none of these disks will ever give a sound copy, with each store's known holders."""
+    """The blobs of which none of these disks will ever give a sound copy, with each store's known holders.
+
+    If it `trusts_restarts`, a disk answers for its store's earlier starts too.
+    """
+
+    def told_apart(some: Iterable[ListedDisk]) -> set[ListedDisk]:
+        return {disk.at_any_start() if trusts_restarts else disk for disk in some}
+
     nodes = {disk.store for disk in disks}.intersection(ring.everyone)
     shares = list(wire.shares((node, ref) for node in nodes for ref in refs))
     replies: list[list[memoryview]] = [[] for _ in shares]
@@ -154,7 +167,7 @@ def holders_of_lost(
     return {
         ref: {disk.store: names for disk, names in records.items()}
         for ref, records in hopeless.items()
-        if records.keys() >= disks
+        if told_apart(records) >= told_apart(disks)
     }
 
 
