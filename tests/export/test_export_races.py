@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, nullcontext
 from pathlib import Path
@@ -75,9 +76,10 @@ class Interleaver:
 
     def _wrapped(self, operation):
         def wrapped(*arguments, **options):
-            self.countdown -= 1
-            if self.countdown == -1:
-                self.meanwhile()
+            if threading.current_thread() is threading.main_thread():  # Another renews the runs' holds.
+                self.countdown -= 1
+                if self.countdown == -1:
+                    self.meanwhile()
             return operation(*arguments, **options)
 
         return wrapped

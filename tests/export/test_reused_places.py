@@ -37,6 +37,8 @@ def runs(exporters):  # noqa: F811
 @pytest.mark.parametrize("format", ["npy", "parquet"])
 def test_a_writer_that_wakes_at_any_step_leaves_the_next_export_as_it_was(runs, place, monkeypatch, format):
     interleaver = Interleaver(monkeypatch)
+    # This is the step between reading the claim and acting on it.
+    monkeypatch.setattr(places, "require_same", interleaver._wrapped(places.require_same))
     confirmed = []
 
     def use_again():
