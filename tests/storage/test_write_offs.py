@@ -14,6 +14,7 @@ from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.transport.replicated import ReplicatedBlobs
 from graphquilt.storage.volume import Volume
 from support.services import NODE, Stores, eventually
+from tests.storage.test_failing_disks import afflict, raising
 from tests.storage.test_surplus import put_thrice
 from tests.storage.test_zones import client
 
@@ -163,3 +164,12 @@ def test_a_write_off_frees_the_night_though_an_earlier_holder_was_replaced(last_
     last_night.write_off(lost)
     assert len(disk_list.listed_disks(stores.catalog)) == len(stores.nodes), "no disk is missing"
     assert not last_night.is_waited_for()
+
+
+def test_a_write_off_spares_a_blob_whose_other_copy_is_only_unreadable(last_night):
+    lost, failing = last_night.holders()
+    afflict(failing, ["open"], raising("EIO"))
+    last_night.replace([lost])
+    last_night.write_off([lost])
+    failing.kill()
+    assert last_night.is_waited_for()

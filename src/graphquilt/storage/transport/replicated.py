@@ -419,7 +419,7 @@ class ReplicatedBlobs(Blobs):
             raise UnavailableError(f"{', '.join(sorted(deaf))} could not record the write-off, so repeat it")
         lost = {
             ref
-            for ref, records in self._holders_of_lost(gone, overdue=True, trusts_restarts=True).items()
+            for ref, records in self._holders_of_lost(gone, overdue=False, trusts_restarts=True).items()
             # It may never have had more than two copies, and a holder on record may have been replaced since.
             if len(written_off(records)) >= COPIES
             or are_all_accounted_for(records, copies_wanted(ref.space, self.copies))
