@@ -20,7 +20,7 @@ The figure is by how much a source's cosine with its own new targets leads that 
 | Online Retail, growing | 6 to 29 | .07 to .20 | under .02 |
 | Online Retail, 7 days | 2 to 6 | -.01 to .13 | up to .04 |
 
-It is judged by the same limits as the recall, and must also have fallen to chance. [The replays](checks-without-excuses.md#real-shops) say how often that holds a night.
+It is judged by the same limits as the recall, and must also have fallen to chance. [The replays](checks-without-excuses.md#measured-again) say how often that holds a night.
 
 **Still open.** The last shop has too few returning customers to tell. A fresh run, or one with no new rows, leaves no lead to compare with.
 Reserved older rows could stand in for it, but they share baskets with trained ones, so we expect a larger lead of them than of any sound day. That was not tried.

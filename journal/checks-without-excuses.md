@@ -77,6 +77,25 @@ No night was held of 60 of the lake, at 50,000 and at 200,000 edges, or of 24 of
 A peak of five days' traffic held nothing as it left a 7-day window of either shop. In a 3-day window it moved 15% to 36% of the items far, in four trials of six.
 So the limits to drift now widen by the share of the rows that expired. In one of the six, the peak's arrival made the run start from nothing, and that is still held.
 
+## Measured again
+
+With version 0.5, on the same three logs of each shop. The other two dated ones are Online Retail's 7-day window, with `--by-arrival` and with `--times day`.
+Beauty and the undated logs ran before [the last fix](bug-ng2-baskets-hid-an-old-copy.md), which changes only the check for lost dated rows.
+
+| Nights held | Dated | Undated |
+|---|---|---|
+| Sound | 0/424 | 11/265 |
+| 1% of items rekeyed | 80/80 | 28/50 |
+| 2% swapped | 80/80 | 34/50 |
+| 5% of rows shuffled | 80/80 | 2/50 |
+| A third of the users backfilled | 76/80 | 8/50 |
+| All backfilled | 80/80 | 15/50 |
+| Half of the rows lost | 80/80 | 50/50 |
+| The newest day joined to one item | 36/80 | 21/50 |
+| The newest day shuffled | 27/80 | 2/50 |
+
+The shuffled day was held in 7 of 10 nights of each log of Beauty, in 6 of Online Retail's growing log, and in none of its windows.
+
 ## Cost
 
 A continued night of `synth --edges 4e6 --times`, once each, on a busy machine.

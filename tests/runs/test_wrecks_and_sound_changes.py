@@ -341,3 +341,11 @@ def test_late_rows_of_a_day_that_expires_are_not_its_old_rows_with_other_ids(cha
     days = [of_day(day, day, 600) for day in range(4)]
     assert not chain.night(pa.concat_tables(days[:3]))
     assert not chain.night(pa.concat_tables([*days[1:], of_day(0, 9, 60)]))
+
+
+def test_an_old_copy_is_held_in_a_shop_of_few_and_large_baskets(chain):
+    shoppers = np.arange(30 * 21).repeat(25)
+    days = shoppers / 30
+    orders = edges(shoppers, np.random.default_rng(0).integers(1000, size=len(days)), days)
+    assert not chain.night(orders.filter(days < 20))
+    assert "is it an old copy" in chain.night(orders.filter((days < 17) | (shoppers % 3 > 0)))

@@ -379,7 +379,9 @@ def _least_share(rows: I64, sources: I64, targets: I64, is_gone: Mask) -> float:
     if lost.min() < FEWEST_NODES:
         return 0
     least = (np.sqrt(lost + _STANDARD_ERRORS**2 / 4) - _STANDARD_ERRORS / 2) ** 2
-    return float((least / [_count(column) for column in columns]).min())
+    among = [_count(column) for column in columns]
+    among[-1] = min(among)  # Rows that stay would add each item of a lost basket to a few dozen shoppers.
+    return float((least / among).min())
 
 
 def _count(values: I64) -> int:
