@@ -83,6 +83,27 @@ def test_a_fault_that_passes_leaves_no_trace(sound, spoil):
         assert sound.perform("last_stitch", 1) == sound.results["last_stitch"][1]
 
 
+@pytest.mark.parametrize(
+    ("step", "wreck", "one_in"),
+    [
+        ("stitch-3", "noise", 2),
+        ("stitch-3", "rotated", 2),
+        ("last_stitch", "noise", 5),
+        ("last_stitch", "rotated", 5),
+        ("last_stitch", "shuffled", 2),
+    ],
+)
+def test_a_partition_is_refused_if_only_some_of_its_nodes_are_wrecked(sound, wreck, step, one_in):
+    """A shuffle leaves many nodes in their own community."""
+
+    def spoil(vectors):
+        vectors[::one_in] = SPOILS[wreck](np.ascontiguousarray(vectors[::one_in]))
+        return vectors
+
+    with (while_smoothing if step == "last_stitch" else while_training)(spoil):
+        assert sound.perform(step, 1).refusal
+
+
 @pytest.mark.parametrize("attempt", stitch.ATTEMPTS[2:], ids=lambda attempt: attempt.name)
 def test_the_later_attempts_give_vectors_that_can_be_published(sound, attempt):
     with mock.patch.object(stitch, "ATTEMPTS", [attempt]):

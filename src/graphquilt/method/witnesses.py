@@ -12,11 +12,15 @@ import numpy as np
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
 from graphquilt.kernels.linalg import multiply, row_dots, unit
-from graphquilt.method import handles, tuning
+from graphquilt.kernels.top_k import Targets
+from graphquilt.method import handles, routing, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import Model
 
 _MOST_WITNESSES = 1024
+_CLEARLY_NEARER = 0.4
+_ASTRAY_BY_CHANCE = 3
+"""So many do not count, or one odd node would fail a tiny partition."""
 
 
 class Witnesses(NamedTuple):
@@ -39,17 +43,31 @@ class Witnesses(NamedTuple):
 
     def error(self, codes: U8) -> float:
         """`codes` has a row for each of the partition's nodes, in eight bits a number or in four."""
-        theirs = codes[self.rows]
-        if codes.shape[1] == quantization.WIDTH_8:
-            now = unit(quantization.decode(theirs))
-        else:
-            now = unit(fixed_point.as_floats(fixed_point.from_coarse(theirs)))
+        now = self._vectors(codes)
         errors = [
             min(distance(now[group], self.own[group]), distance(now[group], self.around[group]))
             for group in (self.has_arcs, ~self.has_arcs)
             if group.any()
         ]
         return max(errors, default=0)
+
+    def share_astray(self, codes: U8) -> float:
+        """The share that are near neither of their vectors, or clearly nearer to another's."""
+        now = self._vectors(codes)
+        nearest = np.maximum(row_dots(now, self.own), row_dots(now, self.around))
+        everyone = Targets(quantization.encode(self.own), np.zeros(len(now), np.float32), np.arange(len(now)))
+        anyones = routing.best(now, everyone, 1)[1][:, 0]
+        is_astray = ~(nearest >= (anyones - _CLEARLY_NEARER).clip(min=tuning.MARGIN_AFTER_TRAINING))
+        return max(
+            float(is_astray[group].sum() - _ASTRAY_BY_CHANCE) / max(int(group.sum()), 1)
+            for group in (self.has_arcs, ~self.has_arcs)
+        )
+
+    def _vectors(self, codes: U8) -> F32:
+        theirs = codes[self.rows]
+        if codes.shape[1] == quantization.WIDTH_8:
+            return unit(quantization.decode(theirs))
+        return unit(fixed_point.as_floats(fixed_point.from_coarse(theirs)))
 
 
 def distance(vectors: F32, before: F32) -> float:

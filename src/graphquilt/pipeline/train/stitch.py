@@ -46,6 +46,9 @@ ATTEMPTS = (
     Attempt("retraining", seed="restitch", effort=4, speed=1 / 4),
     Attempt("re-cutting", seed="recut", effort=4, speed=1 / 32, recut=True),
 )
+_ASTRAY_EARLIER = 0.25
+_ASTRAY_AT_THE_END = 0.1
+"""With this share of its nodes astray, a round scores 1. Later rounds bring back the few of an early one."""
 _WORST_ERROR = 100.0
 """Stands for one that is not finite, which no receipt could hold."""
 
@@ -209,6 +212,11 @@ def _train_until_passed(
             if task.spec.is_incremental:
                 error *= 2  # Its witnesses are few, and could pass by luck.
             error = max(error, gate.probed_error(model, graph.handles, arcs, codes) or 0)
+        error = max(
+            error,
+            witnesses.share_astray(codes)
+            / (_ASTRAY_AT_THE_END if turn == tuning.STITCHES else _ASTRAY_EARLIER),
+        )
         if error <= attempt.share_of_threshold * threshold:
             return model, codes
         errors.append(round(min(error, _WORST_ERROR), 4))
