@@ -3,7 +3,7 @@
 import pytest
 
 from graphquilt.dataflow.tasks import Output, Replan
-from graphquilt.driver import blame, dispatcher
+from graphquilt.driver import blame, dispatcher, racing
 from graphquilt.driver.health import Health
 from graphquilt.driver.schedule import Discredited, Retraction
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
@@ -31,8 +31,8 @@ def play(bench, seconds=10, **answers):
     return bench
 
 
-def raced(names):
-    bench = bench_of(names)
+def raced(names, *plan):
+    bench = bench_of(names, *plan)
     while len(bench.starts) < 2:
         bench.wait(0.5)
     assert [start.worker for start in bench.starts] == ["a", "b"]
@@ -58,7 +58,44 @@ def test_nothing_is_made_from_the_first_result_of_a_race_while_the_other_may_con
     bench.wait(dispatcher.LOSER_SECONDS - 1)
     assert (bench.receipts, bench.started()) == ([], ["x/0", "x/0"])
     bench.wait(2)
-    assert (bench.engine.killed, bench.started()[-1]) == ([bench.starts[1 - winner]], "y/0")
+    assert (bench.engine.killed, [str(receipt.task) for receipt in bench.receipts]) == ([], ["x/0"])
+    bench.wait(3)
+    assert bench.started()[-1] == "y/0"
+    bench.wait(dispatcher.LATE_SECONDS + racing.RACE_BLIND_SECONDS)
+    assert bench.engine.killed == [bench.starts[1 - winner]]
+
+
+@pytest.mark.parametrize("winner", [0, 1])
+@pytest.mark.parametrize("winner_is_wrong", [False, True])
+@pytest.mark.parametrize("is_all_else_done", [False, True])
+def test_a_result_that_comes_late_still_contradicts_the_first(winner, winner_is_wrong, is_all_else_done):
+    bench = raced("abc")
+    first, late = bench.starts[winner], bench.starts[1 - winner]
+    answers = {(first if winner_is_wrong else late).worker: WRONG}
+    bench.finish(first, **answers.get(first.worker, {}))
+    bench.wait(2 * dispatcher.LOSER_SECONDS)
+    if is_all_else_done:
+        bench.finish(bench.latest("y"))
+    bench.wait(dispatcher.LOSER_SECONDS)
+    assert not bench.end
+    play(bench, **answers)
+    assert isinstance(bench.end, Discredited) if winner_is_wrong else is_soundly_published(bench)
+    assert list(bench.health.doubted) == list(answers)
+
+
+def test_a_partition_is_not_saved_while_the_loser_of_its_race_may_contradict_it():
+    bench = raced("abc", step("train", 1))
+    bench.finish(bench.starts[0], **WRONG)
+    bench.wait(3 * dispatcher.LOSER_SECONDS)
+    assert not bench.receipts
+    assert is_soundly_published(play(bench, a=WRONG))
+
+
+def test_a_loser_that_never_ends_does_not_keep_a_run_from_being_published():
+    bench = raced("abc", step("x", 1))
+    bench.finish(bench.starts[1])
+    bench.wait(dispatcher.LATE_SECONDS + 1)
+    assert is_soundly_published(bench)
 
 
 def test_with_two_machines_one_whose_fault_has_passed_settles_it():

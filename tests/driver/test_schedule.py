@@ -336,7 +336,7 @@ def test_attempts_that_never_end_are_killed_once_a_third_has_finished():
     bench.wait(120)
     first, second, third = bench.starts
     bench.finish(third)
-    bench.wait(2 * dispatcher.LOSER_SECONDS)
+    bench.wait(dispatcher.LATE_SECONDS + 60)  # The third has taken under a minute.
     assert bench.engine.killed == [first, second]
 
 

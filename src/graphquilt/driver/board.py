@@ -6,7 +6,7 @@ new         it has not been started yet
 unplaced    it waits for its home, or for room on any other machine
 under way   it has attempts, which are queued or running
 waiting     its last attempt failed, was given up or needs a second opinion. It is tried again at `retry_at`
-done        a result is believed, and any other attempts are the losers of a race
+done        a result is believed, and any other attempts are the losers of a race, which may yet contradict it
 withdrawn   the caller has taken it back
 """
 
@@ -49,7 +49,12 @@ class Assignment:
     """The most that it could need, as far as can be told before the tasks of its step have finished."""
     recorded: Opinion | None = None
     """The result that its receipt has, if it runs only to put lost blobs back."""
+    is_final: bool = False
+    """Whether it may never be run again once its result is believed, as a saved partition may not."""
     state: AssignmentState = "new"
+    believed: Opinion | None = None
+    heard: Opinions | None = None
+    """Once it is done, these two are what a late result is compared with."""
     attempts: list["Attempt"] = field(default_factory=list)
     retry_at: float = math.inf
     """While it is waiting, when it may be tried again."""
@@ -77,6 +82,9 @@ class Attempt:
     """For how long we have seen it run."""
     cancel_at: float = math.inf
     """If it has lost a race, when to stop it."""
+    late_at: float = math.inf
+    """Likewise, when to go on without its result."""
+    is_late: bool = False
 
     @property
     def is_loser(self) -> bool:

@@ -128,6 +128,7 @@ class Dealer:
                 home=machines.home_of(number, step.tasks, roster),
                 is_urgent=step.tasks == 1 or follows_on,
                 longest_seconds=longest_seconds,
+                is_final=step.saved,
             )
             if known := state.receipts.get(number):
                 assignment.recorded = Opinion(known.worker, TaskSuccess(result=known.result, cost=known.cost))

@@ -3,7 +3,7 @@
 A task is sent to its *home*, which is the machine that has its blobs. One whose home cannot take it goes to
 whichever machine runs short of work. Our tasks are pure, and a machine may be at fault. So a task that fails
 is tried on another machine, and one that is slow is *raced*: an idle machine is given a duplicate, and the
-first result counts, unless the other soon contradicts it. `opinions` says when to ask a second machine.
+first result counts, unless the other contradicts it. `opinions` says when to ask a second machine.
 """
 
 import math
@@ -26,7 +26,9 @@ from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry, TaskId
 
 LOSER_SECONDS: Final = 5.0
-"""How long the loser of a race may go on. The first result waits for it, so that the two can be compared."""
+"""How long the first result of a race waits for the other, so that nothing is made from one that is wrong."""
+LATE_SECONDS: Final = 20.0
+"""The loser may go on for this long, and for as long again as the winner took. Then it is taken for hung."""
 ASSIGNMENTS_PER_SECOND: Final = 20_000
 """How many are looked at. So the looks are further apart in a large fleet."""
 LONGEST_TICK_SECONDS: Final = 10.0
@@ -54,6 +56,8 @@ class Dispatcher:
         """Those that will not wait for room."""
         self.disputed: set[TaskId] = set()
         """The tasks that have given several results, maybe to an earlier driver, and are not settled."""
+        self.contradicted: list[TaskId] = []
+        """Those of them that were done when the other result came. The caller must start them again."""
         self._tick_due = -math.inf
         self._ticked = loop.now()
         self._answered_at = -math.inf
@@ -139,6 +143,11 @@ class Dispatcher:
             or any(task in self._board.opinions for task in self._board.waiting)
         )
 
+    @property
+    def may_be_contradicted(self) -> bool:
+        """Whether a result that was believed is in doubt, or the loser of its race is still running."""
+        return bool(self.contradicted) or any(each.is_loser for each in self._board.attempts.values())
+
     def obstacle(self) -> str | None:
         if not self.machines.fit:
             return self.machines.why_none_is_fit()
@@ -211,12 +220,16 @@ class Dispatcher:
         assignment = attempt.assignment
         task = assignment.task
         self._racer.note_pace(attempt, success, now)
-        if attempt.machine not in self._health.doubted:
+        if attempt.machine not in self._health.doubted and not attempt.is_late:
             self._health.clear(attempt.machine, task.step)
         self.machines.note_success(attempt.machine, attempt.since)
-        if assignment.state == "done":
-            return
         opinion = Opinion(attempt.machine, success)
+        # A chore's result tells what it found, and need not be the same twice.
+        is_pure = isinstance(assignment.request, StepRequest)
+        if assignment.state == "done":
+            if is_pure:
+                self._compare_late(assignment, opinion, now)
+            return
         recorded = [assignment.recorded] if assignment.recorded else []
         opinions = self._board.opinions.setdefault(task, Opinions(since=now, given=recorded))
         opinions.add(opinion)
@@ -224,13 +237,17 @@ class Dispatcher:
         if opinions.is_disputed:
             self.disputed.add(task)
         assignment.winner_began = attempt.since
-        # A chore's result tells what it found, and need not be the same twice.
-        settled = opinions.confirmed() if isinstance(assignment.request, StepRequest) else opinion
+        settled = opinions.confirmed() if is_pure else opinion
         is_won = settled or opinions.unquestioned(self._health.doubted)
         for other in assignment.attempts:
             may_answer = other.has_started and not self._health.has_just_stalled(other.machine)
-            limit = now + LOSER_SECONDS if may_answer else now
+            limit = now + LATE_SECONDS + (now - attempt.since)
+            late_at = (limit if assignment.is_final else now + LOSER_SECONDS) if may_answer else now
+            if settled or assignment.is_final or not other.has_started:
+                limit = late_at
             other.cancel_at = min(other.cancel_at, limit) if is_won else math.inf
+            other.late_at = min(other.late_at, late_at) if is_won else math.inf
+            other.is_late &= other.is_loser
         if settled:
             self._believe(assignment, settled)
             return
@@ -238,9 +255,24 @@ class Dispatcher:
             self._board.cancel(queued)
         self._retry_if_no_attempt_is_left(assignment, pause=0)
 
+    def _compare_late(self, assignment: Assignment, opinion: Opinion, now: float) -> None:
+        task, believed, heard = assignment.task, assignment.believed, assignment.heard
+        assert believed and heard
+        heard.add(opinion)
+        if opinion.success.result == believed.success.result:
+            return
+        if (majority := heard.confirmed()) and majority.success.result == believed.success.result:
+            self._health.doubt(opinion.machine, f"task {task}: it gave a wrong result", now)
+            return
+        self._board.opinions.setdefault(task, Opinions(since=now, given=[believed])).add(opinion)
+        self.disputed.add(task)
+        self.contradicted.append(task)
+
     def _believe(self, assignment: Assignment, opinion: Opinion) -> None:
         task = assignment.task
-        for machine, success in self._board.opinions.pop(task).given:
+        assignment.believed = opinion
+        assignment.heard = self._board.opinions.pop(task)
+        for machine, success in assignment.heard.given:
             if success.result != opinion.success.result:
                 self._health.doubt(machine, f"task {task}: it gave a wrong result", self._loop.now())
             else:
@@ -320,11 +352,14 @@ class Dispatcher:
 
     def _look_at(self, attempt: Attempt, now: float, passed: float) -> None:
         task = attempt.assignment.task
-        if attempt.cancel_at <= now:
-            self._give_up(attempt)
+        if attempt.late_at <= now and not attempt.is_late:
+            attempt.is_late = True
+            self._retry_if_no_attempt_is_left(attempt.assignment, pause=0)
             if attempt.has_started and attempt.since < attempt.assignment.winner_began:
                 reason = f"task {task} did not end, though a later attempt elsewhere did"
                 self.machines.strike(attempt.machine, None, reason, now)
+        if attempt.cancel_at <= now:
+            self._give_up(attempt)
         elif not attempt.has_started:
             if attempt.machine not in self.machines.usable and task not in self._board.troubles:
                 self._give_up(attempt)  # Its machine has begun to rest.
@@ -361,7 +396,7 @@ class Dispatcher:
         return next(self.machines.least_busy())
 
     def _retry_if_no_attempt_is_left(self, assignment: Assignment, *, pause: float) -> None:
-        if assignment.state != "under way" or assignment.attempts:
+        if assignment.state != "under way" or not all(each.is_late for each in assignment.attempts):
             return
         opinions = self._board.opinions.get(assignment.task)
         if opinions and (opinion := opinions.unquestioned(self._health.doubted)):

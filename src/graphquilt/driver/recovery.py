@@ -185,14 +185,17 @@ class Recovery:
         self.short_of_copies = None
         self._backlog.lose(lost)
         self._look_again()
+        self.withdraw_unready()
+        if lost.intersection(self._dealer.index_pages()):
+            self._dealer.renew_step_indexes()
+
+    def withdraw_unready(self) -> None:
         # The newest go first, or each would start in the slot that an older one gives up.
         for task in list(reversed(self._dispatcher.assignments)):
             state = self._backlog.steps[task.step]
             if not state.is_ready(task.number):
                 self._dispatcher.withdraw(task)
                 state.candidates.add(task.number)
-        if lost.intersection(self._dealer.index_pages()):
-            self._dealer.renew_step_indexes()
 
     def _look_again(self) -> None:
         """Machines that were only away may return long before their blobs have been made again."""

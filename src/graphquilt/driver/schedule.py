@@ -132,11 +132,12 @@ class Schedule:
         self.dispatcher.advance()
         if self.end:
             return
+        self._reopen_contradicted()
         self._dealer.deal(held_back=self._uncounted)
         self.dispatcher.submit()
         if self._to_count and self._loop.now() >= self._count_due:
             self._count_copies()
-        if self.backlog.is_empty() and not self._is_checking_copies:
+        if self.backlog.is_empty() and not (self._is_checking_copies or self.dispatcher.may_be_contradicted):
             self._check_copies()
         self.unneeded += self.backlog.free()
         self._note_waiting()
@@ -278,6 +279,12 @@ class Schedule:
         if self._remakes[task] <= MOST_REMAKES:
             self._well_at = now
 
+    def _reopen_contradicted(self) -> None:
+        """Run the tasks again whose receipts are in doubt. Their readers wait until that is settled."""
+        while self.dispatcher.contradicted:
+            self.backlog.reopen(self.dispatcher.contradicted.pop())
+            self.recovery.withdraw_unready()
+
     def _discredit(self, task: TaskId) -> None:
         steps = self.backlog.steps
         worker = steps[task.step].receipts[task.number].worker
@@ -330,6 +337,6 @@ class Schedule:
             if self.backlog.is_empty():
                 self._is_checking_copies = True
                 self._loop.after(CHECK_COPIES_SECONDS, self._check_copies)
-        elif self.backlog.is_empty() and not self.end:
+        elif self.backlog.is_empty() and not (self.end or self.dispatcher.may_be_contradicted):
             *_, last = self.backlog.steps.values()
             self.end = End("published", manifest=last.results[0])
