@@ -10,10 +10,12 @@ import errno
 import os
 import shutil
 import sqlite3
+import sys
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
+from subprocess import PIPE, Popen
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -214,6 +216,23 @@ def test_a_write_of_the_old_version_is_kept_or_refused_and_keeps_no_reader_out(h
     with pytest.raises(WrongOwnerError):
         Home(home).storage.blobs(identity.decode).sweep(Ledger(catalog).current().space)
     assert CliRunner().invoke(app, ["verify", "--home", str(home)]).exit_code == 0
+
+
+def test_the_move_goes_on_by_itself_once_an_old_version_that_was_paused_in_a_write_dies(home):
+    write = "db = sqlite3.connect('catalog.sqlite'); db.execute('DELETE FROM entries')"
+    script = f"import sqlite3; {write}; print(flush=True); input()"
+    catalog = Home(home).catalog()
+    before = catalog.scan("runs/")
+    with Popen([sys.executable, "-c", script], cwd=home, stdin=PIPE, stdout=PIPE) as paused:
+        assert paused.stdout.readline()
+        with pytest.raises(UnavailableError, match="earlier version"):
+            catalog.grant(5)
+        with graphquilt.open(home) as reader:
+            assert reader.id == "old" and reader.vectors("shopper", ["s0"]).any()
+        paused.kill()
+    assert catalog.grant(5)
+    assert Home(home).catalog().scan("runs/") == before
+    assert not old_version_can_write(home)
 
 
 def test_the_first_write_may_be_that_of_a_blob(home):

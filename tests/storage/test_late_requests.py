@@ -53,9 +53,11 @@ class Memory:
 
 
 class Client(BucketCatalog):
+    is_reader = False
+
     def __init__(self, objects):
         self.files = Memory(objects)
-        super().__init__(self.files, is_reader=True)  # So every write is the log's, and none the barrier's.
+        super().__init__(self.files, is_reader=self.is_reader)
         self._has_probed = True
 
     def _each(self, request, items):
@@ -78,6 +80,12 @@ class Client(BucketCatalog):
 def short_log(monkeypatch):
     monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
     monkeypatch.setattr(bucket_catalog, "_RECENT_SECONDS", 600)  # So a client writes before it looks.
+
+
+@pytest.fixture(autouse=True, params=["with the barrier", "before the barrier"])
+def kind_of_log(request, monkeypatch):
+    """A reader's commits leave an older release's log without one."""
+    monkeypatch.setattr(Client, "is_reader", request.param == "before the barrier")
 
 
 def some(kind, many):
@@ -184,11 +192,13 @@ def test_a_commit_that_could_not_be_copied_is_not_confirmed():
             raise UnavailableError("full")
 
     writer = Client(objects := {})
+    writer.shut_out_older_releases()
+    barrier = set(objects)
     writer.files.before = refuse_copies
     with pytest.raises(OutcomeUnknownError):
         writer.write("key")
     writer.files.before = lambda *_: None
-    assert writer.keys() == {"key"} and len(objects) == 2
+    assert writer.keys() == {"key"} and len(objects.keys() - barrier) == 2
 
 
 @pytest.mark.parametrize("new_commits", [1, 4, 7, 10])
@@ -265,7 +275,9 @@ def test_a_writer_whose_last_commits_outlast_an_emptying_does_not_take_over_the_
 def test_two_late_deletions_do_no_harm_to_a_restored_catalog(s3_url):
     """Nor do all later requests together. A plain copy would be harmed, so the command restores it."""
     writes = history(7)
-    keys = Client(objects := writes[4][0]).keys()
+    objects = next(before for before, request in writes if request[1] == "catalog/000000000003")
+    keys = Client(objects).keys()
+    assert keys == set(some("old", 2))
     home, backup = Bucket(f"{s3_url}/home"), Bucket(f"{s3_url}/backup")
     for name, data in objects.items():
         backup.put(name, data)
