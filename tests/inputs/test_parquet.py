@@ -1,6 +1,5 @@
 import math
 import random
-import time
 
 import numpy as np
 import pyarrow as pa
@@ -194,9 +193,10 @@ def test_a_file_spread_over_many_blobs_reads_back_after_it_is_gone(graph, blobs,
         read_split(blobs, snapshot, 0)
 
 
-def test_the_listed_blobs_are_enough_and_losing_one_is_not_bad_input(graph, blobs):
+@pytest.mark.parametrize("tick", [math.inf, -math.inf], ids=["just written", "older"])
+def test_the_listed_blobs_are_enough_and_losing_one_is_not_bad_input(graph, blobs, monkeypatch, tick):
     write(graph / "edges/a.parquet", edges())
-    time.sleep(2 * input_files._LONGEST_TICK_SECONDS)  # A newer file is not among the `known_files`.
+    monkeypatch.setattr(input_files, "_LONGEST_TICK_SECONDS", tick)
     snapshot = take_snapshot(str(graph), blobs, "run", InputSettings())
     listing, copy = snapshot_blobs(blobs, snapshot)
     blobs.sweep("run", keep=[listing, copy])
@@ -206,6 +206,9 @@ def test_the_listed_blobs_are_enough_and_losing_one_is_not_bad_input(graph, blob
         read_split(blobs, snapshot, 0)
     assert take_snapshot(str(graph), blobs, "run", InputSettings()) == snapshot
     assert len(all_rows(blobs, snapshot)) == 3
+    monkeypatch.setattr(input_files, "_LONGEST_TICK_SECONDS", -tick)
+    at_another_age = take_snapshot(str(graph), blobs, "run", InputSettings())
+    assert at_another_age.model_copy(update={"known_files": snapshot.known_files}) == snapshot
 
 
 def test_the_fingerprint_follows_contents_names_and_settings_but_not_the_place(graph, blobs):

@@ -77,14 +77,28 @@ def assert_mended(mended, sound, *, is_to_the_bit):
 
 @pytest.fixture(scope="module")
 def refreshed(sound, tmp_path_factory):
-    """An incremental run in which every node is trained, since a weight has changed."""
-    graph = write_graph(tmp_path_factory.mktemp("graph"), edge_table(*EDGES, weight=1.1))
+    """An incremental run in which every node is trained, since each weight has changed by one step."""
+    graph = write_graph(tmp_path_factory.mktemp("graph"), edge_table(*EDGES, weight=1.03))
     snapshot = take_snapshot(str(graph), sound.blobs, "input", InputSettings())
     changes = {"snapshot": snapshot, "previous": sound.manifest, "continuation": "incremental"}
     done = run(sound.spec.model_copy(update=changes), sound.blobs)
     assert done.spec.is_incremental
     assert done.output("number", 0, "history").touched.all()
     return done
+
+
+@pytest.mark.parametrize(("weight", "is_seen"), [(1.01, False), (1.02, True)])
+def test_a_refresh_overlooks_only_a_change_of_weights_that_a_fresh_run_does(sound, tmp_path, weight, is_seen):
+    edges = edge_table(*EDGES, weight=np.where(np.arange(len(EDGES[0])) % 4, 1, weight))
+    fresh = embed(tmp_path / "fresh", edges, shards=8, partitions=6)
+    assert np.array_equal(by_id(fresh)[0], by_id(sound)[0]) != is_seen
+
+    graph = write_graph(tmp_path / "graph", edges)
+    snapshot = take_snapshot(str(graph), sound.blobs, "input", InputSettings())
+    changes = {"snapshot": snapshot, "previous": sound.manifest, "continuation": "incremental"}
+    refresh = run(sound.spec.model_copy(update=changes), sound.blobs)
+    assert refresh.spec.is_incremental
+    assert refresh.output("number", 0, "history").touched.any() == is_seen
 
 
 @pytest.mark.parametrize("times", [1, 2, 3])
