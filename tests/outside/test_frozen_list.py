@@ -1,4 +1,4 @@
-"""PROMISES.md stays whole, and names only what exists."""
+"""Both lists of promises stay whole, and the first names only what exists."""
 
 import hashlib
 import re
@@ -11,6 +11,12 @@ PROMISES = re.findall(r"^- \*\*P\d+\.\*\* .*", TEXT, re.MULTILINE)
 
 def test_no_frozen_promise_is_reworded() -> None:
     assert hashlib.sha256("\n".join(PROMISES[:94]).encode()).hexdigest()[:16] == "3f9d8610e559a624"
+
+
+def test_the_second_list_is_never_reworded() -> None:
+    text = Path(__file__).with_name("PROMISES-2.md").read_text()
+
+    assert hashlib.sha256(text.encode()).hexdigest()[:16] == "df2eda5d88268b79"
 
 
 def test_each_promise_that_had_no_rule_says_what_holds_it() -> None:
