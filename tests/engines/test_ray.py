@@ -1,6 +1,7 @@
 """Runs of the toy pipeline on a Ray cluster of three nodes, with a bucket as the home."""
 
 import os
+import re
 import secrets
 import signal
 import socket
@@ -126,6 +127,22 @@ def test_a_node_that_is_paused_as_a_run_ends_keeps_no_scratch(cli, ray, tmp_path
     time.sleep(10)
     if scratch():
         pytest.fail("the node has kept its scratch")
+
+
+def test_repeating_the_command_clears_what_a_driver_that_died_after_publishing_left(cli, ray, tmp_path):
+    def left():
+        with closing(cli.home.storage.blobs()) as blobs:
+            directions = [space for space in blobs.spaces() if space.startswith("directions-")]
+            inputs = [space for space in blobs.spaces() if re.fullmatch("run-[^-]+", space)]
+        return directions, inputs, list(ray.folder.glob("graphquilt-*/run-*.scratch"))
+
+    (tmp_path / "go").touch()
+    on_ray = ("--scheduler", f"ray://{ray.head}")
+    cli.run("a", *on_ray, GRAPHQUILT_CRASH_AT="after-publication", expect=-signal.SIGKILL)
+    assert all(left())
+    cli.run("a", *on_ray)
+    eventually(lambda: not any(left()))
+    assert cli.status()["digest"] == DIGEST
 
 
 def test_a_paused_driver_keeps_no_cpu_from_a_second(cli, ray, tmp_path):
