@@ -58,11 +58,13 @@ def test_every_promise_is_kept_while_machines_fail(tmp_path: Path) -> None:
 
 def test_every_promise_is_kept_while_machines_fail_under_multiplexers(tmp_path: Path) -> None:
     load = recorder.Load(seed=0, edges=5e5, partitions=8)
-    environment = mishaps.environment(tmp_path) | {"MULTIPLEXED": "1"}
+    environment = mishaps.environment(tmp_path) | {"MULTIPLEXED": str(notes := tmp_path / "multiplexed")}
     events = history.load(recorder.record_local(tmp_path, load, recorder.Havoc(FAULTS), environment))
 
     assert checker.check(events) == []
     assert sum(event.op in ("fault", "outage") for event in events) == len(FAULTS)
+    first_fault = min(event.start for event in events if event.op in ("fault", "outage"))
+    assert max(map(float, notes.read_text().split())) > first_fault, "no multiplexer answered under faults"
 
 
 def test_every_promise_is_kept_while_whole_zones_fail(tmp_path: Path) -> None:

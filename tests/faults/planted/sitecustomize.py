@@ -6,6 +6,7 @@ import shutil
 import sys
 import time
 from importlib.machinery import PathFinder
+from pathlib import Path
 
 import dead_links
 import stepped_clock
@@ -265,6 +266,20 @@ BUGS = {
 }
 
 
+def always_multiplexes(multiplexed):
+    """This is no bug: tasks read as in a large fleet. The file MULTIPLEXED gets the time of each answer."""
+    hear = multiplexed._MultiplexedCalls._hear
+
+    def hear_and_note(calls, call, event, content):
+        if event == multiplexed.Event.ANSWERED:
+            with Path(os.environ["MULTIPLEXED"]).open("a") as notes:
+                notes.write(f"{time.time()}\n")
+        return hear(calls, call, event, content)
+
+    multiplexed.FEWEST_STORES = 1
+    multiplexed._MultiplexedCalls._hear = hear_and_note
+
+
 class Planter:
     """Patches a module once it has loaded, so that no process imports more than it would have."""
 
@@ -288,8 +303,8 @@ class Planter:
 
 
 bugs = [BUGS[name] for name in os.environ.get("PLANTED_BUGS", "").split()]
-if os.environ.get("MULTIPLEXED"):  # This is no bug: tasks read as they do in a large fleet.
-    bugs.append({"storage.transport.multiplexed": lambda module: setattr(module, "FEWEST_STORES", 1)})
+if os.environ.get("MULTIPLEXED"):
+    bugs.append({"storage.transport.multiplexed": always_multiplexes})
 sys.meta_path.insert(0, Planter([*bugs, dead_links.PLANTS] if "DEAD_LINKS" in os.environ else bugs))
 if clocks := os.environ.get("STEPPED_CLOCKS"):
     stepped_clock.install(clocks)
