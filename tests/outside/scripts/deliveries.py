@@ -74,10 +74,16 @@ class Episodes:
         self._deliver(kind, ["export", place / kind, *options], place / kind, lambda at: read(pq.read_table(place / "whole"), pq.read_table(at)), **request)
 
     def do_int8(self):
-        """A scaled number stands for the plain export's, if only float32's rounding parts them."""
+        """A row stands for the plain export's only if that gives just its integers, and they give just its scale."""
+        def is_exact(whole, small, column):
+            plain, integers = truth.matrix(whole, column).astype(float), truth.matrix(small, column).astype(float)
+            steps, scales = 127 * plain / np.abs(plain).max(axis=1, keepdims=True), small[f"{column}_scale"].to_numpy()
+            is_rounded_alike = np.abs(integers * scales[:, None] - plain) <= 1e-6 * np.abs(plain)  # Each side is a float32.
+            return ((np.rint(steps) == integers) & is_rounded_alike).all(axis=1) & (scales == np.float32(1 / np.linalg.norm(integers, axis=1)))
+
         def read(whole, small):
-            scaled, plain = truth.matrix(small) * small["vector_scale"].to_numpy()[:, None], truth.matrix(whole)
-            vectors = np.where(np.abs(scaled - plain) <= 1e-6 * np.abs(plain), plain, scaled)
+            exact = np.all([is_exact(whole, small, column) for column in ("vector", "query") if column in whole.column_names], axis=0)
+            vectors = truth.matrix(whole) * exact[:, None]
             return truth.summary(small.drop_columns("vector").append_column("vector", pa.FixedSizeListArray.from_arrays(vectors.ravel(), 128)))
         self._beside_a_night(lambda run, place: self._beside_a_whole_export("int8", ["--precision", "int8"], place, read, run=run, since=run))
 

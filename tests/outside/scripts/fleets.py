@@ -3,6 +3,7 @@ import time
 
 import check
 import epochs
+import nemesis
 from lab import until
 
 MENUS = dict(
@@ -41,11 +42,11 @@ class Nemesis(epochs.Nemesis):
 
     def _waves(self, kind, share):
         """Three times, at any point of a run, yields workers to be taken away. Then it replaces them, and their disks unless they are stores."""
-        lab, running = self.lab, lambda done: [run for run, s in list(self.operator.seen.items()) if s["state"] == "running" and s["done"] >= done]
+        lab = self.lab
         for _ in range(3):
-            names, done = self.rng.sample(lab.workers, dict(one=1, half=len(lab.workers) // 2, all=len(lab.workers))[share]), self.rng.randrange(4, 200)
-            until(lambda: running(done), 60, 0.02)
-            about = dict(start=time.time(), nodes=names, running=running(1))
+            names = self.rng.sample(lab.workers, dict(one=1, half=len(lab.workers) // 2, all=len(lab.workers))[share])
+            self.operator.reach(self.rng.choice(nemesis.STEPS))
+            about = dict(start=time.time(), nodes=names, running=self.operator.running())
             yield names, about
             self.log(kind, **about)
             for name in set(names) - set(lab.stores):
