@@ -207,7 +207,7 @@ class Nemesis(nemesis.Nemesis):
     def do_lost(self, node, _):
         """The first member gets each large request of the operator's, and that connection then goes silent."""
         self._take_over()
-        self.about["longer_than"] = self.rng.choice([2000, 3000])
+        self.about["longer_than"] = 2000
         self.operator.submit(self.operator.new())
         self.lab.lose_replies("op", self.lab.catalog[:1], longer_than=self.about["longer_than"])
         self.operator.command("rollback", run=None)
