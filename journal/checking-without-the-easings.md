@@ -29,4 +29,4 @@ The tests for x6 and x7 already ran real members. Three changes were read, and l
 It passed over any run that had no calm twin. That now breaks `enough evidence`.
 
 At 7e0c7703, `--engine dask --seed 0 --minutes 10` broke no rule: 8 faults, 16 runs of which 14 were compared, and 6,445 reads, at a load of over 100 on 32 cores.
-That record has no rollback and no promotion. This copy of the recorder has not been run on Ray.
+That record has no rollback and no promotion. On Ray, this copy was only tried through one drain, and was stopped before its end.
