@@ -6,7 +6,7 @@
 
 **Cause.** Text without that column was taken for lines, and trimming `P7,` gave a known id.
 
-**Fix.** If every line has a delimiter, and one that is no id has an id in a field, the file is refused as a table.
+**Fix.** If most lines have a delimiter, and one that is no id has an id in a field, the file is refused as a table.
 
 **Cost.** More lookups for such a file.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Any such row after the first was taken for the last words of a writer that had failed.
 
-**Fix.** That now takes a sentence or markup, after the last integer. Other rows are ignored, as the command ignores them.
+**Fix.** That now takes the signs of wc5. Other rows are ignored, as the command ignores them.
 
-**Cost.** A failed writer whose last output is one word looks like a shorter list, as one that says nothing does.
+**Cost.** A file of lines that ends in such an id is still refused.
 
 **Test.** `test_the_server_ignores_a_word_among_integer_ids`.

@@ -22,6 +22,8 @@ Even both faults are not enough while A's own supervisor runs, since B or C tell
 
 Three members with stores apart have only B. The second fault there is that B is out of reach for those thousands of entries, while A's supervisor stalls.
 
+**A second reader found that this is no full proof.** Step 5 rests on time, since a supervisor notices only when it next reads. Step 4 fails for a snapshot from while a member was joining, which has fewer voters. And the last way below may be a fix.
+
 | Way to mend it | Why not |
 |---|---|
 | Tell etcd to take no database | That is also how a member that lags catches up |
@@ -36,6 +38,8 @@ C could refuse to go on with A alone after it has been out of touch, if the othe
 It would not cover a suspended machine, whose clock stands still. It would also make answers rest on clocks, and stop the catalog whenever a stall meets a death. It was not built.
 
 So `cluster init` warns of this layout. The only safe rule for it is to need all three, and then the loss of any one machine stops every night and every reader.
+
+The same reader notes that this proof and the next are for three machines in all. Only stores are witnesses, so the weakness also holds beside any number of workers, which could be witnesses too. That was not built.
 
 ## Two of three machines after a power cut (kn16)
 

@@ -49,3 +49,17 @@ The lake is `synth --lake --edges 20e6`, nights 0 and 1, with the same files for
 
 A fresh night costs as much CPU time as before, though the market took a second longer in each pair. A continued one costs 4% more. That is in `index`, which took 72 to 83 CPU seconds, and had taken 64 to 69.
 On the market, the largest process grew from 0.73, 0.74 and 0.89 GB to 1.34, 1.31 and 1.24. The cause was not looked for.
+
+## From e2e021fd to 8f017d58
+
+These are medians of three alternating runs of each commit, on an idle AMD EPYC of 32 cores, with nights 0 and 1 of `synth --edges 20e6`. No fix was timed by itself.
+The refresh does more to [forget](bug-ni1-a-refresh-kept-erased-purchases.md). The cluster has eight workers and four stores on that machine, and the bucket is a local server.
+
+| | Before | After |
+|---|---|---|
+| A fresh night, CPU s | 163 | 165 |
+| A continued night, CPU s | 146 | 162 |
+| A refresh, CPU s | 100 | 138 |
+| An export to a bucket, s | 4.1 | 4.5 |
+| A fresh night on a cluster, s | 21.7 | 22.7 |
+| A continued night on a cluster, s | 20.6 | 22.2 |

@@ -150,7 +150,9 @@ def test_a_stock_table_without_a_row_is_refused(offered, file, text):
         offered("--only", file(text))
 
 
-@pytest.mark.parametrize("rows", ["sku,note\nPAR16,\nPAR17,shelf\n", "note;sku\n;PAR16\nshelf;PAR17\n"])
+@pytest.mark.parametrize(
+    "rows", ["sku,note\nPAR16,\nPAR17,shelf\n(2 rows)\n", "note;sku\n;PAR16\nshelf;PAR17\n"]
+)
 def test_a_table_is_not_taken_for_lines_because_some_rows_end_in_blanks(offered, file, rows):
     with pytest.raises(BadInputError, match="--column id=NAME"):
         offered("--only", file(rows), among="lamp")
@@ -164,7 +166,7 @@ def test_padded_ids_in_parquet_are_refused_too(offered, tmp_path):
         offered("--only", tmp_path / "stock.parquet", among="lamp")
 
 
-@pytest.mark.parametrize("rows", ["id,count\n2,5\nGIFT CARD,5\n3,5\n", "2\n3\nNULL\nGIFTCARD\n"])
+@pytest.mark.parametrize("rows", ["id,count\n2,5\n3,5\nGIFT CARD,5\n", "2\nGC:50\n3\nNULL\n"])
 def test_the_server_ignores_a_word_among_integer_ids(home, file, rows):
     with serving(home, only={"product": file(rows)}) as client:
         answer = client.post("/v1/similar", json={"type": "product", "ids": [1]}).json()
@@ -180,3 +182,9 @@ def test_a_header_vouches_for_no_stock_list_in_an_outage(home, file, monkeypatch
             watcher._take(b"sku\n", run, 1)
         watcher._take(b"sku\nPAR17\n", run, 2)
         assert watcher.latest.value.to_pylist() == ["sku", "PAR17"]
+
+
+@pytest.mark.parametrize("ending", [b"ERROR: no connection\n3\n", b"Killed\n"])
+def test_the_server_takes_no_list_of_a_writer_that_failed(home, file, ending):
+    with graphquilt.open(home) as run, pytest.raises(BadInputError, match="are int64"):
+        StockWatcher("product", file(""), Mock())._read(b"1\n2\n" + ending, run)

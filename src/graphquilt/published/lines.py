@@ -59,8 +59,8 @@ def as_meant(lines: pa.Array, are_known: Callable[[pa.Array], Mask]) -> pa.Array
 
 
 def row_among(lines: pa.Array, are_known: Callable[[pa.Array], Mask]) -> str | None:
-    """If every line has a delimiter, one that is no id but has an id in a field. They are then a table."""
-    if not pc.all(pc.match_substring_regex(lines, _DELIMITERS.pattern)).as_py():
+    """If most lines have a delimiter, one that is no id but has an id in a field. They are then a table."""
+    if 2 * pc.match_substring_regex(lines, _DELIMITERS.pattern).true_count <= len(lines):
         return None
     strangers = lines.filter(~are_known(as_meant(lines, are_known)))
     fields = pc.split_pattern_regex(pc.utf8_trim(strangers, '"'), _DELIMITERS.pattern)

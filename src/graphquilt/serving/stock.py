@@ -16,6 +16,7 @@ from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.values import integers_in
 from graphquilt.published.filters import read_ids
 from graphquilt.published.format import NodeType
+from graphquilt.published.lines import lines_of
 from graphquilt.reader import Run
 from graphquilt.serving.watcher import RunWatcher, Version, Watcher
 from graphquilt.settings import InputSettings
@@ -186,11 +187,7 @@ class StockWatcher(Watcher[pa.Array]):
         texts = texts.filter(pc.not_equal(texts, ""))
         if not len(texts):
             raise BadInputError(f"{self.name} is empty")
-        # A word may be the id of something else, but other text at the end is that of a writer that failed.
-        ending = texts[
-            max(pc.indices_nonzero(as_ids(kind, texts).is_valid())[-1:].to_pylist(), default=-1) + 1 :
-        ]
-        if len(odd := ending.filter(pc.match_substring_regex(ending, r"[^\pL\d_./#-]"))):
+        if len(odd := _of_a_failed_writer(kind, texts)) and lines_of(file, "id") is not None:
             raise BadInputError(f"{self._path}: the ids of {self._type} are int64, found {odd[0].as_py()!r}")
         return texts
 
@@ -203,6 +200,15 @@ class StockWatcher(Watcher[pa.Array]):
 def as_ids(kind: NodeType, texts: pa.Array) -> pa.Array:
     """A list is kept as text, since the next run may have another kind of id. What is no id becomes null."""
     return texts if kind.textual else integers_in(texts, padded=True)
+
+
+def _of_a_failed_writer(kind: NodeType, lines: pa.Array) -> pa.Array:
+    """Among integers, a sentence or markup anywhere, or a word at the end. The first line may be a header."""
+    is_odd = as_ids(kind, lines := lines[1:]).is_null()
+    if len(lines) and is_odd[-1].as_py() and lines[-1].as_py() != "NULL":
+        return lines[-1:]
+    odd = lines.filter(is_odd)
+    return odd.filter(pc.match_substring_regex(odd, r"[\s<>{}]"))
 
 
 def _is_open_for_writing(file: BinaryIO) -> bool:
