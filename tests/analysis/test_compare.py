@@ -170,6 +170,8 @@ def test_a_table_must_name_its_relation_if_the_runs_would_assume_different_ones(
     for first, second in runs, runs[::-1]:
         with pytest.raises(BadInputError, match="--default relation=NAME"):
             first.compare(second, orders.drop(columns="relation"), SINCE)
+        with pytest.raises(BadInputError, match="--default relation=NAME"):
+            first.compare(second, [past.drop(columns="relation"), orders[orders.time >= SINCE]], SINCE)
     gains = [first.compare(second, orders, SINCE).overall.gain for first, second in (runs, runs[::-1])]
     assert gains[0] == -gains[1]
 

@@ -71,9 +71,9 @@ def compare(
     }
     say("reading the edges again, for those sources' own")
     earlier, later = _gather(edges, since, known)
-    if any(kind.relation == IN_DOUBT for kind in later):
+    if {kind._replace(relation=IN_DOUBT) for kind in later} & {*earlier, *later}:
         raise BadInputError(
-            "the runs have different relations, and the later edges name none. "
+            "the runs have different relations, and a table names none. "
             'Say --default relation=NAME, or in Python Table(..., relation="NAME")'
         )
     for each in trained:
