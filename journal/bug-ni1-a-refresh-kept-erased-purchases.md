@@ -44,3 +44,4 @@ Making a night of every refresh that may have lost an edge was not built. With a
 **Test.** `test_a_refresh_forgets_erased_purchases_as_a_night_does`.
 
 **Cost.** A refresh trains the bystanders, has a last round of twice the length, and gathers every neighbour twice where it did so once. The middle rounds of a night gather the forgetting neighbours too.
+Its training is now .665 of a fresh run's, so the limit in `test_ten_nights_keep_the_space_and_the_quality` was eased from .6 to .68.

@@ -10,7 +10,7 @@
 
 A test demanded the exception, and was wrong. In its scene X is down, Y and Z confirm a commit, the stores stop, Z is paused, Y loses its disk, and X and Z return. It required them to go on.
 In a second history, X and the stores run while Z is paused, X and Y confirm another commit, and X's disk is then rolled back. X, Y and Z have the same disks and memories in both, so going on loses that commit.
-The test keeps all that it asserted. It now also demands the wait and its reason, and then starts the stores.
+The test no longer demands recovery while the stores are down, which a second reader accepted. It now demands the wait and its reason, and then starts the stores.
 
 The same mistake was in one more place. If A was resumed with its memory, the empty B *heard* its old mark, and that spared it the stores. Real processes then answered, without the commit. Where stores are witnesses of three members, an empty member now hears nothing until it joins.
 

@@ -3,7 +3,7 @@
 import pytest
 
 from graphquilt.dataflow.tasks import Output, Replan
-from graphquilt.driver import blame, dispatcher, racing
+from graphquilt.driver import blame, dispatcher
 from graphquilt.driver.health import Health
 from graphquilt.driver.schedule import Discredited, Retraction
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
@@ -59,9 +59,8 @@ def test_nothing_is_made_from_the_first_result_of_a_race_while_the_other_may_con
     assert (bench.receipts, bench.started()) == ([], ["x/0", "x/0"])
     bench.wait(2)
     assert (bench.engine.killed, [str(receipt.task) for receipt in bench.receipts]) == ([], ["x/0"])
-    bench.wait(3)
     assert bench.started()[-1] == "y/0"
-    bench.wait(dispatcher.LATE_SECONDS + racing.RACE_BLIND_SECONDS)
+    bench.wait(15 if winner else 30)
     assert bench.engine.killed == [bench.starts[1 - winner]]
 
 

@@ -336,7 +336,9 @@ def test_attempts_that_never_end_are_killed_once_a_third_has_finished():
     bench.wait(120)
     first, second, third = bench.starts
     bench.finish(third)
-    bench.wait(dispatcher.LATE_SECONDS + 60)  # The third has taken under a minute.
+    bench.wait(63)
+    assert not bench.engine.killed
+    bench.wait(2)
     assert bench.engine.killed == [first, second]
 
 

@@ -62,7 +62,7 @@ def first(folder):
     return embed(folder)[0]
 
 
-@pytest.mark.parametrize(("continuation", "share_of_work"), [("full", 1.1), ("incremental", 0.75)])
+@pytest.mark.parametrize(("continuation", "share_of_work"), [("full", 1.1), ("incremental", 0.68)])
 def test_ten_nights_keep_the_space_and_the_quality(folder, first, continuation, share_of_work):
     last, fresh_work = first, sum(first.facts("train", "work"))
     for night in range(1, 11):

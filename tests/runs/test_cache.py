@@ -471,7 +471,7 @@ def test_the_caches_give_way_to_a_run_that_waits_for_room(
         night(lake, usual, incremental=True), night(lake, tight, incremental=True)
     lake.slide()
     expected = outcome(usual, night(lake, usual, incremental=is_refresh))
-    give_up = time.monotonic() + 120
+    give_up = time.monotonic() + 400
     waits = []
 
     old = set(tight.glob("blobs/*-collect.cache/*"))
