@@ -6,8 +6,8 @@
 
 **Cause.** All days' parts were counted together.
 
-**Fix.** They are counted by the day in their names.
+**Fix.** Counting them by the day in their names let we4 through. All such parts are now refused.
 
-**Cost.** Such a write that spans midnight is refused.
+**Cost.** They must be renamed.
 
-**Test.** `test_the_next_days_first_part_condemns_no_other_day`.
+**Test.** That of we4.

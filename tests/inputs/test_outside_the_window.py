@@ -230,7 +230,7 @@ def test_a_counted_write_must_be_whole_unless_it_is_of_a_day_outside(graph, rows
     write(graph / "2-00000-of-00001.parquet", rows_of_day(2))
     for day in (1, 4):
         write(graph / f"2027-01-0{day}/a-00000-of-00003.parquet", rows_of_day(day))
-        write(graph / f"2027-01-0{day}/a-00001-of-00003.parquet", rows_of_day(day)[:0])
+        write(graph / f"2027-01-0{day}/a-00001-of-00003.parquet", rows_of_day(day))
     assert sources(rows_of(graph, **DAYS_2_AND_3)) == [20, 21, 22, 23]
     with pytest.raises(BadInputError, match="one of 3 parts"):
         find_files(str(graph))
@@ -246,12 +246,6 @@ def test_the_old_parts_of_a_write_do_not_excuse_its_missing_ones(graph, rows_of,
     write(graph / f"{name}-00000-of-00002.parquet", rows_of_day(1))
     with pytest.raises(BadInputError, match="one of 2 parts"):
         rows_of(graph, **DAYS_2_AND_3)
-
-
-def test_the_next_days_first_part_condemns_no_other_day(graph, rows_of):
-    for day, part in (2, 1), (2, 2), (4, 1):
-        write(graph / f"a_{part}_of_2_2027010{day}T010{part}.parquet", rows_of_day(day))
-    assert len(rows_of(graph, **DAYS_2_AND_3)) == 8
 
 
 @pytest.mark.parametrize("column", ["updated_by", "date"])
@@ -277,3 +271,20 @@ def test_a_file_that_may_not_be_read_may_have_late_rows():
     assert not has_times("403: InvalidObjectState")
     with pytest.raises(AccessDeniedError):
         has_times("403: AccessDenied")
+
+
+def test_a_write_in_the_order_of_time_is_excused_only_far_from_the_window(graph, rows_of):
+    write(graph / "whole.parquet", rows_of_day(3))
+    write(graph / "2027-01-05/a-00001-of-00003.parquet", rows_of_day(5))
+    assert len(rows_of(graph, **DAYS_2_AND_3)) == 4
+    for part in (1, 2):  # In Tokyo, that day began on the 3rd.
+        write(graph / f"2027-01-04/a-0000{part}-of-00003.parquet", rows_of_day(4)[part - 1 : part])
+    with pytest.raises(BadInputError, match="one of 3 parts"):
+        rows_of(graph, **DAYS_2_AND_3)
+
+
+def test_two_hours_unfinished_writes_do_not_complete_each_other(graph, rows_of):
+    for part in (1, 2):
+        write(graph / f"a_{part}_of_2_20270103T0{part}00.parquet", rows_of_day(3))
+    with pytest.raises(BadInputError, match="If these are all, rename them"):
+        rows_of(graph)

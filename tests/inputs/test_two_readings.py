@@ -172,16 +172,6 @@ def test_an_empty_text_marker_beside_parquet_is_no_part(graph, read):
         read(graph)
 
 
-def test_counted_parts_may_each_end_in_their_own_time(graph, read):
-    names = [f"a_{part}_of_2_2027010{day}T010{part}.parquet" for day in (1, 2) for part in (1, 2)]
-    for name in names:
-        write(graph / name, edges(1))
-    assert len(read(graph)) == 4
-    (graph / names[-1]).unlink()
-    with pytest.raises(BadInputError, match="one of 2 parts"):
-        read(graph)
-
-
 def test_one_table_may_give_its_attributes_in_two_lists(rows_of):
     products = pa.table({"sku": [1], "brand": ["acme"], "aisle": ["nine"]})
     tables = [Table(products, id="sku", type="product", attributes=[each]) for each in ("brand", "aisle")]

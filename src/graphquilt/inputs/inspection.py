@@ -23,6 +23,7 @@ from graphquilt.settings import InputColumn, InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import Catalog
+from graphquilt.storage.grouping import grouped
 
 
 class Inspected(NamedTuple):
@@ -67,16 +68,19 @@ def inspect(
         published_strings = partial(set, earlier.kept_strings)
     elif earlier:  # Its version surveyed no times, and so kept all such files.
         listed = list(map(windowing.unsurveyed, listed))
-    naming.refuse_flawed(file.source for file in listed if not _is_of_a_day_outside(file))
+    _refuse_flawed_writes(listed)
     kept = windowing.apply_windows(listed, keeps_undated=keeps_undated)
     files, remarks, kept_strings = _with_kinds_of_ids(_bind(kept, assumed), published_strings)
     return Inspected(files, remarks, listed, kept_strings)
 
 
-def _is_of_a_day_outside(file: BoundFile) -> bool:
-    """Only then do the parts of a write that are there tell the times of those that are missing."""
-    day = naming.day_in(file.source.name) if file.source.flaw else None
-    return bool(day and windowing.keeps_to_a_day_outside(file, day))
+def _refuse_flawed_writes(files: Sequence[BoundFile]) -> None:
+    for parts in grouped(
+        ((file.table, file.source.flaw), file) for file in files if file.source.flaw
+    ).values():
+        day = naming.day_in(parts[0].source.name)
+        if not (day and windowing.is_write_outside(parts, day)):
+            raise BadInputError(parts[0].source.flaw)
 
 
 def has_times(graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog) -> bool:

@@ -5,7 +5,7 @@ succeed with the wrong edges. Those are recognised here by their names and refus
 """
 
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -168,7 +168,6 @@ def miscounted_parts(source: str, names: Iterable[str], empty: Iterable[str]) ->
         if write in writes and part[2] == writes[write][0][2]:
             numbers[write].add(int(part[1]))
     flaws = {}
-    short = defaultdict[tuple[str, str, datetime | None, int], list[_Write]](list)
     for write, parts in writes.items():
         if rivals := _of_two_writes(parts):
             flaws[write] = (
@@ -176,16 +175,11 @@ def miscounted_parts(source: str, names: Iterable[str], empty: Iterable[str]) ->
                 "Remove the parts of one, or give each a folder if they differ"
             )
         elif len(numbers[write]) != int(parts[0][2]):
-            short[write[0], _form_of(write[1]), day_in(write[1]), int(parts[0][2])].append(write)
-    for (*_, total), alike in short.items():  # Some writers end each part's name with its own time.
-        counts = Counter(number for write in alike for number in numbers[write])
-        if len(counts) != total or len(set(counts.values())) > 1:
-            flaw = (
-                f"{source}: {writes[alike[-1]][0].string} is one of {total} parts, but there are "
-                f"{counts.total()}, as if a write or a copy had not finished. "
-                "Wait, or write them again. If these are all, rename them"
+            flaws[write] = (
+                f"{source}: {parts[0].string} is one of {int(parts[0][2])} parts, but there are "
+                f"{len(numbers[write])}, as if a write or a copy had not finished. Wait, or write them "
+                "again. If these are all, rename them"
             )
-            flaws |= dict.fromkeys(alike, flaw)
     return {part.string: flaw for write, flaw in flaws.items() for part in writes[write]}
 
 

@@ -139,14 +139,17 @@ def is_outside(file: BoundFile) -> bool:
     return not _within_window(file, keeps_undated=True).metadata.rows
 
 
-def keeps_to_a_day_outside(file: BoundFile, midnight: datetime) -> bool:
-    """Whether the window has nothing of that day, and the file no time beyond it, in any zone."""
-    start, end = midnight.timestamp(), (midnight + timedelta(days=1)).timestamp()
-    since, until = Window.of(file.table.settings).bounds
-    span = Span.around([*spans_of(file), file.metadata.survey.span])
-    if span is None or (start < until and since < end):
+def is_write_outside(parts: Sequence[BoundFile], midnight: datetime) -> bool:
+    """Whether these parts of one day's write show that its missing ones are outside the window too.
+
+    The day may be that of any zone. So near the window, they must also not be in the order of time.
+    """
+    day = Span(midnight.timestamp() - _WIDEST_ZONE, (midnight + timedelta(days=1)).timestamp() + _WIDEST_ZONE)
+    spans = [span for file in parts if (span := Span.around([*spans_of(file), file.metadata.survey.span]))]
+    if not (spans and all(map(is_outside, parts)) and Span.around([day, *spans]) == day):
         return False
-    return start - _WIDEST_ZONE <= span.earliest and span.latest <= end + _WIDEST_ZONE and is_outside(file)
+    overlap = len(spans) > 1 and max(span.earliest for span in spans) < min(span.latest for span in spans)
+    return overlap or day.is_outside(Window.of(parts[0].table.settings))
 
 
 def _within_window(file: BoundFile, *, keeps_undated: bool) -> BoundFile:
