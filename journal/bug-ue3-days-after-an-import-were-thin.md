@@ -6,6 +6,6 @@
 
 **The cause.** The usual day was the median of the current run's days, even if it had only one or two.
 
-**The fix.** With so few, the usual day is no larger than the busiest new one. So thin days that follow a full one are still held, and so is a log that falls as far after three full days or more.
+**What was tried.** With so few, the usual day was made no larger than the busiest new one. That let [wrong times become current](bug-wd3-wrong-times-passed-in-a-short-log.md), so it was undone, and the bug is open. One `promote` settles it.
 
-**The tests** are `test_ordinary_days_after_an_import_are_not_thin` and `test_rows_that_are_dated_too_late_are_held_after_a_single_day_too`.
+**The test** is `test_ordinary_days_after_an_import_are_not_thin`, which is expected to fail.

@@ -36,17 +36,24 @@ def graphquilt(command: str, *words: str) -> list[str]:
     return [program, command, *words, f"--home={Variable.get('graphquilt_home')}"]
 
 
-def dated_runs() -> dict[str, dict[str, Any]]:
+def all_runs() -> dict[str, dict[str, Any]]:
     listing = subprocess.run(graphquilt("runs", "--json"), check=False, capture_output=True)
     if listing.returncode == 2:  # There is no home before the first night. `run` reports any other mistake.
         return {}
     listing.check_returncode()
-    return {run["run_id"]: run for run in json.loads(listing.stdout)["runs"] if run["date"]}
+    return {run["run_id"]: run for run in json.loads(listing.stdout)["runs"]}
 
 
 def latest_date(runs: dict[str, dict[str, Any]], *states: str) -> str:
     dates = [run["date"] for run in runs.values() if run["state"] in states and not run["backfill"]]
-    return max(dates, default="")
+    return max(filter(None, dates), default="")
+
+
+def reach(run: dict[str, Any]) -> str:
+    """How far a run without a date has read a lake. Until it is complete, only its start tells."""
+    status = json.loads(subprocess.check_output(graphquilt("status", "--json", f"--run={run['run_id']}")))
+    last = datetime.fromisoformat(status["newest_edge"] or run["started"])
+    return f"{last + timedelta(seconds=1):%Y-%m-%dT%H:%M:%SZ}"
 
 
 def has_export(run_id: str) -> bool:
@@ -85,9 +92,12 @@ def run_and_export() -> str:
     is_made_again = get_current_context()["dag_run"].run_type == "backfill"
     run_id = f"{night}-backfill" if is_made_again else night
     graphs = Variable.get("graphquilt_graphs").rstrip("/")
-    runs = dated_runs()
+    runs = all_runs()
     latest = latest_date(runs, "running", "published")
     if window := Variable.get("graphquilt_window", default=None):
+        for run in runs.values():
+            if (run["current"] or run["state"] == "running") and not (run["date"] or run["backfill"]):
+                latest = max(latest, reach(run))
         # A lake is read up to midnight, since today's rows are still arriving, or as far as any refresh.
         date = latest if latest.startswith(f"{night}T") and not is_made_again else f"{night}T00:00:00Z"
         date = runs[run_id]["date"] if run_id in runs else date
@@ -105,7 +115,7 @@ def night_or_refresh() -> str | None:
     """Returns the place of the export, if this was the night."""
     run_id, date = f"{logical_time():%Y-%m-%dT%H00}", f"{logical_time():%Y-%m-%dT%H:00:00Z}"
     lake = [Variable.get("graphquilt_graphs"), f"--window={Variable.get('graphquilt_window')}"]
-    runs = dated_runs()
+    runs = all_runs()
     if run_id in runs:
         is_night = has_export(run_id)
     elif latest_date(runs, "running", "published") > date:

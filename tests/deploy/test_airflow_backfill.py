@@ -162,3 +162,9 @@ def test_the_nightly_dag_is_exported_beside_another_schedulers_refreshes(airflow
     crash(monkeypatch, "before-publication", airflow.night, 7)
     airflow.cli.finish(lake("2026-01-07T0200"))
     assert (last_hour(airflow.night(7)), airflow.cli.current()) == ((7, 0), "2026-01-07T0200")
+
+
+def test_so_it_is_beside_a_refresh_that_has_no_date(airflow, lake):
+    airflow.night(5)
+    airflow.cli.finish(lake("refresh", "--until=2026-01-06T01:00"))
+    assert (last_hour(airflow.night(6)), airflow.cli.current()) == ((6, 1), "2026-01-06")

@@ -142,10 +142,18 @@ def test_a_table_that_is_no_stopped_feed_holds_nothing(nights, tmp_path, tables)
     assert not held_days(nights, tmp_path, tables, range(10, 16))
 
 
-@pytest.mark.parametrize("ordinary_days", [0, 1])
-def test_ordinary_days_after_an_import_are_not_thin(chain, ordinary_days):
-    for days in (ordinary_days, 5):
-        assert not chain.night(log([15_000, *[1000] * days]))
+@pytest.mark.parametrize(("before", "after"), [(150, 750), (0, 10)], ids=["a sale", "a small new table"])
+def test_a_table_that_does_not_take_over_a_stopped_feed_is_not_its_heir(nights, tmp_path, before, after):
+    def tables(day):
+        return [300] * 10, [before] * 10 + [after] * (day - 10)
+
+    assert held_days(nights, tmp_path, tables, range(10, 15)) == [13, 14]
+
+
+@pytest.mark.parametrize("days", [1, 2])
+def test_rows_that_are_dated_too_late_are_held_in_a_short_log_with_no_full_new_day(chain, days):
+    assert not chain.night(log([4000] * days))
+    assert "are their times wrong" in chain.night(log([4000] * days + [120] * 5))
 
 
 def test_rows_that_are_dated_too_late_are_held_after_a_single_day_too(chain):
@@ -341,6 +349,23 @@ def test_late_rows_of_a_day_that_expires_are_not_its_old_rows_with_other_ids(cha
     days = [of_day(day, day, 600) for day in range(4)]
     assert not chain.night(pa.concat_tables(days[:3]))
     assert not chain.night(pa.concat_tables([*days[1:], of_day(0, 9, 60)]))
+
+
+def test_rows_that_outlast_their_day_came_late_though_no_run_saw_them_come(chain):
+    late = edges(np.arange(3), np.arange(3), np.full(3, 0.5))
+    for rows_by_day in ([1000, 5000, *[1000] * 3], [0, 5000, *[1000] * 4], [0, 0, *[1000] * 5]):
+        assert not chain.night(pa.concat_tables([late, log(rows_by_day)]))
+
+
+def test_an_import_whose_rows_have_other_ids_has_not_expired(chain):
+    shoppers, products, _ = purchases(0, 6000, shoppers=3000)
+
+    def lake(imported, days):
+        return pa.concat_tables([edges(shoppers, imported, np.zeros(6000)), log([0, *[1000] * days])])
+
+    assert not chain.night(lake(products, 8))
+    assert "another id at one end" in chain.night(lake(np.random.default_rng(0).permutation(products), 9))
+    assert not chain.night(lake(products, 9))
 
 
 def test_an_old_copy_is_held_in_a_shop_of_few_and_large_baskets(chain):

@@ -120,6 +120,8 @@ def compare_rows(
             overlaps[short_name(name)] = _overlap(
                 ours, theirs, its_events, still_there, starts, late.get(name, 0)
             )
+            if _has_stragglers(ours, theirs):  # Tonight they may be all that precedes a lost day.
+                late[name] = ours.end // DAY
     sample = replace(sample, scope=scope.model_copy(update={"late": late}))
     return Compared(sample.write(task), Findings(logs=logs, overlaps=overlaps), _joined(NewRows, *new_rows))
 
@@ -172,7 +174,8 @@ class _Relation:
 
     def _log_of(self, table: int) -> Log:
         times = self.times(table)
-        has_heir = any(self._follows(other, times) for other in self.tables if other != table)
+        others = (other for other in self.tables if other != table)
+        has_heir = any(self._follows(other, times) and self._may_replace(other, table) for other in others)
         feed = None if has_heir else short_name(self.sample.scope.title(table))
         return Log(end=times[-1], lull=_lull(times), feed=feed)
 
@@ -181,13 +184,26 @@ class _Relation:
         times, end = self.times(table), int(earlier[-1])
         if times[0] >= end:
             return True
-        sampled = times[self.rows.hashes[self.tables[table]] <= self.limit]
+        sampled = self._sampled_times(table)
         since = max(int(earlier[0]), end - (self.end - end))
         before, after = (
             np.count_nonzero((sampled > since) & (sampled <= end)),
             np.count_nonzero(sampled > end),
         )
         return bool(after >= FEWEST_NEWEST and before * (self.end - end) <= _THIN_DAY * after * (end - since))
+
+    def _may_replace(self, heir: int, table: int) -> bool:
+        """By the measure of the table's usual day, if that is known, an heir was thin and no longer is."""
+        own, times = self._sampled_times(table), self._sampled_times(heir)
+        thin, end = _THIN_DAY * _usual_day(own), int(self.times(table)[-1])
+        if thin < FEWEST_NEWEST or _count(own // DAY) < _FEWEST_DAYS:
+            return True
+        before = np.count_nonzero((times > end - _FEWEST_DAYS * DAY) & (times <= end)) / _FEWEST_DAYS
+        _, after = np.unique(times[times >= end] // DAY, return_counts=True)
+        return bool((before <= thin or self.times(heir)[0] > end - DAY) and after.max(initial=0) >= thin)
+
+    def _sampled_times(self, table: int) -> I64:
+        return self.times(table)[self.rows.hashes[self.tables[table]] <= self.limit]
 
     def hubs(self) -> I64:
         """The nodes that have several of the sampled rows, and over 1% of them, in ascending order."""
@@ -230,6 +246,20 @@ def _has_late_rows(ours: _Relation, theirs: _Relation) -> bool:
     return not np.isin(rows.hashes[rows.times != UNDATED], theirs.rows.hashes).all()
 
 
+def _has_stragglers(ours: _Relation, theirs: _Relation) -> bool:
+    """Whether a table's oldest row has outlasted those just after it. It came late, though unsampled."""
+    for table, places in theirs.tables.items():
+        successor = _successor(table, theirs.sample.scope, ours.sample.scope)
+        if successor in ours.tables:
+            first, rows = ours.times(successor)[0], theirs.rows.take(places)
+            is_next = (rows.times >= first) & (rows.times < first + DAY)
+            rows = rows.where(is_next & (rows.hashes <= min(ours.limit, theirs.limit)))
+            passed = _passed(rows.times, ~np.isin(rows.hashes, ours.rows.hashes), before=ours.end)
+            if _count(rows.sources[:passed]) >= FEWEST_NODES:
+                return True
+    return False
+
+
 def _overlap(
     ours: _Relation, theirs: _Relation, events: DatedEvents, found: I64, starts: Sequence[int], late: int
 ) -> Overlap:
@@ -269,16 +299,25 @@ def _overlap(
     is_expired = is_passed & (theirs.rows.times >= since) & (theirs.rows.times < until)
     staying = theirs.rows.where(is_sampled & ~is_expired)
     has_common_days = bool((staying.times != UNDATED).any()) and bool(ours.tables)
+    # On a day that has expired, a late row may take the place of one that went.
+    is_excused = (events.times < until) & np.isin(events.times // DAY, _emptied_days(ours, theirs))
     return Overlap(
         days=days,
         thin_days=_thin_days(ours, theirs),
         expired_hubs=[] if has_common_days else theirs.largest_shares(),
         lost=max(losses, key=lambda loss: loss.least_share, default=None),
         gone_back=gone_back[0] if gone_back else None,
-        # On a day that has expired, a late row may take the place of one that went.
-        rewritten=_rewritten(events.where(events.times >= until), theirs.events),
+        rewritten=_rewritten(events.where(~is_excused), theirs.events),
         common=_common_days(ours, theirs, staying, range(since, until)) if has_common_days else None,
     )
+
+
+def _emptied_days(ours: _Relation, theirs: _Relation) -> I64:
+    """Those with under half as many rows as before. Rows with other ids seem gone too, but are as many."""
+    limit = min(ours.limit, theirs.limit)
+    now, then = (each.rows.times[each.rows.hashes <= limit] // DAY for each in (ours, theirs))
+    days, before = np.unique(then, return_counts=True)
+    return np.asarray(days[2 * (now.searchsorted(days, side="right") - now.searchsorted(days)) < before])
 
 
 def _are_among(values: I64, ascending: I64) -> Mask:
@@ -337,12 +376,9 @@ def _usual_day(times: I64) -> float:
 
 def _thin_days(ours: _Relation, theirs: _Relation) -> int:
     limit = min(ours.limit, theirs.limit)
-    before = theirs.rows.times[(theirs.rows.hashes <= limit) & (theirs.rows.times != UNDATED)]
+    usual = _usual_day(theirs.rows.times[theirs.rows.hashes <= limit])
     days = ours.rows.times[ours.rows.hashes <= limit] // DAY
     _, counts = np.unique(days[days > theirs.end // DAY], return_counts=True)
-    usual = _usual_day(before)
-    if _count(before // DAY) < _FEWEST_DAYS:
-        usual = min(usual, counts.max(initial=0))
     return int(np.logical_and.accumulate(counts[::-1] < _THIN_DAY * usual).sum())
 
 
