@@ -77,3 +77,15 @@ def test_whoever_repeats_the_run_is_not_charged_for_the_outage(coordinator, monk
     coordinator.home.submit("night")
     coordinator.restart()
     assert coordinator.lead() == "running"
+
+
+@pytest.mark.parametrize(("later", "used"), [(5950, 5900), (7000, 0)])
+def test_a_repeat_after_the_deadline_has_the_whole_time_though_no_leader_saw_it_pass(
+    coordinator, monkeypatch, later, used
+):
+    home = coordinator.home
+    run = home.submit("night", deadline=6000)
+    Deadlines(home.ledger, home.fence, iter([0, 5900]).__next__).keep_time()
+    monkeypatch.setattr(time, "time", lambda: coordinator.now.wall + later)
+    home.submit("night")
+    assert home.ledger.seconds_used(run) == pytest.approx(used, abs=99)

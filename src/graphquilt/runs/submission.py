@@ -420,10 +420,13 @@ class Submitter:
             stored = stored._replace(record=_with_economies(stored.record, settings))
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = _amended(stored.record.terms, request, self._config.checks)
+            put = _export_entry(stored.record, request)
             if terms.deadline:
-                timed_from = time.time() - self._ledger.seconds_used(stored.record)
-                terms = terms.model_copy(update={"timed_from": timed_from})
-            if self._ledger.reopen(stored, terms, _export_entry(stored.record, request)):
+                used = self._ledger.seconds_used(stored.record)
+                if _is_overdue(stored.record):
+                    used, put[clock_key(stored.record)] = 0, b"0"
+                terms = terms.model_copy(update={"timed_from": time.time() - used})
+            if self._ledger.reopen(stored, terms, put):
                 return self._ledger.run(request.run_id)
         while request.backfill and (changes := promotion.as_backfill(stored.record)):
             self._ledger.change(stored, expect={}, **changes)
@@ -496,6 +499,13 @@ def _with_economies(run: RunRecord, settings: RunSettings) -> RunRecord:
 def _export_entry(run: RunRecord, request: Submission) -> dict[str, bytes]:
     """This goes in the commit that queues the run, since the run goes on if its client then dies."""
     return ExportRecord.of(run, request.export, with_run=True).stamped().entry() if request.export else {}
+
+
+def _is_overdue(run: RunRecord) -> bool:
+    """Its deadline may have passed while there was no leader to fail it."""
+    return time.time() - (run.terms.timed_from or run.snapshot_cost.started) >= (
+        run.terms.deadline or math.inf
+    )
 
 
 def _amended(terms: RunOptions, request: Submission, checks: CheckSettings) -> RunOptions:
