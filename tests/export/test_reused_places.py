@@ -7,11 +7,12 @@ import pytest
 from obstore.exceptions import GenericError
 from obstore.store import S3Store
 
-from graphquilt.errors import GraphquiltError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.published.export import places
 from graphquilt.storage.object_stores import locate
 from tests.export.looking import contents
 from tests.export.test_export_races import Interleaver, exporters  # noqa: F401
+from tests.export.test_rollbacks import before_the_mark
 
 
 def visible(place):
@@ -102,3 +103,29 @@ def test_a_file_that_is_too_large_to_copy_is_whole(runs, s3_url, tmp_path, monke
     for out in s3_url, tmp_path / "calm":
         runs["a"].export(out, format="npy")
     assert contents(s3_url) == contents(tmp_path / "calm")
+
+
+def test_a_writer_does_not_take_the_next_exports_mark_for_its_own(runs, place, monkeypatch):
+    def use_again():
+        empty(place)
+        runs["b"].export(place)
+
+    before_the_mark(monkeypatch, place, use_again)
+    with pytest.raises(UsageError, match="holds the export of run b"):
+        runs["a"].export(place)
+
+
+def test_a_writer_that_tidies_late_spares_the_next_exports_hidden_files(runs, place, monkeypatch):
+    there, drafts = places.open_place(place), []
+    tidy = type(there).tidy
+
+    def late(self):
+        claim = places.read_claim(there)
+        empty(place)
+        places.take(there, claim.model_copy(update={"run_id": "b"}))
+        drafts.append(places.draft_mark(there))
+        tidy(self)
+
+    monkeypatch.setattr(type(there), "tidy", late)
+    runs["a"].export(place)
+    assert there.partials() == drafts != []

@@ -10,7 +10,7 @@ from graphquilt.driver.caller import Caller
 from graphquilt.errors import AccessDeniedError, GraphquiltError, RefusedError
 from graphquilt.home import Home
 from graphquilt.published.export import places
-from graphquilt.published.export.options import ExportOptions, TableOptions
+from graphquilt.published.export.options import ExportOptions, Screen, TableOptions
 from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportRecord, Exports
@@ -144,3 +144,53 @@ def test_a_new_leader_writes_vectors_before_it_begins_a_table_again(fleet, tmp_p
     monkeypatch.setattr(exporter, "write", lambda _, export, *__, **___: order.append(export.run_id) or {})
     fleet.end_due()
     assert order == ["tue", "mon"]
+
+
+@pytest.mark.parametrize("has_marked", [False, True])
+def test_a_rollback_need_not_reach_an_export_that_a_repeat_has_finished(
+    fleet, run, tmp_path, monkeypatch, has_marked
+):
+    def die(place, draft, mark=places.Folder.mark):
+        if has_marked:
+            mark(place, draft)
+        raise SystemExit
+
+    with monkeypatch.context() as killed:
+        killed.setattr(places.Folder, "mark", die)
+        killed.setattr(places.Folder, "remove", lambda *_: None)
+        killed.setattr(Exports, "forget", lambda *_: None)
+        for name in "place", "unfinished":
+            with pytest.raises(SystemExit):
+                run.export(tmp_path / name)
+    run.export(tmp_path / "place")
+    assert [each.place for each in fleet.exports.deliveries()] == [f"{tmp_path}/unfinished"]
+    with out_of_reach(tmp_path / "place"):
+        rollback(Home(fleet.home))
+
+
+def test_a_repeated_rollback_of_an_older_runs_promotion_does_not_go_back_twice(fleet, tmp_path):
+    fleet.publish("mon")
+    export = fleet.request("tue", tmp_path / "place", state="held")
+    fleet.publish("wed")
+    fleet.ledger.promote("tue")
+    fleet.exports.require_due(export, to_mark=True)
+    for named in None, "wed":
+        with pytest.raises(GraphquiltError, match="may yet be marked"):
+            rollback(Home(fleet.home), named)
+        with pytest.raises(GraphquiltError, match="nothing was changed"):
+            rollback(Home(fleet.home))
+    assert fleet.ledger.current().id == "wed"
+
+
+def test_a_rollback_does_not_concern_a_table_of_suspects(fleet, run):
+    screen = Screen(min_score=0.2, min_degree=1)
+    table = TableOptions(
+        type="product", among="product", k=2, with_bias=False, screen=screen, code_version="1"
+    )
+    record = fleet.ledger.current()
+    export = ExportRecord.of(record, ExportOptions(place="/suspects", table=table), with_run=False)
+    fleet.exports.put(export, record)
+    fleet.exports.require_due(export, to_mark=True)
+    rollback(Home(fleet.home))
+    fleet.exports.require_due(export, to_mark=True)
+    assert [each for each, _ in fleet.exports.due()] == [export]

@@ -456,7 +456,10 @@ def open_place(name: str) -> Place:
 
 
 def _remove_partials(place: Place, prefix: str) -> None:
-    for name in place.partials():
+    names = place.partials()
+    if names and prefix != _DRAFT and not place.has(SUCCESS):
+        return  # The place was emptied after its mark, so these may be the next export's.
+    for name in names:
         if name.startswith(prefix):
             place.remove(name)
 

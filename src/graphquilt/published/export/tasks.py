@@ -201,6 +201,7 @@ def _mark(place: Place, claim: Claim, names: set[str], draft: str) -> Written:
     place.mark(draft)
     if not place.has(SUCCESS):
         return Written()
+    places.require_claim(place, claim)  # The mark that we saw may be a later export's.
     _tidy(place)  # This comes last, so that a live writer whose file it takes finds that file already there.
     return Written(bytes=sum(sizes[name] for name in names), is_marked=True)
 

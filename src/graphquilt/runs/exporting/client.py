@@ -21,7 +21,7 @@ from graphquilt.runs.exporting.records import (
     ExportStatus,
     NotDueError,
 )
-from graphquilt.runs.ledger import LEADER, Ledger
+from graphquilt.runs.ledger import LEADER, ROLLBACK, Ledger
 from graphquilt.runs.patience import PATIENCE_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
@@ -183,9 +183,13 @@ def refuse_unfinished_rollback(ledger: Ledger) -> None:
     """A plain rollback cannot be told from a script's repeat of one that has failed to stop a mark."""
     exports, current = Exports(ledger), ledger.current()
     left = {run.id: run for run in ledger.runs() if run.rolled_back}
+    last = ledger.catalog.get(ROLLBACK)
+    is_by_rollback = last is not None and last.revision == ledger.pointer().revision
     for delivery in exports.deliveries():
         run = left.get(delivery.run_id)
-        if current and run and run.order > current.order and not exports.has_ended(delivery, run):
+        if not (current and run) or exports.has_ended(delivery, run):
+            continue
+        if is_by_rollback or run.order > current.order:
             raise GraphquiltError(
                 f"the rollback to run {current.id} has yet to stop the export to {delivery.place}, so "
                 f"nothing was changed. To finish it, give `graphquilt rollback {current.id}`. "

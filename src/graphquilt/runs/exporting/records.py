@@ -97,8 +97,15 @@ class ExportRecord(ExportStatus):
         """A run's own export may be given one place after another."""
         return delivery_key(self.space, self.options.place if self.with_run else self.key)
 
+    @property
+    def is_of_suspects(self) -> bool:
+        """Such a table is only a step on the way to groups. Nobody loads it, so no rollback stops it."""
+        return bool(self.options.table and self.options.table.screen)
+
     def is_due(self, run: RunRecord) -> bool:
-        return run.is_deliverable if self.with_run else self.after_rollback or not run.rolled_back
+        if self.with_run:
+            return run.is_deliverable
+        return self.after_rollback or self.is_of_suspects or not run.rolled_back
 
     def status(self, run: RunRecord) -> ExportStatus:
         """The record is not changed when its run ends unpublished, since that run may yet be published."""
@@ -164,6 +171,7 @@ class Exports:
 
     def require_due(self, export: ExportRecord, *, to_mark: bool) -> None:
         """Before an export is marked, this commits its delivery, unless a rollback comes first."""
+        to_mark = to_mark and not export.is_of_suspects
         while True:
             stored = self._ledger.find_again(export.run_id, export.space)
             if not export.is_due(stored.record):
@@ -184,6 +192,11 @@ class Exports:
             run_id, place = entry.value.decode().split(" ", 1)
             found.append(Delivery(run_id, place, key, entry.revision))
         return found
+
+    def unrecorded_at(self, place: str, run: RunRecord) -> list[Delivery]:
+        """The deliveries of the clients that write there with no record."""
+        recorded = {export.delivery_key for export in self.all(run)}
+        return [each for each in self.deliveries(run) if each.place == place and each.key not in recorded]
 
     def has_ended(self, delivery: Delivery, run: RunRecord) -> bool:
         return any(each.delivery_key == delivery.key and each.state == "complete" for each in self.all(run))

@@ -23,16 +23,19 @@ def until_rolled_back(ledger: Ledger, run: RunRecord, perform_all: PerformAll) -
             return perform_all(tasks)
         place = places.open_place(tasks[0].place)
         was_marked = place.has(places.SUCCESS)
-        delivery, written = None, []
+        delivery, twins, written = None, [], []
         try:
             delivery = patiently(partial(_deliver, ledger, run, place.name, mark.draft))
+            if delivery:  # Our mark also ends those of earlier tries, which may have been killed.
+                twins = patiently(partial(Exports(ledger).unrecorded_at, place.name, run))
             written = perform_all(tasks)
         finally:
             with suppress(GraphquiltError):
                 if not written:
                     place.remove(mark.draft)
                 if delivery:
-                    Exports(ledger).forget(delivery)
+                    for ended in {delivery, *twins} if written else {delivery}:
+                        Exports(ledger).forget(ended)
         if not (delivery or was_marked):  # No rollback could know of us.
             try:
                 patiently(partial(_unless_rolled_back, ledger, run))
