@@ -1,8 +1,22 @@
 import numpy as np
+import pytest
 
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.pipeline.embedding import by_id
-from tests.pipeline.test_erasure import COMMUNITIES, COUNT, NODES, PEOPLE, SECRETS, night, purchases
+from tests.pipeline.test_erasure import (
+    ADDRESSES,
+    COMMUNITIES,
+    COUNT,
+    DEVICES_OF_SESSIONS,
+    NODES,
+    PEOPLE,
+    SECRETS,
+    SESSIONS,
+    SESSIONS_OF_A_DEVICE,
+    leaning,
+    night,
+    purchases,
+)
 
 
 @open_bug("ni13")
@@ -20,3 +34,20 @@ def test_a_night_leaves_no_more_of_erased_purchases_than_a_fresh_run(tmp_path):
     assert standard_errors(night(tmp_path, "fresh", kept)) < 3
     with where_it_shows():
         assert standard_errors(after) < 3
+
+
+PAGES = np.stack([SESSIONS_OF_A_DEVICE[1], SESSIONS_OF_A_DEVICE[1] + 40 * COUNT])
+
+
+@open_bug("ni14")
+@pytest.mark.parametrize("continuation", ["incremental", "full"])
+@pytest.mark.parametrize(
+    "kept",
+    [[ADDRESSES, SESSIONS_OF_A_DEVICE, PAGES], [SESSIONS, DEVICES_OF_SESSIONS]],
+    ids=["deep", "divided"],
+)
+def test_no_private_group_hands_the_old_vector_back(tmp_path, kept, continuation):
+    before = night(tmp_path, "before", kept, secret=2)
+    after = night(tmp_path, "after", kept, before.manifest, continuation)
+    with where_it_shows():
+        assert leaning(after, kept) < 0.1 * leaning(before, kept)

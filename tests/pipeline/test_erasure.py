@@ -14,6 +14,8 @@ ADDRESSES = np.stack([PEOPLE, PEOPLE + COUNT])
 SESSIONS = np.stack([PEOPLE.repeat(40), NODES + COUNT + np.arange(40 * COUNT)])
 CARDS = np.stack([PEOPLE.repeat(3), NODES + 2 * COUNT + np.arange(3 * COUNT)])
 BILLS = np.stack([CARDS[0] + COUNT, CARDS[1]])
+SESSIONS_OF_A_DEVICE = SESSIONS + COUNT
+DEVICES_OF_SESSIONS = np.stack([SESSIONS[1], NODES + 41 * COUNT + np.arange(40 * COUNT) // 10])
 
 
 def purchases(each, shift):
@@ -22,12 +24,12 @@ def purchases(each, shift):
     return np.stack([PEOPLE.repeat(each), (SECRETS.repeat(each) + shift) % COMMUNITIES * 100 + items])
 
 
-def night(folder, name, edges, *previous, secret=0):
+def night(folder, name, edges, *previous, secret=0, partitions=4):
     tables = [edge_table(*np.hstack([communities(NODES), *edges])), node_table(PEOPLE)]
     if secret:
         tables.append(edge_table(*purchases(secret, 0), relation="bought"))
     graph = write_graph(folder / name, *tables, edge_table([0], [1], relation="bought"))
-    return run(*prepare(graph, folder / "blobs", *previous, partitions=4))
+    return run(*prepare(graph, folder / "blobs", *previous, partitions=partitions))
 
 
 def leaning(done, kept):
@@ -101,6 +103,17 @@ def test_private_neighbours_do_not_outweigh_the_one_purchase_that_is_left(tmp_pa
     for how in "incremental", "full":
         after = night(tmp_path, how, kept, before.manifest, how)
         assert leaning(after, kept) - by_chance < 0.1 * (leaning(before, kept) - by_chance)
+
+
+@pytest.mark.parametrize("continuation", ["incremental", "full"])
+@pytest.mark.parametrize(
+    "kept", [[ADDRESSES, SESSIONS_OF_A_DEVICE], [SESSIONS, DEVICES_OF_SESSIONS]], ids=["device", "sessions"]
+)
+def test_private_nodes_two_hops_away_do_not_hand_the_old_vector_back(tmp_path, kept, continuation):
+    before = night(tmp_path, "before", kept, secret=12, partitions=1)
+    after = night(tmp_path, "after", kept, before.manifest, continuation, partitions=1)
+    assert after.spec.continuation == continuation
+    assert leaning(after, kept) < 0.05 * leaning(before, kept)
 
 
 def test_refreshes_hand_on_the_same_baselines_whichever_pairs_were_erased(tmp_path):

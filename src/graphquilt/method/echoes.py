@@ -13,7 +13,7 @@ from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.randomness import random_vectors
 from graphquilt.kernels.top_k import Targets, TopK
 from graphquilt.method import handles, tuning
-from graphquilt.method.arcs import Arcs, count_arcs_in
+from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
 from graphquilt.method.model import Model
 
 _ARCS_OF_A_HOUSEHOLD = 64
@@ -25,7 +25,7 @@ _SAMPLE_OF_THE_GRAPH = 4096
 def silence(model: Model, nodes: I64, arcs: Arcs, lengths: I64, forgetting: Mask) -> None:
     """Put the `forgetting` nodes among their neighbours that are no echoes, and bring the echoes along.
 
-    `lengths` says how many arcs each row has in its own partition.
+    `lengths` says how many arcs each row has on a full night, or is zero where that is not known.
     """
     is_forgetting = np.pad(forgetting, (0, len(nodes) - arcs.nodes))
     groups = _components(arcs.bounds, arcs.heads, is_forgetting)
@@ -71,7 +71,7 @@ def scatter_stranded(
 
 def _are_dependent(groups: I32, nodes: I64, arcs: Arcs, lengths: I64, ties: I64) -> Mask:
     """Whether each group is known to have no other neighbours, and is placed by its `ties`."""
-    # A refresh leaves out the arcs of most nodes. They have fewer than the next grade begins with.
+    # A node whose length is not known has fewer arcs than the next grade begins with.
     by_grade = np.ceil(handles.degrees(nodes + 1)) - 1
     is_seen = np.pad(arcs.counts() > 0, (0, len(nodes) - arcs.nodes))
     leads_on = ~is_seen & (count_arcs_in(arcs.heads, len(nodes)) < np.where(lengths, lengths, by_grade))
@@ -79,7 +79,9 @@ def _are_dependent(groups: I32, nodes: I64, arcs: Arcs, lengths: I64, ties: I64)
     def sums(values: I64 | Mask | None) -> I64:
         return np.bincount(groups, values, len(nodes)).astype(np.int64)
 
-    is_slight = sums(lengths) <= np.maximum(_ARCS_OF_A_HOUSEHOLD, _ARCS_PER_TIE * ties)
+    # A leaf gives its neighbour no place. But a hub's sample of arcs may miss those that do.
+    leaves = sums(lengths == 1) * (sums(handles.degrees(nodes) >= MOST_ARCS) == 0)
+    is_slight = sums(lengths) - 2 * leaves <= np.maximum(_ARCS_OF_A_HOUSEHOLD, _ARCS_PER_TIE * ties)
     is_the_graph = sums(None) > len(nodes) // 4
     return np.asarray((ties > 0) & (sums(leads_on) == 0) & is_slight & ~is_the_graph)
 

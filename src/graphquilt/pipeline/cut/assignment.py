@@ -11,6 +11,7 @@ from graphquilt.method import gate, partitioning
 from graphquilt.method.arcs import MOST_ARCS, Arcs
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Adjacency, Bids, Owners, Prices
+from graphquilt.pipeline.cut.votes import Omitted
 from graphquilt.pipeline.held import HeldNodes, Marked, count_holders
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.index.route import holders_of_shard
@@ -65,6 +66,8 @@ class Members(Columns):
 class Told(Owners):
     lengths: I64
     """How many arcs each node is trained on."""
+    omitted: I64
+    """As in `Omitted`."""
 
 
 class Assigned(Outputs):
@@ -76,14 +79,17 @@ class Assigned(Outputs):
 
 
 @step("cut", per="shard")
-def assign(task: Task, nodes: HeldNodes, adjacency: Adjacency, bids: Bids, prices: Prices) -> Assigned:
+def assign(
+    task: Task, nodes: HeldNodes, adjacency: Adjacency, bids: Bids, prices: Prices, omitted: Omitted | None
+) -> Assigned:
     """Send each node, with its arcs, to its best bid at the final prices, unless it is there."""
     shape = layout(task.spec)
     owners = partitioning.choose(bids.bids, prices.by_partition)
     sent = np.flatnonzero((owners != task.index) | (not task.spec.keeps_cut)).astype(np.int32)
     order, bounds = group(owners[sent], shape.partitions)
     residents = np.count_nonzero(nodes.tails.holders(task.spec) == task.index)
-    told = Told(owners[:residents], adjacency.arcs.counts()[:residents])
+    left_out = omitted.lengths[:residents] if omitted else np.zeros(residents, np.int64)
+    told = Told(owners[:residents], adjacency.arcs.counts()[:residents], left_out)
     return Assigned(
         members=Shuffle(Members.of(nodes.handles, adjacency.arcs, sent[order]), bounds),
         owners=Owners(owners),
@@ -104,6 +110,8 @@ class Rewired(Columns):
     base_bias: F32
     arcs: I64
     """These two are zero, but for the members that an incremental run does not train."""
+    lengths: I64
+    """As in `News`."""
 
 
 class News(Columns):
@@ -113,7 +121,7 @@ class News(Columns):
     forgetting: Mask
     """Unless it has `grown`."""
     lengths: I64
-    """As in `Told`. Only a continued run needs them."""
+    """How many arcs each has, with the omitted ones. Only a continued run needs them."""
 
 
 class Noted(Outputs):
@@ -133,6 +141,7 @@ def note_owners(task: Task, own: Marked, told: Shuffle[Told], history: History, 
     arcs = np.zeros(len(owners), np.int64)
     if task.spec.is_incremental:
         arcs = np.minimum(degrees.of(), MOST_ARCS) * (~history.stale & (lengths == 0))
+        lengths += scatter(told.rows.omitted, ranks)
     flags = Rewired(
         history.changed,
         history.touched,
@@ -143,6 +152,7 @@ def note_owners(task: Task, own: Marked, told: Shuffle[Told], history: History, 
         history.uprooted,
         kept,
         arcs,
+        lengths,
     )
     news = News(history.changed, history.forgetting & ~history.grown, lengths)
     return Noted(Owners(owners), news, Shuffle(flags.take(order), bounds))

@@ -100,14 +100,21 @@ class FinalBids(Outputs):
     sample: SampledBids
 
 
+class Omitted(Columns):
+    lengths: I64
+    """How many of each node's arcs a refresh leaves out. It is zero for a hub, which has only a sample."""
+
+
 class Revised(FinalBids):
     adjacency: Adjacency
+    omitted: Omitted
 
 
 @step("cut", per="partition")
 def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Night) -> Revised:
     """Merge the arcs of the partition's residents, and let those bid for where their neighbours were."""
     arcs = trainable_arcs(task, nodes, raw, labels)
+    lengths = arcs.counts()
     if task.spec.is_incremental:
         is_bystander = arcs.where(nodes.marked.has(Mark.FORGETTING)[arcs.heads]).counts() > 0
         arcs = arcs.of_tails(nodes.tails.has(Mark.STALE) | is_bystander & ~nodes.tails.has(Mark.GIANT))
@@ -119,6 +126,7 @@ def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Ni
         bids=Bids(bids),
         sample=sample_bids(task, bids, terms.work),
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
+        omitted=Omitted((lengths - arcs.counts()) * (handles.degrees(nodes.own) < MOST_ARCS)),
     )
 
 

@@ -67,7 +67,7 @@ class _Surroundings(NamedTuple):
         ties = arcs.where(np.append(flags.forgetting & ~flags.grown, outside.forgetting)[arcs.heads])
         return cls(
             changed=np.flatnonzero(np.append(flags.changed, outside.changed)).astype(np.int32),
-            lengths=np.append(arcs.counts(), outside.lengths),
+            lengths=np.append(np.maximum(arcs.counts(), flags.lengths), outside.lengths),
             bystanders=(ties.counts() > 0) & ~flags.changed,
         )
 

@@ -1,0 +1,14 @@
+# wd1: a device's sessions handed an erased history back
+
+**Found by** a test of the fix of [ue1](bug-ue1-many-private-neighbours-handed-a-history-back.md).
+
+**How it showed.** 60 people lost every purchase, and each kept a device with 40 sessions. After a night, 58 were still recommended their old department. Chance is 3.
+
+**Cause.** The group had over 64 arcs and one tie to the person, so it was taken to be dense enough for a place of its own, although it is a star.
+
+**Fix.** Arcs to and from leaves no longer count towards that limit. They still do in a group with a hub, whose sample of arcs may miss its ties to the graph.
+We did not exempt every tree, since one lost edge could then put all of a deep hierarchy on one random point. So [ni14](bug-ni14-deep-or-divided-private-groups-keep-a-history.md) is left.
+
+**Test.** `test_private_nodes_two_hops_away_do_not_hand_the_old_vector_back`.
+
+**Cost.** A product with hundreds of guests and one regular buyer has the same shape. It now follows that buyer when their edges change, as one with 30 guests already did.
