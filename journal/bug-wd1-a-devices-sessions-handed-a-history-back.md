@@ -9,6 +9,6 @@
 **Fix.** Arcs to and from leaves no longer count towards that limit. They still do in a group with a hub, whose sample of arcs may miss its ties to the graph.
 We did not exempt every tree, since one lost edge could then put all of a deep hierarchy on one random point. So [ni14](bug-ni14-deep-or-divided-private-groups-keep-a-history.md) is left.
 
-**Test.** `test_private_nodes_two_hops_away_do_not_hand_the_old_vector_back`.
+**Test.** `test_leaves_give_a_star_that_is_cut_off_no_place_unless_they_may_be_a_sample`.
 
 **Cost.** A product with hundreds of guests and one regular buyer has the same shape. It now follows that buyer when their edges change, as one with 30 guests already did.

@@ -80,8 +80,9 @@ def _are_dependent(groups: I32, nodes: I64, arcs: Arcs, lengths: I64, ties: I64)
         return np.bincount(groups, values, len(nodes)).astype(np.int64)
 
     # A leaf gives its neighbour no place. But a hub's sample of arcs may miss those that do.
-    leaves = sums(lengths == 1) * (sums(handles.degrees(nodes) >= MOST_ARCS) == 0)
-    is_slight = sums(lengths) - 2 * leaves <= np.maximum(_ARCS_OF_A_HOUSEHOLD, _ARCS_PER_TIE * ties)
+    counted = np.append(arcs.counts(), lengths[arcs.nodes :])
+    of_leaves = sums((lengths == 1) * (1 + counted)) * (sums(handles.degrees(nodes) >= MOST_ARCS) == 0)
+    is_slight = sums(counted) - of_leaves <= np.maximum(_ARCS_OF_A_HOUSEHOLD, _ARCS_PER_TIE * ties)
     is_the_graph = sums(None) > len(nodes) // 4
     return np.asarray((ties > 0) & (sums(leads_on) == 0) & is_slight & ~is_the_graph)
 
