@@ -14,6 +14,7 @@ from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
 from graphquilt.runs.ledger import Ledger
 from graphquilt.serving import server
+from graphquilt.serving.rollout import Rollout
 from support.serving import expected_answer
 from tests.export.test_smaller import orders
 from tests.local_cluster import eventually
@@ -185,3 +186,15 @@ def test_a_server_of_a_bucket_follows_a_night_and_a_refresh(s3_url):
                 assert client.post("/v1/recommend", json=body).json() == expected_answer(
                     run, "recommend", body
                 )
+
+
+def test_a_worker_that_dies_just_as_the_server_is_ready_is_replaced(tmp_path, monkeypatch):
+    def switch_and_kill(rollout, planned, workers, switch=Rollout._switch):
+        switch(rollout, planned, workers)
+        workers[0].process.kill()
+        workers[0].process.wait()
+
+    publish_night(home := tmp_path / "home", 1)
+    monkeypatch.setattr(Rollout, "_switch", switch_and_kill)
+    with serving(home) as client:
+        assert served(client) == "night-1"

@@ -94,7 +94,7 @@ class Server:
             time.sleep(_STEP_SECONDS)
             self._step()
             for worker in self._workers.values():
-                if worker.process.poll() is not None:
+                if worker.process.poll() is not None and not self._rollout.served:
                     raise GraphquiltError(f"a worker ended with status {worker.process.returncode}")
                 for failure in worker.failures.values():
                     raise GraphquiltError(failure.reason)
