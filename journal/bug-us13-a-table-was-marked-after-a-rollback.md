@@ -10,6 +10,8 @@
 
 A client that may only read the catalog can tell no rollback where it writes. Its last look and its mark are two steps in two systems, so a pause between them cannot be stopped. It looks again afterwards, takes its mark back, and exits 3. We did not let readers commit deliveries, since a reader could then fail every rollback, and choose where it deletes drafts.
 
-**The cost.** Two commits, and an export now waits for the catalog before it marks.
+**It was taken back for `export`.** Two fault tests failed: an open reader must be served through a rollback, and without the catalog.
+
+**The cost.** Two commits, and a table or a list of groups now waits for the catalog before it marks.
 
 **The tests** are in `tests/export/test_rollbacks.py`.

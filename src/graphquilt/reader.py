@@ -264,7 +264,6 @@ class Run(Analyses):
         from graphquilt.published.export import places, tasks
         from graphquilt.runs.exporting import writers
         from graphquilt.runs.exporting.client import ExportClient
-        from graphquilt.runs.exporting.unrecorded import until_rolled_back
 
         pin = self._open_pin()
         if pin.home.cluster and options.format == "parquet" and not here:
@@ -277,7 +276,7 @@ class Run(Analyses):
         return tasks.write_export(
             self.manifest,
             options,
-            until_rolled_back(pin.ledger, pin.record, perform_all),
+            perform_all,
             run_id=self.id,
             digest=self.digest,
             manifest=self._manifest_ref,

@@ -1,4 +1,4 @@
-"""A rollback stops the exports, tables and groups that were asked for apart from their run, too."""
+"""A rollback stops tables and groups too. But `export` is a read, which stays on its run."""
 
 # ruff: noqa: F811
 
@@ -38,17 +38,22 @@ def before_the_mark(monkeypatch, place, act):
     monkeypatch.setattr(kind, "mark", late)
 
 
-@pytest.mark.parametrize("what", ["export", "groups", "the fleet's export"])
-def test_a_rollback_stops_a_mark_that_is_on_its_way(fleet, run, place, monkeypatch, what):
+def test_a_rollback_stops_a_mark_that_is_on_its_way(fleet, run, place, monkeypatch):
     before_the_mark(monkeypatch, place, lambda: rollback(Home(fleet.home)))
-    with fleet.leading(), pytest.raises(RefusedError, match="rolled back"):
-        if what == "export":
-            run.export(place)
-        elif what == "groups":
-            run.groups("product", seeds=[1], out=place)
-        else:
-            fleet.client.export(fleet.ledger.current(), ExportOptions(place=place))
+    with pytest.raises(RefusedError, match="rolled back"):
+        run.groups("product", seeds=[1], out=place)
     assert "_SUCCESS" not in contents(place)
+
+
+@pytest.mark.parametrize("by_fleet", [False, True])
+def test_an_open_readers_export_outlasts_a_rollback(fleet, run, place, monkeypatch, by_fleet):
+    before_the_mark(monkeypatch, place, lambda: rollback(Home(fleet.home)))
+    with fleet.leading():
+        if by_fleet:
+            fleet.client.export(fleet.ledger.current(), ExportOptions(place=place))
+        else:
+            run.export(place)
+    assert exported_run(place) == "tue"
 
 
 def test_the_table_of_a_run_that_is_rolled_back_is_marked_only_if_it_is_asked_for_again(
@@ -72,17 +77,17 @@ def test_a_writer_that_may_only_read_the_catalog_takes_its_late_mark_back(fleet,
         raise AccessDeniedError("a reader may only read")
 
     monkeypatch.setattr(Exports, "deliver", deny)
-    run.export(f"{place}/calm")
+    run.groups("product", seeds=[1], out=f"{place}/calm")
     before_the_mark(monkeypatch, place, lambda: rollback(Home(fleet.home)))
     for name in "late", "calm":
         with pytest.raises(RefusedError, match="rolled back"):
-            run.export(f"{place}/{name}")
+            run.groups("product", seeds=[1], out=f"{place}/{name}")
     assert "_SUCCESS" not in contents(f"{place}/late")
     assert "_SUCCESS" in contents(f"{place}/calm")
 
 
 def test_a_rollback_need_not_reach_exports_that_are_complete(fleet, run, tmp_path):
-    run.export(tmp_path / "place/alone")
+    run.groups("product", seeds=[1], out=tmp_path / "place/alone")
     with fleet.leading():
         fleet.client.export(fleet.ledger.current(), ExportOptions(place=f"{tmp_path}/place/by-fleet"))
     with out_of_reach(tmp_path / "place"):
@@ -100,7 +105,7 @@ def test_a_script_that_repeats_a_failed_rollback_does_not_go_back_twice(fleet, r
 
     before_the_mark(monkeypatch, tmp_path, fail_twice)
     with pytest.raises(RefusedError):
-        run.export(tmp_path / "place")
+        run.groups("product", seeds=[1], out=tmp_path / "place")
     rollback(Home(fleet.home))
     assert fleet.ledger.current().id == "sun"
 
@@ -161,8 +166,8 @@ def test_a_rollback_need_not_reach_an_export_that_a_repeat_has_finished(
         killed.setattr(Exports, "forget", lambda *_: None)
         for name in "place", "unfinished":
             with pytest.raises(SystemExit):
-                run.export(tmp_path / name)
-    run.export(tmp_path / "place")
+                run.groups("product", seeds=[1], out=tmp_path / name)
+    run.groups("product", seeds=[1], out=tmp_path / "place")
     assert [each.place for each in fleet.exports.deliveries()] == [f"{tmp_path}/unfinished"]
     with out_of_reach(tmp_path / "place"):
         rollback(Home(fleet.home))

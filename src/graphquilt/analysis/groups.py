@@ -116,8 +116,7 @@ class Groups(list[Group]):
         pq.write_table(self.to_arrow(), sink)
         places.take(place, claim)
         write_file(place, claim, name := "groups.parquet", partial(iter, [sink.getvalue().to_pybytes()]))
-        if not place.has(places.SUCCESS):
-            mark(place.name, claim, (name,), perform_all)
+        mark(place.name, claim, (name,), perform_all)
         places.require_claim(place, claim)  # The mark that we saw may be a later export's.
 
 

@@ -63,6 +63,8 @@ def row_among(lines: pa.Array, are_known: Callable[[pa.Array], Mask]) -> str | N
     if 2 * pc.match_substring_regex(lines, _DELIMITERS.pattern).true_count <= len(lines):
         return None
     strangers = lines.filter(~are_known(as_meant(lines, are_known)))
+    if len(strangers) == len(lines):  # Such a file is refused in any case.
+        return None
     fields = pc.split_pattern_regex(pc.utf8_trim(strangers, '"'), _DELIMITERS.pattern)
     rows = pc.list_parent_indices(fields).filter(are_known(pc.list_flatten(fields)))
     return str(strangers[rows[0].as_py()]) if len(rows) else None

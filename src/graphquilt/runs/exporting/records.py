@@ -98,14 +98,15 @@ class ExportRecord(ExportStatus):
         return delivery_key(self.space, self.options.place if self.with_run else self.key)
 
     @property
-    def is_of_suspects(self) -> bool:
-        """Such a table is only a step on the way to groups. Nobody loads it, so no rollback stops it."""
-        return bool(self.options.table and self.options.table.screen)
+    def is_a_read(self) -> bool:
+        """A reader stays on its run through a rollback, for `export` and for the suspects of `groups`."""
+        table = self.options.table
+        return not self.with_run and (table is None or table.screen is not None)
 
     def is_due(self, run: RunRecord) -> bool:
         if self.with_run:
             return run.is_deliverable
-        return self.after_rollback or self.is_of_suspects or not run.rolled_back
+        return self.after_rollback or self.is_a_read or not run.rolled_back
 
     def status(self, run: RunRecord) -> ExportStatus:
         """The record is not changed when its run ends unpublished, since that run may yet be published."""
@@ -171,7 +172,7 @@ class Exports:
 
     def require_due(self, export: ExportRecord, *, to_mark: bool) -> None:
         """Before an export is marked, this commits its delivery, unless a rollback comes first."""
-        to_mark = to_mark and not export.is_of_suspects
+        to_mark = to_mark and not export.is_a_read
         while True:
             stored = self._ledger.find_again(export.run_id, export.space)
             if not export.is_due(stored.record):
