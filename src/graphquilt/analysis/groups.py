@@ -15,6 +15,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from graphquilt.analysis.reading import Reader, degrees_or_zero
+from graphquilt.errors import UsageError
 from graphquilt.kernels.columns import F32
 from graphquilt.method import isolation
 from graphquilt.published.export import places
@@ -116,7 +117,11 @@ class Groups(list[Group]):
         pq.write_table(self.to_arrow(), sink)
         places.take(place, claim)
         write_file(place, claim, name := "groups.parquet", partial(iter, [sink.getvalue().to_pybytes()]))
-        mark(place.name, claim, (name,), perform_all)
+        try:
+            mark(place.name, claim, (name,), perform_all)
+        except UsageError:  # Once they are complete, other files may be put beside them.
+            if not place.has(places.SUCCESS):
+                raise
         places.require_claim(place, claim)  # The mark that we saw may be a later export's.
 
 
