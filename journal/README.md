@@ -184,7 +184,7 @@ Their fixes took four decisions: [keeping older releases out](keeping-older-rele
 
 | Area | Bugs |
 |---|---|
-| Followed up from leads | [a backup that retention overtook was not repeated](bug-a-backup-that-retention-overtook-was-not-repeated.md), [a lost manifest stopped retention](bug-a-lost-manifest-stopped-retention.md), [input that 0.2 rolled back returned](bug-input-that-0.2-rolled-back-returned.md), [a dead multiplexer was not replaced](bug-a-dead-multiplexer-was-not-replaced.md), [a number among times was a time](bug-a-number-among-times-was-a-time.md), [a server ended as it became ready](bug-a-server-ended-as-it-became-ready.md) |
+| Followed up from leads | [a backup that retention overtook was not repeated](bug-a-backup-that-retention-overtook-was-not-repeated.md), [a lost manifest stopped retention](bug-a-lost-manifest-stopped-retention.md), [input that 0.2 rolled back returned](bug-input-that-0.2-rolled-back-returned.md), [a dead multiplexer was not replaced](bug-a-dead-multiplexer-was-not-replaced.md), [a number among times was a time](bug-a-number-among-times-was-a-time.md), [a server ended as it became ready](bug-a-server-ended-as-it-became-ready.md), [a lost blob was met after a partition was saved](bug-a-lost-blob-was-met-after-a-partition-was-saved.md) |
 | Found by reading | [de1](bug-de1-a-reader-renamed-any-file.md), [de2](bug-de2-an-offer-of-http-2.md), [de3](bug-de3-the-runs-id-without-the-token.md), [de4](bug-de4-a-cluster-backup-went-to-another-user.md), [de5](bug-de5-a-cleaned-temporary-folder.md), [de6](bug-de6-a-bad-sector-defeated-allow-missing.md), [de7](bug-de7-a-stuck-successor.md), [de8](bug-de8-a-deletion-vector-outside-its-table.md), [de9](bug-de9-a-409-was-taken-for-success.md), [de10](bug-de10-the-endpoints-password-was-recorded.md), [de11](bug-de11-headers-over-the-limit.md) |
 | Found by testers of the fixes | [uc1](bug-uc1-an-upgraded-reader-held-nothing.md), [uc4](bug-uc4-a-backup-needed-the-right-to-delete.md), [uc5](bug-uc5-a-readers-table-shut-the-nightly-job-out.md), [uc6](bug-uc6-an-older-reader-could-not-close.md), [ud4](bug-ud4-empty-stores-vouched-for-a-snapshot.md), [ub1](bug-ub1-the-server-did-not-start-on-condas-python.md), [ub2](bug-ub2-a-large-stock-that-shrank-in-an-outage-failed-searches.md), [ub3](bug-ub3-a-run-with-new-ids-was-served-with-the-old-stock-list.md), [ub4](bug-ub4-a-withdrawn-stock-list-was-served-later.md), [ub5](bug-ub5-a-stock-table-with-only-its-header-was-accepted.md), [wa1](bug-wa1-old-parts-excused-the-missing-ones.md), [wa2](bug-wa2-a-half-written-gzip-stopped-the-night.md), [wa3](bug-wa3-one-part-condemned-every-day.md), [wa4](bug-wa4-a-driver-gave-way-to-a-dead-one.md), [wa5](bug-wa5-parked-scratch-outlasted-its-run.md), [wa6](bug-wa6-giving-way-left-processes.md), [wa7](bug-wa7-an-expired-part-stood-in.md), [wa8](bug-wa8-a-denied-read-dropped-late-rows.md), [wb1](bug-wb1-a-write-off-took-an-unreadable-copy.md), [wb3](bug-wb3-a-restart-deleted-published-vectors.md), [wb4](bug-wb4-a-repeated-rehearsal-exported.md), [wc14](bug-wc14-compare-dropped-an-unnamed-history.md), [wc5](bug-wc5-a-failed-writers-list-was-served.md), [wc6](bug-wc6-a-tables-last-id-froze-the-stock.md), [wc7](bug-wc7-a-footer-hid-a-table.md), [we3](bug-we3-a-tokyo-day-lacked-its-first-part.md), [we4](bug-we4-two-writes-completed-each-other.md) |
 | Input | [in1](bug-in1-two-windows-shared-one-entry.md), [in2](bug-in2-an-until-doubled-the-attributes.md), [in3](bug-in3-a-new-day-stopped-the-retry.md), [in4](bug-in4-files-outside-stopped-the-night.md), [in5](bug-in5-wrong-exclusions-passed-without-all.md), [in6](bug-in6-a-shops-own-type-column.md), [in8](bug-in8-the-graphs-own-file-was-refused.md), [in9](bug-in9-cut-at-a-decimal-comma.md), [in10](bug-in10-a-catalogues-time-was-ignored.md), [in11](bug-in11-delta-lost-a-column-by-its-case.md), [in12](bug-in12-deleted-rows-stayed-in-the-copy.md), [in13](bug-in13-counted-parts-were-not-counted.md), [in14](bug-in14-too-many-mappings.md), [in15](bug-in15-ordinary-tables-were-refused.md), [in16](bug-in16-a-named-iceberg-hint-lagged.md), [uf1](bug-uf1-late-rows-were-dropped-for-their-folder.md), [uf2](bug-uf2-no-upgrade-step-for-the-term-null.md), [uf3](bug-uf3-null-attributes-held-the-upgrade.md), [uf5](bug-uf5-counted-parts-outside-stopped-the-night.md), [uf6](bug-uf6-three-sound-inputs-were-refused.md) |

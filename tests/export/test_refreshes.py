@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 import graphquilt
+from graphquilt.driver.dealing import Dealer
 from graphquilt.published import index, search
 from graphquilt.published.format import published_vectors
 from graphquilt.published.scan import vectors_of
@@ -137,3 +138,21 @@ def test_a_refresh_names_no_blob_with_the_vector_of_an_erased_node(tmp_path):
         assert has_it(night)
     with embed(tmp_path, "one", NIGHT[:, NIGHT[0] != ERASED], incremental=True) as run:
         assert not has_it(run)
+
+
+def test_no_partition_is_saved_before_all_of_last_night_is_read(tmp_path, monkeypatch):
+    def deal(dealer, held_back, deal=Dealer.deal):
+        steps = dealer._backlog.steps
+        reading, is_late = steps["read_last_night"], len(looks) < 20
+        withheld = reading.candidates & {1} if is_late else set()
+        reading.candidates -= withheld
+        deal(dealer, held_back)
+        reading.candidates |= withheld
+        if is_late and reading.due == {1} and steps["train"].has_shared_inputs:
+            looks.append(any(task.step == "train" for task in dealer._dispatcher.assignments))
+
+    looks = []
+    embed(tmp_path, "night", NIGHT).close()
+    monkeypatch.setattr(Dealer, "deal", deal)
+    embed(tmp_path, "one", until(1), incremental=True).close()
+    assert looks == [False] * 20

@@ -70,13 +70,19 @@ class Dealer:
         for name, source in large.items():
             if not source.due and name not in self._step_indexes:
                 self._write_step_index(source)
-        if not state.has_shared_inputs:
+        if not state.has_shared_inputs or self._awaits_last_night(state):
             return False
         if state.space not in self.rosters:
             self.rosters[state.space] = None
             choose = partial(self._fleet.roster_of, state.space)
             self._loop.later(choose, lambda roster: self.rosters.update({state.space: roster}))
         return all(map(self._step_indexes.get, large)) and self.rosters.get(state.space) is not None
+
+    def _awaits_last_night(self, state: StepState) -> bool:
+        """A lost part of last night makes the run start again, so nothing is saved before all are read."""
+        if not (state.step.saved and self._run.spec.previous):
+            return False
+        return any(len(source.results) < source.step.tasks for source in state.reads_own.values())
 
     def _write_step_index(self, source: StepState) -> None:
         name = source.step.name
