@@ -2,6 +2,8 @@
 
 # ruff: noqa: F811
 
+from unittest.mock import Mock
+
 import pytest
 
 import graphquilt
@@ -84,6 +86,19 @@ def test_a_writer_that_may_only_read_the_catalog_takes_its_late_mark_back(fleet,
             run.groups("product", seeds=[1], out=f"{place}/{name}")
     assert "_SUCCESS" not in contents(f"{place}/late")
     assert "_SUCCESS" in contents(f"{place}/calm")
+
+
+def test_a_mark_that_cannot_be_taken_back_is_reported(fleet, run, place, monkeypatch):
+    monkeypatch.setattr(Exports, "deliver", Mock(side_effect=AccessDeniedError("a reader may only read")))
+    refuse = Mock(side_effect=places.OutOfReachError("no right to delete"))
+
+    def roll_back():
+        rollback(Home(fleet.home))
+        monkeypatch.setattr(type(places.open_place(place)), "remove", refuse)
+
+    before_the_mark(monkeypatch, place, roll_back)
+    with pytest.raises(RefusedError, match="Delete its _SUCCESS"):
+        run.groups("product", seeds=[1], out=place)
 
 
 def test_a_rollback_need_not_reach_exports_that_are_complete(fleet, run, tmp_path):

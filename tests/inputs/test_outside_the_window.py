@@ -228,7 +228,7 @@ def test_text_whose_own_times_bear_out_its_folder_is_scanned_only_once(graph, bl
 
 def test_a_counted_write_must_be_whole_unless_it_is_of_a_day_outside(graph, rows_of):
     write(graph / "2-00000-of-00001.parquet", rows_of_day(2))
-    for day in (1, 4):
+    for day in (5, 6):
         write(graph / f"2027-01-0{day}/a-00000-of-00003.parquet", rows_of_day(day))
         write(graph / f"2027-01-0{day}/a-00001-of-00003.parquet", rows_of_day(day))
     assert sources(rows_of(graph, **DAYS_2_AND_3)) == [20, 21, 22, 23]
@@ -288,3 +288,18 @@ def test_two_hours_unfinished_writes_do_not_complete_each_other(graph, rows_of):
         write(graph / f"a_{part}_of_2_20270103T0{part}00.parquet", rows_of_day(3))
     with pytest.raises(BadInputError, match="If these are all, rename them"):
         rows_of(graph)
+
+
+@pytest.mark.parametrize("day", [1, 4])
+def test_parts_that_overlap_in_time_say_nothing_of_a_missing_one(graph, rows_of, day):
+    write(graph / "whole.parquet", rows_of_day(3))
+    for part in (1, 2):
+        write(graph / f"2027-01-0{day}/a-0000{part}-of-00003.parquet", rows_of_day(day))
+    with pytest.raises(BadInputError, match="one of 3 parts"):
+        rows_of(graph, **DAYS_2_AND_3)
+
+
+def test_an_unfinished_write_that_has_long_expired_is_excused(graph, rows_of):
+    write(graph / "whole.parquet", rows_of_day(3))
+    write(graph / "2027-01-01/a-00001-of-00003.parquet", rows_of_day(1))
+    assert len(rows_of(graph, since="2027-01-03")) == 4

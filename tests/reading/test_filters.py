@@ -188,3 +188,25 @@ def test_a_header_vouches_for_no_stock_list_in_an_outage(home, file, monkeypatch
 def test_the_server_takes_no_list_of_a_writer_that_failed(home, file, ending):
     with graphquilt.open(home) as run, pytest.raises(BadInputError, match="are int64"):
         StockWatcher("product", file(""), Mock())._read(b"1\n2\n" + ending, run)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [b"id,qty\n1,5\nERROR: no connection\n", b"qty;id\r\n5;1\r\nKilled", b"id\nERROR: no connection\n1\n"],
+)
+def test_the_server_takes_no_table_of_a_writer_that_failed(home, file, content):
+    with graphquilt.open(home) as run, pytest.raises(BadInputError, match=r"found '(ERROR|Killed)"):
+        StockWatcher("product", file(""), Mock())._read(content, run)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        *(b"1\n2\n" + end for end in (b"\\N\n", b"null\n", b"NaN", b"(2 rows)\n")),
+        b"id|qty\n1|5\n2|5\n(2 rows)\n",
+        b"id,name\n1,caf\xe9\n2,tea\n \n\x1a",
+    ],
+)
+def test_a_null_or_a_count_at_the_end_of_a_list_is_no_failure(home, file, content):
+    with graphquilt.open(home) as run:
+        assert StockWatcher("product", file(""), Mock())._read(content, run).to_pylist()[:2] == ["1", "2"]

@@ -1,6 +1,7 @@
 """The server while runs and stock lists change, and while machines and its own processes fail."""
 
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -198,3 +199,22 @@ def test_a_worker_that_dies_just_as_the_server_is_ready_is_replaced(tmp_path, mo
     monkeypatch.setattr(Rollout, "_switch", switch_and_kill)
     with serving(home) as client:
         assert served(client) == "night-1"
+
+
+def test_a_worker_that_hangs_as_it_starts_does_not_keep_the_others_on_an_old_run(tmp_path, monkeypatch):
+    started = []
+
+    def start_and_stop_the_second(*arguments, start=server.Worker):
+        started.append(start(*arguments))
+        if len(started) == 2:
+            started[1].process.send_signal(signal.SIGSTOP)
+        return started[-1]
+
+    publish_night(home := tmp_path / "home", 1)
+    monkeypatch.setattr(server, "Worker", start_and_stop_the_second)
+    monkeypatch.setattr(server, "_STARTING_SECONDS", 0)
+    with serving(home, workers=2) as client:
+        publish_night(home, 2)
+        eventually(lambda: served(client) == "night-2")
+        started[1].process.kill()
+        eventually(lambda: len(started) > 2 and started[-1].is_serving)

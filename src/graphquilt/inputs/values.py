@@ -19,7 +19,7 @@ from graphquilt.settings import InputColumn, InputSettings, Label, TimeUnit, che
 
 _NULLS: Final = ["", r"\N", r"\\N"]
 """PostgreSQL, MySQL, Hive and Snowflake write the last two, which are nobody's id."""
-_NULL_WORDS: Final = ["NULL", "null", "Null", "(null)", "[NULL]", "<null>", "NaN", "<NA>", "#N/A"]
+NULL_WORDS: Final = ["NULL", "null", "Null", "(null)", "[NULL]", "<null>", "NaN", "<NA>", "#N/A"]
 """Programs write these for a null too, but a search term may be the same bytes."""
 _INTEGER: Final = r"^-?\d+$"
 _NUMBER: Final = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
@@ -38,7 +38,7 @@ _RULES: Final[dict[InputColumn, str]] = {
 
 def nulls_in_text(settings: InputSettings) -> list[str]:
     """What stands for no value, in an unquoted field or in a folder's name."""
-    return _NULLS if settings.csv_ids == "string" else _NULLS + _NULL_WORDS
+    return _NULLS if settings.csv_ids == "string" else _NULLS + NULL_WORDS
 
 
 def usable(
@@ -87,7 +87,7 @@ def complaint(column: InputColumn, given: pa.ChunkedArray, bad_rows: NDArray[np.
     if found is None:
         return f"{min(given.null_count, len(bad_rows))} of {rows} values are null"
     found = found.decode(errors="replace") if isinstance(found, bytes) else found
-    if found in _NULL_WORDS and column not in _RULES:
+    if found in NULL_WORDS and column not in _RULES:
         return f"found {found!r}; that stands for a null"
     shown = repr(found) if isinstance(found, str) else str(found)
     return f"found {shown[:60]}; {_RULES.get(column, _RULE_OF_IDS)}"

@@ -142,14 +142,13 @@ def is_outside(file: BoundFile) -> bool:
 def is_write_outside(parts: Sequence[BoundFile], midnight: datetime) -> bool:
     """Whether these parts of one day's write show that its missing ones are outside the window too.
 
-    The day may be that of any zone. So near the window, they must also not be in the order of time.
+    The day may be that of any zone, and the missing parts may have any time of it.
     """
     day = Span(midnight.timestamp() - _WIDEST_ZONE, (midnight + timedelta(days=1)).timestamp() + _WIDEST_ZONE)
     spans = [span for file in parts if (span := Span.around([*spans_of(file), file.metadata.survey.span]))]
     if not (spans and all(map(is_outside, parts)) and Span.around([day, *spans]) == day):
         return False
-    overlap = len(spans) > 1 and max(span.earliest for span in spans) < min(span.latest for span in spans)
-    return overlap or day.is_outside(Window.of(parts[0].table.settings))
+    return day.is_outside(Window.of(parts[0].table.settings))
 
 
 def _within_window(file: BoundFile, *, keeps_undated: bool) -> BoundFile:

@@ -35,11 +35,9 @@ def lines_of(given: str | SourceFile, column: str) -> pa.Array | None:
     if column.isdigit() or format_suffix(location) in (".toml", ".json"):
         return None
     file = _file_at(given) if isinstance(given, str) else given
-    if not file or _PARQUET.match(_top(file)):
+    if not (file and (file := _as_text(file))):
         return None
-    file = text.decompressed(replace(file, is_declared_text=True))
-    first_line = re.split(rb"[\r\n]", _top(file), maxsplit=1)[0].decode("utf-8-sig", "replace")
-    header = _DELIMITERS.split(first_line.strip('"'))
+    header = header_of(file)
     if column in header and (len(header) > 1 or file.size > _MOST_BYTES_UNDER_A_HEADER):
         return None
     with as_bad_input(location):
@@ -48,6 +46,26 @@ def lines_of(given: str | SourceFile, column: str) -> pa.Array | None:
     if column in header and len(lines) == 1:  # A table without a row is a mistake, unlike an empty list.
         return None
     return pc.if_else(pc.match_substring_regex(lines, _NULL), None, lines)[1:] if column in header else lines
+
+
+def header_of(file: SourceFile) -> list[str]:
+    """The fields of the first line, if the file is text."""
+    top = _top(plain) if (plain := _as_text(file)) else b""
+    first_line = re.split(rb"[\r\n]", top, maxsplit=1)[0].decode("utf-8-sig", "replace")
+    return _DELIMITERS.split(first_line.strip('"'))
+
+
+def lines_without_fields(file: SourceFile) -> list[str]:
+    """Those of a table of text with several columns that cannot be its rows."""
+    if not (plain := _as_text(file)) or len(header_of(plain)) < 2:
+        return []
+    content = bytes(plain.read(0, plain.size))
+    lone = re.findall(rb"[\r\n]([^,;\t|\x01\r\n]+)(?=[\r\n]|\Z)", content)
+    return [line.decode(errors="replace") for line in lone]
+
+
+def _as_text(file: SourceFile) -> SourceFile | None:
+    return None if _PARQUET.match(_top(file)) else text.decompressed(replace(file, is_declared_text=True))
 
 
 def as_meant(lines: pa.Array, are_known: Callable[[pa.Array], Mask]) -> pa.Array:

@@ -24,6 +24,7 @@ from graphquilt.serving.watcher import LOOK_SECONDS, RunWatcher, Watcher
 log = logging.getLogger(__name__)
 
 _STEP_SECONDS: Final = 0.1
+_STARTING_SECONDS = 30
 _STRAGGLER_SECONDS: Final = 30
 """A worker that has something to load is replaced if it shows no sign of life for so long."""
 _HOPELESS_SECONDS: Final = 600
@@ -66,6 +67,16 @@ class Server:
         ]
         for thread in self._follower, *self._lookers:
             thread.start()
+        with ExitStack() as stack:
+            stack.callback(self.close)
+            self._await_the_other_workers()
+            stack.pop_all()
+
+    def _await_the_other_workers(self) -> None:
+        give_up_at = time.monotonic() + _STARTING_SECONDS
+        for worker in list(self._workers.values()):
+            while not worker.is_serving and worker.process.poll() is None and time.monotonic() < give_up_at:
+                time.sleep(_STEP_SECONDS)
 
     def _start(self) -> None:
         """A mistake of the user's is raised now. Later, it only keeps us on the edition that we have."""
@@ -90,11 +101,12 @@ class Server:
             self._step_until(lambda: self._rollout.served)
 
     def _step_until(self, is_done: Callable[[], object]) -> None:
-        while not is_done():
+        """Or until any worker answers, since from then on we must follow the home, and replace the others."""
+        while not (self._rollout.served or is_done()):
             time.sleep(_STEP_SECONDS)
             self._step()
-            for worker in self._workers.values():
-                if worker.process.poll() is not None and not self._rollout.served:
+            for worker in () if self._rollout.served else self._workers.values():
+                if worker.process.poll() is not None:
                     raise GraphquiltError(f"a worker ended with status {worker.process.returncode}")
                 for failure in worker.failures.values():
                     raise GraphquiltError(failure.reason)

@@ -13,10 +13,10 @@ import pyarrow.compute as pc
 
 from graphquilt.errors import BadInputError, BlobLostError, UnavailableError, UnknownNodeError
 from graphquilt.inputs.files import SourceFile
-from graphquilt.inputs.values import integers_in
+from graphquilt.inputs.values import NULL_WORDS, integers_in
 from graphquilt.published.filters import read_ids
 from graphquilt.published.format import NodeType
-from graphquilt.published.lines import lines_of
+from graphquilt.published.lines import header_of, lines_of, lines_without_fields
 from graphquilt.reader import Run
 from graphquilt.serving.watcher import RunWatcher, Version, Watcher
 from graphquilt.settings import InputSettings
@@ -26,6 +26,8 @@ log = logging.getLogger(__name__)
 _SETTLING_SECONDS: Final = 2
 _MOST_CHANGES: Final = 30
 """A file that has been written to between so many looks in a row will hardly settle."""
+_NO_COMPLAINT: Final = r"^\s*(#|\(?\d+ rows?\b|\\+N$)|^\PL*$"
+"""A comment, the count with which a query ends, a null, or a line without a word."""
 
 
 class _Stamp(NamedTuple):
@@ -187,7 +189,10 @@ class StockWatcher(Watcher[pa.Array]):
         texts = texts.filter(pc.not_equal(texts, ""))
         if not len(texts):
             raise BadInputError(f"{self.name} is empty")
-        if len(odd := _of_a_failed_writer(kind, texts)) and lines_of(file, "id") is not None:
+        if lines_of(file, "id") is None:
+            if len(odd := _complaints(pa.array(lines_without_fields(file), pa.large_string()))):
+                raise BadInputError(f"{self._path}: expected a row of the table, found {odd[0].as_py()!r}")
+        elif len(odd := _of_a_failed_writer(kind, texts if "id" in header_of(file) else texts[1:])):
             raise BadInputError(f"{self._path}: the ids of {self._type} are int64, found {odd[0].as_py()!r}")
         return texts
 
@@ -203,12 +208,18 @@ def as_ids(kind: NodeType, texts: pa.Array) -> pa.Array:
 
 
 def _of_a_failed_writer(kind: NodeType, lines: pa.Array) -> pa.Array:
-    """Among integers, a sentence or markup anywhere, or a word at the end. The first line may be a header."""
-    is_odd = as_ids(kind, lines := lines[1:]).is_null()
-    if len(lines) and is_odd[-1].as_py() and lines[-1].as_py() != "NULL":
-        return lines[-1:]
-    odd = lines.filter(is_odd)
+    """Among integers, a sentence or markup anywhere, or a word at the end."""
+    is_odd = as_ids(kind, lines).is_null()
+    if len(last := _complaints(lines[-1:].filter(is_odd[-1:]))):
+        return last
+    odd = _complaints(lines.filter(is_odd))
     return odd.filter(pc.match_substring_regex(odd, r"[\s<>{}]"))
+
+
+def _complaints(lines: pa.Array) -> pa.Array:
+    """Of lines that are no rows, those which a writer that succeeds does not leave."""
+    is_null = pc.is_in(lines, pa.array(NULL_WORDS, lines.type))
+    return lines.filter(pc.invert(pc.or_(is_null, pc.match_substring_regex(lines, _NO_COMPLAINT))))
 
 
 def _is_open_for_writing(file: BinaryIO) -> bool:

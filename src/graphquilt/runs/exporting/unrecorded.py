@@ -40,12 +40,22 @@ def until_rolled_back(ledger: Ledger, run: RunRecord, perform_all: PerformAll) -
             try:
                 patiently(partial(_unless_rolled_back, ledger, run))
             except NotDueError:
-                places.require_claim(place, tasks[0].claim)
-                place.remove(places.SUCCESS)
+                _take_back(place, tasks[0].claim, run)
                 raise
         return written
 
     return perform
+
+
+def _take_back(place: places.Place, claim: places.Claim, run: RunRecord) -> None:
+    places.require_claim(place, claim)
+    try:
+        place.remove(places.SUCCESS)
+    except GraphquiltError as error:
+        raise NotDueError(
+            f"run {run.id} was rolled back as {place.name} was being marked complete. "
+            f"Delete its {places.SUCCESS} yourself, since we could not: {error}"
+        ) from error
 
 
 def _unless_rolled_back(ledger: Ledger, run: RunRecord) -> Stored | None:
