@@ -8,6 +8,7 @@ import pytest
 
 import graphquilt
 from graphquilt.errors import BadInputError, UsageError
+from graphquilt.settings import InputSettings
 
 SINCE = "2027-01-09"
 
@@ -190,3 +191,17 @@ def test_edges_of_a_type_with_two_kinds_of_id_are_refused(shop, tmp_path):
         graphquilt.embed(past, tmp_path, workers=1, progress=False).compare(
             graphquilt.open(home), orders, SINCE
         )
+
+
+def test_a_table_must_name_its_types_if_either_run_leaves_a_choice(shop, tmp_path):
+    """Its shops would be taken for the products that have their ids."""
+    home, orders = shop
+    both = pd.concat([orders, orders.assign(dst_type="shop")])
+    runs = [graphquilt.open(home, "good"), embed(both[both.time < SINCE], tmp_path)]
+    plain = orders.drop(columns=["src_type", "dst_type"])
+    named = InputSettings(defaults={"src_type": "shopper"})
+    for first, second in runs, runs[::-1]:
+        with pytest.raises(BadInputError, match="--default dst_type=NAME"):
+            first.compare(second, plain, SINCE, reading=named)
+        found = first.compare(second, both.drop(columns="src_type"), SINCE, reading=named)
+        assert found == first.compare(second, both, SINCE)

@@ -92,10 +92,11 @@ def test_a_type_of_three_nodes_has_no_group_and_bad_limits_are_refused(tmp_path)
             run.groups("account", min_score=0)
 
 
-def test_a_ring_outlasts_its_tighter_core_and_a_group_that_overlaps_it():
-    def group(score, ids):
-        return Group(score, 1, 0, [Member(id, 1, 9) for id in ids], Member(-1, 0, 9))
+def group(score, ids):
+    return Group(score, 1, 0, [Member(id, 1, 9) for id in ids], Member(-1, 0, 9))
 
+
+def test_a_ring_outlasts_its_tighter_core_and_a_group_that_overlaps_it():
     core, ring = group(0.5, range(12)), group(0.3, range(60))
     one, again, neighbour = (
         group(0.4, range(100, 120)),
@@ -103,7 +104,10 @@ def test_a_ring_outlasts_its_tighter_core_and_a_group_that_overlaps_it():
         group(0.2, range(119, 130)),
     )
     found = Groups(
-        NodeType(name="shopper", textual=False, nodes=200), [core, ring, one, again, neighbour], [0, 59, 129]
+        NodeType(name="shopper", textual=False, nodes=200),
+        [core, ring, one, again, neighbour],
+        lambda whole, rest: whole._replace(members=rest),
+        [0, 59, 129],
     )
     assert [each.ids for each in found] == [one.ids, ring.ids, neighbour.ids[1:]]
     assert not found.alone
@@ -130,3 +134,32 @@ def test_the_command_names_every_seed_that_is_in_no_group(command, tmp_path):
     (tmp_path / "seeds.txt").write_text("\n".join(seeds))
     options = "--seeds", tmp_path / "seeds.txt", "--min-score", 0.9, "--home", tmp_path / "home"
     assert " ".join(seeds) in command("groups", "shopper", *options).stderr
+
+
+@pytest.mark.parametrize(("min_score", "sizes"), [(0.12, [40, 4]), (0.5, [40])])
+def test_a_group_that_loses_members_has_the_figures_of_those_that_are_left(
+    tmp_path, monkeypatch, min_score, sizes
+):
+    rng = np.random.default_rng(0)
+    vectors = unit(rng.standard_normal((1000, 128)))
+    vectors[:100] += 3 * vectors[-1]
+    vectors[100:200] += vectors[-2]
+    publish(tmp_path / "all", {"account": ([*range(998)], unit(vectors[:998]))})
+    with graphquilt.open(tmp_path / "all") as run:
+        busy = np.flatnonzero(run.degrees("account", range(200)) >= 4)
+    ring, rest = busy[busy < 100][:40].tolist(), busy[busy >= 100][:4].tolist()
+    others = np.setdiff1d(np.arange(200), ring + rest)
+    vectors[others] = rng.standard_normal((len(others), 128))
+    publish(tmp_path / "home", {"account": ([*range(998)], unit(vectors[:998]))})
+    grown = [group(0.9, ring), group(0.8, ring[:8] + rest)]
+    monkeypatch.setattr("graphquilt.analysis.groups.Search._grow_each", lambda *_: grown)
+    with graphquilt.open(tmp_path / "home") as run:
+        found = run.groups("account", [ring[0], rest[0]], min_score=min_score)
+        assert [len(each.members) for each in found] == sizes
+        assert found.alone == ([] if found[1:] else rest[:1])
+        for left in found[1:]:
+            members = run.vectors("account", left.ids)
+            cosines = ((members @ members.T).sum(axis=1) - 1) / 3
+            assert [member.cosine for member in left.members] == pytest.approx(cosines, abs=1e-4)
+            assert left.inside == pytest.approx(cosines.mean(), abs=1e-4)
+            assert left.score < left.inside - left.outside

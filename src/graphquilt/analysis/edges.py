@@ -22,7 +22,7 @@ from graphquilt.published.format import NodeType
 from graphquilt.settings import InputSettings
 
 IN_DOUBT: Final = "(not named)"
-"""The relation of a table that names none, if two runs would take it for different ones."""
+"""The relation or a type of a table that names none, unless two runs would take it for the same."""
 
 
 class EdgeKind(NamedTuple):
@@ -63,16 +63,13 @@ class Edges(NamedTuple):
         return cls(rereadable(graph), settings, home, run.types, assumed, cache(say))
 
     def also_for(self, other: "Edges") -> "Edges":
-        """For two runs at once, whichever comes first. A relation is assumed only if both would do so."""
+        """For two runs at once, whichever comes first. A label is assumed only if both would do so."""
         types = other.types | self.types
         unlike = frozenset(name for name, kind in other.types.items() if kind.textual != types[name].textual)
         assumed = {
-            label: name
+            label: name if self.assumed.get(label) == other.assumed.get(label) else IN_DOUBT
             for label, name in (other.assumed | self.assumed).items()
-            if other.assumed.get(label, name) == name
         }
-        if self.assumed.get("relation") != other.assumed.get("relation"):
-            assumed["relation"] = IN_DOUBT
         return self._replace(types=types, assumed=assumed, unlike=unlike)
 
     def read(self) -> Iterator[tuple[EdgeKind, pa.Table]]:
@@ -102,6 +99,12 @@ class Edges(NamedTuple):
         for code in sorted(set(pa.array(codes).unique().to_pylist()) - {-1}):
             is_of_it = codes == code
             kind = EdgeKind(*(label[is_of_it.argmax()].as_py() for label in labels))
+            for end in "src_type", "dst_type":
+                if getattr(kind, end) == IN_DOUBT:
+                    raise BadInputError(
+                        f"the runs have different types, and a table has no {end}. "
+                        f'Say --default {end}=NAME, or in Python Table(..., {end}="NAME")'
+                    )
             for name in sorted(self.unlike & {kind.src_type, kind.dst_type}):
                 raise BadInputError(
                     f"the ids of {name} are integers in one run and strings in the other. Give only the "

@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 
 from graphquilt.analysis.reading import Reader, degrees_or_zero
 from graphquilt.errors import UsageError
-from graphquilt.kernels.columns import F32
+from graphquilt.kernels.columns import F32, F64
 from graphquilt.method import isolation
 from graphquilt.published.export import places
 from graphquilt.published.export.tasks import PerformAll, mark, write_file
@@ -65,10 +65,16 @@ class Group(NamedTuple):
         return [member.id for member in self.members]
 
 
+Reduce = Callable[[Group, list[Member]], Group | None]
+"""Measures what is left of a group. It gives None if that scores too little."""
+
+
 class Groups(list[Group]):
     """Groups that share no node, with the highest score first. `alone` lists the seeds that are in none."""
 
-    def __init__(self, kind: NodeType, found: Iterable[Group], seeds: Sequence[Id] = ()) -> None:
+    def __init__(
+        self, kind: NodeType, found: Iterable[Group], reduce: Reduce, seeds: Sequence[Id] = ()
+    ) -> None:
         taken: set[Id] = set()
         wanted = set(seeds)
         for group in sorted(found, key=_rank):
@@ -77,7 +83,7 @@ class Groups(list[Group]):
             if len(rest) == len(group.members):
                 self.append(group)
             elif not (is_much or any(member.id in wanted for member in rest)) or not self._add_around(
-                group, rest
+                group, rest, reduce
             ):
                 continue
             taken.update(group.ids)
@@ -85,14 +91,14 @@ class Groups(list[Group]):
         self.alone = [seed for seed in seeds if seed not in taken]
         self._kind = kind
 
-    def _add_around(self, group: Group, rest: list[Member]) -> bool:
+    def _add_around(self, group: Group, rest: list[Member], reduce: Reduce) -> bool:
         """A ring replaces its tighter cores. If another group reaches beyond it, it keeps the rest."""
         ids = set(group.ids)
         met = [other for other in self if not ids.isdisjoint(other.ids)]
         if all(ids.issuperset(other.ids) for other in met):
             self[:] = [*(other for other in self if other not in met), group]
-        elif len(rest) >= isolation.SMALLEST:
-            self.append(group._replace(members=rest))
+        elif len(rest) >= isolation.SMALLEST and (left := reduce(group, rest)):
+            self.append(left)
         else:
             return False
         return True
@@ -125,6 +131,14 @@ class Groups(list[Group]):
         places.require_claim(place, claim)  # The mark that we saw may be a later export's.
 
 
+def _group(cut: isolation.Cut, near: Sequence[Member | Neighbour]) -> Group:
+    *inside, outsider = (
+        Member(near[row].id, float(cut.cosines[row]), near[row].degree)
+        for row in (*cut.members, cut.first_outsider)
+    )
+    return Group(cut.score, cut.inside, cut.outside, inside, outsider)
+
+
 def _rank(group: Group) -> tuple[float, list[Id]]:
     return -group.score, group.ids
 
@@ -148,7 +162,8 @@ class Search(NamedTuple):
         return list(read_ids(self.run, given, settings, self.kind, self.say).unique().sort().tolist())
 
     def among(self, suspects: Sequence[Id]) -> Groups:
-        return Groups(self.kind, self._grow_each(suspects, lambda start: self._grow(start, _REACH, set())))
+        found = self._grow_each(suspects, lambda start: self._grow(start, _REACH, set()))
+        return Groups(self.kind, found, partial(self._reduce, seeds=set()))
 
     def around(self, seeds: Sequence[Id]) -> Groups:
         known = set(seeds)
@@ -159,7 +174,7 @@ class Search(NamedTuple):
 
         degrees = degrees_or_zero(self.run, self.kind.name, seeds)
         starts = [seed for seed, degree in zip(seeds, degrees, strict=True) if degree]
-        return Groups(self.kind, self._grow_each(starts, grow), seeds)
+        return Groups(self.kind, self._grow_each(starts, grow), partial(self._reduce, seeds=known), seeds)
 
     def _grow_each(self, starts: Sequence[Id], grow: Callable[[Id], Group | None]) -> list[Group]:
         found = []
@@ -184,18 +199,27 @@ class Search(NamedTuple):
             if len(near) <= isolation.SMALLEST:
                 return None
             vectors = self.run.vectors(self.kind.name, [node.id for node in near])
-            doubts = 1 / np.array([max(node.degree, self.min_degree) for node in near])
+            doubts = self._doubts(near)
             rows = np.flatnonzero([node.id in members for node in near])
             cut = isolation.settle(vectors, doubts, rows if len(rows) > 1 else np.arange(isolation.SMALLEST))
             before, members = members, {near[row].id for row in cut.members}
             if members == before or cut.score < _HOPELESS * self.min_score:
-                *inside, outsider = (
-                    Member(near[row].id, float(cut.cosines[row]), near[row].degree)
-                    for row in (*cut.members, cut.first_outsider)
-                )
-                return Group(cut.score, cut.inside, cut.outside, inside, outsider)
+                return _group(cut, near)
             centre = vectors[cut.members].sum(axis=0)
         return None
+
+    def _reduce(self, whole: Group, rest: list[Member], seeds: set[Id]) -> Group | None:
+        """The members that a better group has taken count neither as inside nor as outside."""
+        ids = set(whole.ids)
+        centre = self.run.vectors(self.kind.name, [member.id for member in rest]).sum(axis=0)
+        others = [node for node in self._near(centre, len(ids) + _REACH, seeds) if node.id not in ids]
+        near: list[Member | Neighbour] = [*rest, *others] if others else [*rest, whole.first_outsider]
+        vectors = self.run.vectors(self.kind.name, [node.id for node in near])
+        cut = isolation.settle(vectors, self._doubts(near), np.arange(len(rest)), is_fixed=True)
+        return _group(cut, near) if cut.score >= self.min_score else None
+
+    def _doubts(self, nodes: Sequence[Member | Neighbour]) -> F64:
+        return np.array([1 / max(node.degree, self.min_degree) for node in nodes])
 
     def _near(self, centre: F32, count: int, seeds: set[Id]) -> list[Neighbour]:
         asked = 2 * count

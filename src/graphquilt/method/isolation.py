@@ -41,16 +41,18 @@ class Cut(NamedTuple):
     score: float
 
 
-def settle(vectors: F32, doubts: F64, members: I64) -> Cut:
+def settle(vectors: F32, doubts: F64, members: I64, *, is_fixed: bool = False) -> Cut:
     """From two or more of these rows, move to the best group around them. There must be rows to spare.
 
     One stray edge moves a node with few edges far. So each row's cosine counts for less by its *doubt*,
-    which is the share of its edges that one of them makes.
+    which is the share of its edges that one of them makes. A group that `is_fixed` is only measured.
     """
     rounded = np.rint(vectors.astype(np.float64) * 2**16) / 2**16  # Products are then exact on any processor.
     squares = np.vecdot(rounded, rounded)
     outsiders = min(OUTSIDERS, max(len(vectors) // 4, 1))
     sizes = np.arange(SMALLEST, len(vectors) - outsiders + 1)
+    if is_fixed:
+        outsiders, sizes = min(outsiders, len(vectors) - len(members)), np.array([len(members)])
 
     def cosines_with(rows: I64) -> F64:
         own = np.bincount(rows, minlength=len(vectors))
@@ -59,6 +61,8 @@ def settle(vectors: F32, doubts: F64, members: I64) -> Cut:
     for _ in range(_MOST_ROUNDS):
         evidence = cosines_with(members) - doubts
         order = np.argsort(-evidence, kind="stable")
+        if is_fixed:
+            order = order[np.argsort(~np.isin(order, members), kind="stable")]
         sums = rounded[order].cumsum(axis=0)
         within, with_outsiders = sums[sizes - 1], sums[sizes - 1 + outsiders]
         inside = (np.vecdot(within, within) - squares[order].cumsum()[sizes - 1]) / (sizes * (sizes - 1))
