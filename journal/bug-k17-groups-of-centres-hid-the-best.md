@@ -8,7 +8,7 @@
 
 **Fix.** The groups are gone, and a query meets every centre. The same queries then found about .9 of the best 50. One of the 48 still found only a third, and did so up to 8,192 cells, so this is not a whole cure.
 
-Scanning more cells with the groups took 8,192 of them to do as well. A table chooses its cells in another way, which is unchanged, and reports its overlap.
+Scanning more cells with the groups took 8,192 of them to do as well. A table chooses its cells in another way, and has [its own fix](bug-k17-a-table-missed-the-best.md).
 
 **Cost.** A type of over 19 M nodes pays about 6 ns a cell for each round of a single query, which by arithmetic is 19 ms at 400 M.
 

@@ -91,7 +91,7 @@ def test_two_workers_lose_their_disks_and_a_store_dies(gate, s3_url, cluster, ca
         (gate / "go").touch()
         _, errors = client.communicate()
     assert client.returncode == 0, errors
-    assert re.search(r"step \d+ of 10, \w+: \d+ of \d+ task", errors) and "alone" not in errors
+    assert re.search(r"step \d+ of 11, \w+: \d+ of \d+ task", errors) and "alone" not in errors
     assert starts(cluster.home, "name_nodes") > before, "the lost scratch was made again"
     assert contents(s3_url) == expected
 
@@ -107,7 +107,7 @@ def test_the_next_leader_finishes_a_table_whose_client_has_died_too(gate, cluste
         client.communicate()
     clean_up(cluster.home)
     with commands.start(*words, tmp_path / "out") as joiner:
-        assert "write_lists" in next(line for line in joiner.stderr if "step 9" in line)
+        assert "write_lists" in next(line for line in joiner.stderr if "step 10" in line)
         joiner.send_signal(signal.SIGINT)
         joiner.communicate()
     cluster.kill(cluster.leader())
@@ -168,7 +168,7 @@ def test_on_someone_elses_dask_workers_die_and_then_the_driver(gate, s3_url, cal
             client.kill()
         assert "_SUCCESS" not in contents(s3_url)
         with commands.start(*words) as client:
-            assert "write_lists" in next(line for line in client.stderr if "step 9" in line)
+            assert "write_lists" in next(line for line in client.stderr if "step 10" in line)
             dask.kill("a", "b")
             (gate / "go").touch()
             _, errors = client.communicate()

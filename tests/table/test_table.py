@@ -255,14 +255,14 @@ def test_similar_takes_a_stock_list_with_or_without_all(run, home, tmp_path):
     ].to_pylist()
 
 
-def test_the_report_owns_up_to_a_poor_search(tmp_path):
+def test_a_table_looks_at_every_target_if_the_cells_tell_nothing(tmp_path):
     """A shopper is in no cell's neighbourhood here, since all the vectors are random."""
     publish(tmp_path / "home", random_nodes(shopper=SHOPPERS[:500], product=PRODUCTS))
     with graphquilt.open(tmp_path / "home") as run:
         report = run.similar_all("shopper", tmp_path / "out", 20, among="product", **QUIETLY)
         overlaps = check(run, tmp_path / "out", "shopper", "product", 20, with_bias=False)
-    assert report.sample == 500
-    assert report.overlap == pytest.approx(overlaps.mean(), abs=0.001) and report.overlap < 0.9
+        assert report.overlap == overlaps.mean() == 1
+        assert report.sample == np.count_nonzero(run.degrees("shopper", SHOPPERS[:500]))
 
 
 def test_exclusions_may_be_a_stored_graph_and_the_home_a_bucket(orders, tmp_path, s3_url):

@@ -20,7 +20,7 @@ from graphquilt.kernels.randomness import hashes
 from graphquilt.kernels.top_k import Targets
 from graphquilt.method import routing
 from graphquilt.method.cells import centres, divide
-from graphquilt.pipeline.table.nodes import Exclusions, Nodes, Offers
+from graphquilt.pipeline.table.nodes import Counts, Exclusions, Nodes, Offers
 from graphquilt.published.export.table import TableJob
 from graphquilt.published.format import gather_codes, published_vectors, read_query_tables
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -29,7 +29,7 @@ CELL_SIZE = 256
 MOST_CELLS: Final = 1 << 21
 """Every task reads all the centres, which then take 300 MB. Beyond about this, the cells grow."""
 SAMPLE: Final = 1000
-"""About so many sources are also compared with every target."""
+"""About so many sources are also compared with every target. None without edges is, whose list is easy."""
 _MOST_SAMPLED_EXCLUSIONS: Final = 100_000
 """Every task reads the sample's exclusions, so a source that has more is not sampled."""
 
@@ -100,6 +100,7 @@ class Found(Outputs):
     members: Shuffle[Members]
     sources: Sources
     visits: Shuffle[Visits]
+    with_edges: Counts
 
 
 @step("index", per="partition")
@@ -119,6 +120,7 @@ def find_cells(
         members=Shuffle.by(members, drafts.partitions[cells], job.partitions),
         sources=placed,
         visits=Shuffle.by(visits, drafts.partitions[visited], job.partitions),
+        with_edges=Counts(sources=int(placed.has_edges.sum())),
     )
 
 
@@ -190,7 +192,12 @@ class Dealt(Outputs):
 
 @step("index", per="partition")
 def deal_sources(
-    task: Task, job: TableJob, crowds: Crowds, sources: Sources, excluded: Shuffle[Exclusions]
+    task: Task,
+    job: TableJob,
+    crowds: Crowds,
+    sources: Sources,
+    with_edges: Counts,
+    excluded: Shuffle[Exclusions],
 ) -> Dealt:
     """All sources stand in a line, cell after cell. That is cut into equal files, even within a cell."""
     places = (
@@ -201,9 +208,8 @@ def deal_sources(
     if job.source == job.target:
         pairs = Exclusions.concatenated([pairs, Exclusions(sources.names, sources.names)])
     lengths, names = _by_source(sources.names, pairs)
-    is_sampled = (hashes(1, sources.names) % job.source.nodes < SAMPLE) & (
-        lengths <= _MOST_SAMPLED_EXCLUSIONS
-    )
+    is_sampled = hashes(1, sources.names) % max(with_edges.sources, 1) < SAMPLE
+    is_sampled &= sources.has_edges & (lengths <= _MOST_SAMPLED_EXCLUSIONS)
     askers = Askers(**vars(sources), files=files, is_sampled=is_sampled, lengths=lengths, excluded=names)
     order, bounds = group(files, job.files)
     return Dealt(Shuffle(askers.take(order), bounds), askers.where(is_sampled))

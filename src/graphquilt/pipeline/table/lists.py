@@ -1,104 +1,102 @@
-"""Making the lists of a table, and measuring them.
-
-The sources of a file are alike, and so want the same few cells. Its task fetches each of those once.
-"""
+"""Making the lists of a table, with as wide a search as a sample of them shows to be needed."""
 
 import math
 from collections.abc import Sequence
 from functools import partial
-from itertools import pairwise
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Shuffle, Task, step
 from graphquilt.kernels.columns import F32, I64, Columns
-from graphquilt.kernels.grouping import bounds_of, renumber
-from graphquilt.kernels.top_k import NOBODY, Targets, TopK
+from graphquilt.kernels.grouping import renumber
+from graphquilt.kernels.top_k import NOBODY, Targets
 from graphquilt.method import isolation, routing
 from graphquilt.pipeline.table.cells import Askers, Cells, read_offers
 from graphquilt.pipeline.table.nodes import Counts, Ids, Offers, Text, ids_of
+from graphquilt.pipeline.table.search import Index, new_lists
 from graphquilt.published.export.options import TableReport
 from graphquilt.published.export.places import open_place
 from graphquilt.published.export.table import REPORT, Lists, TableJob
 from graphquilt.published.export.tasks import write_file
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import BlobRef
 
-PROBES = 24
-"""A source scans so many cells, and one more for each `_RANKS_PER_PROBE` of its list."""
-_RANKS_PER_PROBE: Final = 8
-MOST_FETCHED = 3_000_000
-"""The most targets that one file's task fetches. They take 430 MB."""
-_FIRST_PROBES: Final = (0, 1, 4, None)
-"""A source scans its best cells first, so that few of the later targets enter its list."""
-_SURPLUS: Final = 4
-"""A source goes on until it has met so many times more targets than it needs and excludes."""
-_CELLS_AT_ONCE: Final = 2048
-
-
-def _new_lists(askers: Askers, queries: F32, k: int) -> TopK:
-    return TopK(queries, k, excluded=(bounds_of(askers.lengths), askers.excluded))
+LEAST_OVERLAP: Final = 0.98
+"""Of the sample. That is over three standard errors above the 96% that is promised of all the sources."""
 
 
 class Scored(Columns):
     sources: I64
     targets: I64
     scores: F32
+    cells: I64
 
 
 @step("publish", per="partition")
-def search_exactly(task: Task, job: TableJob, sample: Askers, contents: BlobRef) -> Shuffle[Scored]:
+def search_exactly(
+    task: Task, job: TableJob, sample: Askers, cells: Cells, contents: BlobRef
+) -> Shuffle[Scored]:
     """The sample's best among all the targets in this partition's cells."""
-    lists = _new_lists(sample, sample.queries(task, job), job.k)
-    lists.scan(read_offers(task.blobs, [(contents, section) for section in range(contents.count)]))
+    lists = new_lists(sample, sample.queries(task, job), job.k)
+    targets = read_offers(task.blobs, [(contents, section) for section in range(contents.count)])
+    lists.scan(targets)
     names, scores = lists.ranked()
     rows, _ = filled = np.nonzero(names != NOBODY)
-    return Shuffle.by(
-        Scored(sample.names[rows], names[filled], scores[filled]), sample.files[rows], job.files
-    )
+    own = cells.of_partition(task.index)
+    holders = own.repeat(cells.sizes[own])[renumber(targets.names, names[filled])[1]]
+    found = Scored(sample.names[rows], names[filled], scores[filled], holders)
+    return Shuffle.by(found, sample.files[rows], job.files)
 
 
-class _Index(NamedTuple):
-    blobs: Blobs
-    head: Targets
-    cells: Cells
-    contents: Sequence[BlobRef]
+class Trials(Columns):
+    """A row for each source of the sample, and each effort."""
 
-    def search(self, askers: Askers, queries: F32, k: int, most_fetched: int) -> tuple[I64, F32]:
-        sizes = self.cells.sizes
-        probed = routing.probes(queries, self.cells.targets, askers.cells, PROBES + k // _RANKS_PER_PROBE)
-        fetched = np.flatnonzero(routing.worth_fetching(probed, sizes, most_fetched))
-        targets = self.cells.read(self.blobs, self.contents, fetched)
-        bounds = bounds_of(sizes[fetched])
-        span_of = np.full(len(sizes) + 1, NOBODY, np.int32)
-        span_of[fetched] = np.arange(len(fetched))
-        spans = span_of[probed]
+    efforts: I64
+    overlaps: F32
 
-        names, scores = np.empty((len(queries), k), np.int64), np.empty((len(queries), k), np.float32)
-        for rows in np.array_split(np.arange(len(queries)), len(queries) // routing.QUERIES_AT_ONCE + 1):
-            lists = _new_lists(askers.take(rows), queries[rows], k)
-            for first, last in pairwise(_FIRST_PROBES):
-                some = spans[rows, first:last]
-                lists.scan_spans(targets, bounds[:-1], bounds[1:], np.nonzero(some >= 0)[0], some[some >= 0])
-            lists.scan(self.head)
-            names[rows], scores[rows] = lists.ranked()
+    @property
+    def least_effort(self) -> int:
+        """The greatest scans every cell, and so is always enough."""
+        means = np.bincount(self.efforts, self.overlaps) / np.bincount(self.efforts)
+        return int(np.flatnonzero(means >= LEAST_OVERLAP)[0]) if len(means) else 0
 
-        met = np.append(sizes[fetched], 0)[spans].sum(axis=1)
-        needed = np.minimum(_SURPLUS * (k + askers.lengths) - len(self.head.names), sizes.sum())
-        for row in np.flatnonzero(met < needed)[:, None]:
-            names[row], scores[row] = self._search_further(askers.take(row), queries[row], k, needed[row[0]])
-        return names, scores
 
-    def _search_further(self, asker: Askers, query: F32, k: int, needed: int) -> tuple[I64, F32]:
-        """Scan the best cells of one source that excludes much, until they have had so many targets."""
-        count = np.searchsorted(np.cumsum(np.sort(self.cells.sizes[self.cells.sizes > 0])), needed) + 1
-        [order], _ = routing.best(query, self.cells.targets, int(count))
-        order = order[: np.searchsorted(np.cumsum(self.cells.sizes[order]), needed) + 1]
-        lists = _new_lists(asker, query, k)
-        for some in np.array_split(order, len(order) // _CELLS_AT_ONCE + 1):
-            lists.scan(self.cells.read(self.blobs, self.contents, some))
-        lists.scan(self.head)
-        return lists.ranked()
+@step("publish", per="piece")
+def try_searches(
+    task: Task,
+    job: TableJob,
+    askers: Shuffle[Askers],
+    head: Offers,
+    cells: Cells,
+    contents: Sequence[BlobRef],
+    exact: Shuffle[Scored],
+) -> Trials:
+    """Find how much of their exact lists the file's part of the sample would get with each effort."""
+    sources = _in_order(askers.rows)
+    if not (sampled := sources.is_sampled).any():
+        return Trials(np.empty(0, np.int64), np.empty(0, np.float32))
+    index = Index(task.blobs, head.targets, cells, contents)
+    queries = sources.queries(task, job)
+    probed = index.shared_probes(sources, queries, job.k)[sampled]
+    sample, queries = sources.where(sampled), queries[sampled]
+    names, best = _exact_lists(sample, queries, job.k, head.targets, exact.rows)
+    overlaps = [_overlaps(index.search_shared(sample, queries, job.k, probed)[1], best)]
+
+    # A wide search finds just the targets of the head and of its cells, so none need be read.
+    _, positions = renumber(exact.rows.targets[:0], np.append(exact.rows.targets, names))
+    cell_of = np.full(len(positions), NOBODY)
+    cell_of[positions[: len(exact.rows.cells)]] = exact.rows.cells
+    holders = cell_of[positions[len(exact.rows.cells) :]].reshape(names.shape)
+    for width in index.widths(job.k)[1:-1]:
+        chosen = (routing.best(query[None], index.cells.targets, width)[0] for query in queries)
+        is_met = [np.isin(own, some) | (own == NOBODY) for own, some in zip(holders, chosen, strict=True)]
+        overlaps.append(_overlaps(np.where(is_met, best, -np.inf), best))
+    overlaps.append(_overlaps(best, best))
+    return Trials(np.arange(len(overlaps)).repeat(len(overlaps[0])), np.array(overlaps, np.float32).ravel())
+
+
+def _in_order(askers: Askers) -> Askers:
+    return askers.take(np.argsort(askers.cells, kind="stable"))
 
 
 @step("publish", per="piece")
@@ -110,15 +108,17 @@ def write_lists(
     cells: Cells,
     contents: Sequence[BlobRef],
     exact: Shuffle[Scored],
+    trials: Trials,
     ids: Lookup[Ids],
     text: Lookup[Text],
 ) -> Counts:
-    sources = askers.rows.take(np.argsort(askers.rows.cells, kind="stable"))
+    sources = _in_order(askers.rows)
     queries = sources.queries(task, job)
-    index = _Index(task.blobs, head.targets, cells, contents)
-    names, scores = index.search(sources, queries, job.k, MOST_FETCHED)
+    index = Index(task.blobs, head.targets, cells, contents)
+    names, scores = index.search(sources, queries, job.k, trials.least_effort)
     sampled = sources.is_sampled
-    overlaps = _overlaps(sources.where(sampled), queries[sampled], scores[sampled], head.targets, exact.rows)
+    _, best = _exact_lists(sources.where(sampled), queries[sampled], job.k, head.targets, exact.rows)
+    overlaps = _overlaps(scores[sampled], best)
 
     if not job.options.with_bias:
         scores[~sources.has_edges] = 0
@@ -142,17 +142,21 @@ def write_lists(
     )
 
 
-def _overlaps(sample: Askers, queries: F32, scores: F32, head: Targets, exact: Scored) -> list[float]:
-    """The share of its exact list that each has, if that is not empty. A tie with its last will do."""
-    lists = _new_lists(sample, queries, scores.shape[1])
+def _exact_lists(sample: Askers, queries: F32, k: int, head: Targets, exact: Scored) -> tuple[I64, F32]:
+    lists = new_lists(sample, queries, k)
     lists.offer(renumber(sample.names, exact.sources)[1], exact.targets, exact.scores)
     lists.scan(head)
-    best = (row[np.isfinite(row)] for row in lists.ranked()[1])
-    return [
-        np.count_nonzero(ours >= row[-1]) / len(row)
-        for ours, row in zip(scores, best, strict=True)
-        if len(row)
-    ]
+    return lists.ranked()
+
+
+def _overlaps(scores: F32, exact: F32) -> list[float]:
+    """The share of its exact list that each has, if that is not empty. A tie with its last will do."""
+    overlaps = []
+    for ours, row in zip(scores, exact, strict=True):
+        if len(best := row[np.isfinite(row)]):
+            ties = min(np.count_nonzero(ours == best[-1]), np.count_nonzero(best == best[-1]))
+            overlaps.append(float(np.count_nonzero(ours > best[-1]) + ties) / len(best))
+    return overlaps
 
 
 @step("publish", per="run")

@@ -7,7 +7,7 @@ from graphquilt.cores import usable_cores
 from graphquilt.dataflow import build, every, joined, total
 from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
 from graphquilt.pipeline.table.cells import deal_sources, draft_cells, fill_cells, find_cells
-from graphquilt.pipeline.table.lists import report_table, search_exactly, write_lists
+from graphquilt.pipeline.table.lists import report_table, search_exactly, try_searches, write_lists
 from graphquilt.pipeline.table.nodes import name_exclusions, name_nodes, read_filters
 from graphquilt.published.export.options import TableReport
 from graphquilt.published.export.table import TableJob
@@ -26,16 +26,26 @@ def plan_table(spec: RunSpec) -> list[Step]:
     drafts = draft_cells(job, targets=nodes.targets)
     found = find_cells(job, joined(drafts), sources=nodes.sources, targets=nodes.targets)
     filled = fill_cells(job, drafts, members=found.members, visits=found.visits)
-    dealt = deal_sources(job, joined(filled.crowds), sources=found.sources, excluded=excluded)
+    dealt = deal_sources(
+        job,
+        joined(filled.crowds),
+        sources=found.sources,
+        with_edges=total(found.with_edges),
+        excluded=excluded,
+    )
 
-    exact = search_exactly(job, sample=joined(dealt.sample), contents=filled.contents)
+    # Find how wide a search a sample needs, and give every source that.
+    head, cells, contents = joined(nodes.head), joined(filled.cells), every(filled.contents)
+    exact = search_exactly(job, sample=joined(dealt.sample), cells=cells, contents=filled.contents)
+    trials = try_searches(job, askers=dealt.askers, head=head, cells=cells, contents=contents, exact=exact)
     written = write_lists(
         job,
         askers=dealt.askers,
-        head=joined(nodes.head),
-        cells=joined(filled.cells),
-        contents=every(filled.contents),
+        head=head,
+        cells=cells,
+        contents=contents,
         exact=exact,
+        trials=joined(trials),
         ids=nodes.ids,
         text=nodes.text,
     )
