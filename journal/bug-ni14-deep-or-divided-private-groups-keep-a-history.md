@@ -13,5 +13,6 @@
 
 **What is left to try.** The limit can be raised, but real rings and hierarchies that hang on one node would then collapse whenever it changes, so such a group should be trained anew instead.
 The second needs components across partitions. Neither was built.
+[Five designs](bug-ni13-the-graph-hands-a-trace-back.md) that need not know the shape were measured. Four leave a trace, and the fifth breaks the floors of steadiness.
 
 **Test.** `test_no_private_group_hands_the_old_vector_back`, which is expected to fail.
