@@ -317,6 +317,12 @@ class Ledger:
             if self.catalog.commit(expect=expect, put=put):
                 return count + 1
 
+    def has_given_order(self, run: RunRecord, *, was_restored: bool) -> bool:
+        """False if the catalog may have gone back to before this submission, whose number is then void."""
+        if (entry := self.catalog.get(past_key(run.id))) is None or self._begun()[0] < run.order:
+            return False
+        return not was_restored or PastRun.model_validate_json(entry.value).input_order == run.order
+
     def _begun(self) -> tuple[int, int]:
         """How many runs were ever begun, and the revision of that count."""
         entry = self.catalog.get(ORDER)

@@ -40,8 +40,9 @@ from graphquilt.runs.retention import free_abandoned, make_room
 from graphquilt.runs.windows import Input, bounded, find_end
 from graphquilt.settings import CheckSettings, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.catalog import ABSENT, value_of
 from graphquilt.storage.catalog.holds import Hold
+from graphquilt.storage.catalog.ownership import IDENTITY_KEY
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -135,6 +136,8 @@ class Submitter:
         self._reminder_due = 0.0
         self._manifest_missed = math.inf
         self._hold: Hold | None = None
+        self._identity = b""
+        """That of the catalog which gave the run its place in the order."""
 
     @contextmanager
     def submitted(self, request: Submission) -> Iterator[RunRecord]:
@@ -230,6 +233,7 @@ class Submitter:
         if self._ledger.stored(request.run_id):
             return None
         self._refuse_spent_id(request.run_id)
+        self._identity = value_of(self._ledger.catalog, IDENTITY_KEY)
         return self._ledger.take_order(request.run_id, canonical(name_of(request.source)))
 
     def _submit(
@@ -370,6 +374,7 @@ class Submitter:
                 hold.key: entry.revision,
                 past_key(draft.id): self._refuse_spent_id(draft.id),
             }
+            self._require_order(draft)
             changes = RecordChanges()
             if start := promotion.start_of(self._ledger, draft):
                 expect[run_key(start.run.record.id)] = start.run.revision
@@ -389,6 +394,14 @@ class Submitter:
                 **undated.first_submitted(self._ledger, draft),
             )
         return stored.record
+
+    def _require_order(self, draft: RunRecord) -> None:
+        was_restored = self._identity not in (b"", value_of(self._ledger.catalog, IDENTITY_KEY))
+        if not self._ledger.has_given_order(draft, was_restored=was_restored):
+            raise GraphquiltError(
+                f"the catalog went back while run {draft.id} was taking its snapshot, so that run was "
+                "not queued. If you still want it, repeat the command"
+            )
 
     def _graph_of(self, draft: RunRecord) -> dict[str, int]:
         """What to expect, so that no run is queued on a stored graph that has gone."""
