@@ -316,7 +316,7 @@ class Run(Analyses):
                 A list is looked up on every call, so prepare a long one with `stock`.
             relation: The kind of edge to predict, such as "bought". By default, any.
             exact: Compare with every target. Otherwise a type of over 250,000 nodes is searched through the
-                run's index, which may miss a few of the best. A search with `only` is always exact.
+                run's index, which may miss a few of the best.
         """
         ids = listed(ids)
         queries = self.queries(type, ids, relation)

@@ -181,7 +181,6 @@ STOCKS = {
 @pytest.mark.parametrize("name", STOCKS)
 def test_a_stock_gives_full_lists_of_the_best_that_it_has(run, monkeypatch, name, thin):
     monkeypatch.setattr(index, "_THIN_STOCK", thin)
-    monkeypatch.setattr(search, "_LATE_SHARE", float("inf"))  # The index would now miss much.
     allowed = {*STOCKS[name].tolist()}
     only = run.stock("product", pa.chunked_array([STOCKS[name], ["unknown", None], STOCKS[name][:5]]))
     searches = [
@@ -194,7 +193,10 @@ def test_a_stock_gives_full_lists_of_the_best_that_it_has(run, monkeypatch, name
     for ask in searches:
         best = [[one for one in ranking if one.id in allowed][:20] for ranking in ask(k=10**9, exact=True)]
         assert ask(k=20, only=only, exact=True) == best
-        assert ask(k=20, only=only) == best
+        found = ask(k=20, only=only)
+        assert list(map(len, found)) == list(map(len, best))
+        assert {id for _, id in ids_of(found)} <= allowed
+        assert len(ids_of(found) & ids_of(best)) >= 0.95 * len(ids_of(best))
 
 
 def test_a_list_is_full_even_if_all_the_stock_is_further_off_than_a_search_would_go(run, monkeypatch):

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from functools import partial
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import Final, NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -16,6 +16,7 @@ from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.top_k import Targets
+from graphquilt.method.cells import centres, divide
 from graphquilt.published import lookup
 from graphquilt.published.cell_cache import Cached, Candidates, CellCache, places_of
 from graphquilt.published.directory import read_shard
@@ -32,6 +33,8 @@ CACHED_NODES: Final = 4_000_000
 """They take about 650 MB."""
 _THIN_STOCK: Final = 1 / 16
 """If less of a type is in stock, a search of the type's own cells reads nearly all their nodes in vain."""
+_SAMPLE: Final = 1024
+"""A huge stock is judged by so many ids. That they show four times too many has a chance of under 1e-35."""
 
 
 def cache_for(manifest: Manifest) -> CellCache:
@@ -66,9 +69,10 @@ class TypeIndex:
         self._gathered: WeakKeyDictionary[Stock, Cells] = WeakKeyDictionary()
         self._judged: WeakKeyDictionary[Stock, tuple[Mask, Mask]] = WeakKeyDictionary()
         """Which cells have been compared with a stock, and which places it was found to have."""
+        self._is_small: WeakKeyDictionary[Stock, bool] = WeakKeyDictionary()
 
     def cells(self, stock: Stock | None = None) -> Cells:
-        """What a search among all the type's nodes, or an exact one among those in stock, goes through."""
+        """What a search among all the type's nodes, or among those in stock, goes through."""
         if stock is not None and self._is_gathered(stock):
             if stock not in self._gathered:
                 self._gathered[stock] = _in_memory(self._nodes_of(stock))
@@ -80,7 +84,7 @@ class TypeIndex:
             self._judged.setdefault(
                 stock, (np.zeros(len(bounds) - 1, np.bool_), np.zeros(bounds[-1], np.bool_))
             )
-        return Cells(bounds, None, partial(self._fetch_for, stock), allowed=self._judged[stock][1])
+        return Cells(bounds, router, partial(self._fetch_for, stock), allowed=self._judged[stock][1])
 
     def preload(self, stock: Stock | None = None) -> None:
         """Keep all those cells in memory, however many there are."""
@@ -134,8 +138,41 @@ class TypeIndex:
         return cached
 
     def _is_gathered(self, stock: Stock) -> bool:
-        """Whether its nodes are kept in memory. Otherwise it filters the type's cells."""
-        return len(stock) <= max(SMALL_TYPE, min(_THIN_STOCK * self._kind.nodes, CACHED_NODES))
+        """Whether it gets an index of its own. Otherwise it filters the type's."""
+        if len(stock) <= max(SMALL_TYPE, min(_THIN_STOCK * self._kind.nodes, CACHED_NODES)):
+            return True
+        if stock not in self._is_small:
+            self._is_small[stock] = bool(self._listing.router) and self._has_little_of(stock)
+        return self._is_small[stock]
+
+    def _has_little_of(self, stock: Stock) -> bool:
+        """The stores may be away, so what is in memory is asked first."""
+        for earlier in filter(None, (reference() for reference in self._is_small.keyrefs())):
+            if self._is_small[earlier] and earlier.contains(stock.ids).all():
+                return True
+        if is_preloaded := self._is_preloaded:
+            counts = (len(nodes.ids) for nodes in _offered(self.cells(), stock))
+            if any(total > SMALL_TYPE for total in accumulate(counts)):
+                return False
+        try:
+            return self._has_few_of(stock.ids)
+        except (BlobLostError, UnavailableError):
+            if not is_preloaded:
+                raise
+            return True
+
+    def _has_few_of(self, ids: pa.Array) -> bool:
+        """Whether so few of them are the run's that their search must be exact."""
+
+        def count(some: pa.Array) -> int:
+            keys = Keys.of(np.full(len(some), self._type, np.int32), some)
+            return int(np.count_nonzero(lookup.find(self.blobs, self._manifest, keys).rows >= 0))
+
+        hits = count(ids.take(np.random.default_rng(0).integers(len(ids), size=_SAMPLE)))
+        if hits >= _SAMPLE * max(1 / 8, 4 * SMALL_TYPE / len(ids)):
+            return False
+        counts = (count(ids[start : start + SMALL_TYPE + 1]) for start in range(0, len(ids), SMALL_TYPE + 1))
+        return all(total <= SMALL_TYPE for total in accumulate(counts))
 
     def _nodes_of(self, stock: Stock) -> Candidates:
         """A stock that has only shrunk needs no store."""
@@ -188,11 +225,16 @@ def _picked(cells: Cells, stock: Stock) -> Candidates:
 
 def _in_memory(nodes: Candidates) -> Cells:
     rows = np.flatnonzero(~np.isnan(nodes.biases))
-    nodes, bounds = nodes.take(rows), np.append(np.arange(0, len(rows), SMALL_TYPE), len(rows))
+    if len(rows) > SMALL_TYPE:
+        order, bounds = divide(rows, np.zeros(len(nodes.biases), np.int32), nodes.codes, nodes.biases)
+        nodes = nodes.take(order)
+        router = Router(centres(nodes.codes, bounds), np.maximum.reduceat(nodes.biases, bounds[:-1]))
+    else:
+        nodes, bounds, router = nodes.take(rows), np.unique([0, len(rows)]), None
     cached = Cached(
         targets=Targets(nodes.codes, nodes.biases, np.arange(len(rows))),
         degrees=nodes.degrees,
         starts=bounds[:-1],
         ids={cell: nodes.ids[start:end] for cell, (start, end) in enumerate(pairwise(bounds.tolist()))},
     )
-    return Cells(bounds, None, lambda _: cached)
+    return Cells(bounds, router, lambda _: cached)
