@@ -219,10 +219,13 @@ def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Leas
 
 
 def _mark(ledger: Ledger, record: RunRecord) -> ExitStack | None:
-    """Retention retires a run before it last looks for marks. So ours counts unless it is retired."""
+    """Retention retires a run before it last looks for marks. So ours counts unless it is retired.
+
+    The last look also fails if we got no hold because we are cut off, while retention is not.
+    """
     with ExitStack() as undo:
         if mark := ledger.holds.mark(record.space):
             undo.enter_context(mark)
-            ledger.find(record.id)
+        ledger.find(record.id)
         undo.pop_all()
     return mark

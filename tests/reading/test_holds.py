@@ -8,11 +8,11 @@ import pytest
 import graphquilt
 from graphquilt.cluster.backup import back_up
 from graphquilt.cluster.restore import restore
-from graphquilt.errors import AccessDeniedError, UnknownRunError
+from graphquilt.errors import AccessDeniedError, UnavailableError, UnknownRunError
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
 from graphquilt.pin import Pin, connected
-from graphquilt.runs.ledger import LEADER
+from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.retention import clean_up
 from tests.local_cluster import eventually
 from tests.published_runs import publish, random_nodes
@@ -68,3 +68,14 @@ def test_a_restore_keeps_a_later_hold_and_its_reader_exports_no_other_run(cluste
             run.export(tmp_path / "by the fleet")
         assert run.export(tmp_path / "here", here=True) == 3
         np.testing.assert_array_equal(run.vectors("product", [3]), vectors)
+
+
+def test_a_reader_that_is_cut_off_as_it_opens_gets_no_unheld_run(tmp_path, monkeypatch):
+    def cut_off(ledger, *_):
+        monkeypatch.setattr(type(ledger), "stored", cut_off)
+        raise UnavailableError("no member answers")
+
+    publish(tmp_path, random_nodes(product=[1, 2, 3]))
+    monkeypatch.setattr(Ledger, "hold", cut_off)
+    with pytest.raises(UnavailableError, match="no member answers"):
+        graphquilt.open(tmp_path).close()
