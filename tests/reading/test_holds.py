@@ -14,6 +14,7 @@ from graphquilt.home.setup import create_reader
 from graphquilt.pin import Pin, connected
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.retention import clean_up
+from graphquilt.storage.catalog.holds import Holds
 from tests.local_cluster import eventually
 from tests.published_runs import publish, random_nodes
 from tests.runs.test_lapsed_holds import lapse
@@ -77,5 +78,6 @@ def test_a_reader_that_is_cut_off_as_it_opens_gets_no_unheld_run(tmp_path, monke
 
     publish(tmp_path, random_nodes(product=[1, 2, 3]))
     monkeypatch.setattr(Ledger, "hold", cut_off)
+    monkeypatch.setattr(Holds, "mark", lambda *_: None)  # Only a folder has marks.
     with pytest.raises(UnavailableError, match="no member answers"):
         graphquilt.open(tmp_path).close()
