@@ -44,22 +44,29 @@ def all_runs() -> dict[str, dict[str, Any]]:
     return {run["run_id"]: run for run in json.loads(listing.stdout)["runs"]}
 
 
-def latest_date(runs: dict[str, dict[str, Any]], *states: str) -> str:
-    dates = [run["date"] for run in runs.values() if run["state"] in states and not run["backfill"]]
-    return max(filter(None, dates), default="")
+def status(run_id: str) -> Any:
+    return json.loads(subprocess.check_output(graphquilt("status", "--json", f"--run={run_id}")))
+
+
+def latest_run(runs: dict[str, dict[str, Any]], *states: str) -> dict[str, Any]:
+    """By date. One that was rolled back does not count, and nor does one whose date is still to come."""
+    now = f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}"
+    dated = [run for run in runs.values() if run["date"] and run["state"] in states and not run["backfill"]]
+    for run in sorted(dated, key=lambda run: run["date"], reverse=True):
+        if run["date"] <= now and (run["current"] or not status(run["run_id"])["rolled_back"]):
+            return run
+    return {"date": ""}
+
+
+def lacks_its_export(run_id: str) -> bool:
+    own = [export["state"] for export in status(run_id)["exports"] if export["with_run"]]
+    return bool(own) and "complete" not in own
 
 
 def reach(run: dict[str, Any]) -> str:
     """How far a run without a date has read a lake. Until it is complete, only its start tells."""
-    status = json.loads(subprocess.check_output(graphquilt("status", "--json", f"--run={run['run_id']}")))
-    last = datetime.fromisoformat(status["newest_edge"] or run["started"])
+    last = datetime.fromisoformat(status(run["run_id"])["newest_edge"] or run["started"])
     return f"{last + timedelta(seconds=1):%Y-%m-%dT%H:%M:%SZ}"
-
-
-def has_export(run_id: str) -> bool:
-    return bool(
-        json.loads(subprocess.check_output(graphquilt("status", "--json", f"--run={run_id}")))["exports"]
-    )
 
 
 def logical_time() -> datetime:
@@ -93,7 +100,7 @@ def run_and_export() -> str:
     run_id = f"{night}-backfill" if is_made_again else night
     graphs = Variable.get("graphquilt_graphs").rstrip("/")
     runs = all_runs()
-    latest = latest_date(runs, "running", "published")
+    latest = latest_run(runs, "running", "published")["date"]
     if window := Variable.get("graphquilt_window", default=None):
         for run in runs.values():
             if (run["current"] or run["state"] == "running") and not (run["date"] or run["backfill"]):
@@ -117,11 +124,12 @@ def night_or_refresh() -> str | None:
     lake = [Variable.get("graphquilt_graphs"), f"--window={Variable.get('graphquilt_window')}"]
     runs = all_runs()
     if run_id in runs:
-        is_night = has_export(run_id)
-    elif latest_date(runs, "running", "published") > date:
+        is_night = bool(status(run_id)["exports"])
+    elif latest_run(runs, "running", "published")["date"] > date:
         return None
-    else:  # So the next hour makes up for a night that was skipped, has failed for good or was held.
-        is_night = latest_date(runs, "published") < f"{logical_time():%Y-%m-%dT}"
+    else:  # So the next hour makes up for a night that was skipped, has failed, was held or was rolled back.
+        last = latest_run(runs, "published")
+        is_night = last["date"] < f"{logical_time():%Y-%m-%dT}" or lacks_its_export(last["run_id"])
     if not is_night:
         make(run_id, *lake, "--incremental")
         return None
