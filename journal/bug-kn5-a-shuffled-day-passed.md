@@ -22,7 +22,11 @@ The figure is by how much a source's cosine with its own new targets leads that 
 
 It is judged by the same limits as the recall, and must also have fallen to chance. [The replays](checks-without-excuses.md#measured-again) say how often that holds a night.
 
-**Still open.** The last shop has too few returning customers to tell. A fresh run, or one with no new rows, leaves no lead to compare with.
+**The third fix.** A run with no new rows, or too few, left no lead to compare with, so one idle refresh turned the check off. Its record now hands on the last lead that any run had.
+
+**Still open.** The last shop has too few returning customers to tell. A first or fresh run leaves no lead, since no vectors came before its rows.
+We measured holding a second night whenever its lead is within three standard errors of chance. Of 30 second nights of Online Retail, 19 had a lead, at 3.5 to 6.4 standard errors, so none would be held.
+But a quarter of a day's rows would halve that, and so hold most of those as a first refresh. So would it hold any graph without habits, which has no fall to show. That trades one wrong verdict for another.
 Reserved older rows could stand in for it, but they share baskets with trained ones, so we expect a larger lead of them than of any sound day. That was not tried.
 
-**The tests** are `test_a_shuffled_newest_day_is_held_though_it_is_a_small_part_of_the_log` and the one after it.
+**The tests** are `test_a_shuffled_newest_day_is_held_though_it_is_a_small_part_of_the_log` and the two after it.

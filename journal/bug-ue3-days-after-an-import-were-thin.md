@@ -8,4 +8,13 @@
 
 **What was tried.** With so few, the usual day was made no larger than the busiest new one. That let [wrong times become current](bug-wd3-wrong-times-passed-in-a-short-log.md), so it was undone, and the bug is open. One `promote` settles it.
 
-**The test** is `test_ordinary_days_after_an_import_are_not_thin`, which is expected to fail.
+**No rule can tell them apart.** The home has one run, of 15,000 rows of one day. Five days later, the same command is given those and 1,000 for each of the next five days.
+
+| | The first day | The 5,000 new rows |
+|---|---|---|
+| Sound | An import | Five ordinary days |
+| Wreck | An ordinary day | A third of the next day, dated up to four days too late. The rest has not come |
+
+The tables are equal, and so are the date and the clock. To hold is the safe default, and the reason now says that `promote` settles it.
+
+**The tests** are `test_ordinary_days_after_an_import_are_a_wrecks_very_rows_and_one_promotion_settles_it`, and `test_ordinary_days_after_an_import_are_not_thin`, which is expected to fail.

@@ -1,5 +1,6 @@
 """Nights that the checks misjudge."""
 
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -20,32 +21,29 @@ def test_a_small_shops_second_night_is_held_if_its_newest_day_is_shuffled(tmp_pa
 
 
 @open_bug("ue3")
-def test_ordinary_days_after_an_import_are_not_thin(tmp_path):
+@pytest.mark.parametrize("ordinary_days", [0, 1])
+def test_ordinary_days_after_an_import_are_not_thin(tmp_path, ordinary_days):
     chain = Chain(tmp_path)
-    assert not chain.night(log([15_000]))
+    assert not chain.night(log([15_000, *[1000] * ordinary_days]))
     reason = chain.night(log([15_000, *[1000] * 5]))
     with where_it_shows():
         assert not reason
 
 
 @open_bug("kn34")
-def test_a_lost_day_is_held_though_only_one_basket_precedes_it(tmp_path):
-    chain = Chain(tmp_path)
-    assert not chain.night(log([1, 5000, *[1000] * 4]))
-    reason = chain.night(log([1, 0, *[1000] * 5]))
+def test_a_lost_day_is_held_though_only_one_basket_precedes_it_in_a_rolling_lake_with_late_rows(tmp_path):
+    chain, late = Chain(tmp_path), edges(np.arange(20), np.arange(20), np.full(20, 4.5))
+    assert not chain.night(log([1000, 1, 5000, *[1000] * 3]))
+    assert not chain.night(pa.concat_tables([late, log([0, 1, 5000, *[1000] * 4])]))
+    reason = chain.night(pa.concat_tables([late, log([0, 1, 0, *[1000] * 5])]))
     with where_it_shows():
         assert reason
 
 
 @open_bug("kn3")
-@pytest.mark.parametrize(
-    "others",
-    [
-        pytest.param(lambda day: [[30] * day] * 16, id="sixteen more tables"),
-        pytest.param(lambda day: [[30] * 10 + [300] * (day - 10)], id="a sale in a small table"),
-    ],
-)
-def test_a_stopped_table_is_held_whatever_runs_beside_it(nights, tmp_path, others):
-    held = held_days(nights, tmp_path, lambda day: [[300] * 10, *others(day)], [10, 13])
+def test_a_stopped_table_is_held_though_a_new_one_begins_on_that_day(nights, tmp_path):
+    held = held_days(
+        nights, tmp_path, lambda day: [[300] * day, [300] * 10, [0] * 10 + [300] * (day - 10)], [10, 13]
+    )
     with where_it_shows():
         assert held == [13]

@@ -464,6 +464,17 @@ def test_a_night_that_came_too_late_becomes_a_backfill_if_it_is_repeated_as_one_
     assert nights.current == "n6"
 
 
+def test_a_night_that_would_be_held_as_a_backfill_is_not_let_out_by_a_repeat_as_one(nights):
+    log = dated_log(nights.folder, [4, 5])
+    night(nights, "bookings", end=TODAY + 90)
+    nights.ledger.promote("bookings")
+    for run_id, backfill in {"begun": True, "repeated": False}.items():
+        nights.complete(submit(nights, run_id, log, backfill=backfill), ending(FULL, TODAY + 30))
+        run = submit(nights, run_id, log, backfill=True)
+        assert (run.exit_code, run.is_deliverable) == (3, False)
+        assert "days in the future" in run.reason
+
+
 def test_a_night_that_has_read_past_its_date_does_not_become_a_backfill(nights):
     night(nights, "n6", date=6, end=6.5)
     log = dated_log(nights.folder, [4, 5])

@@ -7,8 +7,9 @@ import pyarrow as pa
 import pytest
 
 from graphquilt import Table
-from graphquilt.pipeline.facts import Log
+from graphquilt.pipeline.facts import Foreseen, Log
 from graphquilt.runs.dates import DAY
+from graphquilt.settings import CheckSettings
 from support.nights import figures, shuffled
 from support.shapes import edge_table
 from tests.runs.chain import Chain
@@ -45,7 +46,15 @@ def since(day, table):
 
 @pytest.mark.parametrize(
     ("before", "window"),
-    [([], True), ([1000], True), ([1000], False), ([100], False), ([3], False), ([1000, 0], False)],
+    [
+        ([], True),
+        ([1000], True),
+        ([1000], False),
+        ([100], False),
+        ([3], False),
+        ([1], False),
+        ([1000, 0], False),
+    ],
     ids=str,
 )
 def test_a_lost_day_has_not_expired_unless_the_window_has_passed_it(chain, before, window):
@@ -59,6 +68,35 @@ def test_a_lost_day_is_held_though_the_sample_has_none_of_the_few_rows_before_it
     assert not chain.night(log([3, 5000, *[1000] * 4]))
     assert "edges of relation 'bought' fell" in chain.night(log([3, 0, *[1000] * 5]))
     assert not chain.night(log([0, 0, *[1000] * 5]))
+
+
+@pytest.mark.parametrize("sampled", [2000, 16_384])
+@pytest.mark.parametrize(("start", "by_day"), [(2, False), (2, True), (2.3, False), (7, False), (7, True)])
+def test_a_day_that_is_lost_in_the_midst_of_a_long_log_is_held(chain, monkeypatch, sampled, start, by_day):
+    monkeypatch.setattr("graphquilt.pipeline.index.row_sample._ROWS_OF_A_RELATION", sampled)
+    open_days = (purchases(day, 400) for day in range(30) if day % 7 < 5)
+    shoppers, products, days = map(np.concatenate, zip(*open_days, strict=True))
+    rows = edges(shoppers, products, days // 1 if by_day else days)
+    assert not chain.night(rows.filter(days < 29))
+    assert "has lost its rows" in chain.night(rows.filter((days < start) | (days >= start + 1)))
+    assert not chain.night(rows)
+
+
+@pytest.mark.parametrize("kept", ["an import", "a few rows of each day"])
+def test_a_window_may_roll_in_a_table_that_keeps_older_rows_too(chain, kept):
+    shoppers, products, days = map(
+        np.concatenate, zip(*(purchases(day, 200) for day in range(60)), strict=True)
+    )
+    stays = days < 3 if kept == "an import" else np.random.default_rng(0).random(len(days)) < 0.02
+    for today in range(54, 60):
+        rows = edges(shoppers, products, days).filter((stays | (days >= today - 20)) & (days < today))
+        assert not chain.night(rows)
+
+
+def test_an_erased_robot_may_have_had_all_the_rows_of_a_day(chain):
+    robot = edges(np.full(300, 9999), *purchases(3, 300)[1:])
+    assert not chain.night(pa.concat_tables([robot, log([300] * 3 + [0] + [300] * 16)]))
+    assert not chain.night(log([300] * 3 + [0] + [300] * 17))
 
 
 def test_a_peak_day_may_leave_a_tables_own_shorter_window(chain):
@@ -142,7 +180,73 @@ def test_a_table_that_is_no_stopped_feed_holds_nothing(nights, tmp_path, tables)
     assert not held_days(nights, tmp_path, tables, range(10, 16))
 
 
-@pytest.mark.parametrize(("before", "after"), [(150, 750), (0, 10)], ids=["a sale", "a small new table"])
+@pytest.mark.parametrize(("tables", "room"), [(17, 2048), (60, 2048), (17, 4)])
+def test_a_stopped_table_is_held_however_many_run_beside_it(nights, tmp_path, monkeypatch, tables, room):
+    monkeypatch.setattr("graphquilt.pipeline.index.overlap._MOST_LOGS", room, raising=False)
+
+    def tables_on(day):
+        return [*[[30] * day] * (tables - 1), [300] * 10]
+
+    assert held_days(nights, tmp_path, tables_on, [10, 12, 13]) == [13]
+    assert f"the feed of table {tables} seems" in nights.ledger.run("n13").reason
+
+
+def held_in_a_chain(nights, chain, tables_on, days):
+    """Here each run continues the current one, and so knows what that has seen of the tables."""
+    held = []
+    for day in days:
+        current = chain.current
+        chain.night(*filter(len, tables_on(day)))
+        run = nights.submit(f"n{day}", date=on(FIRST_DAY + day))
+        is_held = nights.complete(run, figures(chain.latest).census) == "held"
+        held += [day] * ("have stopped" in (nights.ledger.run(run.id).reason or ""))
+        chain.current = current if is_held else chain.latest
+    return held
+
+
+def test_a_small_table_is_no_heir_once_a_window_has_taken_its_old_rows(nights, chain):
+    def tables(day):
+        small = log([0] * (day - 4) + ([30] * 10 + [300] * 9)[day - 4 : day])
+        return log([300] * min(day, 10)), small
+
+    assert held_in_a_chain(nights, chain, tables, range(9, 15)) == [13, 14]
+
+
+def test_an_archive_may_take_a_weeks_rows_in_another_form(chain):
+    def tables(day):
+        start = (day - 1) // 7 * 7
+        by_day = [edges(*purchases(each, 300)[:2], np.full(300, each)) for each in range(start)]
+        return pa.concat_tables(by_day), log([0] * start + [300] * (day - start))
+
+    for day in range(13, 20):
+        chain.night(*tables(day))
+        chain.promote()
+        assert [table.feed for table in figures(chain.latest).census.dated["bought"].tables] == [
+            None,
+            "table 2",
+        ]
+
+
+@pytest.mark.parametrize("layout", ["an archive", "a table a week", "the newest first"])
+def test_a_table_that_is_kept_by_arrival_is_an_heir_though_its_rows_come_days_late(nights, chain, layout):
+    rows = log([300] * 19)
+    days = rows["time"].to_numpy().astype(np.int64) // DAY - FIRST_DAY
+    arrives = days + np.random.default_rng(0).choice(5, len(days), p=[0.92, *[0.02] * 4])
+
+    def tables(day):
+        week = (day - 1) // 7
+        places = arrives // 7 == week if layout == "an archive" else arrives // 7
+        each = [rows.filter((arrives < day) & (places == place)) for place in range(3)]
+        return each[::-1] if layout == "the newest first" else each
+
+    assert not held_in_a_chain(nights, chain, tables, range(6, 20))
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [(150, 750), (30, 300), (2, 300), (0, 10)],
+    ids=["a sale", "in a small table", "in a tiny one", "a small new table"],
+)
 def test_a_table_that_does_not_take_over_a_stopped_feed_is_not_its_heir(nights, tmp_path, before, after):
     def tables(day):
         return [300] * 10, [before] * 10 + [after] * (day - 10)
@@ -154,6 +258,24 @@ def test_a_table_that_does_not_take_over_a_stopped_feed_is_not_its_heir(nights, 
 def test_rows_that_are_dated_too_late_are_held_in_a_short_log_with_no_full_new_day(chain, days):
     assert not chain.night(log([4000] * days))
     assert "are their times wrong" in chain.night(log([4000] * days + [120] * 5))
+
+
+def test_ordinary_days_after_an_import_are_a_wrecks_very_rows_and_one_promotion_settles_it(chain):
+    assert not chain.night(log([15_000]))
+    shoppers, products, days = map(
+        np.concatenate, zip(*(purchases(day, 1000) for day in range(1, 6)), strict=True)
+    )
+    true_days, mistakes = 1 + days % 1, np.arange(5).repeat(1000)
+    wreck = pa.concat_tables([log([15_000]), edges(shoppers, products, true_days + mistakes)])
+    assert wreck.equals(log([15_000, *[1000] * 5]))
+    assert "as after an import, promote" in chain.night(wreck)
+    chain.promote()
+    assert not chain.night(log([15_000, *[1000] * 9]))
+
+
+def test_two_ordinary_days_after_an_import_show_what_is_usual(chain):
+    for days in (0, 2, 7):
+        assert not chain.night(log([15_000, *[1000] * days]))
 
 
 def test_rows_that_are_dated_too_late_are_held_after_a_single_day_too(chain):
@@ -196,6 +318,20 @@ def test_a_shuffled_day_is_held_in_a_shop_too_small_to_score_its_newest_edges(ch
     assert "fit their sources no better" in chain.night(pa.concat_tables([sound, wreck]), **how)
     robot = edges(np.full(400, 7), np.arange(400), np.full(400, 41.999))
     assert not chain.night(pa.concat_tables([sound, last, robot]), **how)
+
+
+@pytest.mark.parametrize("idle", [1, 2])
+def test_runs_without_new_rows_hand_on_the_lead_that_a_shuffled_day_must_match(nights, idle):
+    def night(run_id, day, lead=None):
+        leads = {} if lead is None else {"bought": Foreseen(edges=150, lead=lead, standard_error=0.02)}
+        return nights.complete(nights.submit(run_id), feeds(day, day).model_copy(update={"foreseen": leads}))
+
+    assert night("n5", 5, lead=0.4) == "published"
+    for hour in range(1, idle + 1):
+        assert night(f"r{hour}", 5) == "published"
+    assert night("wreck", 6, lead=0.01) == "held"
+    assert "fell from 0.400 to 0.010" in nights.ledger.run("wreck").reason
+    assert night("n6", 6, lead=0.35) == "published"
 
 
 def test_a_small_type_of_a_large_relation_may_leave_with_its_window(chain, monkeypatch):
@@ -274,8 +410,10 @@ def test_a_states_rows_may_move_between_values_but_a_false_hub_is_held_there_too
         return chain.night(orders, Table(home_stores(np.digitize(draw, bounds)), kind="state"))
 
     assert not night(0.5, 0.85, 0.97)
-    for wreck in [(0.5, 0.7, 0.8), (0.5, 0.7, 0.8, 0.85), (0.9, 0.95, 0.97)]:
+    for wreck in [(0.5, 0.7, 0.8), (0.5, 0.7, 0.8, 0.85), (0.9, 0.95, 0.97), (0.7, 0.85, 0.97)]:
         assert "a few nodes have gained" in night(*wreck)
+    assert "give the relation a max_turnover" in night(0.62, 0.85, 0.97)
+    chain.limits = CheckSettings(max_turnover={"shops_at": 0.2})
     assert not night(0.62, 0.85, 0.97)
 
 
@@ -331,8 +469,25 @@ def test_a_market_that_came_by_refreshes_holds_no_night(chain):
 
 def test_a_late_basket_is_not_taken_for_the_start_of_a_window(chain):
     basket = edges(np.full(40, 7), np.arange(40), np.full(40, -0.5))
+    assert not chain.night(log([5000, *[1000] * 3]))
     for rows_by_day in ([5000, *[1000] * 4], [0, *[1000] * 5]):
         assert not chain.night(pa.concat_tables([basket, log(rows_by_day)]))
+
+
+def test_if_no_run_saw_it_come_late_the_night_is_held_and_a_window_settles_it(chain):
+    basket = edges(np.full(40, 7), np.arange(40), np.full(40, -0.5))
+    assert not chain.night(pa.concat_tables([basket, log([5000, *[1000] * 4])]))
+    tonight = pa.concat_tables([basket, log([0, *[1000] * 5])])
+    assert "promote the run, or give --window" in chain.night(tonight)
+    assert not chain.night(since(1, tonight))
+
+
+@pytest.mark.parametrize("baskets", [1, 3])
+def test_late_rows_at_the_end_of_a_log_that_only_grows_excuse_no_lost_day_at_its_start(chain, baskets):
+    late = edges(np.arange(20), np.arange(20), np.full(20, 3.5))
+    assert not chain.night(log([baskets, 5000, *[1000] * 3]))
+    assert not chain.night(pa.concat_tables([late, log([baskets, 5000, *[1000] * 4])]))
+    assert "'bought' fell" in chain.night(pa.concat_tables([late, log([baskets, 0, *[1000] * 5])]))
 
 
 def test_a_few_baskets_that_were_seen_to_come_late_are_not_taken_for_the_start_either(chain):
@@ -374,3 +529,12 @@ def test_an_old_copy_is_held_in_a_shop_of_few_and_large_baskets(chain):
     orders = edges(shoppers, np.random.default_rng(0).integers(1000, size=len(days)), days)
     assert not chain.night(orders.filter(days < 20))
     assert "is it an old copy" in chain.night(orders.filter((days < 17) | (shoppers % 3 > 0)))
+
+
+def test_a_day_that_keeps_some_of_its_rows_is_not_called_lost(chain):
+    def night(*rows_by_day):
+        days = (edges(*purchases(day, 300)[:2], np.full(300, day)) for day in range(21))
+        return chain.night(pa.concat_tables(day[:rows] for day, rows in zip(days, rows_by_day, strict=False)))
+
+    assert not night(*[300] * 20)
+    assert "has lost its rows" not in night(300, 300, 300, 5, *[300] * 17)

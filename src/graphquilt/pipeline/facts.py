@@ -112,7 +112,7 @@ class Log(Frozen):
     end: int
     """The time of the latest whose date is believed, in seconds since the epoch."""
     tables: "list[Log]" = Field(default_factory=list)
-    """The same for each of the relation's tables, if it has a few."""
+    """The same for each of the relation's tables, if it has several."""
     lull: int | None = None
     """The seconds over which its last few rows came, if it has so many. A silence as long may be chance."""
     feed: str | None = None
@@ -127,6 +127,14 @@ class LostRows(Frozen):
     gone: int
     least_share: float
     """The lowest rate of loss that could cost so many by chance."""
+
+
+class Hole(Frozen):
+    """The times between which a table has lost all its rows, though it has kept those on both sides."""
+
+    table: str
+    first: int
+    last: int
 
 
 class Rewritten(Frozen):
@@ -172,6 +180,9 @@ class Overlap(Frozen):
     """The worst loss of any table."""
     gone_back: str | None
     """A table that now ends before it began."""
+    gap: str | None = None
+    """A table whose old rows would have expired, but that still older ones are left."""
+    hole: Hole | None = None
     rewritten: Rewritten
     common: CommonDays | None
     """This is None if the runs have no day in common."""

@@ -24,6 +24,7 @@ from graphquilt.pipeline.facts import (
     short_name,
     with_short_names,
 )
+from graphquilt.runs.dates import moment
 from graphquilt.runs.recall import lower_forecast, lower_foresight, lower_recall
 from graphquilt.settings import CheckSettings
 
@@ -63,6 +64,7 @@ def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> li
         if ours.has_short_names or theirs.has_short_names:
             ours, theirs = ours.shortened(), theirs.shortened()
         found = [concern for check in _OF_THE_CENSUS for concern in check(ours, theirs, limits)]
+        found += _gaps(ours) if found else ()
     elif ours or not (
         theirs and theirs.dated
     ):  # The snapshot gives the first warning, unless rows may expire.
@@ -75,6 +77,16 @@ def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> li
         found += lower_recall(tonight.holdout, last_night.holdout, limits.max_recall_loss)
         found += lower_forecast(tonight.holdout, last_night.holdout, limits.max_recall_loss)
     return [*found, *_drift(tonight, limits)]
+
+
+def _gaps(tonight: Census) -> Iterator[str]:
+    """This holds no night. It says why the rows that went have counted."""
+    for relation, overlap in tonight.overlaps.items():
+        if overlap.gap:
+            yield (
+                f"{overlap.gap} has lost old rows of relation {_quoted(relation)} and kept older ones: "
+                "if those that went have expired, promote the run, or give --window"
+            )
 
 
 def _common_days(tonight: Census, relation: str) -> CommonDays | None:
@@ -140,16 +152,16 @@ def _larger_hubs(tonight: Census, before: Census, limits: CheckSettings) -> Iter
         if hubs := tonight.hubs.get(short_name(relation)):
             rows_before = before.edges[relation]
             of_all = _gain_of_all(hubs, rows, rows_before, common)
-            if short_name(relation) in tonight.states:
-                hubs = _doubled(hubs, rows_before)
-            elif overlap := tonight.overlaps.get(short_name(relation)):
+            if overlap := tonight.overlaps.get(short_name(relation)):
                 hubs = _in_place_of(hubs, overlap.expired_hubs, rows_before)
             of_a_few = _gain_of_a_few(hubs, rows, rows_before, common)
             gain = max(of_a_few - (_declared_turnover(relation, limits) or 0), min(gain, of_all))
         if gain > max(limits.max_hub_gain, limits.ignored_loss / rows, _STANDARD_ERRORS / math.sqrt(rows)):
+            is_state = short_name(relation) in tonight.states
+            advice = ": if so many of its rows may move, give the relation a max_turnover" if is_state else ""
             yield (
                 f"a few nodes have gained {gain:.0%} of all the edges of relation {_quoted(relation)} "
-                f"({100 * limits.max_hub_gain:g}% is allowed)"
+                f"({100 * limits.max_hub_gain:g}% is allowed){advice}"
             )
 
 
@@ -157,11 +169,6 @@ def _in_place_of(hubs: list[Hub], expired: list[float], rows_before: int) -> lis
     """If every row is new, the largest node may be another than before, and so may the next largest."""
     pairs = zip(sorted(hubs, reverse=True), chain(expired, repeat(0)), strict=False)
     return [Hub(hub.edges, max(hub.before, round(share * rows_before))) for hub, share in pairs]
-
-
-def _doubled(hubs: list[Hub], rows_before: int) -> list[Hub]:
-    """A state's rows move from value to value, so each may grow to twice its size beside the rest."""
-    return [Hub(hub.edges, 2 * hub.before * rows_before // (rows_before + hub.before)) for hub in hubs]
 
 
 def _gain_of_a_few(hubs: list[Hub], rows: int, rows_before: int, common: CommonDays | None) -> float:
@@ -229,7 +236,7 @@ def _thin_end(tonight: Census, before: Census, limits: CheckSettings) -> Iterato
             yield (
                 f"the newest {overlap.thin_days:,} days of relation {_quoted(relation)} each have under "
                 f"a quarter of the usual rows (max_silent_days allows {limits.max_silent_days:g}): "
-                "are their times wrong?"
+                "are their times wrong? If not, as after an import, promote the run"
             )
 
 
@@ -260,6 +267,11 @@ def _lost_rows(tonight: Census, before: Census, limits: CheckSettings) -> Iterat
                 f"of the {lost.newest:,} newest sampled rows {of_relation} in {lost.table}, "
                 f"{lost.gone:,} are gone ({allowed:.0%} is allowed): is it an old copy? "
                 'If its rows may go, give the table kind = "state", or the relation a max_turnover'
+            )
+        elif (hole := overlap.hole) and declared is None:
+            yield (
+                f"{hole.table} has lost its rows {of_relation} from {moment(hole.first)} to "
+                f"{moment(hole.last)}: if they were removed on purpose, promote the run"
             )
         elif overlap.gone_back:
             yield (

@@ -9,7 +9,7 @@ from dataclasses import replace
 from datetime import timedelta
 from typing import Final, NamedTuple
 
-from graphquilt.pipeline.facts import SAME_END, Census
+from graphquilt.pipeline.facts import SAME_END, Census, Foreseen
 from graphquilt.runs import checks, silence, undated
 from graphquilt.runs.dates import DAY, moment, parse_date
 from graphquilt.runs.ledger import Ledger, Stored
@@ -101,8 +101,9 @@ def as_backfill(run: RunRecord) -> RecordChanges | None:
     if run.state != "held" or not any(concern.endswith(_AS_A_BACKFILL) for concern in run.concerns):
         return None
     terms = run.terms.model_copy(update={"backfill": True, "promote": False})
-    reason = reason_to_hold(run.changed(terms=terms), None, ())
-    return {"terms": terms, "concerns": (), "reason": reason, "exit_code": 0}
+    left = tuple(_ends_too_late(run, run.census, None))  # As if it had been begun as one.
+    reason = reason_to_hold(run.changed(terms=terms), None, left)
+    return {"terms": terms, "concerns": left, "reason": reason, "exit_code": run.exit_code if left else 0}
 
 
 def carried_on(run: RunRecord, current: RunRecord | None) -> RecordChanges:
@@ -110,7 +111,16 @@ def carried_on(run: RunRecord, current: RunRecord | None) -> RecordChanges:
     if current is None or run.terms.fresh or run.terms.backfill:
         return {}
     date = current.date or current.last_date
-    return {**silence.carried_on(run.census, current), "last_date": str(date) if date else None}
+    unasked = run.census.dated.keys() - run.census.foreseen.keys() if run.census else ()
+    return {
+        **silence.carried_on(run.census, current),
+        "last_date": str(date) if date else None,
+        "last_foreseen": {name: each for name, each in _last_foreseen(current).items() if name in unasked},
+    }
+
+
+def _last_foreseen(run: RunRecord) -> dict[str, Foreseen]:
+    return run.last_foreseen | (run.census.foreseen if run.census else {})
 
 
 def _ends_too_late(run: RunRecord, tonight: Census | None, current: RunRecord | None) -> Iterator[str]:
@@ -222,7 +232,10 @@ def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks
     if unrelated and run.state == "running" and not run.facts and new_start(ledger, run):
         unrelated = None
     ours = replace(_figures(ledger, run), unrelated=unrelated)
-    return ours, _figures(ledger, other)
+    theirs = _figures(ledger, other)
+    if theirs.census and other.last_foreseen:
+        theirs = replace(theirs, census=theirs.census.model_copy(update={"foreseen": _last_foreseen(other)}))
+    return ours, theirs
 
 
 def _figures(ledger: Ledger, run: RunRecord) -> checks.Figures:

@@ -14,7 +14,7 @@ from pydantic import Field, ValidationError
 
 from graphquilt.dataflow.tasks import Result, RunSpec, Stage
 from graphquilt.errors import brief
-from graphquilt.pipeline.facts import Census, RunFacts
+from graphquilt.pipeline.facts import Census, Foreseen, RunFacts
 from graphquilt.runs.dates import Date, date_of_id, date_of_old_id, parse_date
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
@@ -226,6 +226,8 @@ class RunRecord(Frozen):
     """Likewise for each dated relation that brought no newer edge, by its `short_name`."""
     lags: dict[str, dict[str, int]] = Field(default_factory=dict)
     """By relation and `Log.feed`: the days by which a table ends before the others while it gains rows."""
+    last_foreseen: dict[str, Foreseen] = Field(default_factory=dict)
+    """For each relation that had too few new rows for a figure of its own, the last that any run had."""
     concerns: tuple[str, ...] = ()
     """Why it was not made current when it completed. They stay if it is promoted."""
     exit_code: int = 0
@@ -399,6 +401,7 @@ class RecordChanges(TypedDict, total=False):
     silent_since: int | None
     silences: dict[str, Silence]
     lags: dict[str, dict[str, int]]
+    last_foreseen: dict[str, Foreseen]
     concerns: tuple[str, ...]
     exit_code: int
     bad_input: bool

@@ -19,6 +19,7 @@ from graphquilt.pipeline.facts import (
     EDGES_PER_HUB,
     FEWEST_NODES,
     CommonDays,
+    Hole,
     Log,
     LostRows,
     Overlap,
@@ -33,6 +34,7 @@ from graphquilt.pipeline.index.row_sample import (
     DatedEvents,
     Events,
     LastSeen,
+    Past,
     Rows,
     RowSample,
     Scope,
@@ -47,7 +49,8 @@ _GONE_FOR_EACH_KEPT: Final = 2
 """A window that has passed may leave some rows behind, such as those that came late."""
 _STANDARD_ERRORS: Final = 3
 _MOST_TYPES: Final = 8
-_MOST_TABLES: Final = 16
+_MOST_LOGS: Final = 2048
+"""Beyond so many pairs of a relation and a table, each table is listed only once."""
 _RECENT_DAYS: Final = 28
 _FEWEST_DAYS: Final = 3
 """The median of fewer may be an import."""
@@ -104,13 +107,13 @@ def compare_rows(
     starts = [] if snapshot.since is None else [snapshot.since, *snapshot.later_starts]
     logs = {}
     overlaps = {}
+    pasts = {}
     new_rows = [NewRows.empty()]
     late = {name: day for name, day in last.scope.late.items() if name in scope.relations} if last else {}
     for code, name in enumerate(scope.relations):
         ours = _Relation.of(sample, name)
-        if ours.tables:
-            logs[short_name(name)] = ours.log()
         if last and name in last.scope.relations and (theirs := _Relation.of(last, name)).tables:
+            ours = replace(ours, pasts=_pasts(ours, theirs, found.where(found.relations == code).merged()))
             its_events = events.where(events.relations == code)
             new = _new_rows(ours, theirs)
             codes = np.full_like(new.relations, labels.dated_relations.index(name))
@@ -122,8 +125,22 @@ def compare_rows(
             )
             if _has_stragglers(ours, theirs):  # Tonight they may be all that precedes a lost day.
                 late[name] = ours.end // DAY
-    sample = replace(sample, scope=scope.model_copy(update={"late": late}))
-    return Compared(sample.write(task), Findings(logs=logs, overlaps=overlaps), _joined(NewRows, *new_rows))
+        if ours.tables:
+            logs[short_name(name)], pasts[name] = ours.log(), ours.pasts
+    sample = replace(sample, scope=scope.model_copy(update={"late": late, "pasts": pasts}))
+    findings = Findings(logs=dict(_fitting(logs)), overlaps=overlaps)
+    return Compared(sample.write(task), findings, _joined(NewRows, *new_rows))
+
+
+def _fitting(logs: dict[str, Log]) -> Iterator[tuple[str, Log]]:
+    """The census must fit in the catalog. The largest relations come first, and no feed is left out."""
+    room = _MOST_LOGS
+    listed: set[str | None] = {None}
+    for name, log in logs.items():
+        room -= len(log.tables)
+        tables = [table for table in log.tables if room >= 0 or table.feed not in listed]
+        listed.update(table.feed for table in tables)
+        yield name, log.model_copy(update={"tables": tables})
 
 
 def _joined(kind: type[T], *parts: T | None) -> T:
@@ -143,19 +160,23 @@ class _Relation:
     nodes: LastSeen
     tables: dict[int, I64]
     """The places of each table's dated rows."""
+    pasts: dict[int, Past]
 
     @classmethod
     def of(cls, sample: RowSample, name: str) -> Self:
         code = list(sample.scope.relations).index(name)
         rows = sample.rows.where(sample.rows.relations == code)
         rows = rows.take(np.argsort(rows.times, kind="stable"))
+        tables = {int(rows.tables[places[0]]): places for places in rows.by_table()}
+        unseen = {table: Past(int(rows.times[at[0]]) // DAY, has_moved=False) for table, at in tables.items()}
         return cls(
             sample=sample,
             limit=sample.scope.relations[name],
             rows=rows,
             events=sample.events.where(sample.events.relations == code),
             nodes=sample.nodes.where(sample.nodes.relations == code),
-            tables={int(rows.tables[places[0]]): places for places in rows.by_table()},
+            tables=tables,
+            pasts=unseen | sample.scope.pasts.get(name, {}),
         )
 
     @property
@@ -168,13 +189,14 @@ class _Relation:
     def log(self) -> Log:
         return Log(
             end=self.end,
-            tables=list(map(self._log_of, self.tables)) if 1 < len(self.tables) <= _MOST_TABLES else [],
+            tables=list(map(self._log_of, self.tables)) if len(self.tables) > 1 else [],
             lull=_lull(self.rows.times[self.rows.times != UNDATED]),
         )
 
     def _log_of(self, table: int) -> Log:
         times = self.times(table)
-        others = (other for other in self.tables if other != table)
+        eve = int(times[-1]) // DAY - 1  # A table that began before then ran beside it, as a feed of its own.
+        others = (other for other, past in self.pasts.items() if past.first_day >= eve and other != table)
         has_heir = any(self._follows(other, times) and self._may_replace(other, table) for other in others)
         feed = None if has_heir else short_name(self.sample.scope.title(table))
         return Log(end=times[-1], lull=_lull(times), feed=feed)
@@ -241,6 +263,35 @@ def _new_rows(ours: _Relation, theirs: _Relation) -> Rows:
     return rows.take(np.argsort(rows.hashes)[: ours.sample.scope.newest])
 
 
+def _pasts(ours: _Relation, theirs: _Relation, found: Rows) -> dict[int, Past]:
+    """Names and places change, so a table goes on in whichever has the oldest of its rows that are left.
+
+    Any other has begun since the last run. So has a live table that has handed its old rows to an archive.
+    """
+    handed_on: dict[int, Past] = {}
+    is_known = (theirs.rows.hashes <= ours.limit) | _are_among(theirs.rows.hashes, theirs.sample.sought)
+    for table, places in theirs.tables.items():
+        rows, past = theirs.rows.take(places[is_known[places]]), theirs.pasts[table]
+        is_gone = ~_are_among(rows.hashes, found.hashes)
+        for now in found.tables[found.hashes.searchsorted(rows.hashes[~is_gone][:1])].tolist():
+            if now in ours.tables:
+                passed = _passed(rows.times, is_gone, before=ours.end)
+                has_expiry = _count(rows.sources[:passed]) >= min(_count(rows.sources), FEWEST_NODES)
+                if has_expiry or ours.times(now)[0] < rows.times[0]:
+                    past = past._replace(has_moved=True)
+                handed_on[now] = min(past, handed_on.get(now, past))
+    newest = ours.rows.take(np.array([places[-1] for places in ours.tables.values()], np.int64))
+    archived = newest.times[~np.isin(newest.hashes, theirs.rows.hashes)].min(initial=ours.end)
+    for table, past in handed_on.items():
+        if ours.times(table)[0] > archived:  # The archive may have its rows in another form.
+            handed_on[table] = past._replace(first_day=ours.pasts[table].first_day)
+    renewed = {_successor(table, theirs.sample.scope, ours.sample.scope) for table in theirs.tables}
+    return {
+        table: handed_on.get(table, Past(max(past.first_day, theirs.end // DAY), has_moved=table in renewed))
+        for table, past in ours.pasts.items()
+    }
+
+
 def _has_late_rows(ours: _Relation, theirs: _Relation) -> bool:
     rows = ours.rows.where((ours.rows.hashes <= theirs.limit) & (ours.rows.times <= theirs.end))
     return not np.isin(rows.hashes[rows.times != UNDATED], theirs.rows.hashes).all()
@@ -275,6 +326,8 @@ def _overlap(
     is_passed = np.zeros(len(is_gone), np.bool_)
     losses: list[LostRows] = []
     gone_back = []
+    gaps = []
+    holes: list[Hole] = []
     for table, places in theirs.tables.items():
         successor = _successor(table, theirs.sample.scope, ours.sample.scope)
         if successor in ours.sample.scope.states:
@@ -286,7 +339,10 @@ def _overlap(
         passed = _passed(
             times, is_gone[known] & ~_are_covered(times, is_gone[known], starts), before=latest_middle
         )
-        if not _has_moved(theirs.rows.take(known), is_gone[known], is_sampled[known], passed, span, late):
+        rows, its_late = theirs.rows.take(known), late if theirs.pasts[table].has_moved else 0
+        holes += _holes(theirs.sample.scope.title(table), rows, is_gone[known], passed)
+        if passed and not _has_moved(rows, is_gone[known], is_sampled[known], passed, span, its_late):
+            gaps.append(theirs.sample.scope.title(table))
             passed = 0
         is_passed[known[:passed]] = True
         newer_half = known[(passed + len(known)) // 2 :][::-1]
@@ -307,6 +363,8 @@ def _overlap(
         expired_hubs=[] if has_common_days else theirs.largest_shares(),
         lost=max(losses, key=lambda loss: loss.least_share, default=None),
         gone_back=gone_back[0] if gone_back else None,
+        gap=gaps[0] if gaps else None,
+        hole=holes[0] if holes else None,
         rewritten=_rewritten(events.where(~is_excused), theirs.events),
         common=_common_days(ours, theirs, staying, range(since, until)) if has_common_days else None,
     )
@@ -354,18 +412,48 @@ def _has_moved(rows: Rows, is_gone: Mask, is_sampled: Mask, passed: int, span: i
     """Whether the table's start has moved on, so that only stragglers are left before the rows that went.
 
     It has not if half a usual day's rows are left there, or if all are and they lead right up to the gap.
-    Rows were seen to come late until the day `late`, so a few from before then show nothing.
+    Rows were seen to come late until the day `late`, so a few from before then show nothing. It is 0 for a
+    table that has only ever grown.
     """
     is_passed = np.arange(len(is_gone)) < passed
     since, _ = _busiest_stretch(rows.where(is_passed & is_gone & is_sampled), span)
     is_older = is_sampled & (rows.times < since)
     is_before_gap = rows.times < rows.times[is_gone].min(initial=since)
     just_before = rows.sources[is_before_gap & (rows.times >= since - span)]  # A basket has many rows.
-    fewest = FEWEST_NODES if late >= (since - span) // DAY else 2
+    fewest = FEWEST_NODES if late >= (since - span) // DAY else 1
     if not is_gone[is_older].any() and _count(just_before) >= fewest:
         return False
     left = int(np.count_nonzero(is_older & ~is_gone))
     return left < FEWEST_NODES or _GONE_FOR_EACH_KEPT * left < _usual_day(rows.times[is_sampled & ~is_passed])
+
+
+def _holes(table: str, rows: Rows, is_gone: Mask, passed: int) -> Iterator[Hole]:
+    """The stretches of a day or more that had rows and have none, in the midst of rows that are left.
+
+    The rows before one must lead right up to it. If they do not, it may be the start of a window, in a table
+    that also keeps an import or some stragglers.
+    """
+    times, left = rows.times, np.flatnonzero(~is_gone)
+    for at in np.flatnonzero((np.diff(times[left]) >= DAY) & (np.diff(left) > FEWEST_NODES)).tolist():
+        first = int(
+            times.searchsorted(times[left[at]], "right")
+        )  # A moment that has kept a row is not in it.
+        after = int(times.searchsorted(times[left[at + 1]]))
+        before, gone = slice(times.searchsorted(times[first - 1] - DAY, "right"), first), slice(first, after)
+        if (
+            passed <= first < after
+            and times[first] - times[first - 1] < (np.diff(times[first:]).max() // DAY + 1) * DAY
+            and _are_many(rows, before)
+            and _are_many(rows, gone)
+            and _GONE_FOR_EACH_KEPT * is_gone[before].mean() < 1
+        ):
+            yield Hole(table=table, first=times[first], last=times[after - 1])
+
+
+def _are_many(rows: Rows, some: slice) -> bool:
+    """Whether it would take more than a few erased nodes to remove these."""
+    ends = rows.sources[some], rows.targets[some]
+    return bool(_least_share(rows.hashes[some], *ends, np.ones(len(ends[0]), np.bool_)))
 
 
 def _usual_day(times: I64) -> float:

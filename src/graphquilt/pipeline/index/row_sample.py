@@ -196,6 +196,15 @@ def _sums(places: I64, values: I64) -> I64:
     return sums
 
 
+class Past(NamedTuple):
+    """What the runs so far have seen of one table's rows of one relation."""
+
+    first_day: int
+    """That of its oldest row when it began, or that on which the last run without it ended, if later."""
+    has_moved: bool
+    """Whether its start has ever changed, as that of a log which only grows does not."""
+
+
 class Scope(Frozen):
     """What a run samples."""
 
@@ -216,6 +225,8 @@ class Scope(Frozen):
     """How many are sampled of each type of each relation, if it has so many."""
     late: dict[str, int] = Field(default_factory=dict)
     """By relation, the last day on which a run found a row that was no newer than the run before."""
+    pasts: dict[str, dict[int, Past]] = Field(default_factory=dict)
+    """By relation and table."""
 
     @classmethod
     def of(cls, snapshot: Snapshot, labels: Labels) -> Self:
