@@ -232,3 +232,10 @@ def test_a_run_that_starts_again_leaves_all_but_its_scratch_to_retention(nights,
     driver._schedule = Mock(**{"backlog.stored.return_value": [revived[1], scratch]})
     driver._restart(run.spec, "for a test")
     assert [is_there(nights, ref) for ref in (revived[1], scratch)] == [True, False]
+
+
+def test_a_revived_runs_vectors_are_cared_for_while_it_is_queued_again(nights, revived):
+    unfinished = write(nights, nights.submit("evening"))
+    kept = {(ref.space, ref.digest) for ref in Inventory(nights.ledger, nights.blobs).all_kept()}
+    assert (revived[1].space, revived[1].digest) in kept
+    assert (unfinished.space, unfinished.digest) not in kept

@@ -171,7 +171,10 @@ def unnamed_blobs(ledger: Ledger, blobs: Blobs, named: Collection[BlobRef]) -> l
     spaces = blobs.spaces()
     preserved, _ = _recorded(ledger)
     known = _known_runs(ledger)
-    under_way = [run.space for run in ledger.queue()]
+    # A run that is queued again may have been published before the catalog went back.
+    finished = {*filter(completion.is_space_of_one, spaces)}
+    finished |= {space for space in preserved.runs if space.endswith(_OF_THE_LAST_STEP)}
+    under_way = [run.space for run in ledger.queue() if not any(map(run.owns, finished))]
     work = {
         space
         for space in filter(_is_work, spaces)
