@@ -174,7 +174,10 @@ def unnamed_blobs(ledger: Ledger, blobs: Blobs, named: Collection[BlobRef]) -> l
     # A run that is queued again may have been published before the catalog went back.
     finished = {*filter(completion.is_space_of_one, spaces)}
     finished |= {space for space in preserved.runs if space.endswith(_OF_THE_LAST_STEP)}
-    under_way = [run.space for run in ledger.queue() if not any(map(run.owns, finished))]
+    queue = ledger.queue()
+    revived = {run.space for run in queue if any(map(run.owns, finished))}
+    under_way = {run.space for run in queue} - revived
+    known -= revived
     work = {
         space
         for space in filter(_is_work, spaces)
