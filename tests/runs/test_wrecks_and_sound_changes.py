@@ -538,3 +538,18 @@ def test_a_day_that_keeps_some_of_its_rows_is_not_called_lost(chain):
 
     assert not night(*[300] * 20)
     assert "has lost its rows" not in night(300, 300, 300, 5, *[300] * 17)
+
+
+@pytest.mark.parametrize(("days", "is_held"), [(27, True), (30, False), (31, False)])
+def test_older_edges_are_held_though_the_current_run_is_of_0_3_and_recorded_no_end(
+    nights, chain, days, is_held
+):
+    chain.night(log([100] * 30))
+    counts = figures(chain.latest).census
+    nights.complete(
+        nights.submit("old"), FULL.model_copy(update={"nodes": counts.nodes, "edges": counts.edges})
+    )
+    chain.night(log([100] * days))
+    tonight = figures(chain.latest).census.model_copy(update={"overlaps": {}})
+    assert (nights.complete(nights.submit("new"), tonight) == "held") == is_held
+    assert ("older than one that run old has seen" in (nights.ledger.run("new").reason or "")) == is_held

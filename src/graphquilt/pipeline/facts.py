@@ -271,6 +271,8 @@ class Census(Facts):
     """No edge between the two is dated earlier."""
     last_time: int | None = None
     """That of the latest edge, whether or not it is believed."""
+    previous_latest: int | None = None
+    """The latest time in the previous run's manifest, if its record lacks an `end`, as those of 0.3 do."""
     undated: list[str] | None = None
     """The `short_name`s of the relations that may have edges without a time. Old or huge runs lack it."""
     # Readers of 0.4 open no run whose `logs` lack the fields that they had then.

@@ -173,6 +173,13 @@ def _why_earlier(run: RunRecord, tonight: Census | None, current: RunRecord) -> 
             lag = timedelta(seconds=current.newest_edge - newest)
             return f"its newest edge is older than that of run {current.id}, by {lag}: {_AS_A_BACKFILL}"
         return None
+    seen = tonight.previous_latest if tonight and run.continues == current.id else None
+    if seen is not None and newest is not None and seen - newest > SAME_END:
+        # It has continued that run, so no repeat may make a backfill of it.
+        return (
+            f"its newest edge is older than one that run {current.id} has seen, of {moment(seen)}: "
+            "if that time was wrong, promote the run"
+        )
     ours = run.date.end if run.date else newest
     theirs = current.date.first if current.date else current.newest_edge
     if theirs is None:

@@ -245,6 +245,7 @@ def census(
         lenient_end=labels.period.lenient_end if labels.period.lenient_end > labels.period.end else None,
         first_stray=labels.period.first_stray,
         last_time=labels.last_time,
+        previous_latest=_unrecorded_end(task),
         undated=[short_name(name) for name in labels.undated_relations],
         dated=dated.logs if dated else {},
         overlaps=dated.overlaps if dated else {},
@@ -260,6 +261,13 @@ def census(
 def _types_with_other_ids(task: Task, labels: Labels) -> list[str]:
     before = last_run(task).types if task.spec.continues else ()
     return [kind.name for kind in before if labels.types.get(kind.name, kind.textual) != kind.textual]
+
+
+def _unrecorded_end(task: Task) -> int | None:
+    if task.spec.previous is None or task.spec.continuation == "none" or task.spec.previous_end is not None:
+        return None
+    latest = last_run(task).latest
+    return None if latest == UNDATED else latest
 
 
 def _ends_earlier(labels: Labels, previous_end: int | None) -> bool:
