@@ -7,8 +7,8 @@
 **Cause.** Not proved. One such warning can come by chance in that test. Its readers run in the test's process, and a coordinator may be killed between their `connect` and their handshake.
 Python 3.11.7 then raises from `wrap_socket` without closing the socket that it has just made, and warns when it collects it (gh-113280). A listener that was closed at that moment gave this warning through `Poster.post`. The request fails as it should, and no descriptor stays open.
 
-**Fix.** The tests ignore that one warning: an unclosed TLS socket that has no peer. Any other is still an error.
+**Fix.** On a Python before 3.11.8, the tests close that socket for it. At first they ignored the warning of any unclosed TLS socket without a peer, which also hid one that we leave open after a reset.
 
-**Cost.** A socket that we leave open after its peer has reset it goes unnoticed too.
+**Cost.** None. Every warning is an error again.
 
-**Test.** None, since the fault is Python's, and 3.11.8 mends it.
+**Test.** `tests/test_tls_sockets.py`. Its first test fails without the fix, and its second with that filter.

@@ -30,3 +30,31 @@ It passed over any run that had no calm twin. That now breaks `enough evidence`.
 
 At 7e0c7703, `--engine dask --seed 0 --minutes 10` broke no rule: 8 faults, 16 runs of which 14 were compared, and 6,445 reads, at a load of over 100 on 32 cores.
 That record has no rollback and no promotion. On Ray, this copy was only tried through one drain, and was stopped before its end.
+
+## A second reading, against 9a4aec29
+
+A model that wrote none of these changes read them, and every changed or removed line under `tests/` since a16345f2.
+
+| Change | Verdict |
+|---|---|
+| A refresh's share of the work, from .6 to .68 | **Looser, and the system fails the old limit:** ten nights give .662 to .666. That is [the cost of ni1](bug-ni1-a-refresh-kept-erased-purchases.md), which stays. Without the bystanders' arcs they give .35 to .39, and a new test holds that to .6 |
+| The export that overtakes another had a reader of its own | **Looser, and restored.** Threads may share a reader. The old cases pass, and so does the new one. That only the export's own thread counts steps loses none, since those exports have no other |
+| A filter for unclosed TLS sockets | **Looser, and removed.** We showed that it hid a leak of our own. [f21](bug-f21-a-socket-that-python-left-open.md) has another fix |
+| K48: 2.5 GiB a core, from 2 | As at 9a4aec29, but **looser than before it, and the system fails the old limit.** That is back as [an expected failure](bug-k48-the-full-size-needs-more-memory.md) |
+| us8: the other command must now ask for the turn | Stricter. The turn must still be given up. It must also be kept from a mere name, and the engine must be closed. The test is newer than 9a4aec29 |
+| A counted write of days 1 and 4 became one of days 5 and 6 | The old test was wrong: it excused the input of ya1. Days 1 and 4 must now be refused, and an expired day has its own test |
+| The tables' fault tests wait for step 10 of 11, not 9 of 10 | As strict. It must still be `write_lists`, and the faults are the same |
+| A late basket is now seen to come (kn34) | It asks less of a sound night, which has a wreck's rows. The old scene must now be held, and a window must settle it. The test is newer than 9a4aec29 |
+| The expected failures of kn3 and kn34 have other scenes | Sound. Their old scenes are now ordinary tests |
+
+Ten names of tests had gone by d3031cf2.
+
+| The test | Verdict |
+|---|---|
+| A search of a vast type gives up | It demanded the cut-off that caused part of K17. Its successor demands the right answer. Nothing now bounds a search's time, which is that fix's stated cost |
+| Groups of centres lead to 95% | The groups are gone. The same 95% is asked of the search that is left, and every one of the best cells among 160,000 |
+| The report owns up to a poor search | That search must now be exact. `test_wide_searches.py` compares the report of an inexact one with the truth, as closely |
+| Three on parts that a manifest does not list | Renamed. The same scenes must be refused, where rows were dropped in silence |
+| Two on a reader's and an upload's lapsed hold | Renamed, with the same assertions. They end both of a hold's leases |
+| One member permits a partition | Stricter. It lost only the demand that no quorum be asked, which was kn14 |
+| The old version keeps nobody out while it is paused in a write | A writer now waits, which is the cost of kn28. The old test let a confirmed write be lost |

@@ -18,6 +18,7 @@ from graphquilt.cluster import local
 from graphquilt.home import Port
 from tests.bucket_proxy import BucketProxy
 from tests.local_cluster import LocalCluster
+from tests.tls_sockets import close_what_python_drops
 
 S3_BUCKET = "graphs"
 S3_KEY, S3_SECRET = "tester", "not-a-secret"
@@ -49,6 +50,10 @@ SLOW_AMONG_THE_QUICK = {
     "reading/test_old_runs.py",
 }
 SERVICES = {"s3_server", "idle_cluster"}
+
+
+def pytest_configure() -> None:
+    close_what_python_drops()
 
 
 def pytest_itemcollected(item: pytest.Function) -> None:

@@ -85,8 +85,8 @@ class Interleaver:
         return wrapped
 
 
-@pytest.mark.parametrize("other", ["a", "b"])
-def test_an_export_may_be_overtaken_at_any_step(exporters, place, monkeypatch, other):
+@pytest.mark.parametrize(("other", "apart"), [("a", False), ("a", True), ("b", False)])
+def test_an_export_may_be_overtaken_at_any_step(exporters, place, monkeypatch, other, apart):
     interleaver = Interleaver(monkeypatch)
     for step in itertools.count():
         out = f"{place}/{step}"
@@ -94,7 +94,7 @@ def test_an_export_may_be_overtaken_at_any_step(exporters, place, monkeypatch, o
 
         def overtake(out=out, outcomes=outcomes):
             exporters.check(out)
-            outcomes.append((other, exporters.export(other, out, apart=True)))
+            outcomes.append((other, exporters.export(other, out, apart=apart)))
             exporters.check(out)
 
         interleaver.countdown = step

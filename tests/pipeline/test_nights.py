@@ -1,6 +1,7 @@
 """A run continues the last one when the graph is the same, and starts afresh when it only looks so."""
 
 import shutil
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -8,6 +9,7 @@ import pytest
 
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
+from graphquilt.pipeline.held import Mark
 from graphquilt.pipeline.layout import layout
 from graphquilt.published.format import Manifest
 from graphquilt.storage.blobs.folder import FolderBlobs
@@ -80,6 +82,16 @@ def test_ten_nights_keep_the_space_and_the_quality(folder, first, continuation, 
     assert new.sum() > 500
     assert continued.mean() >= afresh.mean() - 0.01
     assert continued[new].mean() >= afresh[new].mean() - 0.02
+
+
+def test_a_refresh_has_under_six_tenths_of_the_work_but_for_its_bystanders(folder, first, monkeypatch):
+    """Their arcs are the price of forgetting erased edges, and must hide no other growth."""
+    no_bystanders = SimpleNamespace(**Mark.__members__ | {"FORGETTING": 0})
+    monkeypatch.setattr("graphquilt.pipeline.cut.votes.Mark", no_bystanders)
+    last = first
+    for night in range(1, 11):
+        last = embed(folder, last, night=night, continuation="incremental")[0]
+        assert sum(last.facts("train", "work")) < 0.6 * sum(first.facts("train", "work"))
 
 
 def test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them(tmp_path):
