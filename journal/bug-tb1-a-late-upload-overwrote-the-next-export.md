@@ -16,8 +16,26 @@
 
 A store that will not copy gets a conditional create, and the writer removes its file if the claim has changed meanwhile.
 
-**What is left.** S3 copies at most 5 GB in a request, and a conditional create must fit in memory, which we limit to 512 MB. A file that can take neither way is uploaded as before. If the claim has changed afterwards, its writer removes `_SUCCESS` and the file, so that no wrong export stands unless it dies just then. Closing this takes a copy in parts, or a conditional completion. obstore 0.12 has neither.
+**What that left.** S3 copies at most 5 GB in a request, and a conditional create must fit in memory, which we limit to 512 MB. A file that can take neither way is uploaded as before. If the claim has changed afterwards, its writer removes `_SUCCESS` and the file, so that no wrong export stands unless it dies just then. Closing this takes a copy in parts, or a conditional completion. obstore 0.12 has neither.
 
 **The cost.** In a bucket, a copy, a delete and a look for each file. A file of over 5 GB has its first 5 GB uploaded twice. Without the right to delete, an export takes twice the room. None of this was timed.
 
 **The tests** are in `tests/export/test_reused_places.py`.
+
+## Large files
+
+An upload in parts that is still open is as good as a hidden file: it was begun before the writer's last look at the claim, and fails once it is aborted. So whoever claims a place now lists and aborts those that have an export's names.
+
+| Option | What we found |
+|---|---|
+| A conditional completion, or a copy in parts | The library has neither. Our own upload would lose its settings for encryption, and a condition stops no added file |
+| Signing requests ourselves | The library does not give out the credentials that it has found |
+| **Having the library sign them** | It signs all of an endpoint's URL, with a query. SeaweedFS then listed and aborted the upload, and the writer got `NoSuchUpload`. AWS was not tried |
+
+A writer looks whether the store shows its hidden upload. If not, it tries the copy whatever the size. If that fails too, the export is refused, unless the place has the run's ID in its name.
+
+**A second bug.** A writer whose file had come in time, and who was paused before its look afterwards, took back the next export's file of that name. Files that are not copied now carry their claim's tag as an attribute. A writer takes back only its own, and no export accepts another's.
+
+**Still open.** If the paused writer's keys may list uploads and the next one's may not, nothing is aborted. To refuse then would refuse every export by such keys, since the place looks like a new one.
+
+**The cost.** One request for each claim on S3, and one for each large file.

@@ -12,3 +12,12 @@ The endpoint alone would turn away workers that reach one server by another addr
 **The cost.** A listing for each level of the URL. If the endpoints differ and no object is to be seen, the client writes alone. One address that means two servers, such as localhost, is noticed only by a live client. So is another server, if the client's was down when it asked.
 
 **The tests** are `test_workers_write_nothing_to_another_server` and the two after it.
+
+## One address, two servers
+
+An equal endpoint now counts only on the same machine, in the same network namespace. With no endpoint, a bucket's name is the same everywhere. Any other worker must see one of the client's objects.
+If there is none, the client leaves a hidden one above the place, which itself stays empty. A client whose listing fails records that, where it used to leave no stamp, so workers elsewhere leave the export to it.
+
+**The cost.** The client also writes alone if it may list nothing above the place, or if all that it saw has gone. A record of a client of 0.4 still has no stamp.
+
+**The tests** are `test_workers_on_another_machine_do_not_go_by_the_address` and the one after it.

@@ -1,14 +1,20 @@
 """A writer is paused, and its place is meanwhile emptied and given to the next run."""
 
 import itertools
+import os
 from contextlib import suppress
+from dataclasses import replace
 
+import httpx
 import pytest
+from obstore import open_writer
 from obstore.exceptions import GenericError
 from obstore.store import S3Store
 
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.published.export import places
+from graphquilt.published.export.formats import File
+from graphquilt.storage import object_stores, open_uploads
 from graphquilt.storage.object_stores import locate
 from tests.export.looking import contents
 from tests.export.test_export_races import Interleaver, exporters  # noqa: F401
@@ -61,20 +67,27 @@ def test_a_writer_that_wakes_at_any_step_leaves_the_next_export_as_it_was(runs, 
     assert step > 20
 
 
-def wake_after_the_last_look(runs, url, monkeypatch, format):
+def wake_after_the_last_look(runs, url, monkeypatch, format, ending="", has_arrived=False):
     """Returns the next run's export as it was confirmed, while an upload that needs no copy was paused."""
     confirmed = {}
     add = places.Bucket._add_directly
 
+    def use_again():
+        monkeypatch.setattr(places.Bucket, "_add_directly", add)
+        empty(url)
+        runs["b"].export(url, format=format)
+        confirmed.update(visible(url))
+
     def late(place, name, content, size):
         def check():
+            is_due = name.endswith(ending) and not confirmed
+            if is_due and has_arrived and place.has(name):
+                use_again()
             content.check()
-            monkeypatch.setattr(places.Bucket, "_add_directly", add)
-            empty(url)
-            runs["b"].export(url, format=format)
-            confirmed.update(visible(url))
+            if is_due and not has_arrived:
+                use_again()
 
-        add(place, name, places.Content(content.chunks, check), size)
+        add(place, name, replace(content, check=check), size)
 
     monkeypatch.setattr(places.Bucket, "_add_directly", late)
     with pytest.raises(GraphquiltError, match="holds the export of run b"):
@@ -88,21 +101,71 @@ def test_a_late_file_does_not_stay_in_a_store_that_will_not_copy(runs, s3_url, m
     assert wake_after_the_last_look(runs, s3_url, monkeypatch, format) == visible(s3_url)
 
 
-def test_a_late_file_that_is_too_large_to_copy_leaves_no_wrong_export(runs, s3_url, monkeypatch):
-    for limit in "_LARGEST_COPY", "_LARGEST_CREATE":
-        monkeypatch.setattr(places, limit, 10)
-    confirmed = wake_after_the_last_look(runs, s3_url, monkeypatch, "npy")
+@pytest.fixture
+def large_files(monkeypatch):
+    """The vectors are padded until they are uploaded in parts, and count as too large to be copied."""
+
+    def padded(file, blobs, chunks=File.chunks):
+        yield from chunks(file, blobs)
+        yield bytes(6 << 20) if file.name.endswith("vectors.npy") else b""
+
+    monkeypatch.setattr(File, "chunks", padded)
+    for limit in "_LARGEST_COPY", "_LARGEST_CREATE", "_PART_BYTES":
+        monkeypatch.setattr(places, limit, 5 << 20)
+    monkeypatch.setattr(S3Store, "copy", refuse)
+
+
+@pytest.mark.parametrize("has_arrived", [False, True])
+@pytest.mark.parametrize("variable", ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"])
+def test_a_late_file_that_is_too_large_to_copy_spares_the_next_export(
+    runs, s3_url, large_files, monkeypatch, variable, has_arrived
+):
+    monkeypatch.setenv(variable, os.environ["AWS_ENDPOINT_URL"])
+    confirmed = wake_after_the_last_look(runs, s3_url, monkeypatch, "npy", "vectors.npy", has_arrived)
+    assert visible(s3_url) == confirmed
+
+
+def test_a_writer_whose_file_came_in_time_takes_nothing_back(runs, s3_url, monkeypatch):
+    monkeypatch.setattr(S3Store, "copy", refuse)
+    assert wake_after_the_last_look(runs, s3_url, monkeypatch, "npy", has_arrived=True) == visible(s3_url)
+
+
+def wake_unseen(runs, url, monkeypatch):
+    """Only the first writer's keys may list uploads."""
+    monkeypatch.setattr(places.Bucket, "uploads", lambda _: [])
+    return wake_after_the_last_look(runs, url, monkeypatch, "npy", "vectors.npy")
+
+
+def test_a_late_file_that_is_too_large_to_copy_leaves_no_wrong_export(runs, s3_url, large_files, monkeypatch):
+    confirmed = wake_unseen(runs, s3_url, monkeypatch)
     assert "_SUCCESS" not in visible(s3_url)
     runs["b"].export(s3_url, format="npy")
     assert contents(s3_url) == confirmed
 
 
-def test_a_file_that_is_too_large_to_copy_is_whole(runs, s3_url, tmp_path, monkeypatch):
-    for limit in "_LARGEST_COPY", "_LARGEST_CREATE":
-        monkeypatch.setattr(places, limit, 200)
+def test_a_file_that_is_too_large_to_copy_is_whole(runs, s3_url, tmp_path, large_files):
     for out in s3_url, tmp_path / "calm":
         runs["a"].export(out, format="npy")
     assert contents(s3_url) == contents(tmp_path / "calm")
+
+
+def test_an_upload_that_nobody_could_abort_needs_a_place_of_the_runs_own(
+    runs, s3_url, large_files, monkeypatch
+):
+    monkeypatch.setattr(open_uploads, "_send", lambda *_: httpx.Response(403))
+    with pytest.raises(UsageError, match="ListBucketMultipartUploads"):
+        runs["a"].export(f"{s3_url}/latest", format="npy")
+    runs["a"].export(f"{s3_url}/run=a", format="npy")
+    assert "_SUCCESS" in visible(f"{s3_url}/run=a")
+
+
+def test_a_forked_process_aborts_uploads_too(s3_url, monkeypatch):
+    store, prefix = locate(s3_url)
+    writer = open_writer(store, f"{prefix}/a b+c=d.npy", buffer_size=10)
+    writer.write(bytes(50))
+    monkeypatch.setattr(object_stores, "is_relayed", lambda: True)
+    [upload] = open_uploads.under(s3_url, prefix)
+    assert open_uploads.abort(s3_url, upload) and not open_uploads.under(s3_url, prefix)
 
 
 def test_a_writer_does_not_take_the_next_exports_mark_for_its_own(runs, place, monkeypatch):

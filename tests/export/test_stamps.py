@@ -5,12 +5,14 @@
 import errno
 import os
 import shutil
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from typer.testing import CliRunner
 
 from graphquilt.cli import app
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import places, stamps
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.exporting.client import ExportClient
@@ -56,6 +58,38 @@ def test_workers_write_nothing_to_another_server(fleet, s3_url, tmp_path_factory
         assert not contents(s3_url)
     assert fleet.client.wait(export).state == "complete"
     assert exported_run(s3_url) == "run"
+
+
+@pytest.mark.parametrize("client", ["has the same address", "found its server down"])
+def test_workers_on_another_machine_do_not_go_by_the_address(fleet, s3_url, monkeypatch, client):
+    with monkeypatch.context() as patch:
+        elsewhere(patch)
+        failure = UnavailableError("down") if "down" in client else None
+        patch.setattr(stamps, "_objects_around", Mock(return_value=[["its own object"]], side_effect=failure))
+        export = fleet.request("run", s3_url)
+    fleet.end_due()
+    assert not contents(s3_url)
+    assert fleet.client.wait(export).state == "complete"
+
+
+def elsewhere(patch):
+    def read(path, *options, read_text=Path.read_text, **named):
+        return "another machine's" if path.name == "boot_id" else read_text(path, *options, **named)
+
+    patch.setattr(Path, "read_text", read)
+
+
+def test_workers_on_another_machine_know_a_bucket_that_was_empty(
+    fleet, s3_url, tmp_path_factory, monkeypatch
+):
+    with serving_s3(tmp_path_factory.mktemp("empty")) as endpoint:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint)
+        with monkeypatch.context() as patch:
+            elsewhere(patch)
+            fleet.request("run", s3_url)
+        assert not contents(s3_url)
+        fleet.end_due()
+        assert exported_run(s3_url) == "run"
 
 
 def test_workers_may_reach_the_same_server_by_another_address(fleet, s3_url, request):

@@ -35,7 +35,8 @@ class _Call(NamedTuple):
 
 
 class _Fetched:
-    def __init__(self, content: bytes) -> None:
+    def __init__(self, content: bytes, attributes: dict[str, str]) -> None:
+        self.attributes = attributes
         self._content = content
 
     def bytes(self) -> bytes:
@@ -54,7 +55,7 @@ class RelayedStore:
         self._call = functools.partial(_Call, url, timeout, environment)
 
     def get(self, *arguments: object, **options: object) -> _Fetched:
-        return _Fetched(self._relay("get", *arguments, **options))
+        return _Fetched(*self._relay("get", *arguments, **options))
 
     def list(self, *arguments: object, **options: object) -> _Listing:
         return _Listing(self._relay("list", *arguments, **options))
@@ -130,9 +131,13 @@ def _answer(line: Connection, opening: "threading.Lock") -> None:
                     del os.environ[name]
                 os.environ.update(call.environment)
                 store, _ = object_stores.locate(call.url, timeout=call.timeout)
-            answer = getattr(store, call.method)(*call.arguments, **call.options)
+            ours = {"signed_url": functools.partial(object_stores.signed_url, call.url)}
+            answer: Any = (ours.get(call.method) or getattr(store, call.method))(
+                *call.arguments, **call.options
+            )
             if call.method == "get":
-                answer = bytes(answer.bytes())
+                attributes = answer.attributes  # Reading uses the answer up.
+                answer = bytes(answer.bytes()), attributes
             elif call.method == "list" and "chunk_size" in call.options:  # Such a caller wants the first.
                 answer = list(itertools.islice(answer, 1))
             elif call.method == "list":

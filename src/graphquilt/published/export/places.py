@@ -7,6 +7,7 @@ whole or not at all, and has the same contents whoever writes it, so any write m
 A writer may be paused for days, and someone may meanwhile empty the place and use it again. So a file is
 written under a hidden name, the claim is checked, and it gets its own name in one step that fails if the
 hidden file is gone. Whoever claims a place first deletes the hidden files that are left there.
+A file that is too large to copy is uploaded in parts instead, and whoever claims a place aborts such uploads.
 
 `_SUCCESS` must not appear after a rollback either. Its hidden file is a *draft*, which a rollback deletes.
 """
@@ -40,6 +41,7 @@ from graphquilt.published.export.options import (
     TableOptions,
 )
 from graphquilt.settings import DIMENSION, Frozen
+from graphquilt.storage import open_uploads
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.object_stores import (
     create_object,
@@ -72,6 +74,9 @@ _LASTING_ERRORS: Final = {
 }
 _NO_LINKS: Final = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK}
 """How s3fs, gcsfuse and many SMB shares refuse a hard link."""
+_OUR_NAMES: Final = re.compile(r"vectors\.txt|[^/]+/\w+\.npy|.+-[0-9a-f]{12}\.parquet|groups\.parquet")
+_TAG: Final = "graphquilt"
+"""A file that is not copied has its claim's tag in this attribute."""
 _PART_BYTES: Final = 16 << 20
 _MOST_PARTS: Final = 10_000
 """S3 takes no more for one object."""
@@ -126,6 +131,8 @@ class Content:
     chunks: Callable[[], Iterator[bytes]]
     check: Callable[[], object] = lambda: None
     most_bytes: int = 0
+    run_id: str = ""
+    tag: str = ""
 
     def __iter__(self) -> Iterator[bytes]:
         yield from self.chunks()
@@ -151,6 +158,12 @@ class Folder:
     def partials(self) -> list[str]:
         with self._our_errors():
             return [path.name for path in self._path.glob(f"{_PARTIAL}*")]
+
+    def uploads(self) -> list[open_uploads.OpenUpload]:
+        return []
+
+    def tag_of(self, name: str) -> str | None:
+        return None
 
     def remove(self, name: str) -> None:
         with self._our_errors():
@@ -285,6 +298,13 @@ class Bucket:
         names = (item["path"].removeprefix(self._prefix) for item in found)
         return [name for name in names if name.startswith(_PARTIAL)]
 
+    def uploads(self) -> list[open_uploads.OpenUpload]:
+        """The unfinished ones that would become one of an export's files."""
+        with self._our_errors():
+            found = open_uploads.under(self.name, self._prefix)
+        inside = (each for each in found if each.key.startswith(self._prefix))
+        return [each for each in inside if _OUR_NAMES.fullmatch(each.key.removeprefix(self._prefix))]
+
     def remove(self, name: str) -> None:
         with self._our_errors(), suppress(FileNotFoundError):
             self._store.delete(self._prefix + name)
@@ -301,6 +321,11 @@ class Bucket:
         with self._our_errors(), suppress(FileNotFoundError):
             return bool(self._store.head(self._prefix + name))
         return False
+
+    def tag_of(self, name: str) -> str | None:
+        with self._our_errors(), suppress(FileNotFoundError):
+            return self._store.get(self._prefix + name, options={"head": True}).attributes.get(_TAG)
+        return None
 
     def is_claimed(self) -> bool:
         return self.has(CLAIM)
@@ -328,24 +353,39 @@ class Bucket:
 
     def add(self, name: str, content: Content) -> None:
         partial, size = f"{_PARTIAL}{uuid.uuid4().hex}", 0
+        can_be_aborted: bool | None = None
+        """Whether the store shows the place's unfinished uploads. Only a large file needs that."""
 
         def while_it_can_be_copied() -> Iterator[bytes]:
-            nonlocal size
+            nonlocal size, can_be_aborted
             size = 0
             for chunk in content.chunks():
                 size += len(chunk)
-                if size > _LARGEST_COPY:
-                    return
                 yield chunk
+                if size > _LARGEST_CREATE and can_be_aborted is None:
+                    shown = open_uploads.under(self.name, self._prefix)
+                    can_be_aborted = any(each.key == self._prefix + partial for each in shown)
+                if size > _LARGEST_COPY and can_be_aborted:
+                    return
 
-        self.write(partial, Content(while_it_can_be_copied))
+        self.write(partial, Content(while_it_can_be_copied), content.most_bytes)
         try:
             content.check()
-            if size > _LARGEST_COPY or not self._copy(partial, name, size):
+            if (size > _LARGEST_COPY and can_be_aborted) or not self._copy(partial, name, size):
+                if size > _LARGEST_CREATE and not can_be_aborted:
+                    self._require_own_place(name, content.run_id)
                 self._add_directly(name, content, size)
         finally:
             with suppress(OutOfReachError, UnavailableError):  # An export needs no right to delete.
                 self.remove(partial)
+
+    def _require_own_place(self, name: str, run_id: str) -> None:
+        if not re.search(rf"(?<![^\W_]){re.escape(run_id)}(?![^\W_])", self._prefix):
+            raise OutOfReachError(
+                f"cannot export to {self.name}: the store neither copies {name} nor lists unfinished "
+                "uploads, so a late one could spoil the next export there. Put {run} in the place's name, "
+                "or give the rights s3:ListBucketMultipartUploads and s3:AbortMultipartUpload"
+            )
 
     def _copy(self, partial: str, name: str, size: int = 0) -> bool:
         """Returns False if the store will not copy. If the partial file is gone, nothing is copied."""
@@ -365,23 +405,32 @@ class Bucket:
         return True
 
     def _add_directly(self, name: str, content: Content, size: int) -> None:
-        """Nothing can stop this after its last look at the claim. So if it was late, it is taken back."""
+        """If this is late, and no abort has stopped it, it is taken back."""
         if size <= _LARGEST_CREATE:
             store, _ = locate(self.name, timeout=_UPLOAD_SECONDS << (size // _PART_BYTES).bit_length())
             whole = b"".join(content)
             with self._our_errors():
-                spoilt = [name] if create_object(store, self._prefix + name, whole) else []
+                is_new = create_object(store, self._prefix + name, whole, {_TAG: content.tag})
+            if not is_new:
+                content.check()
+                refuse_late_file(self, name, content.tag)
+            spoilt = [name]
         else:
-            self.write(name, content, content.most_bytes)
+            try:
+                self.write(name, content, content.most_bytes, content.tag)
+            except (OutOfReachError, UnavailableError):
+                content.check()
+                raise
             spoilt = [SUCCESS, name]
         try:
             content.check()
         except _TakenError:
-            for each in spoilt:
-                self.remove(each)
+            if self.tag_of(name) == content.tag:  # Otherwise ours came in time, and has been deleted since.
+                for each in spoilt:
+                    self.remove(each)
             raise
 
-    def write(self, name: str, chunks: Iterable[bytes], most_bytes: int = 0) -> None:
+    def write(self, name: str, chunks: Iterable[bytes], most_bytes: int = 0, tag: str = "") -> None:
         """If the link is slow, `chunks` is gone through again. `most_bytes` decides how large parts are."""
         part_bytes = max(_PART_BYTES, math.ceil(most_bytes / _MOST_PARTS))
         size = 0
@@ -397,7 +446,7 @@ class Bucket:
             size, began = 0, time.monotonic()
             try:
                 with self._our_errors():
-                    return self._upload(name, counted(), part_bytes, timeout)
+                    return self._upload(name, counted(), part_bytes, timeout, tag)
             except UnavailableError:
                 longer = longer_timeout(
                     self.name, size=size, timeout=timeout, waited=time.monotonic() - began
@@ -406,15 +455,24 @@ class Bucket:
                     raise
                 timeout = longer
 
-    def _upload(self, name: str, chunks: Iterator[bytes], part_bytes: int, timeout: int) -> None:
+    def _upload(self, name: str, chunks: Iterator[bytes], part_bytes: int, timeout: int, tag: str) -> None:
+        attributes = {_TAG: tag} if tag else None
         store, _ = locate(self.name, timeout=timeout)
         if is_relayed():  # The library's writer needs one of its own stores.
             with tempfile.NamedTemporaryFile() as spool:
                 spool.writelines(chunks)
                 spool.flush()
-                store.put(self._prefix + name, Path(spool.name), chunk_size=part_bytes, max_concurrency=2)
+                store.put(
+                    self._prefix + name,
+                    Path(spool.name),
+                    attributes=attributes,
+                    chunk_size=part_bytes,
+                    max_concurrency=2,
+                )
             return
-        writer = open_writer(store, self._prefix + name, buffer_size=part_bytes, max_concurrency=2)
+        writer = open_writer(
+            store, self._prefix + name, attributes=attributes, buffer_size=part_bytes, max_concurrency=2
+        )
         for chunk in chunks:
             writer.write(chunk)
         writer.close()  # This makes the object appear, so it must not happen after an error.
@@ -495,7 +553,14 @@ def take(place: Place, claim: Claim) -> None:
 def _stop_earlier_writers(place: Place) -> None:
     """`rm place/*` spares hidden files. If there is still no claim, those that we saw are no rival's."""
     left = [name for name in place.partials() if not name.startswith(_PARTIAL_CLAIM)]
-    if left and read_claim(place) is None:
+    uploads = place.uploads()
+    if (left or uploads) and find_claim(place) is None:
+        for upload in uploads:
+            if not open_uploads.abort(place.name, upload):
+                raise OutOfReachError(
+                    f"cannot export to {place.name}: abort the upload of {upload.key}, which an earlier "
+                    "export left unfinished, or give the right s3:AbortMultipartUpload"
+                )
         for name in left:
             try:
                 place.remove(name)
@@ -575,6 +640,12 @@ def require_same(place: Place, found: Claim, wanted: Claim) -> None:
     for field in Claim.model_fields:
         if (value := getattr(found, field)) != getattr(wanted, field) and field != "has_run_column":
             raise _taken(place, f"an export of run {found.run_id} with {field}={value!r}")
+
+
+def refuse_late_file(place: Place, name: str, tag: str) -> None:
+    """Even if it has our bytes, its writer may yet take it back."""
+    if place.tag_of(name) not in (None, tag):
+        raise UsageError(f"{place.name} holds an earlier export's {name}: delete it, and repeat the command")
 
 
 def refuse_strangers(place: Place, names: Iterable[str]) -> None:

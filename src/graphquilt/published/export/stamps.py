@@ -18,12 +18,22 @@ from typing import Final, NamedTuple
 from obstore.exceptions import BaseError
 
 from graphquilt.errors import UnavailableError
-from graphquilt.storage.object_stores import environment, is_object_url, locate, refusal, without_reply
+from graphquilt.storage.object_stores import (
+    create_object,
+    environment,
+    is_object_url,
+    locate,
+    refusal,
+    without_reply,
+)
 
 NO_TIME: Final = -1
 _ATTRIBUTE: Final = "user.graphquilt.stamp"
 _LAST_INODE_OF_A_ROOT: Final = 256
 """All volumes of one kind give their roots the same small number."""
+_LANDMARK: Final = ".graphquilt-partial-stamp"
+"""With such a name, it keeps no export from the prefix that it lies in."""
+_WAS_DOWN: Final = "down"
 _OBJECTS_LISTED: Final = 1000
 _OBJECTS_NOTED: Final = 8
 _LISTING_SECONDS: Final = 5
@@ -38,13 +48,10 @@ class Stamp(NamedTuple):
 
 def give(place: str) -> Stamp:
     if is_object_url(place):
-        signs = [_server()]
         try:
-            for objects in _objects_around(place):
-                signs += objects[:: max(1, len(objects) // _OBJECTS_NOTED)]
-        except UnavailableError:  # A client that has not seen its place must leave it to those who can.
-            return Stamp()
-        return Stamp(signs=tuple(signs))
+            return Stamp(signs=(_server(), _address(), *_some_objects(place)))
+        except UnavailableError:  # Only workers that surely have our server can then know the place.
+            return Stamp(signs=(_server(), _WAS_DOWN))
     folder, signs, time = Path(place), [], NO_TIME
     with suppress(OSError):
         os.setxattr(folder, _ATTRIBUTE, secrets.token_hex(16).encode())
@@ -59,7 +66,7 @@ def give(place: str) -> Stamp:
 
 def bears(place: str, stamp: Stamp) -> bool:
     """Whether this machine sees the very place that was given the stamp."""
-    if stamp == Stamp():  # Its client was of an earlier version, or found the bucket down.
+    if stamp == Stamp():  # Its client was of an earlier version.
         return is_object_url(place) or os.access(place, os.F_OK)
     signs = set(stamp.signs)
     if is_object_url(place):  # One server may have several addresses.
@@ -68,6 +75,11 @@ def bears(place: str, stamp: Stamp) -> bool:
         time = Path(place).stat().st_mtime_ns
         return time == stamp.time or not signs.isdisjoint(_lasting_signs(Path(place), time < stamp.time))
     return False
+
+
+def may_be_meant(url: str, stamp: Stamp) -> bool:
+    """For a client, whose user has chosen its endpoint: whether the stamp says nothing against its bucket."""
+    return is_object_url(url) and (_WAS_DOWN in stamp.signs or _address() in stamp.signs)
 
 
 def was_removed(place: str, stamp: Stamp) -> bool:
@@ -104,9 +116,33 @@ def _identity(folder: Path) -> str:
     return _sign(str(folder), found.st_ino, os.statvfs(folder).f_fsid, machine)
 
 
-def _server() -> str:
+def _address() -> str:
     settings = environment().items()
     return _sign(sorted({value for name, value in settings if "ENDPOINT" in name or "ACCOUNT_NAME" in name}))
+
+
+def _server() -> str:
+    """A cloud's bucket is the same everywhere. An endpoint surely is only within one machine's network."""
+    if not any("ENDPOINT" in name for name in environment()):
+        return _address()
+    try:
+        boot, network = Path("/proc/sys/kernel/random/boot_id").read_text(), Path("/proc/self/ns/net").stat()
+    except OSError:
+        return secrets.token_hex(8)
+    return _sign(_address(), boot, network.st_ino)
+
+
+def _some_objects(url: str) -> list[str]:
+    """If there is none to be seen, we leave a hidden one, as far above the place as we may list."""
+    levels = list(_objects_around(url))
+    if levels and not any(levels):
+        store, key = locate(url, timeout=_LISTING_SECONDS)
+        with suppress(BaseError, OSError):
+            create_object(
+                store, "/".join([*key.split("/")[: -len(levels)], _LANDMARK]), secrets.token_bytes(16)
+            )
+        levels = list(_objects_around(url))
+    return [sign for objects in levels for sign in objects[:: max(1, len(objects) // _OBJECTS_NOTED)]]
 
 
 def _objects_around(url: str) -> Iterator[list[str]]:

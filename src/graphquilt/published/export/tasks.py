@@ -155,9 +155,12 @@ def write_file(place: Place, claim: Claim, name: str, chunks: Chunks, most_bytes
     places.require_claim(place, claim)
     crash_point("before-writing-export")
     if place.has(name):
+        places.refuse_late_file(place, name, claim.tag)
         _require_sound(place, name, chunks)
         return
-    content = places.Content(chunks, partial(places.require_claim, place, claim), most_bytes)
+    content = places.Content(
+        chunks, partial(places.require_claim, place, claim), most_bytes, claim.run_id, claim.tag
+    )
     place.add(name, content)
     if not place.has(name):
         content.check()

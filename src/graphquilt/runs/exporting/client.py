@@ -276,10 +276,10 @@ def _sees_mark(export: ExportRecord) -> bool:
 def _sees_place(export: ExportRecord) -> bool:
     """Another machine may have named the place, or our mount may have gone since we did."""
     name, stamp = export.options.place, export.whole_stamp
-    if not stamp.signs:  # Its client was of an earlier version, or found the bucket down.
+    if not stamp.signs:  # Its client was of an earlier version.
         return is_object_url(name) or export.state == "complete" or Path(name).is_dir()
     with suppress(GraphquiltError):
-        if stamps.bears(name, stamp) or stamps.was_removed(name, stamp):
+        if stamps.may_be_meant(name, stamp) or stamps.bears(name, stamp) or stamps.was_removed(name, stamp):
             return True
         claim = places.read_claim(places.open_place(name))
         return claim is not None and claim.run_id == export.run_id
