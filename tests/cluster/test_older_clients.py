@@ -1,8 +1,10 @@
 """An older release cannot write to a cluster that a newer one has changed."""
 
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +14,7 @@ from graphquilt.errors import UsageError
 from graphquilt.storage.catalog import etcd, value_of
 from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, cluster_format
 from tests.earlier_releases import Release
+from tests.home.test_older_releases import OPEN_CLIENT
 from tests.local_cluster import eventually
 
 COMMIT = """
@@ -33,12 +36,18 @@ def missed_home(cluster, folder):
     return folder
 
 
+def calls_etcd(release):
+    """Its proxy then hangs up, soon after the bolt."""
+    return "late" not in Path(release.path).parent.name
+
+
 def commits(release, cluster, home=None):
     said, _ = release.start("-c", COMMIT, home or cluster.home.path).communicate()
     with closing(cluster.home.catalog()) as catalog:
         was_written = catalog.get("old") is not None
         catalog.commit(expect={}, delete=["old"])
-    assert was_written != ("waiting for every member" in said), said
+    refusal = "waiting for every member" + ("|did not confirm a commit" if calls_etcd(release) else "")
+    assert was_written != bool(re.search(refusal, said)), said
     return was_written
 
 
@@ -51,7 +60,8 @@ def test_older_clients_neither_commit_nor_delete_even_after_a_restore(cluster, t
     def assert_shut_out(release, home):
         assert not commits(release, cluster, home)
         code, said = release.command(home, "adopt", "--delete-unknown")
-        assert code and "upgrade this machine" in said, said
+        refusal = "upgrade this machine" + ("|waiting for .*catalog" if calls_etcd(release) else "")
+        assert code and re.search(refusal, said), said
 
     releases = [Release(version, tmp_path) for version in ("0.4", "0.4-late")]
     homes = [missed_home(cluster, tmp_path / "missed"), cluster.home.path]
@@ -90,3 +100,33 @@ def test_this_release_is_shut_out_of_a_cluster_by_a_later_one(cluster):
         with pytest.raises(UsageError, match="upgrade this machine"):
             catalog.commit(expect={}, put={"key": b"2"})
         assert value_of(catalog, "key") == b"1"
+
+
+@pytest.mark.parametrize("version", ["0.2", "0.3"])
+def test_a_client_that_calls_etcd_itself_commits_nothing_after_the_bolt(idle_cluster, tmp_path, version):
+    cluster, members = idle_cluster, idle_cluster.names("catalog")
+    for name in (*members, *cluster.names("store")):
+        cluster.start(name)
+    cluster.wait_until_ready(*members)
+    release, home = Release(version, tmp_path), missed_home(cluster, tmp_path / "missed")
+    with release.start("-c", OPEN_CLIENT, home) as old, closing(cluster.home.catalog()) as catalog:
+
+        def commit():
+            print(file=old.stdin, flush=True)
+            return old.stdout.readline().strip() == "True"
+
+        eventually(commit)
+        assert etcd.shut_out_older_releases(catalog, {})
+        eventually(lambda: len(list(cluster.home.path.glob("nodes/*/*/bolted"))) == len(members))
+        assert catalog.commit(expect={}, delete=["old"])
+        assert not commit() and catalog.get("old") is None
+
+
+def test_the_cluster_restore_of_0_4_halts_no_member(cluster, tmp_path):
+    back_up(cluster.home, tmp_path / "backup")
+    with closing(cluster.home.catalog()) as catalog:
+        assert catalog.commit(expect={}, put={"later": b"1"})
+        words = "cluster", "restore", tmp_path / "backup", "--accept-loss"
+        code, said = Release("0.4-late", tmp_path).command(cluster.home.path, *words)
+        assert code and "upgrade this machine" in said, said
+        assert catalog.get("later")

@@ -10,6 +10,7 @@ from graphquilt.cluster.backup import Backup, Key, _text
 from graphquilt.cluster.losses import possible_loss
 from graphquilt.cluster.marks import Mark
 from graphquilt.cluster.membership.witnesses import Witness
+from graphquilt.cluster.restore import may_be_a_copy
 from graphquilt.home import Home
 from graphquilt.pin import connected
 from graphquilt.published.export import places
@@ -80,3 +81,16 @@ def test_a_catalog_remembers_that_it_was_restored_elsewhere(nights):
     original = Backup(keys=keys)
     assert not original.was_restored_elsewhere
     assert original.with_exports_left_to_clients().was_restored_elsewhere
+
+
+def test_a_rehearsal_is_known_whatever_it_restored_first():
+    def catalog(name):
+        return Backup(keys=(Key(1, _text(IDENTITY_KEY), _text(str(Epoch.draw(1, name))), 0),))
+
+    original = catalog("0123456789abcdef")
+    assert not may_be_a_copy({"sound", "empty"}, original, original)
+    rehearsed = original.with_exports_left_to_clients()  # It has no export.
+    assert rehearsed.with_exports_left_to_clients() == rehearsed
+    assert may_be_a_copy({"sound"}, rehearsed, original)
+    assert may_be_a_copy({"sound"}, catalog("fedcba9876543210"), original)  # It was founded anew.
+    assert may_be_a_copy({"outdated", "moved"}, original, original)  # Its first restore was killed.

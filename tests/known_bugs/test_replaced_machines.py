@@ -2,7 +2,6 @@
 
 import shutil
 
-from graphquilt.cluster.backup import Backup
 from graphquilt.cluster.marks import Mark
 from graphquilt.storage.catalog.head import Head
 from tests.cluster.test_vouching import EPOCH, THREE_MACHINES, empty, may_start, sound
@@ -33,12 +32,6 @@ def test_a_write_off_spares_what_a_third_store_had_before_it_went_back(last_nigh
     last_night.write_off([lost, other])
     with where_it_shows():
         assert last_night.is_waited_for()
-
-
-@open_bug("we2")
-def test_a_rehearsal_is_remembered_though_its_first_backup_had_no_open_export():
-    with where_it_shows():
-        assert Backup(keys=()).with_exports_left_to_clients().was_restored_elsewhere
 
 
 @open_bug("we5")

@@ -42,6 +42,7 @@ _OF_THE_MEMBERS: Final = (b"asking-witnesses", b"witnessed/", b"restarts/", b"pa
 """The keys that members keep for themselves, or did in version 0.4. They mean nothing in another epoch."""
 
 _ELSEWHERE = "the catalog was restored on other machines or disks"
+_ELSEWHERE_KEY: Final = "restored-elsewhere"
 
 
 class Key(NamedTuple):
@@ -144,8 +145,9 @@ class Backup(Frozen):
 
     @property
     def was_restored_elsewhere(self) -> bool:
-        """As far as that has mattered to any export."""
-        return any(_ELSEWHERE.encode() in b64decode(value) for value in self.values("exports/").values())
+        """It may then be a rehearsal's for good, though its disks no longer show that."""
+        told = self.values(_ELSEWHERE_KEY, "exports/").values()
+        return any(_ELSEWHERE.encode() in b64decode(value) for value in told)
 
     def with_exports_left_to_clients(self) -> Self:
         """A client that is waiting writes its export. Otherwise that takes a repeat of its command."""
@@ -157,7 +159,9 @@ class Backup(Frozen):
             with suppress(ValidationError):
                 if (export := ExportRecord.model_validate_json(b64decode(value))).state in OPEN:
                     changed[name] = _text(export.model_copy(update=left).model_dump_json())
-        keys = (key._replace(value=changed.get(b64decode(key.name), key.value)) for key in self.keys)
+        keys = [key._replace(value=changed.get(b64decode(key.name), key.value)) for key in self.keys]
+        if not self.get(_ELSEWHERE_KEY):
+            keys.insert(0, Key(0, _text(_ELSEWHERE_KEY), _text(_ELSEWHERE), 0))
         return self.model_copy(update={"keys": tuple(keys)})
 
     def values(self, *prefixes: str) -> dict[bytes, str]:

@@ -5,10 +5,9 @@ old one without a quorum for good. Only then does one found a new etcd cluster, 
 is deleted on the way, so a restore that is interrupted can simply be repeated.
 """
 
-import secrets
 import threading
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -39,8 +38,7 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
     )
     answers = reports.ask(home, home.require_cluster().nodes)
     present = _taking_part(home, answers, needed=home.require_cluster().quorum)
-    # A move looks just like a rehearsal, whose original goes on, and may since have cancelled a run.
-    is_elsewhere = all(answers[member.name].catalog_disk in ("moved", "empty") for member in present)
+    disks = {answers[member.name].catalog_disk for member in present}
     with _halted(home, present) as steps:
         folders = steps.read()
         answers |= reports.ask(home, home.require_cluster().nodes)  # No more marks are made now.
@@ -54,12 +52,23 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         epoch = _next_epoch(
             answers, [each.epoch for each in (chosen, *folders.values())], chosen.epoch.catalog
         )
-        if is_elsewhere or (best and best.was_restored_elsewhere):
+        if may_be_a_copy(disks, best, chosen):
             chosen = chosen.with_exports_left_to_clients()
         steps.enter(epoch, chosen.with_holds_of(best) if best else chosen)
     _await_forming(home, present, epoch)
     _fence(home, epoch)
     return epoch
+
+
+def may_be_a_copy(disks: Collection[str | None], best: Backup | None, chosen: Backup) -> bool:
+    """A move looks just like a rehearsal, whose original goes on, and may since have cancelled a run.
+
+    So some disk must show that the chosen catalog has always run here. An interrupted restore leaves none.
+    """
+    if best is None or all(disk in ("moved", "empty", "outdated") for disk in disks):
+        return True
+    is_anothers = best.epoch.catalog != chosen.epoch.catalog
+    return is_anothers or best.was_restored_elsewhere or chosen.was_restored_elsewhere
 
 
 def found(home: Home) -> Epoch:
@@ -129,7 +138,7 @@ class _Steps:
     def __init__(self, members: Sequence[Node], http: httpx.Client) -> None:
         self._members = members
         self._http = http
-        self._request = Request(token=secrets.token_hex(8))
+        self._request = Request.first()
 
     def read(self) -> dict[str, Backup]:
         """What each member's folder holds, unless it is empty or unreadable."""

@@ -1,10 +1,11 @@
 """A member's part in `cluster restore`: it halts, gives what its folder holds, and enters the new epoch."""
 
 import logging
+import secrets
 import shutil
 import threading
 import time
-from typing import Final
+from typing import Final, Self
 
 from graphquilt.cluster.backup import Backup, Founding
 from graphquilt.cluster.membership.member import Member
@@ -13,6 +14,7 @@ from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog.ownership import Epoch
+from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, require_format
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +30,15 @@ class Request(Frozen):
     epoch: Epoch | None = None
     founding: Founding | None = None
 
+    @classmethod
+    def first(cls) -> Self:
+        """The token has our format, since an older member would refuse another field."""
+        return cls(token=f"{secrets.token_hex(8)}/{FORMAT}")
+
+    @property
+    def format(self) -> int:
+        return int(self.token.partition("/")[2] or UNSTATED)
+
 
 class RestoreSteps:
     def __init__(self, home: Home, node: Node, member: Member) -> None:
@@ -42,6 +53,7 @@ class RestoreSteps:
 
     def take(self, step: str, body: bytes) -> bytes:
         request = Request.model_validate_json(body)
+        require_format(FORMAT, "this member", ours=request.format)
         match step:
             case "halt":
                 self._halt(request.token, HALT_SECONDS)

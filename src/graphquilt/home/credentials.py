@@ -1,11 +1,22 @@
 """The files by which a machine or a reader proves who it is. docs/security.md gives the reasoning."""
 
 import ssl
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Final
 
 from graphquilt.errors import UsageError
 from graphquilt.storage.transport.wire import Keys
+
+HEEDS_THE_BOLT: Final = "graphquilt-heeds-the-bolt"
+"""We offer this as a protocol in each handshake. By that, etcd's proxy tells us from older releases."""
+
+
+class _ClientContext(ssl.SSLContext):
+    def set_alpn_protocols(self, alpn_protocols: Iterable[str]) -> None:
+        """HTTP libraries call this on the context that they are given."""
+        super().set_alpn_protocols([*alpn_protocols, HEEDS_THE_BOLT])
 
 
 class Credentials:
@@ -42,7 +53,8 @@ class Credentials:
         return datetime.fromtimestamp(min(dates), UTC)
 
     def client_context(self, *, check_hostname: bool = False) -> ssl.SSLContext:
-        context = self._context(ssl.PROTOCOL_TLS_CLIENT, self.ca)
+        context = self._load(_ClientContext(ssl.PROTOCOL_TLS_CLIENT), self.ca)
+        context.set_alpn_protocols(["http/1.1"])
         # All our machines share one identity, so checking their host names would prove nothing more.
         context.check_hostname = check_hostname
         return context
@@ -55,10 +67,9 @@ class Credentials:
 
     def server_context(self) -> ssl.SSLContext:
         """For the ports that serve both nodes and readers."""
-        return self._context(ssl.PROTOCOL_TLS_SERVER, self.ca_with_readers)
+        return self._load(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self.ca_with_readers)
 
-    def _context(self, protocol: int, trusted: Path) -> ssl.SSLContext:
-        context = ssl.SSLContext(protocol)
+    def _load(self, context: ssl.SSLContext, trusted: Path) -> ssl.SSLContext:
         context.verify_mode = ssl.CERT_REQUIRED
         try:
             context.load_verify_locations(trusted)

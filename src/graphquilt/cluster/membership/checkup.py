@@ -9,7 +9,7 @@ from typing import Final
 
 import httpx
 
-from graphquilt.cluster.membership import copies
+from graphquilt.cluster.membership import copies, proxy
 from graphquilt.cluster.membership.answers import Answers
 from graphquilt.cluster.membership.etcd import Admin
 from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
@@ -107,12 +107,23 @@ class Checkup:
         awaited = self._awaited = self._me.awaited()  # This read takes a quorum.
         voters = {each.node for each in self._me.identities() if not each.is_learner}
         self.voters = [name for name in self._names if name in voters]
+        stated = self._me.get(FORMAT_KEY)
+        self._tell_the_proxy(is_bolted=bool(stated))
         if awaited and voters.issuperset(awaited):
-            if restored := self._me.get(FORMAT_KEY):
-                self._me.put(FORMING, bolt_for(int(restored)).decode())
+            if stated:
+                self._me.put(FORMING, bolt_for(int(stated)).decode())
             else:
                 self._me.delete_if(FORMING, " ".join(awaited))  # The leader may have put the bolt there.
         self._is_formed = voters.issuperset(awaited)
+
+    def _tell_the_proxy(self, *, is_bolted: bool) -> None:
+        """An older backup takes the bolt away again."""
+        file = self._disk.folder / proxy.BOLTED
+        with suppress(OSError):
+            if not is_bolted:
+                file.unlink(missing_ok=True)
+            elif not file.exists():
+                file.touch(mode=0o600)
 
     def _leads_in_vain(self) -> bool:
         """Small packets keep it the leader. A probe that is sent to another member takes large ones too."""

@@ -81,7 +81,7 @@ def running_etcd(
         command = _command(_flags(home, node, folder, slot, peers), for_clients, for_peers)
         # etcd also takes settings, and a proxy, from the environment. Ours must be the only ones.
         with (
-            processes.child(proxy.command(node.listen, ports)) as its_proxy,
+            processes.child(proxy.command(node.listen, ports, str(folder))) as its_proxy,
             processes.child(command, env=_ENVIRONMENT) as etcd,
         ):
 

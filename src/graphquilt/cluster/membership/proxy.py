@@ -3,9 +3,13 @@
 etcd lets any number of callers sit in an unfinished handshake, and has no flag against that. So it listens
 on loopback alone, and this passes the bytes on, still encrypted. It is a process of its own, so that a busy
 supervisor delays no vote, and imports nothing of ours, so that it starts as quickly as etcd.
+
+Versions 0.2 and 0.3 commit to etcd without heeding the bolt. So while the member's file `BOLTED` exists,
+the clients' port passes nothing on for a caller whose handshake did not say that it does.
 """
 
 import asyncio
+import os
 import resource
 import socket
 import sys
@@ -16,6 +20,9 @@ from typing import Final
 
 LOOPBACK: Final = "127.0.0.1"
 HANDSHAKE_SECONDS: Final = 30
+BOLTED: Final = "bolted"
+_HEEDS_THE_BOLT: Final = b"graphquilt-heeds-the-bolt"
+"""As `credentials` has it."""
 _SHORTEST_STAY_SECONDS: Final = 0.1
 """Nobody makes room sooner than this, or a quick crowd would push out those who are no strangers too."""
 _MOST_STRANGERS: Final = 2048
@@ -25,14 +32,15 @@ _CHUNK_BYTES: Final = 1 << 16
 _KEEPALIVE_SECONDS: Final = 30
 
 
-def command(host: str, ports: Mapping[int, int]) -> list[str]:
-    """`ports` has, for each port that is listened on, etcd's own."""
+def command(host: str, ports: Mapping[int, int], folder: str) -> list[str]:
+    """`ports` has, for each port that is listened on, etcd's own. The clients' comes first."""
     isolated = (sys.executable, "-I", "-S")  # Stricter than `paths.PYTHON`, which cannot be imported here.
-    return [*isolated, __file__, host, *(f"{port}:{own}" for port, own in ports.items())]
+    return [*isolated, __file__, host, folder, *(f"{port}:{own}" for port, own in ports.items())]
 
 
 class Proxy:
-    def __init__(self, etcds_port: int) -> None:
+    def __init__(self, etcds_port: int, bolted: str | None = None) -> None:
+        self._bolted = bolted
         self._etcds_port = etcds_port
         self._calls: set[asyncio.Task[None]] = set()
         self._strangers: dict[socket.socket, float] = {}
@@ -71,14 +79,22 @@ class Proxy:
     async def _put_through(self, caller: socket.socket) -> None:
         loop = asyncio.get_running_loop()
         deadline = loop.call_later(HANDSHAKE_SECONDS, self._drop_if_stranger, caller)
-        said = 0
+        said, hello = 0, b""
 
-        def etcd_says(size: int) -> None:
+        def caller_says(data: bytes) -> None:
+            """Its hello is in the clear, and ends before etcd answers. It may have come before the bolt."""
+            nonlocal hello
+            if not said:
+                hello = (hello + data)[:_CHUNK_BYTES]
+            elif self._bolted and _HEEDS_THE_BOLT not in hello and os.access(self._bolted, os.F_OK):
+                raise ConnectionRefusedError
+
+        def etcd_says(data: bytes) -> None:
             """After its greeting, etcd sends a stranger nothing but a refusal, and then hangs up."""
             nonlocal said
             if said > _GREETING_BYTES:
                 self._strangers.pop(caller, None)
-            said += size
+            said += len(data)
 
         with caller, suppress(OSError):
             if hello := await loop.sock_recv(caller, _CHUNK_BYTES):
@@ -87,16 +103,18 @@ class Proxy:
                     _tune(etcd)
                     await asyncio.wait_for(loop.sock_connect(etcd, (LOOPBACK, self._etcds_port)), 5)
                     await loop.sock_sendall(etcd, hello)
-                    await asyncio.gather(_pass_on(caller, etcd), _pass_on(etcd, caller, etcd_says))
+                    await asyncio.gather(
+                        _pass_on(caller, etcd, caller_says), _pass_on(etcd, caller, etcd_says)
+                    )
         self._strangers.pop(caller, None)
         deadline.cancel()
 
 
-async def _pass_on(source: socket.socket, target: socket.socket, note: Callable[[int], object] = int) -> None:
+async def _pass_on(source: socket.socket, target: socket.socket, note: Callable[[bytes], None]) -> None:
     loop = asyncio.get_running_loop()
     with suppress(OSError):
         while data := await loop.sock_recv(source, _CHUNK_BYTES):
-            note(len(data))
+            note(data)
             await loop.sock_sendall(target, data)
             await asyncio.sleep(0)  # Nor does a transfer that never has to wait.
     _hang_up(source)
@@ -118,9 +136,12 @@ def _tune(connection: socket.socket) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_SECONDS)
 
 
-async def _main(host: str, *pairs: str) -> None:
-    ports = [map(int, pair.split(":")) for pair in pairs]
-    proxies = [Proxy(own).serve(socket.create_server((host, port), backlog=1 << 16)) for port, own in ports]
+async def _main(host: str, folder: str, *pairs: str) -> None:
+    proxies = []
+    for pair in pairs:
+        port, own = map(int, pair.split(":"))
+        proxy = Proxy(own, f"{folder}/{BOLTED}" if pair == pairs[0] else None)
+        proxies.append(proxy.serve(socket.create_server((host, port), backlog=1 << 16)))
     await asyncio.gather(*proxies)
 
 
