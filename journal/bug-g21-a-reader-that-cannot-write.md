@@ -20,3 +20,10 @@ If in neither, no run is ever deleted, which breaks `keep_runs` and "Erasing a p
 which is a hold; room for the whole run, which is an export; or a bucket that keeps old versions, which only moves the time limit into its lifecycle rule.
 
 Version 0.3 stated this exception too, and kept the run only while it was among the last `keep_runs`. That still holds, and `keep_hours` only adds to it.
+
+## Keeping more runs kept them for less time
+
+**Found by** checking the proof in the limits against the defaults. Any `keep_runs` turned the 24 hours off. With hourly refreshes, raising it from 3 to 7 thus cut such a reader's time from a day to seven hours.
+Now only lowering it does, which is how users ask for room or for erasure. It costs a day of replaced runs in those buckets. The test is `test_keeping_more_runs_does_not_shorten_the_day_of_a_reader_that_cannot_write`.
+
+The proof holds for any longer time. Reads change nothing that retention can see, so it deletes at the same moment with and without the reader. Only a copy of the whole run on the reader's disk would outlast that.

@@ -30,3 +30,11 @@ So once `verify` has passed with keys that may write, no earlier deletion can ha
 **Cost.** In a bucket, one write and one listing for each space that a sweep deletes from, and one listing for each audit and each blob that is missed. Spares double the room of a run that came back, until it is deleted.
 
 **Test.** `test_a_blob_that_was_seen_to_be_needed_outlasts_the_request_and_can_still_be_deleted`.
+
+## A third attempt
+
+We tried a deletion on the condition of the ETag, against SeaweedFS. An object that was deleted and put back had the same ETag, and no version. The late `DELETE` with `If-Match` got 204, and took it.
+Overwriting the blob with a tombstone first only makes that write the late request.
+
+No default of ours can come in between. The copy is made by another program, from a backup that is older than the decision to delete, and none of our code runs from the sending to the arrival.
+So a blob outlasts the request only if the backup has it under a second name, which doubles every home. If the home is not emptied, a copy that is made before each deletion would do, but would keep erased vectors until the next sweep. Neither was built.

@@ -32,4 +32,4 @@ A gateway of 0.4 that starts while that key is there says "no" to every commit, 
 
 Setting the key at a node's first write would break an upgrade that goes one machine at a time. So the leader sets it, once no gateway that answers is older, the next run needs no other version, and most workers or all nodes are upgraded.
 
-**Not stopped.** A client of 0.2 or 0.3 that has a node's credentials calls etcd itself, and expects nothing of ours. It can delete no blob, but its commits still pass. Only new certificates for etcd would stop it.
+The restores of 0.4, and the commits of 0.2 and 0.3, [needed more](bug-uc8-older-releases-got-past-the-fence.md).

@@ -127,3 +127,9 @@ def test_a_place_in_which_no_folder_is_private_is_refused(s3_url, tmp_path, monk
 def test_doubled_slashes_in_a_homes_url_count_as_one(s3_url):
     Bucket(f"{s3_url}/home").put("graphquilt.toml", b"keep_runs = 7")
     assert Home(f"{s3_url}//home").config.keep_runs == 7
+
+
+@pytest.mark.parametrize(("keep_runs", "hours"), [(2, 0), (3, 24), (7, 24)])
+def test_keeping_more_runs_does_not_shorten_the_day_of_a_reader_that_cannot_write(s3_url, keep_runs, hours):
+    Bucket(s3_url).put("graphquilt.toml", b"keep_runs = %d" % keep_runs)
+    assert Home(s3_url).keep_hours == hours

@@ -121,6 +121,7 @@ def test_the_barrier_outlasts_the_loss_of_any_one_object(scene, version, tmp_pat
     home, beside = scene
     command(home, "upload", beside / "edges", "store://new")
     old, files = Release(version, tmp_path), Bucket(home)
+    files.delete([name for name in contents(home) if name.startswith("pointers/")])  # They stop it sooner.
     for lost in barrier._OBJECTS:
         files.delete([f"catalog/{lost}"])
         code, said = old.command(home, "adopt", "--delete-unknown")
@@ -200,3 +201,20 @@ def test_a_readers_guests_shut_no_older_release_out(scene, tmp_path):
     home, _ = scene
     invite(Home(home, is_reader=True)).open_home().catalog_identity()
     assert Release("0.4-late", tmp_path).command(home, "rollback")[0] == 0
+
+
+@pytest.mark.parametrize("restored_by", ["nobody", "0.4", "this version"])
+def test_the_restore_of_0_4_does_not_switch_an_upgraded_home(scene, tmp_path, restored_by):
+    (home, beside), old, backup = scene, Release("0.4-late", tmp_path), tmp_path / "backup"
+    assert old.command(home, "backup", backup)[0] == 0
+    if restored_by == "0.4":
+        assert old.command(home, "restore", backup)[0] == 0
+    if restored_by == "this version":
+        command(home, "restore", backup)
+    else:
+        command(home, "upload", beside / "edges", "store://new")
+    Bucket(home).delete([name for name in contents(home) if name.startswith("pointers/0")])
+    before = contents(home).keys()
+    code, said = old.command(home, "restore", backup)
+    assert code and "is damaged" in said and contents(home).keys() == before, said
+    assert_whole(home, beside)

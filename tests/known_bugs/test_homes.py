@@ -9,12 +9,10 @@ from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
 from graphquilt.runs import completion
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import barrier, generations
 from graphquilt.storage.catalog.decisions import Decision
 from tests import earlier_homes
+from tests.earlier_releases import Release
 from tests.known_bugs.expected import open_bug, where_it_shows
-from tests.published_runs import publish, random_nodes
-from tests.runs.test_backups import contents
 from tests.runs.test_unknown_runs import is_there, write
 
 
@@ -34,27 +32,16 @@ def test_a_late_deletion_spares_a_bucket_that_was_copied_back_and_not_yet_verifi
             assert blobs.audit([vectors], deep=True) != [0]
 
 
-@open_bug("uc8")
-def test_the_restore_of_0_4_does_not_switch_an_upgraded_home(tmp_path):
-    """That release looks at no log of its target, and only creates this file."""
-    publish(tmp_path, random_nodes(product=list(range(100))))
-    assert barrier.stands({file.name for file in (tmp_path / "catalog").iterdir()})
-    Home(tmp_path).top().create(generations.fence_of(generations.FIRST), generations.new_name().encode())
-    with where_it_shows():
-        assert Home(tmp_path).generation == generations.FIRST
-
-
 @open_bug("uc7")
-def test_a_copy_of_a_bucket_that_lacks_only_its_last_commits_is_not_restored(s3_url, tmp_path):
-    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
-    earlier_homes.command(home := f"{s3_url}/home", "upload", graph, "store://first")
-    copied_first = contents(home)
-    earlier_homes.command(home, "upload", graph, "store://second")
-    for name, content in contents(home).items():
-        if name in copied_first or not name.startswith("catalog/"):
-            Bucket(s3_url).put(f"copy/{name}", content)
+def test_a_copy_that_lacks_every_commit_since_a_restore_by_0_4_is_not_restored(tmp_path):
+    """It has just the files of a backup by that release."""
+    earlier, beside = earlier_homes.unpack(tmp_path)
+    old, home = Release("0.4-late", tmp_path), tmp_path / "restored"
+    assert old.command(home, "restore", earlier)[0] == 0
+    copy = shutil.copytree(home, tmp_path / "copy")
+    assert old.command(home, "upload", beside / "edges", "store://later")[0] == 0
     with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
-        earlier_homes.command(tmp_path / "restored", "restore", f"{s3_url}/copy")
+        earlier_homes.command(tmp_path / "new", "restore", copy)
 
 
 @open_bug("wb2")
@@ -74,17 +61,3 @@ def test_cancel_frees_a_run_whose_driver_died_as_it_published(nights):
     assert nights.command("cancel", "monday").exit_code == 0
     with where_it_shows():
         assert not is_there(nights, work)
-
-
-@open_bug("wb6")
-def test_a_copy_that_lacks_its_folders_restore_is_not_restored(tmp_path):
-    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
-    earlier_homes.command(home := tmp_path / "home", "upload", graph, "store://first")
-    earlier_homes.command(home, "backup", tmp_path / "backup")
-    earlier_homes.command(home, "restore", tmp_path / "backup")
-    earlier_homes.command(home, "upload", graph, "store://second")
-    shutil.copytree(
-        home, tmp_path / "copy", ignore=shutil.ignore_patterns("pointers", "restored", generations.FENCE)
-    )
-    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
-        earlier_homes.command(tmp_path / "new", "restore", tmp_path / "copy")

@@ -12,6 +12,7 @@ import signal
 import subprocess
 import sys
 import tarfile
+from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -129,7 +130,7 @@ def test_a_plain_copy_of_either_kind_is_restored_into_either_and_is_not_changed(
     other = "bucket" if kind == "folder" else "folder"
     (old / other / "graphquilt.toml").write_text("keep_runs = 9\n")
     before = contents(str(old / other))
-    command(f"{places}/new", "restore", old / other)
+    command(f"{places}/new", "restore", old / other, "--is-whole")
     assert_is_as_0_4_left_it(f"{places}/new", old / f"export-{other}")
     assert Home(f"{places}/new").config.keep_runs == 9
     assert contents(str(old / other)) == before
@@ -146,7 +147,7 @@ def test_a_restored_home_is_backed_up_and_restored_again_and_needs_no_earlier_ge
 
 
 def test_the_loss_of_the_pointer_does_not_bring_the_last_generation_back(home, kind, old):
-    command(home, "restore", old / kind)
+    command(home, "restore", old / kind, "--is-whole")
     generation = Home(home).generation
     Bucket(home).delete([name for name in contents(home) if name.startswith("pointers/")])
     assert Home(home).generation == generation != generations.FIRST
@@ -156,7 +157,7 @@ def test_a_process_from_before_a_restore_confirms_nothing_and_reaches_nothing_ne
     earlier = Home(home)
     catalog = earlier.catalog()
     catalog.grant(5)
-    command(home, "restore", old / kind)
+    command(home, "restore", old / kind, "--is-whole")
     with pytest.raises(UnavailableError, match="restored"):
         catalog.commit(expect={}, put={"late": b"1"})
     with pytest.raises(CatalogReplacedError):
@@ -169,7 +170,7 @@ def test_a_process_from_before_a_restore_confirms_nothing_and_reaches_nothing_ne
 
 def test_a_run_that_is_under_way_ends_at_a_restore_and_can_be_repeated(home, kind, old, monkeypatch):
     def restore_first(*given, lead=Caller._lead):
-        command(home, "restore", old / kind)
+        command(home, "restore", old / kind, "--is-whole")
         lead(*given)
 
     words = "run", old / "later.csv", "--run-id=third", "--partitions=1", "--workers=1"
@@ -186,12 +187,12 @@ def test_of_two_restores_that_race_only_one_counts(home, kind, old):
     def restore_too(name):
         if name == "restore-before-switch":
             monkeypatch.undo()
-            command(home, "restore", old / kind)
+            command(home, "restore", old / kind, "--is-whole")
             ledger(home).catalog.commit(expect={}, put={"confirmed": b"1"})
 
     with pytest.MonkeyPatch.context() as monkeypatch, pytest.raises(GraphquiltError, match="another restore"):
         monkeypatch.setattr(backups, "crash_point", restore_too)
-        command(home, "restore", old / kind)
+        command(home, "restore", old / kind, "--is-whole")
     assert ledger(home).catalog.get("confirmed")
 
 
@@ -213,12 +214,12 @@ def delete_all(place, *, but=()):
 
 def test_a_restore_that_wakes_after_another_was_tidied_up_does_not_replace_it(home, kind, old, monkeypatch):
     def restore_and_tidy():
-        command(home, "restore", old / kind)
+        command(home, "restore", old / kind, "--is-whole")
         delete_all(home, but=("pointers/", generations.prefix_of(Home(home).generation)))
 
     meanwhile(monkeypatch, "restore-before-switch", restore_and_tidy)
     with pytest.raises(GraphquiltError, match="another"):
-        command(home, "restore", old / kind)
+        command(home, "restore", old / kind, "--is-whole")
     assert_is_as_0_4_left_it(home, old / f"export-{kind}")
 
 
@@ -252,7 +253,7 @@ def test_a_copy_that_is_deleted_while_it_is_written_is_not_confirmed(
     target = home if verb == "restore" else f"{places}/backup"
     meanwhile(monkeypatch, "while-copying-a-home", delete_its_blobs)
     with pytest.raises(GraphquiltError, match="was deleted while"):
-        command(home, verb, old / kind if verb == "restore" else target)
+        command(home, verb, *([old / kind, "--is-whole"] if verb == "restore" else [target]))
     assert Home(target).generation == generations.FIRST
 
 
@@ -264,14 +265,14 @@ def test_a_backup_that_met_a_damaged_blob_can_be_repeated_as_its_error_says(old,
 
 
 def test_a_home_that_lacks_what_was_restored_is_not_taken_for_a_new_one(home, kind, old):
-    command(home, "restore", old / kind)
+    command(home, "restore", old / kind, "--is-whole")
     if kind == "folder":
         shutil.rmtree(f"{home}/{generations.FOLDER}")
     delete_all(home, but=("catalog", "blobs/", "pointers/"))
     for words in (["runs"], ["run", old / "later.csv"]):
         with pytest.raises(UsageError, match=r"restored/\S+ has no catalog"):
             command(home, *words)
-    command(home, "restore", old / kind)
+    command(home, "restore", old / kind, "--is-whole")
     assert_is_as_0_4_left_it(home, old / f"export-{kind}")
 
 
@@ -285,11 +286,11 @@ def be_killed(point, *words):
 def test_a_restore_that_is_killed_has_done_all_or_nothing_and_can_be_repeated(home, kind, old, point):
     command(home, "rollback")
     before = contents(home)
-    be_killed(point, "restore", old / kind, "--home", home)
+    be_killed(point, "restore", old / kind, "--is-whole", "--home", home)
     assert contents(home).items() >= before.items()
     assert ledger(home).current().id == ("second" if point == "restore-after-switch" else "first")
     command(home, "verify")
-    command(home, "restore", old / kind)
+    command(home, "restore", old / kind, "--is-whole")
     assert_is_as_0_4_left_it(home, old / f"export-{kind}")
 
 
@@ -339,7 +340,7 @@ def test_a_bad_backup_is_refused_with_the_reason_and_changes_nothing(home, old, 
     spoil(old / "folder", how)
     before = lasting()
     with pytest.raises(UsageError, match=reason):
-        command(home, "restore", old / "folder")
+        command(home, "restore", old / "folder", "--is-whole")
     assert lasting() == before and Home(home).generation == generations.FIRST
 
 
@@ -399,7 +400,7 @@ def test_a_backup_that_retention_overtakes_begins_again(old, tmp_path, monkeypat
 
 
 def test_a_tidied_home_that_lost_its_pointer_is_not_taken_for_a_new_one(home, kind, old):
-    command(home, "restore", old / kind)
+    command(home, "restore", old / kind, "--is-whole")
     root = Home(home).storage.root
     delete_all(home, but="restored/")
     for words in (["runs"], ["upload", old / "later.csv", "store://later"]):
@@ -431,11 +432,11 @@ def test_a_restore_that_wakes_in_a_folder_that_was_put_back_does_not_switch_it(o
             (old / "copy").rename(home)
         return create(files, name, data, **options)
 
-    command(home := old / "folder", "restore", old / "bucket")
+    command(home := old / "folder", "restore", old / "bucket", "--is-whole")
     shutil.copytree(home, old / "copy")
     with monkeypatch.context() as patch, pytest.raises(UnavailableError):
         patch.setattr(folder_files.FolderFiles, "create", put_back_first)
-        command(home, "restore", old / "bucket")
+        command(home, "restore", old / "bucket", "--is-whole")
     assert_is_as_0_4_left_it(home, old / "export-bucket")
 
 
@@ -472,7 +473,7 @@ def test_a_list_that_cannot_be_read_for_a_moment_leaves_nothing_out(old, tmp_pat
 @pytest.mark.parametrize("point", ["restore-before-switch", "restore-after-switch"])
 def test_a_backups_settings_count_from_the_switch(home, kind, old, point):
     (old / kind / "graphquilt.toml").write_text("keep_runs = 9\n")
-    be_killed(point, "restore", old / kind, "--home", home)
+    be_killed(point, "restore", old / kind, "--is-whole", "--home", home)
     assert (Home(home).config.keep_runs == 9) == (point == "restore-after-switch")
 
 
@@ -540,4 +541,92 @@ def test_a_lost_blob_that_a_run_did_without_does_not_excuse_its_own_equal_one(ni
     tuesday = nights.ledger.find("tuesday")
     spec = tuesday.record.spec.model_copy(update={"lost": (lost.digest,)})
     assert nights.ledger.change(tuesday, expect={}, spec=spec)
-    assert backups._needed(nights.ledger, [lost, equal]) == {f"{equal.space}/{equal.digest}"}
+    excused = partial(backups._done_without, nights.blobs)
+    assert backups._needed(nights.ledger, [lost, equal], excused) == {f"{equal.space}/{equal.digest}"}
+
+
+@pytest.fixture
+def graph(tmp_path):
+    (file := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    return file
+
+
+def copy_of(home, place, wanted=lambda _: True):
+    for name, content in contents(home).items():
+        if wanted(name):
+            Bucket(place).put(name, content)
+    return place
+
+
+@pytest.mark.parametrize("lacks", ["last-commit", "nothing else"])
+def test_a_copy_of_a_bucket_that_lacks_only_its_last_commits_is_refused(s3_url, tmp_path, graph, lacks):
+    command(home := f"{s3_url}/home", "upload", graph, "store://first")
+    earlier = contents(home).keys() - {f"catalog/{lacks}"}
+    command(home, "upload", graph, "store://second")
+    command(tmp_path / "whole", "restore", copy_of(home, f"{s3_url}/whole"))
+    cut = copy_of(home, f"{s3_url}/cut", lambda name: name in earlier or not name.startswith("catalog/"))
+    with pytest.raises(UsageError, match="lacks its last files"):
+        command(tmp_path / "restored", "restore", cut, "--is-whole")
+
+
+def test_a_late_note_of_a_buckets_end_takes_nothing_back(s3_url, monkeypatch):
+    late, delayed = Home(s3_url).catalog(), []
+    late.commit(expect={}, put={"first": b"1"})
+
+    def delay(*request):
+        delayed.append(request)
+        raise UnavailableError("no answer")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Bucket, "replace", delay)
+        late.commit(expect={}, put={"second": b"1"})
+    last = Home(s3_url).catalog().commit(expect={}, put={"third": b"1"})
+    assert not Bucket.replace(*delayed[0])
+    assert contents(s3_url)["catalog/last-commit"].startswith(b"%d " % last)
+
+
+@pytest.mark.parametrize("was_killed", [False, True])
+@pytest.mark.parametrize("earlier_restores", [0, 1])
+def test_a_copy_that_lacks_its_homes_last_restore_is_refused(places, graph, earlier_restores, was_killed):
+    command(home := f"{places}/home", "upload", graph, "store://first")
+    command(home, "backup", backup := f"{places}/backup")
+    for _ in range(earlier_restores):
+        command(home, "restore", backup)
+    earlier = contents(home)
+    if was_killed:
+        be_killed("restore-after-switch", "restore", backup, "--home", home)
+    else:
+        command(home, "restore", backup)
+    command(home, "upload", graph, "store://second")
+    command(f"{places}/sound", "restore", copy_of(home, f"{places}/whole"))
+    cut = copy_of(home, f"{places}/cut", earlier.__contains__)
+    with pytest.raises(UsageError, match="ended by a restore"):
+        command(f"{places}/new", "restore", cut)
+    command(home, "restore", cut, "--is-whole")  # That is how a wrong restore is undone.
+    assert "store://second" not in command(home, "graphs")
+
+
+def test_a_plain_copy_of_an_earlier_releases_home_takes_the_users_word(old, kind, tmp_path):
+    with pytest.raises(UsageError, match="--is-whole"):
+        command(tmp_path / "new", "restore", f"{old}/{kind}")
+    assert not Home(tmp_path / "new").exists()
+
+
+@pytest.mark.parametrize("current", ["first", "second"])
+def test_a_blob_that_a_run_did_without_is_never_left_out_in_silence(old, tmp_path, current):
+    runs = ledger(home := old / "folder")
+    lost, second = runs.run("first").manifest, runs.find("second")
+    assert runs.change(second, expect={}, spec=second.record.spec.model_copy(update={"lost": (lost.digest,)}))
+    if current == "first":
+        command(home, "rollback")
+    command(home, "backup", tmp_path / "whole")
+    next(tmp_path.glob(f"whole/restored/*/blobs/{lost.space}/{lost.digest}")).unlink()
+    with pytest.raises(UsageError, match="lacks 1 blob"):
+        command(home, "restore", tmp_path / "whole")
+    spoil(home, "a blob is missing")
+    if current == "first":
+        with pytest.raises(UsageError, match="lacks 1 blob"):
+            command(home, "backup", tmp_path / "backup")
+    else:
+        assert "1 blob(s) are missing" in command(home, "backup", tmp_path / "backup")
+        assert "1 blob(s) are missing" in command(home, "restore", tmp_path / "backup")

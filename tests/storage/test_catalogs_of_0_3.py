@@ -252,7 +252,12 @@ def test_a_restore_into_a_folder_of_0_3_shuts_that_version_out(home, old_client,
 
 
 def test_a_folder_of_0_3_is_restored_and_left_as_it_is(home, tmp_path):
-    assert CliRunner().invoke(app, ["restore", str(home), "--home", str(tmp_path / "new")]).exit_code == 0
+    assert (
+        CliRunner()
+        .invoke(app, ["restore", str(home), "--is-whole", "--home", str(tmp_path / "new")])
+        .exit_code
+        == 0
+    )
     assert old_version_can_write(home)
     with graphquilt.embed(home / "later.csv", tmp_path / "new", progress=False) as new:
         assert Ledger(Home(tmp_path / "new").catalog()).run(new.id).continues == "old"

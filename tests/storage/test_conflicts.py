@@ -20,7 +20,7 @@ def first_tries_conflict(bucket_proxy):
 def test_a_restore_has_its_settings_its_catalog_and_its_pointer(s3_url, tmp_path):
     home, beside = earlier_homes.unpack(tmp_path)
     Bucket(home).put("graphquilt.toml", b"keep_runs = 9\n")
-    earlier_homes.command(s3_url, "restore", home)
+    earlier_homes.command(s3_url, "restore", home, "--is-whole")
     assert Bucket(s3_url).list("pointers") and Bucket(s3_url).get("graphquilt.toml")
     earlier_homes.assert_whole(s3_url, beside)
 

@@ -19,7 +19,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.retention import sweeper
 from graphquilt.storage.blobs import removal
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import CatalogReplacedError, bucket_catalog
+from graphquilt.storage.catalog import CatalogReplacedError, bucket_catalog, log_end
 from graphquilt.storage.catalog.commit_log import Listing
 from graphquilt.storage.catalog.ownership import catalog_identity
 from graphquilt.storage.formats import seal_sections
@@ -223,6 +223,8 @@ def test_a_sweep_that_is_on_its_way_takes_no_blob_from_a_restored_home(place, mo
         blob = f"blobs/run-1/{PRECIOUS.digest}"
         for name, content in (saved | {blob: place.files.get(blob)}).items():
             backup.files.put(name, content)
+        end = log_end.End.parse(place.files.get(log_end.FILE))
+        backup.files.put(log_end.FILE, end._replace(revision=end.revision - 1).encode())  # As it was then.
         on_their_way = []
         with monkeypatch.context() as patch:
             patch.setattr(Bucket, "delete", lambda _, names: on_their_way.extend(names))

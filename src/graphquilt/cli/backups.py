@@ -13,6 +13,9 @@ if TYPE_CHECKING:
 # Saves what is left of a damaged home or backup; nothing was measured. Off, because the runs that lack a blob
 # cannot be read in full. Give it when there is no whole copy. See journal/restoring-under-new-names.md.
 AllowMissing = Annotated[bool, Option("--allow-missing", help="Do without blobs that are lost or damaged.")]
+# Restores a plain copy of an earlier release's home. Off, because one that was cut short looks the same. Give
+# it if the copying is known to have ended. See journal/bug-uc7-a-cp-that-was-cut-short-was-restored.md.
+IsWhole = Annotated[bool, Option("--is-whole", help="Vouch for a plain copy that cannot show it is whole.")]
 
 
 def backup(
@@ -31,11 +34,13 @@ def restore(
     backup: Annotated[str, Argument(help="What `backup` wrote, or a plain copy of a home.")],
     home: HomeOption,
     allow_missing: AllowMissing = False,
+    is_whole: IsWhole = False,
 ) -> None:
     """Take a folder or a bucket back to a backup. What it has now is kept, and is no longer used."""
     from graphquilt.runs import backups
 
-    _announce(backups.restore(Home(backup), home, allow_missing=allow_missing), f"Restored {home.location}")
+    copied = backups.restore(Home(backup), home, allow_missing=allow_missing, is_whole=is_whole)
+    _announce(copied, f"Restored {home.location}")
     root = Home(home.location).storage.root
     echo(f"It now uses {root}. Any other blobs/ in the home may be deleted.")
 

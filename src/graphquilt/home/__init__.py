@@ -140,10 +140,10 @@ class Home:
 
     @property
     def keep_hours(self) -> float:
-        """A bucket's readers may have no way to hold a run. But whoever sets `keep_runs` alone means it."""
+        """A bucket's readers may have no way to hold a run. But whoever lowers `keep_runs` wants the room."""
         if self.config.keep_hours is not None:
             return self.config.keep_hours
-        return _BUCKET_KEEP_HOURS if self._bucket and "keep_runs" not in self.config.model_fields_set else 0
+        return _BUCKET_KEEP_HOURS if self._bucket and self.config.keep_runs >= Config().keep_runs else 0
 
     @cached_property
     def cluster(self) -> ClusterDescription | None:

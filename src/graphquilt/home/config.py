@@ -41,8 +41,8 @@ class Config(Frozen):
     input: InputSettings = Field(default_factory=InputSettings.model_construct)
     keep_runs: int = Field(default=3, ge=1, description="Published runs that retention keeps.")
     # Keeps a replaced run for a reader that may not write, and so cannot hold it; the gain was not measured.
-    # Off, except in a bucket whose `keep_runs` is not set, because the runs take room. Set it if such readers
-    # outlast `keep_runs`. See journal/bug-g21-a-reader-that-cannot-write.md.
+    # Off, except in a bucket whose `keep_runs` is not lowered, because the runs take room. Set it if such
+    # readers outlast `keep_runs`. See journal/bug-g21-a-reader-that-cannot-write.md.
     keep_hours: float | None = Field(default=None, ge=0, description="How long a replaced run stays as well.")
     hold_hours: float = Field(
         default=HOLD_HOURS, ge=0, le=HOLD_HOURS, description="How long a run stays for a silent reader."

@@ -1,19 +1,22 @@
 """The catalog and the blobs that lie in a home itself, be it a folder or a bucket."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from graphquilt.errors import UsageError
+from graphquilt.errors import AccessDeniedError, UsageError
 from graphquilt.storage.catalog import (
     CatalogDamagedError,
     CatalogReplacedError,
     barrier,
     commit_log,
     generations,
+    log_end,
     ownership,
 )
 from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
+from graphquilt.storage.catalog.commit_log import NotWrittenError
 from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from graphquilt.storage.catalog.generations import prefix_of
@@ -99,6 +102,21 @@ class OwnStorage:
             top.make_folder(commit_log.FOLDER)
             barrier.put_up(top)
 
+    def mark_as_in_use(self) -> None:
+        """So that no older release's `restore` switches away from us, and no plain copy passes without us.
+
+        Each writer sees to this, since a restore may have been killed, or been an older release's.
+        """
+        top = self.top()
+        with suppress(AccessDeniedError, NotWrittenError):  # A full disk must still be emptied.
+            generations.keep_older_restores_out(top, self._generation)
+        for ended in generations.lineage(top)[:-1] if self._generation else ():
+            is_noted = log_end.End.parse(top.get(prefix_of(ended) + log_end.FILE)) == log_end.RESTORED
+            if not is_noted and top.list(prefix_of(ended) + commit_log.FOLDER):
+                earlier = OwnStorage(self._location, self._bucket, ended, is_reader=False)
+                files = earlier.files() if self._bucket else FolderFiles(Path(earlier.root))
+                log_end.LogEnd(files).note(log_end.RESTORED)
+
     def _restored_logs(self) -> list[str]:
         """The later generations that have a catalog, whether or not the home was switched to them."""
         if self._bucket:
@@ -120,8 +138,11 @@ class OwnStorage:
 
     def new_log(self) -> BucketCatalog:
         if self._bucket:
-            return BucketCatalog(self.files(), is_reader=self.is_reader)
-        return FolderCatalog(Path(self.root), is_reader=self.is_reader)
+            files = self.files()
+            return BucketCatalog(
+                files, is_reader=self.is_reader, end=log_end.LogEnd(files), before_writing=self.mark_as_in_use
+            )
+        return FolderCatalog(Path(self.root), is_reader=self.is_reader, before_writing=self.mark_as_in_use)
 
     def blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
         if self._bucket:

@@ -7,12 +7,12 @@ has a new identity, no leases and no cache.
 
 import hashlib
 import secrets
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from itertools import compress
-from typing import Final, NamedTuple, cast
+from typing import Final, NamedTuple, TypeAlias, cast
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError, UnavailableError, UsageError
@@ -32,6 +32,7 @@ from graphquilt.storage.catalog import (
     generations,
     log_end,
     old_catalog,
+    value_of,
 )
 from graphquilt.storage.catalog.bucket_catalog import PROBE
 from graphquilt.storage.catalog.commit_log import State
@@ -40,6 +41,10 @@ from graphquilt.storage.catalog.ownership import IDENTITY_KEY
 TRIES: Final = 3
 _BLOBS_AT_ONCE: Final = 8
 _DIGEST_LENGTH: Final = 64
+_LACKED_KEY: Final = "lacked-when-copied"
+
+Excused: TypeAlias = Callable[[Ledger, list[BlobRef]], set[str]]
+"""Which of these blobs a copy may lack."""
 
 
 class Copied(NamedTuple):
@@ -75,23 +80,31 @@ def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
     )
     if backup.exists() or any(each.storage.blobs().spaces() for each in begun):
         raise UsageError(f"{backup.location} holds a home, or the start of a backup: choose a new place")
-    return _copy_and_switch(home, backup, [generations.FIRST], allow_missing=allow_missing)
+    excused = partial(_done_without, home.storage.blobs())
+    return _copy_and_switch(home, backup, [generations.FIRST], excused, allow_missing=allow_missing)
 
 
-def restore(backup: Home, home: Home, *, allow_missing: bool = False) -> Copied:
-    """Until its last write, the home is as it was. What it had before stays where it is."""
+def restore(backup: Home, home: Home, *, allow_missing: bool = False, is_whole: bool = False) -> Copied:
+    """Until its switch, the home is as it was. What it had before stays where it is.
+
+    `is_whole` is the user's word for a plain copy that cannot show it.
+    """
     _require_no_cluster(backup, home)
     if not allow_missing:
-        _require_the_logs_end(backup)
-    return _copy_and_switch(backup, home, generations.lineage(home.top()), allow_missing=allow_missing)
+        _require_the_logs_end(backup, is_whole=is_whole)
+    return _copy_and_switch(
+        backup, home, generations.lineage(home.top()), _never_copied, allow_missing=allow_missing
+    )
 
 
-def _copy_and_switch(source: Home, target: Home, earlier: list[str], *, allow_missing: bool) -> Copied:
+def _copy_and_switch(
+    source: Home, target: Home, earlier: list[str], excused: Excused, *, allow_missing: bool
+) -> Copied:
     last = Home(target.location, generation=earlier[-1])
     for _ in range(TRIES):
         new = Home(target.location, generation=generations.new_name())
         with suppress(_OvertakenError):
-            copied = _copy(source, new, allow_missing=allow_missing)
+            copied = _copy(source, new, excused, allow_missing=allow_missing)
             break
     else:
         raise GraphquiltError(
@@ -108,6 +121,7 @@ def _copy_and_switch(source: Home, target: Home, earlier: list[str], *, allow_mi
         with suppress(AccessDeniedError):  # A backup's keys often may not delete. The top's copy wins.
             target.top().delete([generations.prefix_of(new.generation) + SETTINGS_FILE])
     new.storage.close_the_top()
+    new.storage.mark_as_in_use()
     return copied
 
 
@@ -117,13 +131,13 @@ def _require_no_cluster(*homes: Home) -> None:
             raise UsageError(f"{home.location} is a cluster's: see `graphquilt cluster backup` and `restore`")
 
 
-def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
+def _copy(source: Home, target: Home, excused: Excused, *, allow_missing: bool) -> Copied:
     state = _fresh_start(_read_catalog(source))
     identity = state.entries[IDENTITY_KEY].value.decode()
     ledger = Ledger(cast(Catalog, _Moment(state)))
     blobs = source.storage.blobs()
     lasting = Inventory(ledger, blobs).refs(with_caches=False)
-    needed = _needed(ledger, lasting)
+    needed = _needed(ledger, lasting, excused)
     cached = _cached(ledger, blobs).difference(map(_name, lasting))
     files = {
         name: file
@@ -131,7 +145,7 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
         if name not in cached
     }
     if not allow_missing:
-        _require_all(source, needed - files.keys(), "lacks")
+        _require_all(source, needed - files.keys(), "lacks", excused)
 
     log = target.storage.new_log()
     log.prepare()
@@ -140,20 +154,25 @@ def _copy(source: Home, target: Home, *, allow_missing: bool) -> Copied:
         copy = partial(_copy_blob, source.storage.files(), copies)
         sound = set(compress(files, pool.map(copy, files.values())))
     # A list of blobs that could not be read just then may have been copied since.
-    needed |= _needed(ledger, Inventory(ledger, copies).refs(with_caches=False))
+    lasting += Inventory(ledger, copies).refs(with_caches=False)
+    needed = _needed(ledger, lasting, excused)
+    missing = set(map(_name, lasting)) - sound
     if needed - sound and not allow_missing:
         for space in copies.spaces():
             copies.sweep(space)
-        _require_all(source, needed - sound, "has lost or damaged")
+        _require_all(source, needed - sound, "has lost or damaged", excused)
     if sound - _precious_files(target.storage.files(), copies).keys():
         raise GraphquiltError(
             f"{target.storage.root} was deleted while it was being written, so it is not used"
         )
     if settings := source.top().get(SETTINGS_FILE) or source.restored_settings():
         target.top().create(generations.prefix_of(target.generation) + SETTINGS_FILE, bytes(settings))
+    state.entries.pop(_LACKED_KEY, None)
+    if lacked := sorted(missing - needed):
+        state.entries[_LACKED_KEY] = Entry(" ".join(lacked).encode(), state.revision)
     log.begin_with(state)
     current = ledger.current()
-    return Copied(current.id if current else None, blobs=len(sound), missing=len(needed - sound))
+    return Copied(current.id if current else None, blobs=len(sound), missing=len(missing))
 
 
 def _cached(ledger: Ledger, blobs: Blobs) -> set[str]:
@@ -165,16 +184,34 @@ def _cached(ledger: Ledger, blobs: Blobs) -> set[str]:
     return names
 
 
-def _needed(ledger: Ledger, lasting: list[BlobRef]) -> set[str]:
-    """A run that did without a blob may have made an equal one, and so may a later run. Those are needed."""
-    runs = ledger.runs()
-    done_without = {digest: run.order for run in runs for digest in run.spec.lost}
+def _done_without(blobs: Blobs, ledger: Ledger, lasting: list[BlobRef]) -> set[str]:
+    """The losses that a home has left behind, and that need not stop its backups.
+
+    The current run needs all that it has. A run that did without a blob may have made an equal one, and so
+    may a later run. Those are needed too.
+    """
+    runs, current = ledger.runs(), ledger.current()
+    if current is None:
+        return set()
+    in_use = set(map(_name, ledger.kept(current)))
+    with suppress(BlobLostError):  # Its manifest is needed anyway.
+        in_use.update(map(_name, sharing.published_again(blobs, current)))
+    orders = {digest: run.order for run in runs if run.order <= current.order for digest in run.spec.lost}
     return {
         _name(ref)
         for ref in lasting
-        if ref.digest not in done_without
-        or any(run.order >= done_without[ref.digest] and run.owns(ref.space) for run in runs)
-    }
+        if ref.digest in orders
+        and not any(run.order >= orders[ref.digest] and run.owns(ref.space) for run in runs)
+    } - in_use
+
+
+def _never_copied(ledger: Ledger, _: list[BlobRef]) -> set[str]:
+    """What a backup lacked from the start. Anything else it has lost since."""
+    return set((value_of(ledger.catalog, _LACKED_KEY) or b"").decode().split())
+
+
+def _needed(ledger: Ledger, lasting: list[BlobRef], excused: Excused) -> set[str]:
+    return set(map(_name, lasting)) - excused(ledger, lasting)
 
 
 def _read_catalog(home: Home) -> State:
@@ -188,24 +225,33 @@ def _read_catalog(home: Home) -> State:
     return state
 
 
-def _require_the_logs_end(backup: Home) -> None:
-    """The start of a log is a sound log too. So a plain copy must have something that is copied after it.
-
-    That is enough for a copy in the order of names. See `log_end` for the others.
-    """
+def _require_the_logs_end(backup: Home, *, is_whole: bool) -> None:
+    """The start of a log is a sound log too. So a plain copy must show where its log ends: see `log_end`."""
     files = backup.storage.files()
-    noted = bytes(files.get(log_end.FILE) or b"")  # First, since the backup may be a home that is in use.
+    end = log_end.End.parse(files.get(log_end.FILE))  # First, since the backup may be a home that is in use.
     state = _read_catalog(backup)
-    log = files.list(commit_log.FOLDER)
     has_a_later_name = (
-        any(not name.startswith("0") for name in log)
+        any(not name.startswith("0") for name in files.list(commit_log.FOLDER))
         or state.nonce == old_catalog.JUST_MOVED
         or files.get(PROBE) is not None  # A bucket of 0.4 or earlier has nothing else.
     )
-    if not (has_a_later_name and log_end.is_reached(noted, state)):
+    if end == log_end.RESTORED:
+        is_cut, doubt = False, "was ended by a restore, and the copy lacks all that came after that"
+    elif end and end.log == state.log:
+        is_cut, doubt = end.revision > state.revision, ""
+    else:
+        is_as_backup_left_it = state.revision > 1 and state.nonce == state.log != ""
+        is_cut = state.notes_its_end and not end
+        doubt = "" if is_as_backup_left_it else "does not say where it ends, as none did before version 0.5"
+    if is_cut or not has_a_later_name:
         raise UsageError(
             f"{files.url}/{commit_log.FOLDER} lacks its last files, as a copy does that was cut short, "
             "so nothing was copied. `--allow-missing` takes the catalog as far as it goes"
+        )
+    if doubt and not is_whole:
+        raise UsageError(
+            f"the catalog in {files.url} {doubt}. A copy that was cut short looks the same, so nothing was "
+            "copied. If this one has all that you meant to copy, give `--is-whole`"
         )
 
 
@@ -246,13 +292,13 @@ def _copy_blob(source: Bucket, target: Blobs, file: tuple[str, BlobRef]) -> bool
     return True
 
 
-def _require_all(source: Home, missing: Collection[str], how: str) -> None:
+def _require_all(source: Home, missing: Collection[str], how: str, excused: Excused) -> None:
     """They are damage only if the catalog still needs them. Retention writes to it before it deletes."""
     if not missing:
         return
     ledger = Ledger(cast(Catalog, _Moment(_read_catalog(source))))
     lasting = Inventory(ledger, source.storage.blobs()).refs(with_caches=False)
-    if lost := _needed(ledger, lasting).intersection(missing):
+    if lost := _needed(ledger, lasting, excused).intersection(missing):
         raise UsageError(
             f"{source.location} {how} {len(lost):,} blob(s) that its catalog names, "
             f"such as {min(lost)}, so nothing was copied. `--allow-missing` does without them"

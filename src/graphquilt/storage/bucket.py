@@ -15,7 +15,7 @@ from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.object_stores import create_object, locate, longer_timeout, refusal, without_reply
 
 if TYPE_CHECKING:
-    from obstore import GetOptions
+    from obstore import GetOptions, UpdateVersion
     from obstore.store import ObjectStore
 
 T = TypeVar("T")
@@ -64,6 +64,30 @@ class Bucket:
         An object store has no folders to go `through`.
         """
         return self._upload(lambda store: create_object(store, self._root + name, data), len(data))
+
+    def version(self, name: str) -> "UpdateVersion | None":
+        """What `replace` knows the object by, if there is one."""
+        try:
+            found = self._request(lambda store: store.head(self._root + name))
+        except FileNotFoundError:
+            return None
+        return _version(found["e_tag"], found["version"])
+
+    def replace(self, name: str, data: bytes, version: "UpdateVersion | None") -> "UpdateVersion | None":
+        """Write the object if it still has this version, or none. Returns the new one if so."""
+
+        def send(store: "ObjectStore") -> "UpdateVersion | None":
+            try:
+                written = store.put(self._root + name, data, mode=version or "create")
+            except (exceptions.PreconditionError, exceptions.AlreadyExistsError, FileNotFoundError):
+                return None
+            except exceptions.BaseError as error:
+                if "501 Not Impl" in str(error):
+                    return None
+                raise
+            return _version(written["e_tag"], written["version"])
+
+        return self._upload(send, len(data))
 
     def list(self, folder: str, *, after: str = "") -> dict[str, Listed]:
         """The objects directly in a folder whose names sort after the given one."""
@@ -140,6 +164,11 @@ class Bucket:
         if isinstance(error, exceptions.NotSupportedError | NotImplementedError) or "501 Not Impl" in reason:
             return UsageError(f"{self.url} cannot be a home, which needs conditional writes: {reason}")
         return UnavailableError(f"waiting for {self.url}: {reason}")
+
+
+def _version(etag: str | None, version: str | None) -> "UpdateVersion":
+    """The library takes no None for either."""
+    return {"e_tag": etag or "", "version": version or ""}
 
 
 def in_parallel(request: Callable[[Item], T], items: Collection[Item]) -> list[T]:

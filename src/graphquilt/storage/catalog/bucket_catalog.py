@@ -37,6 +37,7 @@ from graphquilt.storage.catalog.commit_log import (
     name_of,
     path_of,
 )
+from graphquilt.storage.catalog.log_end import End, LogEnd
 from graphquilt.storage.catalog.log_reading import Pair, Reading, Step
 from graphquilt.storage.catalog.tickets import Place, Queue
 from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, require_format
@@ -111,8 +112,20 @@ class BucketCatalog:
     _pause_seconds = 10.0
     """In less, others cannot make the two checkpoints after which a commit's names are free again."""
 
-    def __init__(self, files: Files, *, is_reader: bool = False) -> None:
-        """A reader's commits shut no older release out, so that readers can be upgraded first."""
+    def __init__(
+        self,
+        files: Files,
+        *,
+        is_reader: bool = False,
+        end: LogEnd | None = None,
+        before_writing: Callable[[], None] | None = None,
+    ) -> None:
+        """A reader's commits shut no older release out, so that readers can be upgraded first.
+
+        `before_writing` does whatever else that takes, outside the log. It is called once.
+        """
+        self._end = end
+        self._before_writing = before_writing
         self.leaps = 0
         """How often we were too far behind to tell whether the log still held what we had read."""
         self._files = files
@@ -177,16 +190,31 @@ class BucketCatalog:
                 return None
             return Commit(put=put or {}, delete=delete, lease=lease)
 
-        self.shut_out_older_releases()
-        return self._transact(decide)
+        return self._change(decide, is_lasting=lease is None and bool(put or delete))
 
     def delete_prefix(self, prefix: str, fence: Mapping[str, int] | None = None) -> None:
         def decide() -> Commit | None:
             keys = self._keys(prefix)
             return Commit(delete=keys) if keys and self._is_as(fence or {}) else None
 
+        self._change(decide, is_lasting=True)
+
+    def _change(self, decide: Callable[[], Commit | None], *, is_lasting: bool) -> int | None:
+        """Holds and leases are not noted as the log's end, so readers spoil no plain copy."""
         self.shut_out_older_releases()
-        self._transact(decide)
+        if self._is_reader or not is_lasting or not (end := self._end):
+            return self._transact(decide)
+
+        def decide_and_say_so() -> Commit | None:
+            if (commit := decide()) and not self._state.notes_its_end:
+                commit.notes_its_end = end.note(End(self._state.revision, self._state.log))
+            return commit
+
+        if revision := self._transact(decide_and_say_so, compacts=False):
+            end.note(End(revision, self._state.log))
+            with self._lock.held():
+                self._compact_if_due()
+        return revision
 
     def shut_out_older_releases(self) -> None:
         """This comes before any change to the catalog or its blobs. A run that one of them drives may end."""
@@ -200,11 +228,14 @@ class BucketCatalog:
                         self._require_conditional_writes()
                         barrier.put_up(self._files)
                     self._has_barrier = True
-                    return
+                    break
                 if watched not in (None, term := self._state.leases[lease]):  # So its holder lives.
                     raise NotWrittenError(f"waiting for an earlier version's run in {self._files.url} to end")
                 watched = term
             time.sleep(_WATCH_SECONDS)
+        if not self._is_reader and (before_writing := self._before_writing):
+            before_writing()
+            self._before_writing = None
 
     def _is_as(self, expect: Mapping[str, int]) -> bool:
         return all(self._state.revision_of(key) == revision for key, revision in expect.items())
@@ -234,7 +265,8 @@ class BucketCatalog:
         """Start a log, in a place that has none and has been prepared."""
         self._require_conditional_writes()
         barrier.put_up(self._files)
-        data = state.encode()
+        is_noted = bool(self._end and self._end.note(End(state.revision, state.log)))
+        data = state.model_copy(update={"notes_its_end": is_noted}).encode()
         for name in Names.of_checkpoint(state):
             self._files.create(f"{FOLDER}/{name}", data)
 
@@ -259,7 +291,9 @@ class BucketCatalog:
     def _keys(self, prefix: str) -> list[str]:
         return sorted(key for key in self._state.entries if key.startswith(prefix))
 
-    def _transact(self, decide: Callable[[], Commit | None], *, due_in: float | None = None) -> int | None:
+    def _transact(
+        self, decide: Callable[[], Commit | None], *, due_in: float | None = None, compacts: bool = True
+    ) -> int | None:
         """Append what `decide` makes of the present state, and ask it again if another writer was first.
 
         A commit that is `due_in` so many seconds goes before our others, and stands back for no longer.
@@ -281,7 +315,8 @@ class BucketCatalog:
                         return None
                     is_next = place.is_next()
                     if is_next and (revision := self._append(commit)):
-                        self._compact_if_due()
+                        if compacts:
+                            self._compact_if_due()
                         return revision
                     took = time.monotonic() - began
                 if is_next:

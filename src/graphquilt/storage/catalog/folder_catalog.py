@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Final, TypeVar
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
-from graphquilt.storage.catalog import log_end, old_catalog
+from graphquilt.storage.catalog import old_catalog
 from graphquilt.storage.catalog.bucket_catalog import Anchor, BucketCatalog
 from graphquilt.storage.catalog.commit_log import (
     FOLDER,
@@ -26,6 +26,7 @@ from graphquilt.storage.catalog.commit_log import (
     Uptime,
 )
 from graphquilt.storage.catalog.folder_files import FolderFiles
+from graphquilt.storage.catalog.log_end import LogEnd
 from graphquilt.storage.catalog.marks import Marks
 from graphquilt.storage.catalog.old_catalog import MARKS, OldCatalog
 from graphquilt.storage.durable import make_folder, sync_folder
@@ -39,9 +40,13 @@ _IDLE_SECONDS: Final = 1.0
 class FolderCatalog(BucketCatalog):
     _pause_seconds = 0.0
 
-    def __init__(self, home: Path, *, is_reader: bool = False) -> None:
+    def __init__(
+        self, home: Path, *, is_reader: bool = False, before_writing: Callable[[], None] | None = None
+    ) -> None:
         self._folder = FolderFiles(home)
-        super().__init__(self._folder, is_reader=is_reader)
+        super().__init__(
+            self._folder, is_reader=is_reader, end=LogEnd(self._folder), before_writing=before_writing
+        )
         self._home = home
         self._old = OldCatalog(home)
         self._is_unmoved = False
@@ -69,9 +74,6 @@ class FolderCatalog(BucketCatalog):
         self._folder.create(old_catalog.FILE, old_catalog.NOTE)
         self._folder.tidy()
 
-    def begin_with(self, state: State) -> None:
-        super().begin_with(state.model_copy(update={"notes_its_end": log_end.note(self._folder, state)}))
-
     def close(self) -> None:
         """Leave no thread writing to the folder. The catalog stays usable, since a home shares it."""
         if self._compactor:
@@ -96,9 +98,11 @@ class FolderCatalog(BucketCatalog):
     def _deleter(self) -> AbstractContextManager[Delete]:
         return self._folder.deleter()
 
-    def _transact(self, decide: Callable[[], Commit | None], *, due_in: float | None = None) -> int | None:
+    def _transact(
+        self, decide: Callable[[], Commit | None], *, due_in: float | None = None, compacts: bool = True
+    ) -> int | None:
         self._must_write = not self._is_reader  # A reader can keep its run by a mark.
-        return super()._transact(decide, due_in=due_in)
+        return super()._transact(decide, due_in=due_in, compacts=compacts)
 
     def _refresh(self, asked: float) -> None:
         super()._refresh(math.inf if self._is_unmoved else asked)
@@ -106,12 +110,7 @@ class FolderCatalog(BucketCatalog):
     def _append(self, commit: Commit) -> int | None:
         if self._is_unmoved:
             raise NotWrittenError(f"a reader leaves {self._home / old_catalog.FILE} as it is")
-        if self._is_reader or commit.lease is not None or not (commit.put or commit.delete):
-            return super()._append(commit)
-        commit.notes_its_end = not self._state.notes_its_end and log_end.note(self._folder, self._state)
-        if revision := super()._append(commit):
-            log_end.note(self._folder, self._state)
-        return revision
+        return super()._append(commit)
 
     def _catch_up(self, known: Mapping[str, bytes] | None = None) -> dict[int, Anchor]:
         began = time.monotonic()

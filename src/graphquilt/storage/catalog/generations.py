@@ -4,6 +4,9 @@ The first generation is the home's top, and each later one is `restored/NAME`, w
 takes effect by one conditional write, of the *fence* at the end of the last generation's log. That names the
 next generation, and stops every client of the last. `pointers/NAME.follows.LAST` then says the same, so that
 the last generation may be deleted. So does its twin, `NAME.after.LAST`.
+
+The `restore` of 0.4 reads nothing of its target but pointers and fences. It stops at a generation that has
+no fence and several successors. So one that a later release writes to gets *decoys*, which we pass over.
 """
 
 import re
@@ -22,6 +25,7 @@ FIRST: Final = ""
 FOLDER: Final = "restored"
 _POINTERS: Final = "pointers"
 _FOLLOWS: Final = (".follows.", ".after.")
+_DECOYS: Final = tuple(f"{number}-keeps-older-releases-out" for number in range(3))
 _NAME: Final = re.compile(rb"[0-9]{8}-[0-9]{6}-[0-9a-f]{16}")
 
 
@@ -57,7 +61,17 @@ def lineage(home: Files) -> list[str]:
 
 def _successors(pointers: Iterable[str], generation: str) -> list[str]:
     parts = (name.partition(word) for name in pointers for word in _FOLLOWS)
-    return sorted({later for later, follows, last in parts if follows and last == (generation or "first")})
+    named = {later for later, follows, last in parts if follows and last == (generation or "first")}
+    return sorted(named.difference(_DECOYS))
+
+
+def keep_older_restores_out(home: Files, generation: str) -> None:
+    decoys = {f"{decoy}{_FOLLOWS[0]}{generation or 'first'}" for decoy in _DECOYS}
+    log = f"{prefix_of(generation)}{commit_log.FOLDER}"
+    if (missing := decoys - home.list(_POINTERS).keys()) and home.list(log):  # Its mount may have gone.
+        home.make_folder(_POINTERS)
+        for name in sorted(missing):
+            home.create(f"{_POINTERS}/{name}", b"", through=log)
 
 
 def switch(home: Files, earlier: list[str], generation: str) -> bool:

@@ -1,34 +1,81 @@
-"""A folder's log notes how far it has got, so that a plain copy of it can be seen to be whole.
+"""A log notes how far it has got, so that a plain copy of it can be seen to be whole.
 
 The start of a log is a sound log too, and `cp -r` goes in no useful order. But a copy either has this file,
-which names the last commit that changed anything lasting, or lacks it although its commits say it exists.
+which names the last commit that changed anything lasting, or it lacks it. Once a restore has ended the log,
+the file names the fence, which no replay reaches.
 """
 
+import threading
 from contextlib import suppress
 from itertools import count
-from typing import Final
+from typing import TYPE_CHECKING, Final, NamedTuple, Self
 
-from graphquilt.errors import AccessDeniedError, UnavailableError
-from graphquilt.storage.catalog.commit_log import FOLDER, State, path_of
+from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, path_of
 from graphquilt.storage.catalog.folder_files import FolderFiles
 
+if TYPE_CHECKING:
+    from obstore import UpdateVersion
+
 FILE: Final = f"{FOLDER}/last-commit"
+_TRIES: Final = 8
 
 
-def note(files: FolderFiles, state: State) -> bool:
-    """Returns whether it could. No commit fails for it."""
-    with suppress(UnavailableError, AccessDeniedError):
-        files.replace(FILE, f"{state.revision} {state.log}\n".encode())
-        last = next(each for each in count(state.revision) if files.get(path_of(each + 1)) is None)
-        if last > state.revision:  # We may have replaced a later writer's note.
-            files.replace(FILE, f"{last} {state.log}\n".encode())
-        return True
-    return False
+class End(NamedTuple):
+    revision: int
+    log: str
+
+    @classmethod
+    def parse(cls, noted: memoryview | None) -> Self | None:
+        revision, _, log = bytes(noted or b"").strip().partition(b" ")
+        return cls(int(revision), log.decode(errors="replace")) if revision.isdigit() else None
+
+    def encode(self) -> bytes:
+        return f"{self.revision} {self.log}\n".encode()
 
 
-def is_reached(noted: bytes, state: State) -> bool:
-    """Whether this state, as replayed from a copy, has all that the copy's file says it must."""
-    if not noted:
-        return not state.notes_its_end
-    revision, _, log = noted.strip().partition(b" ")
-    return log != state.log.encode() or not revision.isdigit() or int(revision) <= state.revision
+RESTORED: Final = End(int(FENCE), "")
+
+
+class LogEnd:
+    def __init__(self, files: FolderFiles | Bucket) -> None:
+        self._files = files
+        self._lock = threading.Lock()
+        self._seen: tuple[End | None, UpdateVersion | None] | None = None
+        """The bucket's object, as we last knew it."""
+
+    def note(self, end: End) -> bool:
+        """Returns whether it could. No commit fails for it."""
+        with self._lock, suppress(UnavailableError, UsageError):
+            if isinstance(self._files, Bucket):
+                self._note_in_bucket(self._files, end)
+            else:
+                self._note_in_folder(self._files, end)
+            return True
+        return False
+
+    def _note_in_folder(self, folder: FolderFiles, end: End) -> None:
+        """We may replace a later writer's note, so we look afterwards."""
+        folder.replace(FILE, end.encode())
+        last = next(each for each in count(end.revision) if folder.get(path_of(each + 1)) is None)
+        if end.revision < last < RESTORED.revision:
+            folder.replace(FILE, End(last, end.log).encode())
+        if end != RESTORED and folder.get(path_of(RESTORED.revision)) is not None:
+            folder.replace(FILE, RESTORED.encode())
+
+    def _note_in_bucket(self, bucket: Bucket, end: End) -> None:
+        """Each write is conditional, so one that arrives late takes nothing back."""
+        for _ in range(_TRIES):
+            if self._seen is None:
+                version = bucket.version(FILE)
+                self._seen = End.parse(bucket.get(FILE)), version
+            (noted, version), self._seen = self._seen, None
+            # If what a later note names is not there, the log was put back by hand, or has a checkpoint.
+            is_later = noted and noted.revision >= end.revision and noted.log in (end.log, RESTORED.log)
+            if noted and is_later and bucket.version(path_of(noted.revision)):
+                return
+            if written := bucket.replace(FILE, end.encode(), version):
+                self._seen = end, written
+                return
+        bucket.put(FILE, end.encode())  # This store meets no such condition.
