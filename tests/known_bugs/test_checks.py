@@ -4,10 +4,12 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from graphquilt import Table
 from support.nights import shuffled
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.runs.chain import Chain
-from tests.runs.test_wrecks_and_sound_changes import edges, held_days, log, purchases
+from tests.runs.nights import FULL
+from tests.runs.test_wrecks_and_sound_changes import edges, held_days, home_stores, log, purchases
 
 
 @open_bug("kn5")
@@ -30,6 +32,16 @@ def test_ordinary_days_after_an_import_are_not_thin(tmp_path, ordinary_days):
         assert not reason
 
 
+@open_bug("ue4")
+def test_many_products_of_a_state_may_come_into_stock(tmp_path):
+    chain, orders = Chain(tmp_path), edges(*purchases(0, 20_000, shoppers=4000)[:2])
+    before, after = (Table(home_stores(np.arange(4000) // share), kind="state") for share in (2000, 2500))
+    assert not chain.night(orders, before)
+    reason = chain.night(orders, after)
+    with where_it_shows():
+        assert not reason
+
+
 @open_bug("kn34")
 def test_a_lost_day_is_held_though_only_one_basket_precedes_it_in_a_rolling_lake_with_late_rows(tmp_path):
     chain, late = Chain(tmp_path), edges(np.arange(20), np.arange(20), np.full(20, 4.5))
@@ -47,3 +59,12 @@ def test_a_stopped_table_is_held_though_a_new_one_begins_on_that_day(nights, tmp
     )
     with where_it_shows():
         assert held == [13]
+
+
+@open_bug("yb4")
+def test_rows_that_0_3_rolled_back_are_known_in_other_files(nights):
+    nights.publish("sound", "wreck")  # Like those of 0.3, their records have no checksum of the rows.
+    nights.roll_back()
+    state = nights.complete(nights.submit("again"), FULL.model_copy(update={"checksum": "of the wreck"}))
+    with where_it_shows():
+        assert state == "held"
