@@ -8,6 +8,6 @@
 
 **Fix.** That guess is gone. A write is excused only if its day is outside the window in every zone.
 
-**Cost.** An unfinished write of the day before or after the window refuses the night, until it is whole or renamed.
+**Cost.** An unfinished write of the day before or after the window refuses the night, until it is whole or renamed. [za4](bug-za4-todays-write-refused-last-night.md) spares tables in UTC.
 
 **Test.** `test_parts_that_overlap_in_time_say_nothing_of_a_missing_one`.

@@ -303,3 +303,13 @@ def test_an_unfinished_write_that_has_long_expired_is_excused(graph, rows_of):
     write(graph / "whole.parquet", rows_of_day(3))
     write(graph / "2027-01-01/a-00001-of-00003.parquet", rows_of_day(1))
     assert len(rows_of(graph, since="2027-01-03")) == 4
+
+
+@pytest.mark.parametrize("day", [1, 4])
+def test_whole_days_show_the_zone_of_an_unfinished_one(graph, rows_of, day):
+    write(graph / "2027-01-03/whole.parquet", rows_of_day(3))
+    write(graph / f"2027-01-0{day}/a-00001-of-00003.parquet", rows_of_day(day))
+    assert len(rows_of(graph, **DAYS_2_AND_3)) == 4
+    write(graph / "2027-01-03/morning-in-tokyo.parquet", rows_of_day(2)[3:])
+    with pytest.raises(BadInputError, match="one of 3 parts"):
+        rows_of(graph, **DAYS_2_AND_3)

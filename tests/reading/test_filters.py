@@ -210,3 +210,18 @@ def test_the_server_takes_no_table_of_a_writer_that_failed(home, file, content):
 def test_a_null_or_a_count_at_the_end_of_a_list_is_no_failure(home, file, content):
     with graphquilt.open(home) as run:
         assert StockWatcher("product", file(""), Mock())._read(content, run).to_pylist()[:2] == ["1", "2"]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"id\tqty\n1\t5\nERROR 3024: interrupted, too slow\n",
+        b"ERROR: too slow\n1\n",
+        b"1\n2\n" + bytes(99),
+        b"id,qty\n1,5\n2",
+    ],
+    ids=["a comma in the message", "the message first", "zeros", "half a row"],
+)
+def test_the_server_takes_no_list_that_is_plainly_half_written(home, file, content):
+    with graphquilt.open(home) as run, pytest.raises(BadInputError, match=r"found '|ends in zeros"):
+        StockWatcher("product", file(""), Mock())._read(content, run)

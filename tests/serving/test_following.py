@@ -9,6 +9,7 @@ from contextlib import closing
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 import graphquilt
 from graphquilt.home import Home
@@ -201,7 +202,10 @@ def test_a_worker_that_dies_just_as_the_server_is_ready_is_replaced(tmp_path, mo
         assert served(client) == "night-1"
 
 
-def test_a_worker_that_hangs_as_it_starts_does_not_keep_the_others_on_an_old_run(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_a_run", [True, False])
+def test_a_worker_that_hangs_as_it_starts_does_not_keep_the_others_on_an_old_run(
+    tmp_path, monkeypatch, has_a_run
+):
     started = []
 
     def start_and_stop_the_second(*arguments, start=server.Worker):
@@ -211,6 +215,9 @@ def test_a_worker_that_hangs_as_it_starts_does_not_keep_the_others_on_an_old_run
         return started[-1]
 
     publish_night(home := tmp_path / "home", 1)
+    if not has_a_run:
+        with closing(Home(home).catalog()) as catalog:
+            catalog.commit(expect={}, put={}, delete=["current"])
     monkeypatch.setattr(server, "Worker", start_and_stop_the_second)
     monkeypatch.setattr(server, "_STARTING_SECONDS", 0)
     with serving(home, workers=2) as client:

@@ -78,8 +78,8 @@ def _refuse_flawed_writes(files: Sequence[BoundFile]) -> None:
     for parts in grouped(
         ((file.table, file.source.flaw), file) for file in files if file.source.flaw
     ).values():
-        day = naming.day_in(parts[0].source.name)
-        if not (day and windowing.is_write_outside(parts, day)):
+        whole = [file for file in files if file.table == parts[0].table and not file.source.flaw]
+        if not windowing.is_write_outside(parts, whole):
             raise BadInputError(parts[0].source.flaw)
 
 

@@ -14,6 +14,7 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs import parquet, schema, values
 from graphquilt.inputs.files import NO_ROWS
 from graphquilt.inputs.found import BoundFile
+from graphquilt.inputs.naming import day_in
 from graphquilt.inputs.spans import Span, Survey, Window
 from graphquilt.settings import IGNORED, InputSettings
 
@@ -139,16 +140,34 @@ def is_outside(file: BoundFile) -> bool:
     return not _within_window(file, keeps_undated=True).metadata.rows
 
 
-def is_write_outside(parts: Sequence[BoundFile], midnight: datetime) -> bool:
+def is_write_outside(parts: Sequence[BoundFile], whole: Sequence[BoundFile]) -> bool:
     """Whether these parts of one day's write show that its missing ones are outside the window too.
 
-    The day may be that of any zone, and the missing parts may have any time of it.
+    Those may have any time of that day. It is the day of UTC if the table's `whole` files keep to such days,
+    and otherwise may be that of any zone.
     """
-    day = Span(midnight.timestamp() - _WIDEST_ZONE, (midnight + timedelta(days=1)).timestamp() + _WIDEST_ZONE)
-    spans = [span for file in parts if (span := Span.around([*spans_of(file), file.metadata.survey.span]))]
-    if not (spans and all(map(is_outside, parts)) and Span.around([day, *spans]) == day):
+    midnight = day_in(parts[0].source.name)
+    span = Span.around(list(map(_span_of, parts)))
+    if not (midnight and span and all(map(is_outside, parts))):
         return False
-    return day.is_outside(Window.of(parts[0].table.settings))
+    dated = [(_span_of(file), day_in(file.source.name)) for file in whole]
+    evidence = [_is_within(times, _day(named)) for times, named in dated if times and named]
+    is_utc = evidence and all(evidence) and _is_within(span, _day(midnight))
+    day = _day(midnight, margin=0 if is_utc else _WIDEST_ZONE)
+    return _is_within(span, day) and day.is_outside(Window.of(parts[0].table.settings))
+
+
+def _span_of(file: BoundFile) -> Span | None:
+    return Span.around([*spans_of(file), file.metadata.survey.span])
+
+
+def _day(midnight: datetime, margin: float = 0) -> Span:
+    last = midnight + timedelta(days=1, microseconds=-1)
+    return Span(midnight.timestamp() - margin, last.timestamp() + margin)
+
+
+def _is_within(span: Span, day: Span) -> bool:
+    return Span.around([day, span]) == day
 
 
 def _within_window(file: BoundFile, *, keeps_undated: bool) -> BoundFile:

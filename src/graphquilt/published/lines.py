@@ -60,7 +60,9 @@ def lines_without_fields(file: SourceFile) -> list[str]:
     if not (plain := _as_text(file)) or len(header_of(plain)) < 2:
         return []
     content = bytes(plain.read(0, plain.size))
-    lone = re.findall(rb"[\r\n]([^,;\t|\x01\r\n]+)(?=[\r\n]|\Z)", content)
+    header = re.split(rb"[\r\n]", _top(plain), maxsplit=1)[0]
+    delimiters = bytes(set(header).intersection(b",;\t|\x01"))
+    lone = re.findall(rb"[\r\n]([^%b\r\n]+)(?=[\r\n]|\Z)" % delimiters, content)
     return [line.decode(errors="replace") for line in lone]
 
 

@@ -8,6 +8,7 @@ order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
 rollbacks/REVISION             the token of the rollback that moved `current` on from that revision
 past/ID                        a PastRun, from when the ID is first submitted
+repeats/ID                     what `order` became when the ID was last submitted again
 rejected/MARK                  present if a rollback rejected this input, until a run of it is current again
 queue/ID                       present while the run's state is "running"
 leader                         the elected driver, whose every commit expects this key's revision
@@ -150,6 +151,10 @@ def _queued_id(key: str) -> str:
 
 def _rollback_key(current: int) -> str:
     return f"rollbacks/{current}"
+
+
+def _repeat_key(run_id: str) -> str:
+    return f"repeats/{run_id}"
 
 
 def _night_key(run_id: str) -> str:
@@ -314,14 +319,17 @@ class Ledger:
             if self.catalog.get(key) is None:
                 expect[key] = ABSENT
                 put[key] = PastRun.begun(count + 1, source).model_dump_json().encode()
+            else:
+                put[_repeat_key(run_id)] = put[ORDER]
             if self.catalog.commit(expect=expect, put=put):
                 return count + 1
 
-    def has_given_order(self, run: RunRecord, *, was_restored: bool) -> bool:
-        """False if the catalog may have gone back to before this submission, whose number is then void."""
-        if (entry := self.catalog.get(past_key(run.id))) is None or self._begun()[0] < run.order:
+    def has_given_order(self, run: RunRecord) -> bool:
+        """False if the catalog has gone back to before this submission, whose number is then void."""
+        if (entry := self.catalog.get(past_key(run.id))) is None:
             return False
-        return not was_restored or PastRun.model_validate_json(entry.value).input_order == run.order
+        latest = int(value_of(self.catalog, _repeat_key(run.id), b"0"))
+        return max(latest, PastRun.model_validate_json(entry.value).input_order) >= run.order
 
     def _begun(self) -> tuple[int, int]:
         """How many runs were ever begun, and the revision of that count."""

@@ -40,9 +40,8 @@ from graphquilt.runs.retention import free_abandoned, make_room
 from graphquilt.runs.windows import Input, bounded, find_end
 from graphquilt.settings import CheckSettings, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.catalog import ABSENT, value_of
+from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.catalog.holds import Hold
-from graphquilt.storage.catalog.ownership import IDENTITY_KEY
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -136,8 +135,6 @@ class Submitter:
         self._reminder_due = 0.0
         self._manifest_missed = math.inf
         self._hold: Hold | None = None
-        self._identity = b""
-        """That of the catalog which gave the run its place in the order."""
 
     @contextmanager
     def submitted(self, request: Submission) -> Iterator[RunRecord]:
@@ -233,7 +230,6 @@ class Submitter:
         if self._ledger.stored(request.run_id):
             return None
         self._refuse_spent_id(request.run_id)
-        self._identity = value_of(self._ledger.catalog, IDENTITY_KEY)
         return self._ledger.take_order(request.run_id, canonical(name_of(request.source)))
 
     def _submit(
@@ -396,8 +392,7 @@ class Submitter:
         return stored.record
 
     def _require_order(self, draft: RunRecord) -> None:
-        was_restored = self._identity not in (b"", value_of(self._ledger.catalog, IDENTITY_KEY))
-        if not self._ledger.has_given_order(draft, was_restored=was_restored):
+        if not self._ledger.has_given_order(draft):
             raise GraphquiltError(
                 f"the catalog went back while run {draft.id} was taking its snapshot, so that run was "
                 "not queued. If you still want it, repeat the command"

@@ -96,7 +96,7 @@ class Server:
                 run.kind(type)
         else:
             log.info("waiting for a run to be published", extra={"home": self._options.home})
-        self._step_until(lambda: all(worker.is_serving for worker in self._workers.values()))
+        self._step_until(lambda: any(worker.is_serving for worker in self._workers.values()))
         if all(watcher.latest for watcher in self._watchers):
             self._step_until(lambda: self._rollout.served)
 

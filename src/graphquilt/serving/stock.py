@@ -26,8 +26,8 @@ log = logging.getLogger(__name__)
 _SETTLING_SECONDS: Final = 2
 _MOST_CHANGES: Final = 30
 """A file that has been written to between so many looks in a row will hardly settle."""
-_NO_COMPLAINT: Final = r"^\s*(#|\(?\d+ rows?\b|\\+N$)|^\PL*$"
-"""A comment, the count with which a query ends, a null, or a line without a word."""
+_NO_COMPLAINT: Final = r"^\s*(#|\(?\d+ rows?\b|\\+N$)|^[\s\x1a=+-]*$"
+"""A comment, the count with which a query ends, a null, a rule, or a blank line."""
 
 
 class _Stamp(NamedTuple):
@@ -189,10 +189,12 @@ class StockWatcher(Watcher[pa.Array]):
         texts = texts.filter(pc.not_equal(texts, ""))
         if not len(texts):
             raise BadInputError(f"{self.name} is empty")
+        if content.endswith(bytes(8)):  # A compressed file may end in a few.
+            raise BadInputError(f"{self._path} ends in zeros, as if it were only half written")
         if lines_of(file, "id") is None:
             if len(odd := _complaints(pa.array(lines_without_fields(file), pa.large_string()))):
                 raise BadInputError(f"{self._path}: expected a row of the table, found {odd[0].as_py()!r}")
-        elif len(odd := _of_a_failed_writer(kind, texts if "id" in header_of(file) else texts[1:])):
+        elif len(odd := _of_a_failed_writer(kind, _without_header(file, texts))):
             raise BadInputError(f"{self._path}: the ids of {self._type} are int64, found {odd[0].as_py()!r}")
         return texts
 
@@ -205,6 +207,12 @@ class StockWatcher(Watcher[pa.Array]):
 def as_ids(kind: NodeType, texts: pa.Array) -> pa.Array:
     """A list is kept as text, since the next run may have another kind of id. What is no id becomes null."""
     return texts if kind.textual else integers_in(texts, padded=True)
+
+
+def _without_header(file: SourceFile, lines: pa.Array) -> pa.Array:
+    """One that is called `id` has gone already. No column's name is like `ERROR: why`."""
+    header = header_of(file)
+    return lines if "id" in header or ": " in header[0] else lines[1:]
 
 
 def _of_a_failed_writer(kind: NodeType, lines: pa.Array) -> pa.Array:
