@@ -16,7 +16,7 @@ from graphquilt.forks import Heirs, after_fork, cached_property, never_finalise
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
-from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import CatalogReplacedError, Lease
 from graphquilt.storage.catalog.commit_log import NotWrittenError
 
@@ -38,9 +38,9 @@ class Chosen(NamedTuple):
     generation: str
 
     @property
-    def key(self) -> tuple[str, str]:
-        """After a restore, a run's blobs are in another place, and another run may get its ID."""
-        return self.record.work_space, self.generation
+    def key(self) -> tuple[str, str, BlobRef | None]:
+        """After a restore, a run's blobs are elsewhere, another may get its ID, and it may be made again."""
+        return self.record.work_space, self.generation, self.record.manifest
 
 
 class _Connections:

@@ -111,7 +111,7 @@ def tabulate(
 
     with ExitStack() as stack:
         ledger, blobs = stack.enter_context(connected(home))
-        patiently(partial(ledger.find_again, run.id, run.space))
+        patiently(partial(ledger.find_opened, run))
         if home.log_file:
             stack.enter_context(logs.diverted_to(home.log_file))
         stack.callback(sweep_local_scratch, ledger, blobs)

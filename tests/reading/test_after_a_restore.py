@@ -4,9 +4,12 @@ import pytest
 
 import graphquilt
 from graphquilt import pin
+from graphquilt.errors import UnknownRunError
 from graphquilt.home import Home
 from graphquilt.pin import connected
+from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import backups
+from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.storage.catalog import HomeRestoredError
 from tests.local_cluster import eventually
 from tests.published_runs import publish, random_nodes
@@ -49,3 +52,18 @@ def test_a_hold_is_taken_again_on_the_same_run_though_its_id_is_anothers(home, m
         run._pin._hold.let_lapse()
         eventually(lambda: first not in ledger.catalog.scan("holds/"))
         assert ledger.holds.spaces() == {"run-tuesday"}
+
+
+def test_a_run_that_was_finished_again_is_not_the_one_that_is_open(home, tmp_path):
+    with graphquilt.open(home) as run, connected(Home(home)) as (ledger, blobs):
+        opened = ledger.run("tuesday")
+        again = opened.changed(manifest=ledger.run("monday").manifest)
+        ledger.catalog.commit(expect={}, put={"runs/tuesday": again.model_dump_json().encode()})
+        with pytest.raises(UnknownRunError, match="these vectors"):
+            ExportClient(ledger, blobs, print, has_fleet=False).export(
+                opened, ExportOptions(place=f"{tmp_path}/out")
+            )
+        with pytest.raises(UnknownRunError, match="these vectors"):
+            run.similar_all("shopper", out=tmp_path / "table", workers=1)
+        with graphquilt.open(home) as other:
+            assert other.chosen.key != run.chosen.key

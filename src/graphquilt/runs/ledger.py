@@ -228,6 +228,15 @@ class Ledger:
             )
         return stored
 
+    def find_opened(self, run: RunRecord) -> Stored:
+        """A catalog that went back to the middle of a run may also have finished it with other vectors."""
+        stored = self.find_again(run.id, run.space)
+        if run.manifest and stored.record.manifest != run.manifest:
+            raise UnknownRunError(
+                f"the catalog no longer has these vectors of run {run.id}, since it was restored"
+            )
+        return stored
+
     def find(self, run_id: str) -> Stored:
         stored = self.stored(run_id)
         if stored is None or stored.record.retired:

@@ -92,7 +92,7 @@ class ExportClient:
     ) -> ExportRecord:
         """Record an export to the place that this machine sees, or join the same one if it is open."""
         export = ExportRecord.of(run, options, with_run=with_run).model_copy(update={"inputs": inputs})
-        now = self._run_of(export)
+        now = patiently(partial(self._ledger.find_opened, run)).record
         if not (with_run or export.is_due(now)):
             raise NotDueError(f"run {run.id} was rolled back after it was opened")
         earlier = patiently(lambda: self._exports.latest(export))
