@@ -45,7 +45,13 @@ A model that wrote none of these changes read them, and every changed or removed
 | A counted write of days 1 and 4 became one of days 5 and 6 | The old test was wrong: it excused the input of ya1. Days 1 and 4 must now be refused, and an expired day has its own test |
 | The tables' fault tests wait for step 10 of 11, not 9 of 10 | As strict. It must still be `write_lists`, and the faults are the same |
 | A late basket is now seen to come (kn34) | It asks less of a sound night, which has a wreck's rows. The old scene must now be held, and a window must settle it. The test is newer than 9a4aec29 |
-| The expected failures of kn3 and kn34 have other scenes | Sound. Their old scenes are now ordinary tests |
+| The expected failures of kn3, kn34, tb1 and uc7 have other scenes | Sound. Their old scenes are now ordinary tests |
+| Restores of an earlier release's plain copy give `--is-whole` | As strict. The assertions are the same, and a new test wants a refusal without it |
+| Clients of 0.2 and 0.3 may be refused in other words | As strict. Nothing may have been written, and 0.4 needs the old words |
+| The fixtures of three machines no longer name a fourth that never starts | As strict for three machines: the witnesses, faults and assertions are the same. The old layout now waits if a member and that fourth are both down, which is a cost of the fix |
+| A split of two against two must heal unaided | Stricter. The first answer must have the commit |
+| The model counts a kept database as a copy | Three scenes lose their prompt stop, and both that lost a commit must still do so without the rule. But the model assumes that keeping works, so only `test_kept_database.py` shows that |
+| k25's expected failure asks `highest_head` to choose between two tied sides | It shows the bug, but an unsafe guess would pass it too. A fix will need a test on real processes |
 
 Ten names of tests had gone by d3031cf2.
 
