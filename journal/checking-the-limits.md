@@ -20,8 +20,8 @@ A model that wrote none of them read each entry against the code. It ran none of
 
 | Entry | Verdict |
 |---|---|
-| A silent reader loses its run | Sound, and an error is the safe result. But "every run for ever" follows only for a reader that cannot write. For a paused one it is every run whose reader died, as it now says |
-| A run that fails in its last stage keeps its room | Sound once the manifest is written, and keeping is the safe side. The entry admitted that an earlier failure has no proof, so that part has gone |
+| A silent reader loses its run | Sound, and an error is the safe result. But "every run for ever" follows only for a reader that cannot write. For a paused one it is every run whose reader died |
+| A run that fails in its last stage keeps its room | **Not proved as worded.** The pair covers only a run that has written its manifest, and the entry admitted that an earlier failure could be told apart |
 | A bucket that is copied back by hand | **Not proved.** It shows that the object is deleted, and not that its data must be lost. [kn19](bug-kn19-the-runbook-restored-a-bucket-by-hand.md) names a design that would keep it, at twice the room. Removed. It is a known issue, with an expected failure |
 
 ## A cluster of our own

@@ -13,7 +13,7 @@ and two late deletions took both objects of a commit. Two tests were expected to
 | Set aside, check, and only then delete | **Safe** | There is no rename. Copy and delete still ends in a plain delete |
 | Restore under new names | **Safe** | **Safe** |
 
-None was timed, since they differ in what they allow. [The limits](../docs/limits.md#folders-and-buckets) prove that a bucket needs the last.
+None was timed, since they differ in what they allow. A bucket needs the last, since [no client can recall a late request](bug-kn19-the-runbook-restored-a-bucket-by-hand.md).
 
 ## Generations
 
