@@ -189,3 +189,16 @@ def test_a_worker_whose_disk_is_full_leaves_once_it_is_released(tmp_path):
     on_a_small_disk = [*namespaces.UNSHARE, "sh", "-ec", f'{SMALL_DISK} "$0"; "$@"', tmp_path]
     said = subprocess.check_output([*on_a_small_disk, sys.executable, "-c", RELEASE_ON_A_FULL_DISK, tmp_path])
     assert said == b"leaves\n"
+
+
+def test_a_table_asks_for_the_turn_that_another_command_has(commands, monkeypatch):
+    monkeypatch.setattr(giving_way, "ASK_AFTER_SECONDS", 0)
+    monkeypatch.setattr(giving_way, "IDLE_SECONDS", 0)
+    monkeypatch.setattr(caller.Caller, "_campaign", Mock(side_effect=[None, None, UsageError("enough")]))
+    with closing(commands.home.catalog()) as catalog:
+        term = election.campaign(catalog, "idle", "", seconds=600, is_dead=lambda _: False)
+        table = caller.Caller(commands.home, Ledger(catalog), Mock(), print, run_id="", scheduler=Mock())
+        with pytest.raises(UsageError, match="enough"):
+            table.with_fleet(Mock())
+        giving_way.GivingWay(catalog).look(Mock(term=term), lambda: True)
+        assert election.leader(catalog) is None

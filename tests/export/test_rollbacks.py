@@ -9,7 +9,7 @@ import pytest
 import graphquilt
 from graphquilt.cli.runs import rollback
 from graphquilt.driver.caller import Caller
-from graphquilt.errors import AccessDeniedError, GraphquiltError, RefusedError
+from graphquilt.errors import AccessDeniedError, GraphquiltError, RefusedError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.published.export import places
 from graphquilt.published.export.options import ExportOptions, Screen, TableOptions
@@ -214,3 +214,26 @@ def test_a_rollback_does_not_concern_a_table_of_suspects(fleet, run):
     rollback(Home(fleet.home))
     fleet.exports.require_due(export, to_mark=True)
     assert [each for each, _ in fleet.exports.due()] == [export]
+
+
+@pytest.mark.parametrize("failures", [1, 2])
+def test_a_late_mark_is_taken_back_or_reported_though_its_claim_fails_to_read(
+    fleet, run, tmp_path, monkeypatch, failures
+):
+    errors = []
+
+    def read_claim(place, read=places.read_claim):
+        if errors:
+            raise errors.pop()
+        return read(place)
+
+    def roll_back():
+        rollback(Home(fleet.home))
+        errors.extend([UnavailableError("no answer")] * failures)
+
+    monkeypatch.setattr(Exports, "deliver", Mock(side_effect=AccessDeniedError("a reader may only read")))
+    monkeypatch.setattr(places, "read_claim", read_claim)
+    before_the_mark(monkeypatch, tmp_path, roll_back)
+    with pytest.raises(RefusedError, match="rolled back") as raised:
+        run.groups("product", seeds=[1], out=tmp_path / "place")
+    assert (tmp_path / "place/_SUCCESS").exists() == ("Delete its" in str(raised.value)) == (failures == 2)

@@ -12,7 +12,9 @@ import pytest
 from graphquilt.driver.recorder import End
 from graphquilt.errors import UsageError
 from graphquilt.home import Config
+from graphquilt.published.export.options import Baseline, ExportOptions
 from graphquilt.runs.dates import DAY, date_of_id, parse_date, parse_window
+from graphquilt.runs.exporting.records import ExportRecord, Exports
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.status import status
 from graphquilt.runs.submission import Submission, Submitter
@@ -507,3 +509,18 @@ def test_backfills_wait_for_their_export_and_push_no_other_run_out(nights):
     assert nights.clean_up(keep=2) == ["n11", *week, "n13"]
     night(nights, "n14", date=14)
     assert nights.clean_up(keep=2) == ["n13", "n14"]
+
+
+@pytest.mark.parametrize("option", ["types", "changed_since"])
+def test_a_backfill_that_was_exported_only_in_part_still_waits(nights, option):
+    night(nights, "n10", date=10)
+    for day in range(3):
+        night(nights, f"b{day}", date=day, backfill=True)
+    run = nights.ledger.run("n10")
+    since = Baseline(run_id=run.id, space=run.space, manifest=run.manifest)
+    part = {"types": ("product",), "changed_since": since}[option]
+    for run_id, options in ("b0", {option: part}), ("b1", {}):
+        run = nights.ledger.run(run_id)
+        export = ExportRecord.of(run, ExportOptions(place=f"/{run_id}", **options), with_run=False)
+        Exports(nights.ledger).put(export.model_copy(update={"state": "complete"}), run)
+    assert nights.clean_up(keep=1) == ["n10", "b0", "b2"]

@@ -219,3 +219,17 @@ def test_a_removal_that_is_repeated_after_a_lost_answer_spares_a_new_graph(night
     other.upload(str(source), URL)
     graphs.remove(URL)
     assert other.urls() == [URL] and nights.blobs.spaces() == other.spaces()
+
+
+def test_a_removal_that_is_repeated_across_a_restore_takes_the_record_with_the_blobs(
+    nights, graphs, upload, monkeypatch
+):
+    catalog = nights.ledger.catalog
+    upload()
+    just_before(monkeypatch, type(catalog), "commit", Mock(side_effect=OutcomeUnknownError("no answer")))
+    with pytest.raises(OutcomeUnknownError):
+        graphs.remove(URL)
+    with_new_revisions = {key: entry.value for key, entry in catalog.scan("graphs/").items()}
+    catalog.commit(expect={}, put=with_new_revisions)
+    graphs.remove(URL)
+    assert (graphs.urls(), nights.blobs.spaces()) == ([], set())

@@ -12,6 +12,7 @@ import psutil
 import pytest
 
 import graphquilt
+from graphquilt.errors import UsageError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.serving import server
@@ -273,3 +274,31 @@ def test_a_server_starts_on_a_python_without_memfd_create(home, monkeypatch):
     monkeypatch.delattr(os, "memfd_create", raising=False)
     with serving(home) as client:
         assert served(client) == "night-1"
+
+
+def test_a_type_that_returns_comes_with_the_newest_stock_list(home, stock, monkeypatch):
+    monkeypatch.setattr("graphquilt.serving.stock._SETTLING_SECONDS", 0)
+    with closing(RunWatcher(str(home))) as runs, closing(StockWatcher("product", stock, runs)) as watcher:
+        runs.look()
+        watcher.look()
+        publish(home, random_nodes(shopper=[1, 2]), run_id="night-2")
+        runs.look()
+        runs.served = runs.latest
+        put(stock, 1002)
+        publish(home, random_nodes(shopper=[1, 2], product=[1001, 1002]), run_id="night-3")
+        runs.look()
+        with pytest.raises(UsageError, match="product"):
+            watcher.look()
+        assert watcher.list_for(runs.latest).value.tolist() == ["1002"]
+
+
+def test_a_rollback_is_followed_though_the_stock_list_suits_only_the_run_that_it_leaves(home, stock):
+    with serving(home, only={"product": stock}) as client:
+        put(stock, 5001)
+        publish(home, random_nodes(shopper=[1, 2], product=[5001, 5002]), run_id="night-2")
+        eventually(lambda: offered(client) == {5001})
+        roll_back(home)
+        eventually(lambda: served(client) == "night-1")
+        assert not offered(client)
+        put(stock, 1002)
+        eventually(lambda: offered(client) == {1002})

@@ -119,6 +119,8 @@ class Caller:
         self._is_submitted = True
         while True:
             if not (term := patiently(self._campaign, GIVE_UP_SECONDS)):
+                with suppress(UnavailableError):
+                    self._giving_way.ask()
                 self._say_once("waiting for another command on this home")
                 time.sleep(POLL_SECONDS)
                 continue

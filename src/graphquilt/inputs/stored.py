@@ -88,6 +88,10 @@ def _space_prefix(url: str) -> str:
     return f"{SPACE_PREFIX}{len(name)}-{name}-"
 
 
+def _space_of(part: Entry) -> str:
+    return _Entry.model_validate_json(part.value).files.space
+
+
 def _copy(files: Sequence[SourceFile], put: Put | None) -> list[StoredFile]:
     all_metadata = [None if is_text(file.name) else parquet.read_metadata(file) for file in files]
     return list(map(StoredFile, copy_files(files, put), all_metadata))
@@ -330,26 +334,23 @@ class StoredGraphs:
         self._free_lapsed(_space_prefix(url))
         spaces = self._spaces_in(_space_prefix(url)) - self._holds.kept()
         parts = self._removing.setdefault(url, self._catalog.scan(_key_prefix(url)))
-        self._holds.note_freed(
-            [_Entry.model_validate_json(part.value).files.space for part in parts.values()]
-        )
-        self._delete(url, {key: part.revision for key, part in parts.items()}, require_unused)
-        self._sweep_known(spaces, decision)
+        self._holds.note_freed(list(map(_space_of, parts.values())))
+        self._delete(url, parts, require_unused)
+        self._sweep_known(spaces - self.spaces(), decision)
         del self._removing[url]
 
-    def _delete(self, url: str, revisions: dict[str, int], require_unused: Callable[[], None]) -> None:
+    def _delete(self, url: str, parts: dict[str, Entry], require_unused: Callable[[], None]) -> None:
         """Each request expects the parts that we saw, since it may arrive after the name is used again."""
-        while revisions:
-            some = dict(sorted(revisions.items())[:_PARTS_DELETED_AT_ONCE])
+        doomed = set(map(_space_of, parts.values()))  # A part keeps its space, whatever its revision.
+        while parts:
+            some = {key: parts[key].revision for key in sorted(parts)[:_PARTS_DELETED_AT_ONCE]}
             last_use = self._catalog.get(LAST_USE)
             require_unused()
             expect = {**some, LAST_USE: last_use.revision if last_use else ABSENT}
             with suppress(OutcomeUnknownError):
                 self._catalog.commit(expect=expect, delete=list(some))
             left = self._catalog.scan(_key_prefix(url))
-            revisions = {
-                key: part.revision for key, part in left.items() if revisions.get(key) == part.revision
-            }
+            parts = {key: part for key, part in left.items() if _space_of(part) in doomed}
 
     def _entries(self, url: str) -> list[_Entry]:
         found = self._catalog.scan(_key_prefix(url))

@@ -321,7 +321,12 @@ def _backfills(ledger: Ledger, runs: Sequence[RunRecord], keep: int) -> set[str]
     oldest = published[-keep] if len(published) >= keep else 0
     recent = [run for run in runs if run.state == "held" and run.is_deliverable and run.order > oldest]
     exports = Exports(ledger).all() if recent else []
-    exported = {export.space for export in exports if export.state == "complete" and not export.options.table}
+    exported = {
+        export.space
+        for export in exports
+        if export.state == "complete"
+        and not (export.options.table or export.options.types or export.options.changed_since)
+    }
     exported -= {export.space for export in exports if export.with_run and export.state != "complete"}
     return {run.id for run in recent if run in recent[-keep:] or run.space not in exported}
 
@@ -397,9 +402,17 @@ def _prune_notes(ledger: Ledger, blobs: Blobs, shared: Collection[str]) -> None:
 
 def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
     """The spaces of runs and stored graphs that the catalog has no record of, and no reader needs."""
-    spaces, runs, needed = _take_stock(ledger, blobs)
+    while True:
+        spaces, runs, needed = _take_stock(ledger, blobs)
+        doomed = [run for run, _ in runs if run.retired and not _is_read(ledger, run, needed, runs)]
+        try:
+            spaces -= sharing.by_space(blobs, (run for run, _ in runs if run not in doomed)).keys()
+            break
+        except BlobLostError:  # We hold nothing, but a record changes before what it names is freed.
+            if ledger.all_stored() == runs:
+                raise
+    spaces -= sharing.as_far_as_known(blobs, doomed)[0].keys()
     known = needed | {run.space for run, _ in runs}
-    spaces -= sharing.by_space(blobs, (run for run, _ in runs)).keys()
     unknown = {space for space in spaces if not any(_is_within(space, other) for other in known)}
     unknown |= stray_completions(spaces, [run for run, _ in runs if run.state != "running"]).keys()
     return sorted(unknown - held_work(blobs, spaces, needed - {run.space for run, _ in runs if run.manifest}))

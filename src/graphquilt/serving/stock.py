@@ -151,6 +151,10 @@ class StockWatcher(Watcher[pa.Array]):
             ids, self._mistake = self._read_despite_outage(content, run), None
         except BadInputError as error:
             self._mistake = str(error)
+        except UnknownNodeError as error:
+            if not self.latest:
+                raise
+            self._mistake = str(error)  # The coming run may have the type again.
         else:
             if not (self.latest and self.latest.value == ids):
                 self.latest = Version(ids, current_at)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
-from graphquilt.errors import AccessDeniedError, GraphquiltError, UnknownRunError
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UnknownRunError
 from graphquilt.published.export import places
 from graphquilt.published.export.tasks import ExportTask, Mark, PerformAll, Written
 from graphquilt.runs.exporting.records import Delivery, Exports, NotDueError, delivery_key
@@ -24,11 +24,24 @@ def until_rolled_back(ledger: Ledger, run: RunRecord, perform_all: PerformAll) -
         place = places.open_place(tasks[0].place)
         was_marked = place.has(places.SUCCESS)
         delivery, twins, written = None, [], []
+
+        def take_back_if_late() -> None:
+            if not (delivery or was_marked):  # No rollback could know of us.
+                try:
+                    patiently(partial(_unless_rolled_back, ledger, run))
+                except NotDueError:
+                    _take_back(place, tasks[0].claim, run)
+                    raise
+
         try:
             delivery = patiently(partial(_deliver, ledger, run, place.name, mark.draft))
             if delivery:  # Our mark also ends those of earlier tries, which may have been killed.
                 twins = patiently(partial(Exports(ledger).unrecorded_at, place.name, run))
-            written = perform_all(tasks)
+            try:
+                written = perform_all(tasks)
+            except GraphquiltError:  # It may have made the mark first.
+                take_back_if_late()
+                raise
         finally:
             with suppress(GraphquiltError):
                 if not written:
@@ -36,22 +49,17 @@ def until_rolled_back(ledger: Ledger, run: RunRecord, perform_all: PerformAll) -
                 if delivery:
                     for ended in {delivery, *twins} if written else {delivery}:
                         Exports(ledger).forget(ended)
-        if not (delivery or was_marked):  # No rollback could know of us.
-            try:
-                patiently(partial(_unless_rolled_back, ledger, run))
-            except NotDueError:
-                _take_back(place, tasks[0].claim, run)
-                raise
+        take_back_if_late()
         return written
 
     return perform
 
 
 def _take_back(place: places.Place, claim: places.Claim, run: RunRecord) -> None:
-    places.require_claim(place, claim)
     try:
+        places.require_claim(place, claim)
         place.remove(places.SUCCESS)
-    except GraphquiltError as error:
+    except (UnavailableError, places.OutOfReachError) as error:
         raise NotDueError(
             f"run {run.id} was rolled back as {place.name} was being marked complete. "
             f"Delete its {places.SUCCESS} yourself, since we could not: {error}"
