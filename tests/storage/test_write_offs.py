@@ -44,6 +44,11 @@ class LastNight:
             shutil.rmtree(node.folder)
         self.restart(nodes)
 
+    def forget(self, node):
+        """Leave its disk as it was before the blob."""
+        node.file(self.ref).unlink()
+        (node.folder / ".holders").unlink()
+
     def restart(self, nodes):
         for node in nodes:
             node.restart()
@@ -80,11 +85,38 @@ def test_a_write_off_outlasts_whatever_becomes_of_the_other_stores(last_night, f
     assert len(disk_list.listed_disks(last_night.stores.catalog)) == 4
 
 
-def test_after_a_power_cut_only_the_stores_that_lost_their_disks_are_written_off(last_night):
+def test_after_a_power_cut_the_stores_that_only_restarted_are_written_off_too(last_night, capsys):
+    nodes = last_night.stores.nodes
     last_night.replace(lost := last_night.holders())
-    last_night.restart(last_night.stores.nodes)
+    last_night.restart(nodes)
     last_night.write_off(lost)
+    assert last_night.is_waited_for()
+    restarted = [node for node in nodes if node not in lost]
+    assert "Runs still wait" in capsys.readouterr().out
+    last_night.write_off(restarted)
+    last_night.restart(nodes)
     assert not last_night.is_waited_for()
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+def test_a_write_off_spares_what_a_third_store_had_before_it_went_back(last_night, tmp_path_factory, copies):
+    """With two copies, one of the two stores that are written off never had the blob."""
+    last_night.copies = copies
+    last_night.ref = last_night.blobs().put_sections("run", [b"later vectors"])
+    gone_back, *lost = holders = last_night.holders()
+    lost = [*lost, *(node for node in last_night.stores.nodes if node not in holders)][:2]
+    later_disk = shutil.copytree(gone_back.folder, tmp_path_factory.mktemp("disks") / "later")
+    last_night.forget(gone_back)
+    last_night.restart([gone_back])
+    last_night.replace(lost)
+    last_night.write_off(lost)
+    last_night.restart([])
+    assert last_night.is_waited_for()
+
+    gone_back.kill()
+    shutil.copytree(later_disk, gone_back.folder, dirs_exist_ok=True)
+    last_night.restart([gone_back])
+    assert last_night.blobs().repair([last_night.ref], deep=True) == []
 
 
 def test_a_store_that_started_from_a_snapshot_is_still_waited_for(last_night):
@@ -122,7 +154,7 @@ def test_a_blob_that_no_run_keeps_is_forgotten(last_night):
     catalog = last_night.stores.catalog
     last_night.replace(lost := last_night.holders())
     last_night.write_off(lost)
-    assert given_up.blobs(catalog) == {last_night.ref}
+    assert given_up.blobs(catalog) == {last_night.ref: []}
     write_offs.reconcile(catalog, last_night.blobs(), list)
     assert not given_up.blobs(catalog)
 
@@ -173,3 +205,29 @@ def test_a_write_off_spares_a_blob_whose_other_copy_is_only_unreadable(last_nigh
     last_night.write_off([lost])
     failing.kill()
     assert last_night.is_waited_for()
+
+
+@pytest.fixture
+def failing(last_night):
+    """The store whose copy is unreadable. The other holder has been written off."""
+    lost, failing = last_night.holders()
+    afflict(failing, ["open"], raising("EIO"))
+    last_night.restart([])
+    last_night.replace([lost])
+    last_night.write_off([lost])
+    return failing
+
+
+def test_a_write_off_outlasts_restarts_though_the_other_copy_is_unreadable(last_night, failing):
+    assert not last_night.is_waited_for()
+    last_night.restart(last_night.stores.nodes)
+    assert not last_night.blobs().surely_lost([last_night.ref], overdue=False)
+    assert not last_night.is_waited_for()
+
+
+def test_a_disk_with_an_unreadable_copy_is_waited_for_while_it_is_being_mended(last_night, failing):
+    last_night.replace([failing])
+    assert last_night.is_waited_for()
+    assert len(disk_list.listed_disks(last_night.stores.catalog)) > len(last_night.stores.nodes)
+    last_night.write_off([failing])
+    assert not last_night.is_waited_for()

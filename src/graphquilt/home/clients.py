@@ -89,7 +89,7 @@ class Clients(NamedTuple):
         with closing(self.catalog()) as catalog:
             return listed_disks(catalog)
 
-    def _given_up(self) -> set["BlobRef"]:
+    def _given_up(self) -> dict["BlobRef", list[str]]:
         from graphquilt.storage.catalog import given_up
 
         with closing(self.catalog()) as catalog:

@@ -12,16 +12,22 @@ def write_off(catalog: Catalog, blobs: Blobs, present: Mapping[str, str], kept: 
     for store, disk in present.items():
         disk_list.write_off(catalog, store, present=disk)
     verdicts = blobs.write_off(present, kept)
-    given_up.add(catalog, [ref for ref, is_lost in verdicts.items() if is_lost])
-    return len(verdicts.keys() - given_up.blobs(catalog))
+    given_up.add(catalog, {ref: stores for ref, stores in verdicts.items() if stores is not None})
+    return len(verdicts.keys() - _with_no_copy(given_up.blobs(catalog)))
+
+
+def _with_no_copy(unreadable: Mapping[BlobRef, Sequence[str]]) -> set[BlobRef]:
+    return {ref for ref, stores in unreadable.items() if not stores}
 
 
 def reconcile(catalog: Catalog, blobs: Blobs, wanted: Callable[[], list[BlobRef]]) -> None:
     """The leader's pass. A blob that is given up keeps no disk listed, unless it has turned up again."""
-    if lost := given_up.blobs(catalog):
-        void = set(found_again(blobs, list(lost)))
+    recorded = given_up.blobs(catalog)
+    lost = _with_no_copy(recorded)
+    if recorded:
+        void = set(found_again(blobs, list(recorded)))
         if all(blobs.disks().values()):  # Otherwise a list of wanted blobs may be out of reach.
-            void |= lost.difference(wanted())
+            void |= recorded.keys() - wanted()
         given_up.remove(catalog, list(void))
         lost -= void
 

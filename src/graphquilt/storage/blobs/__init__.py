@@ -174,10 +174,10 @@ class Blobs(Protocol):
         """
         return self.surely_lost(refs, overdue=overdue)
 
-    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> dict[BlobRef, bool]:
+    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> dict[BlobRef, set[str] | None]:
         """Of these blobs, those that have no copy now will never come back from these storage nodes.
 
-        Returns those, each with whether no other disk is left to wait for.
+        Returns those, each with the nodes whose copy is unreadable, or None if a missing disk may have one.
         """
         return {}
 

@@ -78,7 +78,7 @@ class ReplicatedBlobs(Blobs):
         uses_relays: bool = False,
         latest: Callable[[], Topology] | None = None,
         listed_disks: Callable[[], set[ListedDisk]] = set,
-        given_up: Callable[[], set[BlobRef]] = set,
+        given_up: Callable[[], Mapping[BlobRef, Collection[str]]] = dict,
         is_reader: bool = False,
         multiplexer: socket.socket | None = None,
     ) -> None:
@@ -368,18 +368,11 @@ class ReplicatedBlobs(Blobs):
         return [blob.ref for blob in blobs if is_lost(blob)]
 
     def _holders_of_lost(
-        self, blobs: Iterable[Findings], *, overdue: bool, trusts_restarts: bool = False
+        self, blobs: Iterable[Findings], *, overdue: bool
     ) -> dict[BlobRef, dict[str, list[str]]]:
         if not (lost := self._hopeless(blobs, overdue=overdue)):
             return {}
-        return holders_of_lost(
-            self._stores,
-            self._ring,
-            lost,
-            self._listed_disks(),
-            overdue=overdue,
-            trusts_restarts=trusts_restarts,
-        )
+        return holders_of_lost(self._stores, self._ring, lost, self._listed_disks(), overdue=overdue)
 
     def on_no_disk(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
         if not (refs and all(self.disks().values())):
@@ -397,12 +390,18 @@ class ReplicatedBlobs(Blobs):
             if are_all_accounted_for(records, copies_wanted(ref.space, copies))
         }
         if were_stored and len(lost) < len(gone):
-            lost |= self._given_up().intersection(
-                blob.ref for blob in gone if overdue or Condition.UNREADABLE not in blob.others.values()
-            )
+            given_up = self._given_up()
+            lost |= {
+                blob.ref
+                for blob in gone
+                # A copy that was unreadable is awaited again if its disk is taken away, as to be mended.
+                if blob.ref in given_up
+                and blob.corrupt.issuperset(given_up[blob.ref])
+                and (overdue or not blob.unreadable)
+            }
         return [blob.ref for blob in gone if blob.ref in lost]
 
-    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> dict[BlobRef, bool]:
+    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> dict[BlobRef, set[str] | None]:
         short = [
             blob.ref
             for blob in survey(self._stores, self._ring, refs, deep=False)
@@ -419,12 +418,12 @@ class ReplicatedBlobs(Blobs):
             raise UnavailableError(f"{', '.join(sorted(deaf))} could not record the write-off, so repeat it")
         lost = {
             ref
-            for ref, records in self._holders_of_lost(gone, overdue=False, trusts_restarts=True).items()
+            for ref, records in self._holders_of_lost(gone, overdue=True).items()
             # It may never have had more than two copies, and a holder on record may have been replaced since.
             if len(written_off(records)) >= COPIES
             or are_all_accounted_for(records, copies_wanted(ref.space, self.copies))
         }
-        return {blob.ref: blob.ref in lost for blob in gone}
+        return {blob.ref: blob.unreadable if blob.ref in lost else None for blob in gone}
 
     def disks(self) -> dict[str, str]:
         self.refresh()

@@ -32,6 +32,10 @@ class Findings(NamedTuple):
     def corrupt(self) -> set[str]:
         return {node for node, found in self.others.items() if found.copies.corrupt}
 
+    @property
+    def unreadable(self) -> set[str]:
+        return {node for node, found in self.others.items() if found is Condition.UNREADABLE}
+
     def lacking(self, ring: Ring) -> int:
         """How many copies must be added, so that it has enough, in as many zones as could take one."""
         wanted = copies_wanted(self.ref.space, ring.copies)
@@ -137,16 +141,11 @@ def holders_of_lost(
     disks: set[ListedDisk],
     *,
     overdue: bool,
-    trusts_restarts: bool,
 ) -> dict[BlobRef, dict[str, list[str]]]:
     """The blobs of which none of these disks will ever give a sound copy, with each store's known holders.
 
-    If it `trusts_restarts`, a disk answers for its store's earlier starts too.
+    A disk never answers for its store's earlier starts, since it may be a snapshot.
     """
-
-    def told_apart(some: Iterable[ListedDisk]) -> set[ListedDisk]:
-        return {disk.at_any_start() if trusts_restarts else disk for disk in some}
-
     nodes = {disk.store for disk in disks}.intersection(ring.everyone)
     shares = list(wire.shares((node, ref) for node in nodes for ref in refs))
     replies: list[list[memoryview]] = [[] for _ in shares]
@@ -167,7 +166,7 @@ def holders_of_lost(
     return {
         ref: {disk.store: names for disk, names in records.items()}
         for ref, records in hopeless.items()
-        if told_apart(records) >= told_apart(disks)
+        if records.keys() >= disks
     }
 
 
