@@ -16,8 +16,11 @@ CODE_VERSION, layout = real.CODE_VERSION, real.layout
 
 def _damage_first(work, task):
     file = Path(os.environ["DAMAGE_BEFORE_PUBLISH"])
-    with file.open("r+b") as blob:
-        blob.write(bytes(file.stat().st_size))
+    damaged = file.parents[3] / f"damaged-{task.space}"  # A refresh puts it back, so this happens once.
+    if not damaged.exists():
+        damaged.touch()
+        with file.open("r+b") as blob:
+            blob.write(bytes(file.stat().st_size))
     if home := os.environ.get("SCRATCH_LOST_IN"):
         for blob in Path(home).glob(f"blobs/*{SCRATCH}/*"):
             blob.unlink(missing_ok=True)

@@ -115,7 +115,8 @@ def test_damage_that_comes_after_training_costs_nothing(tmp_path, graph, flag):
     assert most_trainings_of_a_partition(cli) == 1
     assert cli.status("two")["drift"] < 0.1
     assert "is sound" in cli.call("verify", "--run=two")
-    assert command(cli.home.path, "verify").exit_code == 1, "the first night is still damaged"
+    is_mended = command(cli.home.path, "verify").exit_code == 0
+    assert is_mended == (flag == "--incremental"), "only a refresh has the first night's bytes to put back"
 
 
 @pytest.mark.parametrize("flag", ["--incremental", "--partitions=3"])
@@ -130,6 +131,27 @@ def test_damage_that_comes_before_training_is_made_good_by_any_kind_of_night(tmp
     with closing(cli.home.catalog()) as catalog:
         assert Ledger(catalog).run("two").spec.lost == (ref.digest,)
     assert cli.status("two")["drift"] < 0.1
+    assert "is sound" in cli.call("verify", "--run=two")
+
+
+def test_what_a_refresh_publishes_does_not_depend_on_which_stores_answer(tmp_path, graph):
+    cli = Commands(tmp_path)
+    manifest, _ = first_night(cli.home.path, graph)
+    fault = {
+        PIPELINE_VARIABLE: "tests.runs.shared_faults",
+        "UNREACHED_SPACE": manifest.parts[0].vectors.space,
+    }
+    cli.call("run", graph, "--run-id=two", "--workers=1", "--incremental", **fault)
+    assert command(cli.home.path, "verify").exit_code == 0
+
+
+def test_a_refresh_is_not_published_without_a_blob_that_it_shares(tmp_path, graph):
+    cli = Commands(tmp_path)
+    file, _ = late_damage(cli, graph)
+    words = "run", graph, "--run-id=two", "--workers=1", "--incremental"
+    fault = {PIPELINE_VARIABLE: "tests.runs.shared_faults", "LOST_BEFORE_MANIFEST": file}
+    assert "it has saved partitions" in " ".join(cli.call(*words, expect=1, **fault).split())
+    cli.call(*words, **fault)
     assert "is sound" in cli.call("verify", "--run=two")
 
 

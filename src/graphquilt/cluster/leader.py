@@ -85,7 +85,8 @@ class Leader:
         REGISTRY.register(run_metrics)
         with closing(self._jobs) as jobs, ExitStack() as stack:
             stack.callback(REGISTRY.unregister, run_metrics)
-            Drains(self._fleet).start(jobs)
+            workers = self._home.require_cluster().having("worker")
+            Drains(self._fleet, (node.name for node in workers)).start(jobs)
             jobs.repeat(self._export, 2 * POLL_SECONDS)
             self._upkeep.start(jobs)
             jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)

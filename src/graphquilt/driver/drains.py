@@ -6,6 +6,7 @@ has stopped working whether it is leaving, and keeps using that store until the 
 
 import logging
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import Final, NamedTuple
 
@@ -34,9 +35,10 @@ class _Departure(NamedTuple):
 
 
 class Drains:
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, workers: Iterable[str] = ()) -> None:
+        """The `workers` are asked though the engine has never listed them: they may be leaving already."""
         self._fleet = fleet
-        self._known: dict[str, _Departure] = {}
+        self._known = dict.fromkeys(workers, _Departure(Machine(), time.monotonic()))
         self._leaving: dict[str, float] = {}
         """When each worker that is waiting to leave first said so."""
 

@@ -12,6 +12,7 @@ from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs import completion, sharing, unknown
+from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
@@ -256,9 +257,19 @@ class Inventory:
         return ref in self._only_cached
 
     def all_kept(self) -> list[BlobRef]:
-        """The `refs`, the completions, and what stays for runs and uploads that the catalog does not know."""
-        named = self.refs() + completion.found(self._blobs, self._ledger.runs(), self._absent)
+        """The `refs`, the completions, the tables' inputs, and what stays for unknown runs and uploads."""
+        completions = completion.found(self._blobs, self._ledger.runs(), self._absent)
+        named = self.refs() + completions + self._inputs_of_tables()
         return named + unknown.unnamed_blobs(self._ledger, self._blobs, named)
+
+    def _inputs_of_tables(self) -> list[BlobRef]:
+        refs = []
+        for inputs in Exports(self._ledger).open_inputs():
+            listed = [inputs.snapshot.listing]
+            with suppress(BlobLostError):
+                listed = snapshot_blobs(self._blobs, inputs.snapshot)
+            refs += {ref for ref in listed if ref.space == inputs.space}
+        return refs
 
     def refs(self, *, with_caches: bool = True) -> list[BlobRef]:
         """All the precious blobs that the catalog names. A run's driver may already know of more."""

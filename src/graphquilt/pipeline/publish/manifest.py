@@ -15,7 +15,7 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import Likeness
 from graphquilt.pipeline.publish.inspection import ProbeCounts
 from graphquilt.pipeline.publish.judges import Judges
-from graphquilt.pipeline.publish.sharing import BasePart, shared_parts
+from graphquilt.pipeline.publish.sharing import BasePart, require_present, shared_parts
 from graphquilt.pipeline.publish.unsold import Needs, fit_lifts
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.axes import Axes
@@ -80,6 +80,7 @@ def write_manifest(
         raise BrokenPromiseError(f"the graph has {total} nodes, but the counts of vectors are {counts}")
     if objection := inspected.objection(task):
         return objection
+    require_present(task, bases)
     now = labels.period.now if task.spec.snapshot.has_times else None
     manifest = Manifest(
         types=tuple(

@@ -27,26 +27,33 @@ class BasePart(Frozen):
     part: Part | None = None
 
     @property
-    def _blobs(self) -> dict[str, BlobRef]:
-        return {
-            name: ref for name, ref in self.part or () if isinstance(ref, BlobRef) and name != "superseded"
-        }
+    def blobs(self) -> list[BlobRef]:
+        return [ref for name, ref in self.part or () if isinstance(ref, BlobRef) and name != "superseded"]
 
     def set_spare(self, task: Task) -> BlobRef | None:
         """Copy the part into scratch, so that its loss after training costs neither a partition nor a bit."""
-        whole = [task.blobs.read_whole(ref).data for ref in self._blobs.values()]
+        whole = [task.blobs.read_whole(ref).data for ref in self.blobs]
         return task.blobs.put_sections(task.space, whole, task.index) if whole else None
 
-    def restored(self, task: Task, spare: BlobRef) -> dict[str, BlobRef]:
-        """This run's own copies of those of the part's blobs that can no longer be read."""
-        restored = {}
-        for section, (name, ref) in enumerate(self._blobs.items()):
+    def restore(self, task: Task, spare: BlobRef) -> None:
+        """Put back those of the part's blobs that cannot be read.
+
+        They keep their names, or the task's result would depend on which stores have answered it.
+        """
+        for section, ref in enumerate(self.blobs):
             try:
                 task.blobs.read_whole(ref)
             except BlobLostError:
                 [data] = task.blobs.read_sections([(spare, section)])
-                restored[name] = task.blobs.put(Sealed(ref._replace(space=task.space), data))
-        return restored
+                task.blobs.put(Sealed(ref, data))
+
+
+def require_present(task: Task, bases: Sequence[BasePart]) -> None:
+    """The driver counts the copies of a run's own blobs, but knows nothing of those that it shares."""
+    refs = [ref for base in bases for ref in base.blobs]
+    for ref, copies in zip(refs, task.blobs.audit(refs, deep=False, quick=True), strict=True):
+        if not copies:
+            task.blobs.put(task.blobs.read_whole(ref))  # It may be only in a worker's cache.
 
 
 def shared_parts(bases: Sequence[BasePart]) -> list[Part]:

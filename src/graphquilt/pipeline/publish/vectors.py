@@ -54,11 +54,8 @@ class Published(Outputs):
     vectors: Kept[BlobRef]
     queries: Kept[BlobRef | None]
     superseded: Kept[BlobRef | None]
-    restored_nodes: Kept[BlobRef | None]
-    restored_vectors: Kept[BlobRef | None]
-    restored_queries: Kept[BlobRef | None]
     base: BasePart
-    """The shared part, with any of the last four blobs."""
+    """The shared part, with the last of these blobs."""
     listings: Shuffle[Listings]
     places: Lookup[Addresses]
     """Each member's part, and its row there."""
@@ -105,7 +102,8 @@ def publish(
     likeness = drift.compare(codes, labels.types) if drift else Likeness()
 
     shared = base.part if base else None
-    restored = base.restored(task, spare) if base and spare else {}
+    if base and spare:
+        base.restore(task, spare)
     earlier_parts = layout(task.spec).partitions if shared else 0
     tables = np.full(len(codes), earlier_parts + task.index, np.int32)
     rows = np.empty_like(tables)
@@ -118,7 +116,7 @@ def publish(
         codes = codes[nodes.rows]
         if len(gone := np.delete(np.arange(shared.vectors.count, dtype=np.int32), rows[staying])):
             [superseded] = Lookup.write(task, Rows(gone)).parts
-        shared = shared.model_copy(update={**restored, "superseded": superseded})
+        shared = shared.model_copy(update={"superseded": superseded})
     relations = labels.relations_with_edges
     part = write_part(
         task.blobs,
@@ -152,9 +150,6 @@ def publish(
         vectors=part.vectors,
         queries=queries,
         superseded=superseded,
-        restored_nodes=restored.get("nodes"),
-        restored_vectors=restored.get("vectors"),
-        restored_queries=restored.get("queries"),
         base=BasePart(part=shared),
         listings=Shuffle(listings, members.bounds),
         places=Lookup.write(task, Addresses(tables, rows)),

@@ -235,6 +235,10 @@ class Exports:
         later = ((each.options.changed_since, each.inputs) for each in self.all() if each.state in OPEN)
         return used | {each.space for some in later for each in some if each}
 
+    def open_inputs(self) -> list[TableInputs]:
+        """Of the tables that are still to be written. Their clients, and the originals, may have gone."""
+        return [export.inputs for export in self.all() if export.state in OPEN and export.inputs]
+
     def note_progress(self, inputs: TableInputs, progress: str, fence: int) -> None:
         for export in self.all():
             if export.inputs == inputs and export.progress != progress:

@@ -26,6 +26,14 @@ class Notice:
     def is_given(self) -> bool:
         return os.access(self._path, os.F_OK)
 
+    def has_scratch(self) -> bool:
+        """Whether the worker has anything to hand over."""
+        from graphquilt.storage.formats import SCRATCH  # It would bring NumPy into every supervisor.
+
+        with suppress(OSError):
+            return any(self._path.parent.glob(f"*{SCRATCH}/*"))
+        return False
+
     def give_and_wait(self, unheard_seconds: float = UNHEARD_SECONDS) -> None:
         """Return once the driver has released the worker, or nobody attends to it."""
         # A disk that is full or has gone must not keep the machine.
