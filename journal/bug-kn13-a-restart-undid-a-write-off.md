@@ -14,3 +14,10 @@ A note on the stores would have needed no new keys. But it goes with their disks
 **The cost.** One commit for each hundred lost blobs, and one more read in the leader's pass. Earlier write-offs count as they did, and hold for good once they are repeated.
 
 **The tests** are `test_a_write_off_outlasts_whatever_becomes_of_the_other_stores` and its neighbours.
+
+## It came back for unreadable copies
+
+After the fix of [wb1](bug-wb1-a-write-off-took-an-unreadable-copy.md), a write-off recorded nothing of a blob whose last copy was unreadable, so any restart made the night wait again. A reading of that change gave the lead.
+
+Now the record names the stores with such a copy. The blob counts as lost while those same stores show a damaged copy, and after its 15 minutes. If one is silent or has another disk, runs wait, and that disk stays listed.
+The tests are `test_a_write_off_outlasts_restarts_though_the_other_copy_is_unreadable` and the one after it.

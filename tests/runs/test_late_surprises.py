@@ -62,7 +62,7 @@ def test_a_queued_run_is_not_published_with_integers_after_one_with_strings(tmp_
             with Submitter(Ledger(catalog), blobs, home.config, print).submitted(request):
                 pass
     embed("monday", "monday").close()
-    with pytest.raises(error, match=r"among integers|between integers and strings"):
+    with pytest.raises(error, match=r"among integers|have their ids changed"):
         embed("tuesday", "tuesday")
     with embed("tuesday", "again") as run:
         assert run.kind("node").textual

@@ -263,7 +263,7 @@ class Inventory:
         return named + unknown.unnamed_blobs(self._ledger, self._blobs, named)
 
     def _inputs_of_tables(self) -> list[BlobRef]:
-        refs = []
+        refs: list[BlobRef] = []
         for inputs in Exports(self._ledger).open_inputs():
             listed = [inputs.snapshot.listing]
             with suppress(BlobLostError):
