@@ -6,7 +6,7 @@
 
 **Cause.** A worker waited only 10 s for a driver, which is less than a driver's lease. A new turn also withdrew its notice, which ended the wait at once.
 
-**Fix.** On Dask and Ray it waits 45 s, and only once under a nanny. Whoever waits holds a lock on the notice, which is then not withdrawn. A node of our own still waits 10 s, since it cannot tell a lost leader from a cluster that is being stopped.
+**Fix.** On Dask and Ray it waits 45 s, and only once under a nanny. Whoever waits holds a lock on the notice, which is then not withdrawn. A node of our own followed in [sw4](bug-sw4-a-drain-as-the-leader-died.md).
 
 **Cost.** With a dead driver, a worker takes 45 s to leave.
 

@@ -72,7 +72,9 @@ def queue(ledger, order):
 
 def leader_duties(ledger, blobs, term, engine=None):
     fleet = Fleet(engine or Mock(machines=dict), ledger, blobs, Mock(), term, Health())
-    leader = leading.Leader(Mock(config=Mock(keep_runs=1)), fleet)
+    home = Mock(config=Mock(keep_runs=1))
+    home.require_cluster().having.return_value = []
+    leader = leading.Leader(home, fleet)
     leader._upkeep._stores_taken_out = set
     return leader
 

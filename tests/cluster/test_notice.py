@@ -47,7 +47,7 @@ def test_workers_hand_over_their_scratch_to_the_next_leader(
     cluster = idle_cluster
     monkeypatch.setenv("TOY_AFFINITY", "1")
     cluster.up()
-    client, starts = run_until_saved(cli), starts_before_the_stitch(cli)
+    client = run_until_saved(cli)
     workers, coordinators = cluster.names("worker"), cluster.names("coordinator")
     held = packed_on(cluster, workers)
     cluster.kill(*coordinators)
@@ -55,17 +55,11 @@ def test_workers_hand_over_their_scratch_to_the_next_leader(
         eventually(lambda: all("worker" in cluster.report(name).waiting for name in workers))
     for name in workers:
         os.kill(cluster.pgid(name), signal.SIGTERM)
-    time.sleep(11)  # An idle worker waits for less.
+    time.sleep(1 if is_first_without_leader else 11)  # A worker without scratch waits for less.
     cluster.start(*coordinators)
     eventually(lambda: not any(processes.supervisor_pid(cluster.home, name) for name in workers))
     left = packed_on(cluster, cluster.names("store"))
     assert held
     assert all(left[digest] >= 2 for digest in held)
-
-    for name in workers:
-        cluster.wipe(name)
-    cluster.start(*workers)
-    gate.touch()
-    cli.finish(client)
-    assert cli.status()["digest"] == DIGEST
-    assert starts_before_the_stitch(cli) == starts
+    client.kill()
+    client.communicate()

@@ -161,7 +161,8 @@ def write_off(
     if awaited:
         echo(
             f"Runs still wait for {awaited:,} blob(s) that another store may have had. Bring that one back, "
-            "or write off every store that has lost a disk or gone back, and any that `cluster status` names."
+            "or write off every store that has lost a disk or gone back, and any that `cluster status` names "
+            "now. It also names those that have restarted, since they may have started from a snapshot."
         )
 
 

@@ -128,11 +128,14 @@ class Supervisor:
                 log.exception("could not run a role", extra={"role": role})
 
     def leave(self) -> NoReturn:
-        """A worker that has no leader has nobody to hand its scratch to."""
+        """A worker that has scratch waits long enough for another leader to be elected."""
         self._is_leaving = True
-        if "worker" in self._roles and not self._roles["worker"].state.waiting_for:
+        worker = self._roles.get("worker")
+        if worker and self._notice.has_scratch():
             log.info("handing over the scratch")
-            self._notice.give_and_wait(unheard_seconds=10)  # The whole cluster may be stopping.
+            self._notice.give_and_wait()
+        elif worker and not worker.state.waiting_for:
+            self._notice.give_and_wait(unheard_seconds=10)  # It may be given some at this moment.
         os._exit(0)
 
     def report(self) -> NodeReport:

@@ -28,10 +28,8 @@ class Notice:
 
     def has_scratch(self) -> bool:
         """Whether the worker has anything to hand over."""
-        from graphquilt.storage.formats import SCRATCH  # It would bring NumPy into every supervisor.
-
         with suppress(OSError):
-            return any(self._path.parent.glob(f"*{SCRATCH}/*"))
+            return any(self._path.parent.glob("*.scratch/*"))  # `formats` would take a second to load.
         return False
 
     def give_and_wait(self, unheard_seconds: float = UNHEARD_SECONDS) -> None:
