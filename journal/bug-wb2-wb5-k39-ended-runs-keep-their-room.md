@@ -15,5 +15,5 @@ The catalog and the disks are the same in both, and deleting loses published vec
 Neither would erase the copies on the silent stores.
 
 **k39: a run that fails before its manifest keeps what it would have published.** It has no completion, so those blobs could go. But the run can be resumed, and then writes the same names.
-A sweep that was paused, or delayed on its way, would take published vectors. That is [how it takes the cache](bug-sw3-the-inputs-of-a-table-were-not-repaired.md), where it costs only time.
+A sweep that was paused, or delayed on its way, would take published vectors. That is [how it takes the cache](bug-yb3-the-inputs-of-a-table-were-not-repaired.md), where it costs only time.
 A fix needs new spaces for the last stage at each resumption, as snapshots have. `cancel` frees the room now.

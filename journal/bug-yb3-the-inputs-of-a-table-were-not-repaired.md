@@ -1,6 +1,6 @@
-# sw3: the inputs of a table were not repaired
+# yb3: the inputs of a table were not repaired
 
-**Who found it.** A reading of the code gave the lead, which was reproduced on a real cluster.
+**Who found it.** A reading of the code gave the lead, which was reproduced on a real cluster. An outside test found it too.
 
 **How it showed.** A table's client was killed, and one copy of its exclusions and its stock list was deleted. They stayed on one copy, so a second loss would have failed the table.
 

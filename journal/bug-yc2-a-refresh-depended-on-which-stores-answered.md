@@ -1,6 +1,6 @@
-# sw2: what a refresh published depended on which stores answered
+# yc2: what a refresh published depended on which stores answered
 
-**Who found it.** A reading of the code gave the lead. It was reproduced with real commands, and a fault in the task's reads.
+**Who found it.** A reading of the code gave the lead. It was reproduced with real commands, and a fault in the task's reads. An outside test found it too.
 
 **How it showed.** Two attempts at one task of `publish` gave different results if one could not reach a shared blob. The vectors were the same, but the driver takes any difference for a machine that computes wrongly.
 Looking further showed worse: if a shared blob was lost after that task, the refresh was published without it, and the command exited 0.
