@@ -100,7 +100,7 @@ def test_a_backup_in_which_a_run_has_failed_takes_no_shard_that_was_published_la
 
 
 def test_a_failed_run_keeps_what_it_would_have_published_until_it_is_cancelled(nights, failed):
-    """docs/limits.md says why."""
+    """It may be resumed, and a late sweep would then take published vectors."""
     shard = nights.blobs.put_sections(failed.run.space_of("publish"), [b"shard"])
     cost = Cost(started=1, seconds=1, cpu_seconds=1)
     result = Result(blobs={"vectors": shard})
