@@ -27,6 +27,7 @@ Rule = Literal[
     "quorum",
     "chain",
     "own mark",
+    "kept database",
     "witnesses hear",
     "witnesses vouch",
     "listeners",
@@ -141,13 +142,21 @@ class Model:
         answers = [state.data[member] for member in self.running(state) if member or self.may_answer(state)]
         if any(answers.count(chain) >= self.quorum and not has_all(chain) for chain in answers):
             yield STALE
-        if not any(map(has_all, state.data)):
+        if not any(map(has_all, self.copies(state))):
             yield LOST
         has_forgotten = any(member == 0 and len(chain) > len(state.marks[0]) for member, chain in state.shown)
         if has_forgotten and state.first.runs and self.scene.goes_back == "disk":
             yield OLD_VOTER
         if not all(map(has_all, self.restorable(state, confirmed))):
             yield DROPPED
+
+    def copies(self, state: State) -> set[Chain]:
+        """What a restore finds in the folders. Data that was overwritten is kept as it was last marked."""
+        return {
+            chain if mark(chain).follows(mark(marked)) or not self.keeps("kept database") else marked
+            for chain, marked in zip(state.data, state.marks, strict=True)
+            if chain is not None
+        }
 
     def running(self, state: State) -> list[int]:
         """A member whose data contradicts its mark is stopped."""
@@ -192,7 +201,7 @@ class Model:
 
     def restorable(self, state: State, confirmed: set[Chain]) -> Iterator[Chain]:
         """The folders and backups that a restore would accept, while one member is silent or has no disk."""
-        sources = confirmed | {chain for chain in state.data if chain is not None}
+        sources = confirmed | self.copies(state)
         if not self.keeps("restore covers the marks"):
             yield from sources
         for silent in [1] if state.data[1] is None else range(self.size):

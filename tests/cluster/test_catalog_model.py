@@ -14,6 +14,8 @@ NEEDED = [
     (Scene(5, goes_back="memory", commits=1, without="quorum"), STALE),
     (Scene(4, goes_back="memory", commits=3, without="chain"), DROPPED),
     (Scene(4, goes_back="memory", without="own mark"), STALE),
+    (Scene(3, stores=1, goes_back="memory", without="kept database"), LOST),
+    (Scene(4, goes_back="memory", replaces=True, without="kept database"), LOST),
     (Scene(4, without="witnesses hear"), OLD_VOTER),
     (Scene(4, without="witnesses vouch"), OLD_VOTER),
     (Scene(3, without="witnesses vouch"), STALE),
@@ -33,14 +35,14 @@ NEEDED = [
         Scene(4),
         Scene(4, goes_back="memory"),
         Scene(4, replaces=True),
-        Scene(4, goes_back="memory", replaces=True, is_prompt=True),
+        Scene(4, goes_back="memory", replaces=True),
         Scene(5, goes_back="memory", commits=1),
         Scene(3),
         Scene(3, stores=1),
         Scene(3, stores=2),
         Scene(3, stores=3),
-        Scene(3, stores=1, goes_back="memory", is_prompt=True),
-        Scene(3, stores=3, goes_back="memory", is_prompt=True),
+        Scene(3, stores=1, goes_back="memory"),
+        Scene(3, stores=3, goes_back="memory"),
     ],
     ids=str,
 )
@@ -57,13 +59,6 @@ def test_each_rule_is_needed(scene: Scene, fault: str) -> None:
 
 def test_no_rule_is_left_out() -> None:
     assert {scene.without for scene, _ in NEEDED} == set(get_args(Rule))
-
-
-@pytest.mark.parametrize(
-    "scene", [Scene(3, stores=1, goes_back="memory"), Scene(4, goes_back="memory", replaces=True)], ids=str
-)
-def test_a_resumed_member_that_never_stopped_could_overwrite_the_last_copy(scene: Scene) -> None:
-    assert LOST in Model(scene).search(until=LOST)[0]
 
 
 def test_three_machines_cannot_outlast_one_that_is_resumed_with_its_memory() -> None:

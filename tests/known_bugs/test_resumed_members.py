@@ -1,6 +1,6 @@
 """Open bugs of a catalog member that is resumed from a snapshot of its memory."""
 
-from tests.cluster.catalog_model import LOST, STALE, Model, Scene
+from tests.cluster.catalog_model import STALE, Model, Scene
 from tests.cluster.members import B, answer, await_reason, four
 from tests.cluster.test_memory_snapshots import KEY, split_two_against_two
 from tests.known_bugs.expected import open_bug, where_it_shows
@@ -13,13 +13,6 @@ def test_three_machines_answer_nothing_stale():
     wrong, _ = Model(Scene(3, goes_back="memory")).search(until=STALE)
     with where_it_shows():
         assert STALE not in wrong
-
-
-@open_bug("k3")
-def test_four_members_lose_nothing_if_another_is_replaced_too():
-    wrong, _ = Model(Scene(4, goes_back="memory", replaces=True)).search(until=LOST)
-    with where_it_shows():
-        assert LOST not in wrong
 
 
 @open_bug("k25")

@@ -14,12 +14,15 @@ from typing import Final, Literal, NamedTuple, Self
 from pydantic import ValidationError, model_validator
 
 from graphquilt.cluster import reports
+from graphquilt.cluster.etcd_database import read_database
 from graphquilt.cluster.membership.etcd import Admin, etcd_alone
+from graphquilt.cluster.membership.kept_database import KeptDatabase
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog.etcd import FORMING, is_forming, key_span
+from graphquilt.storage.catalog.etcd_members import Json
 from graphquilt.storage.catalog.head import HEAD_KEY, Head
 from graphquilt.storage.catalog.holds import (
     BEGUN,
@@ -76,35 +79,55 @@ class Backup(Frozen):
     def of_member(cls, member: Admin, revision: int = 0) -> Self:
         """As it was at this revision, or else as it is now."""
         request = {**key_span(""), "limit": _PAGE}
-        keys = []
+        pairs: list[Json] = []
         while True:
             page = member.call("kv/range", _PAGE_SECONDS, **request, revision=revision)
             revision = revision or int(page["header"]["revision"])
-            for pair in page.get("kvs", ()):
-                name, lease = b64decode(pair["key"]), int(pair.get("lease", 0))
-                if name == FORMING.encode() and not is_forming(b64decode(pair.get("value", ""))):
-                    continue  # A new epoch gets its bolt once it has formed.
-                if name.startswith(_OF_HOLDS) or not (lease or name.startswith(_OF_THE_MEMBERS)):
-                    keys.append(Key(int(pair["mod_revision"]), pair["key"], pair.get("value", ""), lease))
+            pairs += page.get("kvs", ())
             if not page.get("more"):
-                break
-            request["key"] = b64encode(name + b"\0").decode()
-        try:
-            return cls(revision=revision, keys=tuple(sorted(keys)))
-        except ValidationError as error:
-            raise UnavailableError(f"{member.node.name}'s copy of the catalog is damaged") from error
+                return cls._of_pairs(member.node, revision, pairs)
+            request["key"] = b64encode(b64decode(pairs[-1]["key"]) + b"\0").decode()
 
     @classmethod
     def of_folder(cls, home: Home, node: Node, folder: Path, *, scratch: Path | None = None) -> Self:
-        """From a member's folder, or one slot of it. etcd runs on a copy, since it rewrites the log."""
-        data = folder / (MemberDisk(folder, node.address).slot() or "") / "member"
-        if not any(data.glob("wal/*.wal")):
+        """From a member's folder, or one slot of it. If its data was overwritten, it is as before that."""
+        slot = folder / (MemberDisk(folder, node.address).slot() or "")
+        if not any(slot.glob("member/wal/*.wal")):
             raise UsageError(f"{folder} holds no catalog")
+        before = None
+        if not (kept := KeptDatabase(slot)).is_etcds():
+            with suppress(UnavailableError):  # The marks tell if it was needed.
+                before = cls._of_pairs(node, *read_database(kept.path))
+        try:
+            now = cls._of_log(home, node, slot / "member", scratch)
+        except UnavailableError:
+            if before is None:
+                raise
+            return before
+        return now if before is None or now.head.includes(before.head) else before
+
+    @classmethod
+    def _of_log(cls, home: Home, node: Node, data: Path, scratch: Path | None) -> Self:
+        """etcd runs on a copy, since it rewrites the log."""
         with tempfile.TemporaryDirectory(prefix="reading-", dir=scratch) as copy:
             Path(copy, "a").mkdir(mode=0o700)
             shutil.copytree(data, Path(copy, "a", "member"))
             with etcd_alone(home, node, Path(copy), slot="a", is_a_copy=True) as etcd:
                 return cls.of_member(etcd)
+
+    @classmethod
+    def _of_pairs(cls, node: Node, revision: int, pairs: list[Json]) -> Self:
+        keys = []
+        for pair in pairs:
+            name, lease = b64decode(pair["key"]), int(pair.get("lease", 0))
+            if name == FORMING.encode() and not is_forming(b64decode(pair.get("value", ""))):
+                continue  # A new epoch gets its bolt once it has formed.
+            if name.startswith(_OF_HOLDS) or not (lease or name.startswith(_OF_THE_MEMBERS)):
+                keys.append(Key(int(pair["mod_revision"]), pair["key"], pair.get("value", ""), lease))
+        try:
+            return cls(revision=revision, keys=tuple(sorted(keys)))
+        except ValidationError as error:
+            raise UnavailableError(f"{node.name}'s copy of the catalog is damaged") from error
 
     @classmethod
     def of_file(cls, file: Path) -> Self:

@@ -5,6 +5,7 @@ from contextlib import closing
 from typing import Final
 
 from graphquilt.cluster.chain import HEAD, NO_KEY, Chain, Link
+from graphquilt.cluster.membership.kept_database import KeptDatabase
 from graphquilt.cluster.membership.witnesses import Marker
 from graphquilt.home import Home, Node, Port
 from graphquilt.storage.catalog.etcd import FORMING, as_text, is_forming
@@ -21,7 +22,7 @@ _EPOCH_SHIFT: Final = 40
 class Answers:
     """Safe to share between threads. Calls raise as `Members` does."""
 
-    def __init__(self, home: Home, node: Node, etcd_url: str, marker: Marker) -> None:
+    def __init__(self, home: Home, node: Node, etcd_url: str, marker: Marker, kept: KeptDatabase) -> None:
         cluster = home.require_cluster()
         tls = home.credentials.client_context()
         gateways = [each.url(Port.SUPERVISOR) for each in sorted(cluster.gateways, key=node.__ne__)]
@@ -29,6 +30,7 @@ class Answers:
         self._quorum = Members(gateways, tls, patience=_QUORUM_SECONDS, alike=cluster.quorum)
         self._chain = Chain(self._quorum.read, self._transact)
         self._marker = marker
+        self._kept = kept
         self._offset = Epoch.parse(marker.mark.epoch).number << _EPOCH_SHIFT
         self._is_formed = False
 
@@ -56,6 +58,24 @@ class Answers:
 
     def _read(self, request: Json) -> Json:
         """A range of keys. If the request has a `compare` too, the reply says whether that `succeeded`."""
+        while True:
+            database = self._kept.follow_etcd(self._require_sound_database)
+            reply = self._read_and_mark(request)
+            if self._kept.has_stayed(database):
+                return reply
+
+    def _require_sound_database(self) -> None:
+        self._require_no_loss()  # This takes no quorum.
+        # Just after etcd has replaced its database it still reads the old one, but applies no entry.
+        self._etcd.call("kv/deleterange", NO_KEY)
+        self._require_no_loss()
+
+    def _require_no_loss(self) -> None:
+        floor = self._marker.mark.head
+        latest = self._etcd.call("kv/range", HEAD | {"serializable": True})
+        self._marker.require_no_loss(Link.of(latest).head, floor=floor)
+
+    def _read_and_mark(self, request: Json) -> Json:
         wanted = self._shifted(request, -self._offset)
         floor = self._marker.mark.head
         if (compare := wanted.pop("compare", None)) is None:

@@ -34,6 +34,7 @@ _TUNING = {
     "pre-vote": "true",  # A member that was cut off does not unseat the leader when it returns.
     "auto-compaction-retention": "10m",
     "snapshot-count": 20_000,  # Bounds the log that is held in memory.
+    "backend-batch-limit": 1,  # The database has whatever is read from it, even without the log.
     "max-txn-ops": 1024,
     "max-request-bytes": _REQUEST_BYTES,
     # The check refuses any new member while one is down. Ours is that a quorum has confirmed a commit.

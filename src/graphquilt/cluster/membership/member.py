@@ -17,6 +17,7 @@ from graphquilt.cluster.membership.answers import Answers
 from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, RESTORE, Checkup
 from graphquilt.cluster.membership.etcd import Admin, Process, find_etcd, running_etcd, while_running
 from graphquilt.cluster.membership.joining import CATCHING_UP, Joining, find_leader
+from graphquilt.cluster.membership.kept_database import KeptDatabase
 from graphquilt.cluster.membership.member_disk import MemberDisk, OwnMark
 from graphquilt.cluster.membership.panel import Panel
 from graphquilt.cluster.membership.starting import OTHERS, Evidence
@@ -171,13 +172,13 @@ class Member:
         self.disk.enter(epoch)
         self._seal(slot, Mark(self._node.name, epoch, founding.backup.head, address=self._node.address))
         with self._etcd(slot, {}) as etcd:
-            self._watch(etcd)
+            self._watch(etcd, slot)
 
     def _resume(self) -> None:
         if slot := self.disk.slot():
             log.info("resuming the catalog member from its disk")
             with self._etcd(slot, {}) as etcd:
-                self._watch(etcd)
+                self._watch(etcd, slot)
 
     def _join(self, joining: Joining, epoch: str) -> None:
         log.info("joining the catalog as a new member", extra={"disk": self.disk.state()})
@@ -189,12 +190,12 @@ class Member:
             crash_point("member-caught-up")
             self._seal(slot, joining.first_mark(epoch))
             crash_point("member-sealed")
-            self._watch(etcd)
+            self._watch(etcd, slot)
 
     def _seal(self, slot: str, mark: Mark) -> None:
         self.disk.seal(slot, OwnMark(mark, self.panel.members if self.panel.is_narrow else frozenset()))
 
-    def _watch(self, etcd: Process) -> None:
+    def _watch(self, etcd: Process, slot: str) -> None:
         with suppress(OSError):  # In a read-only home the token stays, but the witnesses stop its use.
             self._home.founding_token.unlink()
             sync_folder(self._home.path)
@@ -207,7 +208,8 @@ class Member:
         marker = Marker(self._home.require_cluster(), self._node, self.disk, condemn)
         with (
             marker.telling(self._home.credentials.client_context()),
-            closing(Answers(self._home, self._node, self._etcd_url, marker)) as answers,
+            closing(KeptDatabase(self.disk.place_of(slot))) as kept,
+            closing(Answers(self._home, self._node, self._etcd_url, marker, kept)) as answers,
         ):
             self._answers = answers
             try:

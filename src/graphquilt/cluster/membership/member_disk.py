@@ -174,8 +174,11 @@ class MemberDisk:
     def folders_set_aside(self) -> list[str]:
         return sorted(map(str, self.folder.glob(f"{_SET_ASIDE}*")))
 
+    def place_of(self, slot: str) -> Path:
+        return self._in_use.get(slot, self.folder / slot)
+
     def _mark_file(self, slot: str) -> Path:
-        return self._in_use.get(slot, self.folder / slot) / "mark"
+        return self.place_of(slot) / "mark"
 
     def _is_hidden(self) -> bool:
         return not all(held.samefile(self.folder / slot) for slot, held in self._in_use.items())

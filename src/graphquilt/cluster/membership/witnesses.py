@@ -145,10 +145,7 @@ class Marker:
         A commit that the witnesses could not hear of would stop all reads, so they are tried beforehand.
         """
         with self._changed:
-            if not head.includes(floor) or (head.number == self.mark.head.number and head != self.mark.head):
-                self._give_up("its etcd has lost a commit that it had shown")
-            if self._has_stopped:
-                raise UnavailableError("this member has stopped")
+            self.require_no_loss(head, floor=floor)
             if head.number > self.mark.head.number or revision > self._revision:
                 self._leave(self._own, max(head, self.mark.head))
                 self._revision = max(revision, self._revision)
@@ -160,6 +157,14 @@ class Marker:
                 raise UnheardError(f"{WITNESSES}: no answer from {silent}")
             self._changed.wait_for(lambda: self._stores_have(asked), _STORE_SECONDS)
             if self._has_stopped:  # A store may just have said that we have gone back.
+                raise UnavailableError("this member has stopped")
+
+    def require_no_loss(self, head: Head, *, floor: Head) -> None:
+        """Stop for good if etcd's data contradicts our mark. The arguments are as for `cover`."""
+        with self._changed:
+            if not head.includes(floor) or (head.number == self.mark.head.number and head != self.mark.head):
+                self._give_up("its etcd has lost a commit that it had shown")
+            if self._has_stopped:
                 raise UnavailableError("this member has stopped")
 
     def _leave(self, own: OwnMark, head: Head) -> None:
