@@ -19,18 +19,26 @@ from tests.local_cluster import LocalCluster, eventually
 
 A, B, C, D = (f"catalog-{number}" for number in range(4))
 MEMBERS = A, B, C
+FOURTH = "fourth"
 
 
 @contextmanager
 def running(
-    path: Path, size: int, *, has_stores: bool, host_of_a: str = local.LOOPBACK
+    path: Path, size: int, *, has_stores: bool, host_of_a: str = local.LOOPBACK, fourth: str = ""
 ) -> Iterator[LocalCluster]:
-    """The members, and any stores that are apart from them. Without those, they are their only witnesses."""
+    """The members, and any stores that are apart from them. Without those, they are their only witnesses.
+
+    Three of them are then the whole cluster, unless a machine called `FOURTH` is given a role.
+    """
     roles = {
         f"catalog-{number}": ["catalog"] if has_stores else ["catalog", "store"] for number in range(size)
     }
     roles |= {f"store-{number}": ["store"] for number in range(3 * has_stores)}
-    roles |= {"coordinator-0": ["coordinator", "worker"]}
+    if size == 3 and not has_stores:
+        roles[C] += ["coordinator", "worker"]
+        roles |= {FOURTH: [fourth]} if fourth else {}
+    else:
+        roles |= {"coordinator-0": ["coordinator", "worker"]}
     nodes = [
         {"name": name, "roles": its, "host": local.LOOPBACK, "listen": local.LOOPBACK, "port": port}
         for (name, its), port in zip(roles.items(), local.take_base_ports(len(roles)), strict=True)

@@ -75,10 +75,10 @@ class Relay:
 
 
 @contextmanager
-def resumable(path: Path, size: int, *, has_stores: bool) -> Iterator[Relay]:
+def resumable(path: Path, size: int, *, has_stores: bool, fourth: str = "") -> Iterator[Relay]:
     with ExitStack() as stack:
         cluster = stack.enter_context(
-            running(path / "cluster", size, has_stores=has_stores, host_of_a=_PUBLIC)
+            running(path / "cluster", size, has_stores=has_stores, host_of_a=_PUBLIC, fourth=fourth)
         )
         relay = Relay(cluster)
         for service in Port:

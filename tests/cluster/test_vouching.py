@@ -13,8 +13,9 @@ from graphquilt.storage.catalog.head import Head
 from tests.cluster.test_warnings import report
 
 EPOCH = "0123456789abcdef"
-THREE_MACHINES = dict.fromkeys("abc", ("catalog", "store"))
+THREE_MACHINES = dict.fromkeys("abc", ("catalog", "store", "coordinator", "worker"))
 STORES_APART = dict.fromkeys("abc", ("catalog",)) | dict.fromkeys("st", ("store",))
+STORES_APART |= {"w": ("coordinator", "worker")}
 
 
 def sound(name, commit=1, **fields):
@@ -34,8 +35,7 @@ def may_start(monkeypatch):
     """Whether member a does, from a disk that has only the first commit."""
 
     def may_start(layout, *answers):
-        roles = layout | {"w": ("coordinator", "worker")}
-        cluster = ClusterDescription(nodes=[{"name": name, "roles": each} for name, each in roles.items()])
+        cluster = ClusterDescription(nodes=[{"name": name, "roles": each} for name, each in layout.items()])
         own = OwnMark(Mark("a", EPOCH, Head(1)), frozenset("bc" if layout is THREE_MACHINES else ""))
         disk = Mock(own_mark=lambda: own, state=lambda: "sound", epoch=lambda: EPOCH, is_as_we_left_it=bool)
         monkeypatch.setattr(reports, "ask", lambda *_: {each.name: each for each in (sound("a"), *answers)})

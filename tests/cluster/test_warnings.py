@@ -68,11 +68,17 @@ def test_a_member_that_etcd_lists_and_that_cannot_vote_is_named(idle_cluster: Lo
     assert warning.startswith(f"the catalog has no vote from {last}:")
 
 
-@pytest.mark.parametrize(("members", "stores", "warns"), [(3, 3, True), (3, 4, False), (4, 3, False)])
-def test_init_warns_of_a_catalog_with_no_fourth_machine(tmp_path: Path, members, stores, warns) -> None:
-    hosts = [f"--catalog=m[1-{members}]", f"--stores=m[1-{stores}]", "--workers=w"]
+@pytest.mark.parametrize(
+    ("members", "stores", "worker", "warns"),
+    [(3, 3, "m1", True), (3, 3, "w", False), (3, 4, "m1", False), (4, 3, "m1", False)],
+)
+def test_init_warns_of_a_catalog_with_no_fourth_machine(
+    tmp_path: Path, members, stores, worker, warns
+) -> None:
+    hosts = [f"--catalog=m[1-{members}]", f"--stores=m[1-{stores}]", f"--workers={worker}"]
     result = CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts])
     assert (result.exit_code, "only three machines" in result.output) == (0, warns)
+    assert any("only three machines" in each for each in concerns(Home(tmp_path), {}, None)) == warns
 
 
 def test_stores_that_share_a_host_are_named_unless_it_is_loopback(idle_cluster: LocalCluster) -> None:

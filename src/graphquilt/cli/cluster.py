@@ -43,7 +43,7 @@ def init(
     copies: Annotated[int | None, Option(help="How many a published run has; 2 by default.")] = None,
 ) -> None:
     """Write the description and credentials of a cluster of real machines. A host may have several roles."""
-    from graphquilt.cluster.membership.panel import Panel
+    from graphquilt.cluster.membership.panel import THREE_MACHINES, has_only_three_machines
     from graphquilt.home.setup import create_cluster
 
     patterns = {
@@ -70,13 +70,8 @@ def init(
         create_cluster(home, entries, copies=copies)
     echo(f"Described {len(roles)} machines. Copy {home.location} to each, and there run:")
     echo(f"  graphquilt node --home {home.location} --name HOST")
-    cluster = home.latest_cluster()
-    if any(Panel.of(cluster, member).names_listeners for member in cluster.having("catalog")):
-        echo(
-            "warning: a catalog on only three machines can lose commits if one is resumed from a snapshot "
-            "of its memory: give it a fourth, or put a store on another machine",
-            err=True,
-        )
+    if has_only_three_machines(home.latest_cluster()):
+        echo(f"warning: {THREE_MACHINES}", err=True)
     warn_of_weak_zones(home)
 
 

@@ -7,30 +7,38 @@ from collections.abc import Set
 from itertools import zip_longest
 from typing import Final, NamedTuple, Self
 
-from graphquilt.home import ClusterDescription, Node
+from graphquilt.home import ClusterDescription, Node, Role
 from graphquilt.storage.grouping import grouped
 
-_STORE_WITNESSES: Final = 3
+_MOST_APART: Final = 3
+_STEADIEST_FIRST: Final[tuple[Role, ...]] = ("store", "coordinator", "worker")
+THREE_MACHINES: Final = (
+    "a catalog on only three machines can lose commits if one is resumed from a snapshot of its memory: "
+    "add a fourth machine, in any role"
+)
 
 
 class Panel(NamedTuple):
-    """The witnesses of one member, by name: the other members, and the first store of each of three zones."""
+    """The witnesses of one member, by name: the other members, and up to three more machines."""
 
     members: frozenset[str]
-    stores: frozenset[str]
+    apart: frozenset[str]
+    """The first stores that are no members. Three members with none take coordinators, or else workers."""
     quorum: int
 
     @classmethod
     def of(cls, cluster: ClusterDescription, member: Node) -> Self:
         others = [node.name for node in cluster.having("catalog") if node.name != member.name]
-        apart = [node for node in cluster.having("store") if "catalog" not in node.roles]
-        by_zone = grouped((node.zone, node.name) for node in apart)
-        stores = [name for turn in zip_longest(*by_zone.values()) for name in turn if name]
-        return cls(frozenset(others), frozenset(stores[:_STORE_WITNESSES]), cluster.quorum)
+        panel = cls(frozenset(others), frozenset(), cluster.quorum)
+        roles = _STEADIEST_FIRST if panel.is_narrow else _STEADIEST_FIRST[:1]
+        by_role = ([node for node in cluster.having(role) if "catalog" not in node.roles] for role in roles)
+        by_zone = grouped((node.zone, node.name) for node in next(filter(None, by_role), []))
+        apart = [name for turn in zip_longest(*by_zone.values()) for name in turn if name]
+        return panel._replace(apart=frozenset(apart[:_MOST_APART]))
 
     @property
     def names(self) -> frozenset[str]:
-        return self.members | self.stores
+        return self.members | self.apart
 
     @property
     def is_narrow(self) -> bool:
@@ -40,12 +48,12 @@ class Panel(NamedTuple):
     @property
     def asks_afresh(self) -> bool:
         """Whether each answer waits for the witnesses, who would expose a machine resumed with its memory."""
-        return self.is_narrow and bool(self.stores)
+        return self.is_narrow and bool(self.apart)
 
     @property
     def names_listeners(self) -> bool:
         """With three machines in all, a disk says which of its two witnesses were listening."""
-        return self.is_narrow and not self.stores
+        return self.is_narrow and not self.apart
 
     def can_vouch(self, answered: Set[str], listeners: Set[str]) -> bool:
         """Whether one of these would know, had the member gone on from a disk that names the `listeners`."""
@@ -70,3 +78,7 @@ class Panel(NamedTuple):
 
     def _are_most(self, names: Set[str]) -> bool:
         return 2 * len(names) > len(self.names)
+
+
+def has_only_three_machines(cluster: ClusterDescription) -> bool:
+    return any(Panel.of(cluster, member).names_listeners for member in cluster.having("catalog"))

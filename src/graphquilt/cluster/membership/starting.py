@@ -79,9 +79,9 @@ class Evidence:
                     if silent
                     else f"{QUORUM} of sound disks, or {RESTORE}"
                 )
-            # A store that has lost its marks cannot stand in for a member that is silent or empty.
+            # A machine that has lost its marks cannot stand in for a member that is silent or empty.
             heard = self._who_has_heard(own.mark)
-            vouching = fit | self._panel.stores.intersection(
+            vouching = fit | self._panel.apart.intersection(
                 self._answers if self._panel.members <= heard else heard
             )
             if self._panel.can_vouch(vouching, own.listeners):
@@ -89,7 +89,7 @@ class Evidence:
             # This process may itself be from a snapshot, which only a listener would know.
             if self._panel.names_listeners and self._disk.is_as_we_left_it() and own.listeners & vouching:
                 return None
-            silent = silent or ", ".join(sorted(self._panel.stores - vouching))
+            silent = silent or ", ".join(sorted(self._panel.apart - vouching))
         without = f"without {silent}" if silent else "if they cannot"
         return f"{silent or OTHERS}, since its own disk {_FLAWS[state]}; {RESTORE} goes on {without}"
 
@@ -102,8 +102,9 @@ class Evidence:
         is_used = any(report.marks or report.epochs() for report in self._answers.values())
         if is_used or not self._home.founding_token.exists():
             return reports.NO_CATALOG
-        silent = sorted(self._panel.stores - self._answers.keys())
-        if silent and 2 * len(silent) >= len(self._panel.stores):
+        stores = self._panel.apart.intersection(node.name for node in self._cluster.having("store"))
+        silent = sorted(stores - self._answers.keys())
+        if silent and 2 * len(silent) >= len(stores):
             return f"{', '.join(silent)} to confirm that this cluster is new"
         return None
 

@@ -191,7 +191,7 @@ class Marker:
 
     def _stores_have(self, asked: int) -> bool:
         """They tell a restore what to keep if every member's disk is lost. No commit fails for them."""
-        stores = self._panel.stores
+        stores = self._panel.apart
         reached = stores & self._reached(asked)
         return 2 * len(reached) >= len(stores) or stores <= reached | self._failing
 
@@ -201,7 +201,7 @@ class Marker:
         told = 0
         while asked := self._await_round(after=told):
             told, (mark, listeners, _) = asked
-            poster = to_the_only if listeners == {node.name} else to_any
+            poster = to_the_only if self._panel.names_listeners and listeners == {node.name} else to_any
             try:
                 _, reply = poster.post(url, _MARK.dump_json(mark), _REQUEST_SECONDS)
                 recorded = _MARK.validate_json(reply)
