@@ -1,7 +1,7 @@
 # What a member that is resumed with its memory can still do
 
 **The problem.** Four weaknesses of [the catalog](a-quorum-of-marks.md) were known, two of which lose commits. Each got a second attempt, since [the proof for kn15](bug-kn15-an-empty-machine-vouched-for-a-snapshot.md) had turned out to be wrong.
-None was mended, and each has an expected failure.
+None was mended then. [K3](bug-k3-a-resumed-leader-overwrote-the-last-copy.md) has been since, and [any fourth machine](bug-x7-kn16-only-stores-were-witnesses.md) is now a witness.
 
 ## Four members lose a commit only with a second fault (K3)
 
