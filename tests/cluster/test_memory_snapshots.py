@@ -237,9 +237,9 @@ def split_two_against_two(four: LocalCluster) -> None:
 
 def test_a_resumed_leader_that_splits_the_members_two_against_two_loses_nothing(four: LocalCluster) -> None:
     split_two_against_two(four)
-    assert answer(four) is None
-    await_reason(four, B, "cluster restore")
-    restore.restore(four.home)
+    answers = []
+    eventually(lambda: answers.append(answer(four)) or answers[-1] is not None)
+    assert answers[-1] == {KEY}
     assert_whole(four, {KEY})
 
 

@@ -1,11 +1,9 @@
 """Open bugs of a catalog member that is resumed from a snapshot of its memory."""
 
+from graphquilt.cluster.marks import Mark, highest_head
+from graphquilt.storage.catalog.head import Head
 from tests.cluster.catalog_model import STALE, Model, Scene
-from tests.cluster.members import B, answer, await_reason, four
-from tests.cluster.test_memory_snapshots import KEY, split_two_against_two
 from tests.known_bugs.expected import open_bug, where_it_shows
-
-__all__ = ["four"]
 
 
 @open_bug("x7")
@@ -16,8 +14,9 @@ def test_three_machines_answer_nothing_stale():
 
 
 @open_bug("k25")
-def test_members_that_are_split_two_against_two_need_no_operator(four):
-    split_two_against_two(four)
-    await_reason(four, B, "cluster restore")
+def test_a_split_needs_no_operator_if_as_many_members_have_marked_each_side():
+    heads = [Head(2, "one"), Head(2, "other")] * 2
+    marks = [Mark(member, "epoch", head) for member, head in zip("abcd", heads, strict=True)]
+    assert heads[0].includes(highest_head(marks[:3]))
     with where_it_shows():
-        assert answer(four) == {KEY}
+        assert any(head.includes(highest_head(marks)) for head in heads)

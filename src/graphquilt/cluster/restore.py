@@ -30,8 +30,11 @@ _FORMING_SECONDS: Final = 600
 _SILENT_SECONDS: Final = 15
 
 
-def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False) -> Epoch:
-    """Go on from a backup or a member's folder, or else from the best of the members' own folders."""
+def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False, only_in: str = "") -> Epoch:
+    """Go on from a backup or a member's folder, or else from the best of the members' own folders.
+
+    With `only_in` it gives way to any other restore, and fails unless all members are still in that epoch.
+    """
     members = our_members(home)
     given = source and (
         Backup.of_folder(home, members[0], source) if source.is_dir() else Backup.of_file(source)
@@ -39,9 +42,11 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
     answers = reports.ask(home, home.require_cluster().nodes)
     present = _taking_part(home, answers, needed=home.require_cluster().quorum)
     disks = {answers[member.name].catalog_disk for member in present}
-    with _halted(home, present) as steps:
+    with _halted(home, present, gives_way=bool(only_in)) as steps:
         folders = steps.read()
         answers |= reports.ask(home, home.require_cluster().nodes)  # No more marks are made now.
+        if only_in and [answers[each.name].catalog_epoch for each in present] != [only_in] * len(members):
+            raise RefusedError("nothing was restored, since a member is silent or has entered another epoch")
         best = best_of(folders.values(), answers)
         if given and best and not accept_loss and was_restored_from(best, given):
             given = None
@@ -187,7 +192,7 @@ class _Steps:
 
 
 @contextmanager
-def _halted(home: Home, members: Sequence[Node]) -> Iterator[_Steps]:
+def _halted(home: Home, members: Sequence[Node], *, gives_way: bool = False) -> Iterator[_Steps]:
     is_over = threading.Event()
     with reports.client(home, _STEP_SECONDS) as http, ThreadPoolExecutor(1) as pool:
         steps = _Steps(members, http)
@@ -197,7 +202,8 @@ def _halted(home: Home, members: Sequence[Node]) -> Iterator[_Steps]:
                 with suppress(UnavailableError):
                     steps.halt()
 
-        steps.outwait_a_dead_restore()
+        if not gives_way:
+            steps.outwait_a_dead_restore()
         keeping = pool.submit(keep_halted)
         try:
             steps.halt()

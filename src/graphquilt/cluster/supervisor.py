@@ -22,7 +22,7 @@ from typing import Any, Final, NoReturn
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, PROCESS_COLLECTOR, Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
-from graphquilt.cluster import processes
+from graphquilt.cluster import forks, processes
 from graphquilt.cluster.gateway import Gateway, for_external_etcd
 from graphquilt.cluster.handicaps import LossMeter
 from graphquilt.cluster.membership.member import Member
@@ -75,6 +75,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
         threading.Thread(target=supervisor.keep_running, args=[role], name=role, daemon=True).start()
     threading.Thread(target=processes.reap_orphans, name="reaper", daemon=True).start()
     supervisor.loss.start()
+    supervisor.watch_for_forks()
     signal.signal(signal.SIGTERM, lambda *_: threading.Thread(target=supervisor.leave).start())
     endpoint.serve_forever(poll_interval=3600)
 
@@ -126,6 +127,11 @@ class Supervisor:
             except Exception:
                 # The disk may be full or missing. If we keep trying, nobody has to restart us afterwards.
                 log.exception("could not run a role", extra={"role": role})
+
+    def watch_for_forks(self) -> None:
+        if self._member:
+            arguments = self._home, self._node, self._member
+            threading.Thread(target=forks.keep_mending, args=arguments, name="forks", daemon=True).start()
 
     def leave(self) -> NoReturn:
         """A worker that has scratch waits long enough for another leader to be elected."""
