@@ -22,6 +22,17 @@ MEMBERS = A, B, C
 FOURTH = "fourth"
 
 
+class _OfMembers(LocalCluster):
+    def wait_until_ready(self, *names: str) -> None:
+        """A member's coordinator and worker are there only because a cluster must have them."""
+
+        def is_ready(name: str) -> bool:
+            idle = {"coordinator", "worker"} if name in MEMBERS else set()
+            return bool(report := self.report(name)) and report.waiting.keys() <= idle
+
+        eventually(lambda: all(map(is_ready, names)))
+
+
 @contextmanager
 def running(
     path: Path, size: int, *, has_stores: bool, host_of_a: str = local.LOOPBACK, fourth: str = ""
@@ -45,7 +56,7 @@ def running(
     ]
     nodes[0]["host"] = host_of_a
     create_cluster(Home(path), nodes)
-    cluster = LocalCluster(path, workers=0, stores=0)
+    cluster = _OfMembers(path, workers=0, stores=0)
     try:
         yield cluster
     finally:

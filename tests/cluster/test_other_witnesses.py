@@ -71,6 +71,7 @@ def test_on_three_machines_a_member_does_not_answer_for_one_that_is_only_silent(
     """A remembers being B's only listener, and has gone back with that memory."""
     with resumable(tmp_path, 3, has_stores=False) as relay:
         cluster = relay.cluster
+        await_listeners(cluster, *MEMBERS)
         cluster.kill(C)
         write(cluster, "before", through=A)
         await_listeners(cluster, A, B)
