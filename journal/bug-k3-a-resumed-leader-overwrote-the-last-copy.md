@@ -19,6 +19,6 @@ Thousands of entries later B woke and was sent their database. No database then 
 
 **What it leaves.** What is put under a lease is not chained, so a database that lacks only such keys passes the check.
 
-**The cost.** COST The catalog's file system must have hard links.
+**The cost.** etcd syncs its database at each write. A commit's time was not measured. A test that backs up and restores 60 MB took 52 s against 51 s, once, side by side on a busy machine. The catalog's file system must have hard links.
 
 **The tests** are in `tests/cluster/test_kept_database.py`. The model's three scenes that needed a prompt stop now hold without one (18,708, 72,640 and 203,257 states).

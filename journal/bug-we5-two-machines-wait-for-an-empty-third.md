@@ -12,7 +12,7 @@
 A and C have the same memories, disks and inputs in both, since a resumed clock need not jump. So if they go on in the first, they go on in the second, without a commit that B's disk still has.
 Today they wait in both, and B's return saves it. An empty B differs, since no disk is then left to wait for.
 
-TRIED
+It was built, and run in the second history on real processes. A and C both answered without the confirmed commit.
 
 **So it stays open,** with its expected failure. [Any fourth machine](bug-x7-kn16-only-stores-were-witnesses.md) ends the wait.
 
