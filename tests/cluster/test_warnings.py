@@ -77,6 +77,11 @@ def test_init_warns_of_a_catalog_with_no_fourth_machine(
 ) -> None:
     hosts = [f"--catalog=m[1-{members}]", f"--stores=m[1-{stores}]", f"--workers={worker}"]
     result = CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts])
+    if warns:
+        assert result.exit_code
+        assert not any(tmp_path.iterdir())
+        hosts.append("--accept-risk")
+        result = CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts])
     assert (result.exit_code, "only three machines" in result.output) == (0, warns)
     assert any("only three machines" in each for each in concerns(Home(tmp_path), {}, None)) == warns
 

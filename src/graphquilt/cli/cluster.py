@@ -41,6 +41,7 @@ def init(
         list[str] | None, Option(help="A zone and its hosts, such as 'a=m[0-19]'. Repeat it for each zone.")
     ] = None,
     copies: Annotated[int | None, Option(help="How many a published run has; 2 by default.")] = None,
+    accept_risk: Annotated[bool, Option("--accept-risk", help="Allow only three machines in all.")] = False,
 ) -> None:
     """Write the description and credentials of a cluster of real machines. A host may have several roles."""
     from graphquilt.cluster.membership.panel import THREE_MACHINES, has_only_three_machines
@@ -56,6 +57,8 @@ def init(
     for role, pattern in patterns.items():
         for host in dict.fromkeys(expand(pattern) if pattern else ()):
             roles[host].append(role)
+    if len(roles) == 3 and all("catalog" in own for own in roles.values()) and not accept_risk:
+        raise UsageError(f"{THREE_MACHINES}, or give --accept-risk")
     as_typed = {",".join(expand(pattern)): pattern for pattern in patterns.values()}
     entries: list[dict[str, object]] = []
     zones = _zones_of_hosts(zone or [], roles.keys())
