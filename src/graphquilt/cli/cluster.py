@@ -41,7 +41,10 @@ def init(
         list[str] | None, Option(help="A zone and its hosts, such as 'a=m[0-19]'. Repeat it for each zone.")
     ] = None,
     copies: Annotated[int | None, Option(help="How many a published run has; 2 by default.")] = None,
-    accept_risk: Annotated[bool, Option("--accept-risk", help="Allow only three machines in all.")] = False,
+    accept_risk: Annotated[
+        bool,
+        Option("--accept-risk", envvar="GRAPHQUILT_ACCEPT_RISK", help="Allow only three machines in all."),
+    ] = False,
 ) -> None:
     """Write the description and credentials of a cluster of real machines. A host may have several roles."""
     from graphquilt.cluster.membership.panel import THREE_MACHINES, has_only_three_machines
