@@ -493,7 +493,9 @@ def test_a_leader_hands_over_if_only_its_links_are_slow(idle_cluster, monkeypatc
     monkeypatch.setattr(checkup, "Admin", its_etcd)
     monkeypatch.setattr(checkup, "time", Mock(monotonic=lambda: clock[0]))
     node = idle_cluster.description.node(A)
-    leader = checkup.Checkup(idle_cluster.home, node, Mock(slot=lambda: None), Mock(), Mock())
+    leader = checkup.Checkup(
+        idle_cluster.home, node, Mock(slot=lambda: None, folder=idle_cluster.home.path), Mock(), Mock()
+    )
     for _ in range(3):
         assert not hand_over.called
         leader.look()

@@ -21,7 +21,9 @@ def test_a_leader_that_is_far_slower_to_reach_than_the_others_hands_over(idle_cl
 
     monkeypatch.setattr(checkup, "Admin", its_etcd)
     monkeypatch.setattr(checkup, "time", Mock(monotonic=lambda: clock[0]))
-    leader = checkup.Checkup(idle_cluster.home, members[0], Mock(slot=lambda: None), Mock(), Mock())
+    leader = checkup.Checkup(
+        idle_cluster.home, members[0], Mock(slot=lambda: None, folder=idle_cluster.home.path), Mock(), Mock()
+    )
     for _ in range(5):
         leader.look()
         clock[0] += checkup.STAND_DOWN_SECONDS
