@@ -49,5 +49,7 @@ A model that wrote none of them read each entry against the code. It ran none of
 | tb1: keys that may not list uploads | The pair is sound, but **a safe default exists:** refuse such keys a place without the run's ID in its name. It is rightly open |
 | we5: A may not answer for a silent B | Sound. A and C cannot tell its two histories apart, and waiting saves the commit |
 | kn10: [a zone and a store](three-members-and-a-zone.md), an older proof | Sound, given the promise about memory. The two sets of survivors share only the member that went back |
+| wb5: a driver that died before its commit, or after it in a catalog that went back | Sound, and keeping the work is the safe side |
+| wb2, k39, kn27, sw1 | These weigh designs, and prove nothing. They are rightly open |
 | k25 | It claims no proof, and is rightly open |
 | uc8: only an etcd's owner can turn 0.3 away | Plausible, and no proof. It is rightly open |

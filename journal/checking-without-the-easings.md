@@ -51,6 +51,8 @@ A model that wrote none of these changes read them, and every changed or removed
 | The fixtures of three machines no longer name a fourth that never starts | As strict for three machines: the witnesses, faults and assertions are the same. The old layout now waits if a member and that fourth are both down, which is a cost of the fix |
 | A split of two against two must heal unaided | Stricter. The first answer must have the commit |
 | The model counts a kept database as a copy | Three scenes lose their prompt stop, and both that lost a commit must still do so without the rule. But the model assumes that keeping works, so only `test_kept_database.py` shows that |
+| Late damage strikes once, and not before each task of `publish` | The same fault: nothing mended the blob then, so each repeat zeroed zeros. A refresh must now also leave the first night sound |
+| After a power cut, stores that only restarted must be written off too | The old test was wrong: it demanded the verdict of we1. The new one asserts the wait, and its end |
 | k25's expected failure asks `highest_head` to choose between two tied sides | It shows the bug, but an unsafe guess would pass it too. A fix will need a test on real processes |
 
 Ten names of tests had gone by d3031cf2.
