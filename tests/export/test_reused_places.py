@@ -4,6 +4,8 @@ import itertools
 import os
 from contextlib import suppress
 from dataclasses import replace
+from itertools import repeat
+from unittest.mock import Mock
 
 import httpx
 import pytest
@@ -11,7 +13,7 @@ from obstore import open_writer
 from obstore.exceptions import GenericError
 from obstore.store import S3Store
 
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import places
 from graphquilt.published.export.formats import File
 from graphquilt.storage import object_stores, open_uploads
@@ -192,3 +194,23 @@ def test_a_writer_that_tidies_late_spares_the_next_exports_hidden_files(runs, pl
     monkeypatch.setattr(type(there), "tidy", late)
     runs["a"].export(place)
     assert there.partials() == drafts != []
+
+
+def test_a_late_table_of_biases_is_aborted_too(runs, s3_url, large_files, monkeypatch):
+    assert wake_after_the_last_look(runs, s3_url, monkeypatch, "word2vec", "biases.tsv") == visible(s3_url)
+
+
+@pytest.mark.parametrize("answer", [httpx.ConnectError("self-signed"), httpx.Response(503, text="a proxy")])
+def test_a_store_that_only_the_library_reaches_takes_exports(runs, s3_url, monkeypatch, answer):
+    monkeypatch.setattr(open_uploads, "_PAUSES", (0,))
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", Mock(side_effect=repeat(answer)))
+    runs["a"].export(s3_url)
+    assert "_SUCCESS" in visible(s3_url)
+
+
+def test_a_store_that_throttles_the_list_of_uploads_is_waited_for(s3_url, monkeypatch):
+    monkeypatch.setattr(open_uploads, "_PAUSES", (0,))
+    slow_down = httpx.Response(503, text="<Error><Code>SlowDown</Code></Error>")
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lambda *_: slow_down)
+    with pytest.raises(UnavailableError, match="503"):
+        open_uploads.under(s3_url, "")

@@ -3,6 +3,7 @@
 import os
 import ssl
 import time
+from contextlib import suppress
 from functools import cache
 from typing import Final, NamedTuple
 from urllib.parse import quote, urlencode
@@ -52,23 +53,25 @@ def abort(url: str, upload: OpenUpload) -> bool:
 
 
 def _send(url: str, method: str, key: str, query: dict[str, str]) -> httpx.Response | None:
-    """A signed URL is a secret. So no error quotes it, and it passes no `httpx.Client`, which logs it."""
+    """A signed URL is a secret. So no error quotes it, and it passes no `httpx.Client`, which logs it.
+
+    Returns None if the store itself never answers, as when only the library knows the way or trusts it.
+    """
+    status = None
     for pause in _PAUSES:
         time.sleep(pause)
         if not (signed := signed_url(url, method, f"{quote(key)}?{urlencode(query, quote_via=quote)}")):
             return None
         request = httpx.Request(method, signed, extensions={"timeout": httpx.Timeout(_SECONDS).as_dict()})
-        try:
-            with httpx.HTTPTransport(verify=_tls(), proxy=_proxy(request.url)) as transport:
-                reply = transport.handle_request(request)
-                reply.read()
-        except httpx.HTTPError as error:
-            reason = type(error).__name__
-        else:
+        with suppress(httpx.HTTPError), httpx.HTTPTransport(_tls(), proxy=_proxy(request.url)) as transport:
+            reply = transport.handle_request(request)
+            is_the_stores = b"<Code>" in reply.read()
             if reply.status_code not in _MAY_PASS:
                 return reply
-            reason = f"status {reply.status_code}"
-    raise UnavailableError(f"waiting for {url}: a request about its unfinished uploads ended with {reason}")
+            status = reply.status_code if is_the_stores else status
+    if status is None:
+        return None
+    raise UnavailableError(f"waiting for {url}: a request about its unfinished uploads got status {status}")
 
 
 def _proxy(url: httpx.URL) -> str | None:

@@ -74,7 +74,9 @@ _LASTING_ERRORS: Final = {
 }
 _NO_LINKS: Final = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK}
 """How s3fs, gcsfuse and many SMB shares refuse a hard link."""
-_OUR_NAMES: Final = re.compile(r"vectors\.txt|[^/]+/\w+\.npy|.+-[0-9a-f]{12}\.parquet|groups\.parquet")
+_OUR_NAMES: Final = re.compile(
+    r"vectors\.txt|biases\.tsv|[^/]+/\w+\.npy|.+-[0-9a-f]{12}\.parquet|groups\.parquet"
+)
 _TAG: Final = "graphquilt"
 """A file that is not copied has its claim's tag in this attribute."""
 _PART_BYTES: Final = 16 << 20

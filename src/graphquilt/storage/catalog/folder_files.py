@@ -54,9 +54,14 @@ class FolderFiles:
         return None
 
     def create(self, name: str, data: bytes, *, through: str = "") -> bool:
-        """A file that goes `through` a folder is made only while that is there, however long we pause."""
+        """A file that goes `through` a folder is made only while that is there, however long we pause.
+
+        Its own folder is made if need be, for the users of that one.
+        """
         path = self._root / name
         with self._draft(self._root / through if through else path.parent, data) as draft, self._errors():
+            if through and not path.parent.is_dir():
+                self.make_folder(str(path.parent.relative_to(self._root)), like=draft.parent)
             is_new = _name_unless_taken(draft, path)
             sync_folder(path.parent)  # Whoever was first may not have done so yet.
         return is_new

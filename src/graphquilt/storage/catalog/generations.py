@@ -69,7 +69,6 @@ def keep_older_restores_out(home: Files, generation: str) -> None:
     decoys = {f"{decoy}{_FOLLOWS[0]}{generation or 'first'}" for decoy in _DECOYS}
     log = f"{prefix_of(generation)}{commit_log.FOLDER}"
     if (missing := decoys - home.list(_POINTERS).keys()) and home.list(log):  # Its mount may have gone.
-        home.make_folder(_POINTERS)
         for name in sorted(missing):
             home.create(f"{_POINTERS}/{name}", b"", through=log)
 
@@ -89,7 +88,6 @@ def switch(home: Files, earlier: list[str], generation: str) -> bool:
         return False  # Its fence was deleted with the last generation, and its pointer outranks ours.
     crash_point("restore-after-switch")
     try:
-        home.make_folder(_POINTERS)
         for last, later in pairwise([*earlier, generation]):  # An earlier restore may have been killed here.
             for word in _FOLLOWS:
                 home.create(f"{_POINTERS}/{later}{word}{last or 'first'}", b"", through=log)
