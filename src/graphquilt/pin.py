@@ -202,6 +202,7 @@ class Pin:
 
 
 def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease | None, ExitStack | None]:
+    has_failed = False
     while True:
         record = ledger.current() if run_id is None else ledger.run(run_id)
         if record is None:
@@ -211,8 +212,11 @@ def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Leas
         try:
             try:
                 hold = ledger.hold(record.id)
-            except (AccessDeniedError, UnavailableError):  # We may only read, or the catalog is full.
-                return record, None, _mark(ledger, record)
+            except (AccessDeniedError, UnavailableError) as error:
+                if has_failed or isinstance(error, AccessDeniedError | NotWrittenError):
+                    return record, None, _mark(ledger, record)  # We may only read, or the catalog is full.
+                has_failed = True  # Or else our link was down for a while.
+                continue
             return record, hold, ledger.holds.mark(record.space)  # Unlike a hold, that outlasts a pause.
         except UnknownRunError:  # Retention deleted it between the two calls, so look again.
             continue

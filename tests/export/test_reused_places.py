@@ -109,7 +109,7 @@ def large_files(monkeypatch):
 
     def padded(file, blobs, chunks=File.chunks):
         yield from chunks(file, blobs)
-        yield bytes(6 << 20) if file.name.endswith("vectors.npy") else b""
+        yield bytes(6 << 20) if file.name.endswith(("vectors.npy", "biases.tsv")) else b""
 
     monkeypatch.setattr(File, "chunks", padded)
     for limit in "_LARGEST_COPY", "_LARGEST_CREATE", "_PART_BYTES":

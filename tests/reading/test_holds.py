@@ -81,3 +81,14 @@ def test_a_reader_that_is_cut_off_as_it_opens_gets_no_unheld_run(tmp_path, monke
     monkeypatch.setattr(Holds, "mark", lambda *_: None)  # Only a folder has marks.
     with pytest.raises(UnavailableError, match="no member answers"):
         graphquilt.open(tmp_path).close()
+
+
+def test_a_reader_whose_link_returns_as_it_opens_takes_its_hold(tmp_path, monkeypatch):
+    def cut_off_once(*_):
+        monkeypatch.undo()
+        raise UnavailableError("no member answers")
+
+    publish(tmp_path, random_nodes(product=[1, 2, 3]))
+    monkeypatch.setattr(Ledger, "hold", cut_off_once)
+    with graphquilt.open(tmp_path), connected(Home(tmp_path)) as (ledger, _):
+        assert ledger.holds.spaces()

@@ -22,6 +22,7 @@ from graphquilt.tools.synth.recipe import Recipe
 from graphquilt.tools.synth.writing import write_graph
 from tests.local_cluster import LocalCluster, eventually
 from tests.runs.commands import Commands
+from tests.runs.test_embedded import KILLED
 
 
 @pytest.fixture(scope="module")
@@ -152,6 +153,19 @@ def test_a_refresh_is_not_published_without_a_blob_that_it_shares(tmp_path, grap
     fault = {PIPELINE_VARIABLE: "tests.runs.shared_faults", "LOST_BEFORE_MANIFEST": file}
     assert "it has saved partitions" in " ".join(cli.call(*words, expect=1, **fault).split())
     cli.call(*words, **fault)
+    assert "is sound" in cli.call("verify", "--run=two")
+
+
+def test_a_resumed_refresh_is_not_published_without_a_blob_that_it_shares(tmp_path, graph):
+    cli = Commands(tmp_path)
+    file, _ = late_damage(cli, graph)
+    words = "run", graph, "--run-id=two", "--workers=1", "--incremental"
+    real = {PIPELINE_VARIABLE: "graphquilt.pipeline.plan"}
+    cli.call(*words, expect=KILLED, GRAPHQUILT_CRASH_AT="before-publication", **real)
+    aside = file.rename(tmp_path / "aside")
+    assert "1 lost blob(s)" in " ".join(cli.call(*words, expect=1, **real).split())
+    aside.rename(file)
+    cli.call(*words, **real)
     assert "is sound" in cli.call("verify", "--run=two")
 
 

@@ -239,3 +239,16 @@ def test_a_revived_runs_vectors_are_cared_for_while_it_is_queued_again(nights, r
     kept = {(ref.space, ref.digest) for ref in Inventory(nights.ledger, nights.blobs).all_kept()}
     assert (revived[1].space, revived[1].digest) in kept
     assert (unfinished.space, unfinished.digest) not in kept
+
+
+def test_a_revived_night_is_cared_for_after_its_completion_has_gone(nights):
+    vectors = write(nights, night := nights.submit("monday"))
+    back_up(nights)
+    nights.complete(night)
+    nights.complete(nights.submit("noon", incremental=True))
+    nights.blobs.sweep(completion.of(night).ref.space)
+    put_back(nights)
+    for _ in "before retention has looked", "and after":
+        kept = Inventory(nights.ledger, nights.blobs).all_kept()
+        assert (vectors.space, vectors.digest) in {(ref.space, ref.digest) for ref in kept}
+        nights.clean_up(keep=1)

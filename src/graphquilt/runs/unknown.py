@@ -166,16 +166,25 @@ def _record(ledger: Ledger, preserved: Preserved, revision: int) -> bool:
     return ledger.catalog.commit(expect={_KEY: revision}, put=put) is not None
 
 
+def _perhaps_published(
+    queue: Sequence[RunRecord], spaces: Collection[str], known: set[str], preserved: Preserved
+) -> set[str]:
+    """Before the catalog went back. An unknown run may share the blobs of one whose completion has gone."""
+    explained = known | preserved.prefixes
+    is_any_unseen = any(not _is_under(space, explained) for space in filter(_is_work, spaces))
+    kept = preserved.prefixes.union(
+        preserved.in_doubt, (run.space for run in stray_completions(spaces, queue).values())
+    )
+    return {run.space for run in queue if is_any_unseen or run.space in kept}
+
+
 def unnamed_blobs(ledger: Ledger, blobs: Blobs, named: Collection[BlobRef]) -> list[BlobRef]:
     """What is kept for unknown runs and uploads, beyond the `named` blobs. Only the stores can list it."""
     spaces = blobs.spaces()
     preserved, _ = _recorded(ledger)
     known = _known_runs(ledger)
-    # A run that is queued again may have been published before the catalog went back.
-    finished = {*filter(completion.is_space_of_one, spaces)}
-    finished |= {space for space in preserved.runs if space.endswith(_OF_THE_LAST_STEP)}
     queue = ledger.queue()
-    revived = {run.space for run in queue if any(map(run.owns, finished))}
+    revived = _perhaps_published(queue, spaces, known, preserved)
     under_way = {run.space for run in queue} - revived
     known -= revived
     work = {
