@@ -37,7 +37,7 @@ def lines_of(given: str | SourceFile, column: str) -> pa.Array | None:
     file = _file_at(given) if isinstance(given, str) else given
     if not (file and (file := _as_text(file))):
         return None
-    header = header_of(file)
+    header = _header(file)
     if column in header and (len(header) > 1 or file.size > _MOST_BYTES_UNDER_A_HEADER):
         return None
     with as_bad_input(location):
@@ -50,14 +50,17 @@ def lines_of(given: str | SourceFile, column: str) -> pa.Array | None:
 
 def header_of(file: SourceFile) -> list[str]:
     """The fields of the first line, if the file is text."""
-    top = _top(plain) if (plain := _as_text(file)) else b""
-    first_line = re.split(rb"[\r\n]", top, maxsplit=1)[0].decode("utf-8-sig", "replace")
+    return _header(plain) if (plain := _as_text(file)) else [""]
+
+
+def _header(plain: SourceFile) -> list[str]:
+    first_line = re.split(rb"[\r\n]", _top(plain), maxsplit=1)[0].decode("utf-8-sig", "replace")
     return _DELIMITERS.split(first_line.strip('"'))
 
 
 def lines_without_fields(file: SourceFile) -> list[str]:
     """Those of a table of text with several columns that cannot be its rows."""
-    if not (plain := _as_text(file)) or len(header_of(plain)) < 2:
+    if not (plain := _as_text(file)) or len(_header(plain)) < 2:
         return []
     content = bytes(plain.read(0, plain.size))
     header = re.split(rb"[\r\n]", _top(plain), maxsplit=1)[0]
