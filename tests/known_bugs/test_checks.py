@@ -5,6 +5,7 @@ import pyarrow as pa
 import pytest
 
 from graphquilt import Table
+from graphquilt.settings import CheckSettings
 from support.nights import shuffled
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.runs.chain import Chain
@@ -50,6 +51,38 @@ def test_a_lost_day_is_held_though_only_one_basket_precedes_it_in_a_rolling_lake
     reason = chain.night(pa.concat_tables([late, log([0, 1, 0, *[1000] * 5])]))
     with where_it_shows():
         assert reason
+
+
+@open_bug("ze3")
+def test_an_old_day_that_is_lost_after_a_quiet_one_is_held(tmp_path):
+    chain = Chain(tmp_path)
+    assert not chain.night(log([300, 300, 0, 4, *[300] * 11]))
+    reason = chain.night(log([300, 300, 0, 4, 0, *[300] * 11]))
+    with where_it_shows():
+        assert reason
+
+
+@open_bug("ze5")
+def test_an_old_days_times_may_be_cut_to_the_hour(tmp_path):
+    chain, (shoppers, products, days) = Chain(tmp_path), purchases(3, 300)
+    assert not chain.night(log([300] * 14))
+    by_hour = edges(shoppers, products, days * 24 // 1 / 24)
+    tonight = pa.concat_tables([log([300] * 3 + [0] + [300] * 11), by_hour])
+    reason = chain.night(tonight)
+    chain.limits = CheckSettings(max_turnover={"bought": 0.2})
+    assert not chain.night(tonight)
+    with where_it_shows():
+        assert not reason
+
+
+@open_bug("ze6")
+def test_an_early_row_in_the_next_months_table_holds_no_night(nights, tmp_path):
+    def tables(day):
+        return [300] * 10, [0] * 7 + [1, 0, 0] + [300] * (day - 10)
+
+    held = held_days(nights, tmp_path, tables, [10, 13])
+    with where_it_shows():
+        assert not held
 
 
 @open_bug("kn3")

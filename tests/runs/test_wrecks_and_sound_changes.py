@@ -93,6 +93,24 @@ def test_a_window_may_roll_in_a_table_that_keeps_older_rows_too(chain, kept):
         assert not chain.night(rows)
 
 
+@pytest.mark.parametrize("stores", [1, 5])
+@pytest.mark.parametrize("end", [0, 1])
+def test_a_lost_day_is_held_though_one_end_has_only_a_few_nodes(chain, stores, end):
+    *ends, days = map(np.concatenate, zip(*(purchases(day, 300) for day in range(15)), strict=True))
+    ends[end] %= stores
+    rows = edges(*ends, days)
+    assert not chain.night(rows.filter(days < 14))
+    assert "has lost its rows" in chain.night(rows.filter(days // 1 != 3))
+    assert not chain.night(rows.filter(days >= 1))
+
+
+def test_an_old_day_that_comes_back_with_other_ids_at_both_ends_is_held(chain):
+    shoppers, products, days = purchases(3, 300)
+    assert not chain.night(log([300] * 14))
+    wreck = [log([300] * 3 + [0] + [300] * 11), edges(shoppers + 1000, products + 1000, days)]
+    assert "has lost its rows" in chain.night(pa.concat_tables(wreck))
+
+
 def test_an_erased_robot_may_have_had_all_the_rows_of_a_day(chain):
     robot = edges(np.full(300, 9999), *purchases(3, 300)[1:])
     assert not chain.night(pa.concat_tables([robot, log([300] * 3 + [0] + [300] * 16)]))
@@ -210,6 +228,22 @@ def test_a_small_table_is_no_heir_once_a_window_has_taken_its_old_rows(nights, c
         return log([300] * min(day, 10)), small
 
     assert held_in_a_chain(nights, chain, tables, range(9, 15)) == [13, 14]
+
+
+@pytest.mark.parametrize("sampled", [2000, 16_384])
+@pytest.mark.parametrize("run_on", [range(7, 17), [5, 8, 11]], ids=["nightly", "with missed nights"])
+def test_open_orders_may_stay_behind_when_rows_move_to_an_archive(
+    nights, chain, monkeypatch, sampled, run_on
+):
+    monkeypatch.setattr("graphquilt.pipeline.index.row_sample._ROWS_OF_A_RELATION", sampled)
+
+    def tables(day):
+        rows = log([300] * day)
+        is_live = np.arange(len(rows)) >= 300 * (12 if day > 12 else 7 if day > 7 else 3)
+        is_live[[900, 1300]] = day < 15, True
+        return rows.filter(~is_live), rows.filter(is_live)
+
+    assert not held_in_a_chain(nights, chain, tables, run_on)
 
 
 def test_an_archive_may_take_a_weeks_rows_in_another_form(chain):
@@ -553,3 +587,12 @@ def test_older_edges_are_held_though_the_current_run_is_of_0_3_and_recorded_no_e
     tonight = figures(chain.latest).census.model_copy(update={"overlaps": {}})
     assert (nights.complete(nights.submit("new"), tonight) == "held") == is_held
     assert ("older than one that run old has seen" in (nights.ledger.run("new").reason or "")) == is_held
+
+
+@pytest.mark.parametrize(("turnover", "is_held"), [(0.01, True), (0.2, False), (1, False)])
+def test_a_state_of_many_values_may_move_as_many_rows_to_one_as_is_declared(tmp_path, turnover, is_held):
+    chain = Chain(tmp_path, max_turnover={"shops_at": turnover})
+    orders, stores = edges(*purchases(0, 20_000, shoppers=4000)[:2]), np.arange(4000) % 200
+    assert not chain.night(orders, Table(home_stores(stores), kind="state"))
+    moved = Table(home_stores(np.where(np.arange(4000) < 480, 0, stores)), kind="state")
+    assert ("a few nodes have gained" in chain.night(orders, moved)) == is_held

@@ -145,6 +145,7 @@ def _larger_hubs(tonight: Census, before: Census, limits: CheckSettings) -> Iter
     """A broken join sends many edges to one id. They are easy to guess, so recall even rises."""
     for relation in sorted(tonight.at_hubs.keys() & before.at_hubs.keys()):
         rows = tonight.edges[relation]
+        is_state = short_name(relation) in tonight.states
         share_before = before.at_hubs[relation] / before.edges[relation]
         if common := _common_days(tonight, relation):
             share_before = max(share_before, common.at_hubs_before)
@@ -155,9 +156,9 @@ def _larger_hubs(tonight: Census, before: Census, limits: CheckSettings) -> Iter
             if overlap := tonight.overlaps.get(short_name(relation)):
                 hubs = _in_place_of(hubs, overlap.expired_hubs, rows_before)
             of_a_few = _gain_of_a_few(hubs, rows, rows_before, common)
-            gain = max(of_a_few - (_declared_turnover(relation, limits) or 0), min(gain, of_all))
+            declared = _declared_turnover(relation, limits) or 0
+            gain = max(of_a_few - declared, min(gain, of_all) - (declared if is_state else 0))
         if gain > max(limits.max_hub_gain, limits.ignored_loss / rows, _STANDARD_ERRORS / math.sqrt(rows)):
-            is_state = short_name(relation) in tonight.states
             advice = ": if so many of its rows may move, give the relation a max_turnover" if is_state else ""
             yield (
                 f"a few nodes have gained {gain:.0%} of all the edges of relation {_quoted(relation)} "
@@ -271,7 +272,8 @@ def _lost_rows(tonight: Census, before: Census, limits: CheckSettings) -> Iterat
         elif (hole := overlap.hole) and declared is None:
             yield (
                 f"{hole.table} has lost its rows {of_relation} from {moment(hole.first)} to "
-                f"{moment(hole.last)}: if they were removed on purpose, promote the run"
+                f"{moment(hole.last)}: if they were removed or rewritten on purpose, promote the run. "
+                "If that happens every night, give the relation a max_turnover"
             )
         elif overlap.gone_back:
             yield (

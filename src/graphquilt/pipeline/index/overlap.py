@@ -273,12 +273,16 @@ def _pasts(ours: _Relation, theirs: _Relation, found: Rows) -> dict[int, Past]:
     for table, places in theirs.tables.items():
         rows, past = theirs.rows.take(places[is_known[places]]), theirs.pasts[table]
         is_gone = ~_are_among(rows.hashes, found.hashes)
-        for now in found.tables[found.hashes.searchsorted(rows.hashes[~is_gone][:1])].tolist():
+        now_in = found.tables[found.hashes.searchsorted(rows.hashes[~is_gone])].tolist()
+        for now in now_in[:1]:
             if now in ours.tables:
                 passed = _passed(rows.times, is_gone, before=ours.end)
                 has_expiry = _count(rows.sources[:passed]) >= min(_count(rows.sources), FEWEST_NODES)
                 if has_expiry or ours.times(now)[0] < rows.times[0]:
                     past = past._replace(has_moved=True)
+                for archive in ours.tables.keys() & set(now_in) - {now}:  # Open orders may stay behind.
+                    if (end := int(ours.times(archive)[-1])) < ours.times(now)[-1]:
+                        past = past._replace(first_day=max(past.first_day, end // DAY))
                 handed_on[now] = min(past, handed_on.get(now, past))
     newest = ours.rows.take(np.array([places[-1] for places in ours.tables.values()], np.int64))
     archived = newest.times[~np.isin(newest.hashes, theirs.rows.hashes)].min(initial=ours.end)
@@ -452,8 +456,13 @@ def _holes(table: str, rows: Rows, is_gone: Mask, passed: int) -> Iterator[Hole]
 
 def _are_many(rows: Rows, some: slice) -> bool:
     """Whether it would take more than a few erased nodes to remove these."""
-    ends = rows.sources[some], rows.targets[some]
-    return bool(_least_share(rows.hashes[some], *ends, np.ones(len(ends[0]), np.bool_)))
+    sources, targets = (end[some] for end in _ends(rows))
+    return bool(_least_share(rows.hashes[some], sources, targets, np.ones(len(sources), np.bool_)))
+
+
+def _ends(rows: Rows) -> list[I64]:
+    """The sources and the targets. At an end with only a few nodes, each row counts by itself."""
+    return [end if _count(end) >= FEWEST_NODES else rows.hashes for end in (rows.sources, rows.targets)]
 
 
 def _usual_day(times: I64) -> float:
@@ -477,9 +486,7 @@ def _losses(table: str, newest_first: Rows, is_gone: Mask, hubs: I64) -> Iterato
     have not been erased, so each of their rows may count by itself.
     """
     rows = newest_first.hashes
-    ends = [
-        end if _count(end) >= FEWEST_NODES else rows for end in (newest_first.sources, newest_first.targets)
-    ]
+    ends = _ends(newest_first)
     erasable = [np.where(_are_among(end, hubs), rows, end) for end in ends]
     count = FEWEST_NEWEST
     while is_gone.any():
