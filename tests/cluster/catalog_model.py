@@ -39,6 +39,7 @@ Rule = Literal[
     "restore counts members",
 ]
 STALE, LOST, OLD_VOTER, DROPPED = "stale answer", "lost commit", "an old disk votes", "restore drops a commit"
+NO_RECORD = ("", -1)
 
 
 class Scene(NamedTuple):
@@ -51,6 +52,10 @@ class Scene(NamedTuple):
     is_prompt: bool = False
     """Whether member 0 stops, if it is found out or too few witnesses hear it, before etcd has made the
     thousands of entries that make a leader send its database. It takes some seconds."""
+    spot: int = 0
+    """If any, those apart are workers, and this many of them may lose their disks, again and again."""
+    is_upgraded: bool = False
+    """Whether member 0 begins with a disk of three machines, which names member 1 as its only listener."""
 
 
 class First(NamedTuple):
@@ -96,7 +101,8 @@ class Model:
         self.quorum = quorum_of(self.size) - (scene.without == "quorum")
         members = [str(member) for member in range(1, self.size)]
         self.witnesses = [*members, *"xyz"[: scene.stores]]
-        self.panel = Panel(frozenset(members), frozenset(self.witnesses) - set(members), self.quorum)
+        apart = frozenset(self.witnesses) - set(members)
+        self.panel = Panel(frozenset(members), apart, self.quorum, has_stand_ins=bool(scene.spot))
         sizes = range(len(self.witnesses) + 1)
         self.groups = [frozenset(group) for size in sizes for group in combinations(self.witnesses, size)]
         self.enough = cache(self._least_that_are_enough)
@@ -106,7 +112,8 @@ class Model:
 
     def search(self, until: str = "") -> tuple[set[str], int]:
         """What can go wrong, and the number of states that were seen."""
-        first = First(True, 0, self.panel.members, frozenset(), True)
+        listeners = frozenset("1") if self.scene.is_upgraded else self.panel.members
+        first = First(True, 0, listeners, frozenset(), True)
         nothing = ("",) * self.size
         shown = frozenset((member, "") for member in range(self.size))
         start = State(nothing, nothing, first, (("", 0),) * len(self.witnesses), shown)
@@ -201,6 +208,8 @@ class Model:
 
     def restorable(self, state: State, confirmed: set[Chain]) -> Iterator[Chain]:
         """The folders and backups that a restore would accept, while one member is silent or has no disk."""
+        if self.scene.spot:
+            return  # A restore refuses if too few witnesses have marks, and the model lacks that rule.
         sources = confirmed | self.copies(state)
         if not self.keeps("restore covers the marks"):
             yield from sources
@@ -231,6 +240,8 @@ class Model:
             elif state.first.is_heard:
                 yield state._replace(shown=shown)
         yield from self.steps_of_the_first(state)
+        for place in range(self.size - 1, self.size - 1 + self.scene.spot):
+            yield state._replace(records=put(state.records, place, NO_RECORD))
         if self.scene.replaces:
             yield from self.steps_of_replacement(state, running, confirmed)
 
@@ -265,11 +276,17 @@ class Model:
         if not first.runs:
             with_data = {name for name in self.agreeing(state) if name != "1" or state.data[1] is not None}
             listeners = first.listeners if self.keeps("listeners") else frozenset()
-            if self.panel.can_vouch(with_data, listeners) or not self.keeps("witnesses vouch"):
+            pairs = zip(self.witnesses, state.records, strict=True)
+            knowing = with_data - {name for name, record in pairs if record == NO_RECORD}
+            vouching = with_data if self.panel.would_know(knowing, listeners) else knowing
+            if self.panel.can_vouch(vouching, listeners) or not self.keeps("witnesses vouch"):
                 yield state._replace(first=first._replace(runs=True))
             return
         if not first.is_heard:
             yield from self.hearings(state)
+        if self.panel.has_stand_ins and first.listeners != self.panel.members:
+            renewed = First(True, first.serial + 1, self.panel.members, first.listeners, False)
+            yield state._replace(first=renewed)
         if self.size == 3 and self.panel.names_listeners and not first.former and first.serial < 2:
             for listeners in filter(None, self.groups):
                 if listeners != first.listeners:

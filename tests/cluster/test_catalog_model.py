@@ -21,6 +21,7 @@ NEEDED = [
     (Scene(3, without="witnesses vouch"), STALE),
     (Scene(3, without="listeners"), STALE),
     (Scene(3, without="former listeners"), STALE),
+    (Scene(3, stores=1, spot=1, is_upgraded=True, without="former listeners"), STALE),
     (Scene(3, stores=1, goes_back="memory", without="ask afresh"), STALE),
     (Scene(4, goes_back="memory", replaces=True, is_prompt=True, without="replace from a quorum"), STALE),
     (Scene(4, replaces=True, without="commit before replacing"), OLD_VOTER),
@@ -43,6 +44,10 @@ NEEDED = [
         Scene(3, stores=3),
         Scene(3, stores=1, goes_back="memory"),
         Scene(3, stores=3, goes_back="memory"),
+        Scene(3, stores=1, spot=1, is_upgraded=True),
+        Scene(3, stores=2, spot=2, is_upgraded=True),
+        Scene(3, stores=3, spot=3),
+        Scene(3, stores=2, spot=1, is_upgraded=True, goes_back="memory"),
     ],
     ids=str,
 )

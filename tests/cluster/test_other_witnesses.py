@@ -67,6 +67,21 @@ def test_with_a_worker_two_members_go_on_after_a_power_cut(tmp_path: Path) -> No
         assert keys(cluster, B) == {"before any worker", "afterwards"}
 
 
+def test_two_members_take_a_new_witness_while_the_third_is_down(tmp_path: Path) -> None:
+    """Their disks are left as by a version that took no worker as a witness."""
+    with running(tmp_path / "cluster", 3, has_stores=False, fourth="worker") as cluster:
+        write(start_all(cluster), "before", through=A)
+        assert keys(cluster, B) == {"before"}
+        cluster.kill(*MEMBERS)
+        for name, listener in (A, B), (B, A):
+            disk = disk_of(cluster, name)
+            disk.record(disk.own_mark()._replace(listeners=frozenset([listener])))
+        cluster.start(A, B, FOURTH)
+        write(cluster, "afterwards", through=A)
+        assert keys(cluster, B) == {"before", "afterwards"}
+        eventually(lambda: (own := disk_of(cluster, A).own_mark()) and own[1:] == ({B, C}, set()))
+
+
 def test_on_three_machines_a_member_does_not_answer_for_one_that_is_only_silent(tmp_path: Path) -> None:
     """A remembers being B's only listener, and has gone back with that memory."""
     with resumable(tmp_path, 3, has_stores=False) as relay:

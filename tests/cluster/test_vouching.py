@@ -18,6 +18,10 @@ STORES_APART = dict.fromkeys("abc", ("catalog",)) | dict.fromkeys("st", ("store"
 STORES_APART |= {"w": ("coordinator", "worker")}
 
 
+def with_workers(names):
+    return THREE_MACHINES | dict.fromkeys(names, ("worker",))
+
+
 def sound(name, commit=1, **fields):
     """It last heard from a at the first commit."""
     marks = [Mark(member, EPOCH, Head(1 if member == "a" else commit)) for member in "abc"]
@@ -34,9 +38,9 @@ def empty(name):
 def may_start(monkeypatch):
     """Whether member a does, from a disk that has only the first commit."""
 
-    def may_start(layout, *answers):
+    def may_start(layout, *answers, listeners="bc"):
         cluster = ClusterDescription(nodes=[{"name": name, "roles": each} for name, each in layout.items()])
-        own = OwnMark(Mark("a", EPOCH, Head(1)), frozenset("bc" if layout is THREE_MACHINES else ""))
+        own = OwnMark(Mark("a", EPOCH, Head(1)), frozenset("" if layout is STORES_APART else listeners))
         disk = Mock(own_mark=lambda: own, state=lambda: "sound", epoch=lambda: EPOCH, is_as_we_left_it=bool)
         monkeypatch.setattr(reports, "ask", lambda *_: {each.name: each for each in (sound("a"), *answers)})
         evidence = Evidence(Mock(require_cluster=lambda: cluster), cluster.node("a"), disk)
@@ -63,3 +67,21 @@ def test_beside_an_empty_member_the_stores_must_vouch(may_start, has_run):
     others = empty("b"), sound("c", catalog_has_run=has_run)
     assert not may_start(STORES_APART, *others)
     assert may_start(STORES_APART, *others, sound("s"), sound("t"))
+
+
+@pytest.mark.parametrize(
+    ("kept", "emptied", "listeners", "starts"),
+    [
+        ("x", "y", "bc", True),
+        ("x", "yz", "bc", False),
+        ("", "xy", "bc", False),
+        ("", "xyz", "b", True),
+        ("", "xyz", "c", False),
+        ("", "x", "", False),
+    ],
+)
+def test_empty_workers_vouch_only_beside_a_witness_that_would_know(
+    may_start, kept, emptied, listeners, starts
+):
+    answers = sound("b"), *map(sound, kept), *map(empty, emptied)
+    assert may_start(with_workers(kept + emptied), *answers, listeners=listeners) == starts

@@ -86,6 +86,15 @@ def test_init_warns_of_a_catalog_with_no_fourth_machine(
     assert any("only three machines" in each for each in concerns(Home(tmp_path), {}, None)) == warns
 
 
+@pytest.mark.parametrize(("coordinators", "warns"), [("m[1-2]", True), ("m1,k", False)])
+def test_init_and_status_warn_if_workers_are_the_witnesses(tmp_path: Path, coordinators, warns) -> None:
+    hosts = ["--catalog=m[1-3]", "--stores=m[1-3]", "--workers=w[0-9]", f"--coordinators={coordinators}"]
+    result = CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts])
+    words = "only workers as other witnesses (w0, w1, w2)"
+    assert (result.exit_code, words in result.output) == (0, warns)
+    assert any(words in each for each in concerns(Home(tmp_path), {}, None)) == warns
+
+
 def test_stores_that_share_a_host_are_named_unless_it_is_loopback(idle_cluster: LocalCluster) -> None:
     assert list(concerns(idle_cluster.home, {}, None)) == []
     file = idle_cluster.home.description_file

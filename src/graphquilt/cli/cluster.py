@@ -47,7 +47,7 @@ def init(
     ] = False,
 ) -> None:
     """Write the description and credentials of a cluster of real machines. A host may have several roles."""
-    from graphquilt.cluster.membership.panel import THREE_MACHINES, has_only_three_machines
+    from graphquilt.cluster.membership.panel import THREE_MACHINES, risk_of
     from graphquilt.home.setup import create_cluster
 
     patterns = {
@@ -76,8 +76,8 @@ def init(
         create_cluster(home, entries, copies=copies)
     echo(f"Described {len(roles)} machines. Copy {home.location} to each, and there run:")
     echo(f"  graphquilt node --home {home.location} --name HOST")
-    if has_only_three_machines(home.latest_cluster()):
-        echo(f"warning: {THREE_MACHINES}", err=True)
+    if risk := risk_of(home.latest_cluster()):
+        echo(f"warning: {risk}", err=True)
     warn_of_weak_zones(home)
 
 

@@ -10,7 +10,7 @@ from typing import Final
 
 from graphquilt.cluster import processes, reports, zones
 from graphquilt.cluster.local import LOOPBACK
-from graphquilt.cluster.membership.panel import THREE_MACHINES, Panel, has_only_three_machines
+from graphquilt.cluster.membership.panel import Panel, risk_of
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
 from graphquilt.errors import UnavailableError
@@ -244,8 +244,8 @@ def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -
 
 def _catalog_concerns(home: Home, answers: Mapping[str, NodeReport]) -> Iterator[str]:
     cluster = home.require_cluster()
-    if has_only_three_machines(cluster):
-        yield THREE_MACHINES
+    if risk := risk_of(cluster):
+        yield risk
     members = [node.name for node in cluster.having("catalog")]
     voters = {name for report in answers.values() for name in report.catalog_voters}
     # etcd goes on listing a voter that is dead, or whose disk may not run.

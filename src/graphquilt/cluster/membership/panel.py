@@ -14,7 +14,12 @@ _MOST_APART: Final = 3
 _STEADIEST_FIRST: Final[tuple[Role, ...]] = ("store", "coordinator", "worker")
 THREE_MACHINES: Final = (
     "a catalog on only three machines can lose commits if one is resumed from a snapshot of its memory: "
-    "add a fourth machine, in any role"
+    "add a fourth machine as a member, a store or a coordinator"
+)
+_ONLY_WORKERS: Final = (
+    "the catalog's three members have only workers as other witnesses ({}). If those are off or lose their "
+    "disks, it stops while a member is down, and can lose commits if one is resumed from a snapshot of its "
+    "memory: make a fourth machine, which keeps its disk, a member, a store or a coordinator"
 )
 
 
@@ -25,6 +30,8 @@ class Panel(NamedTuple):
     apart: frozenset[str]
     """The first stores that are no members. Three members with none take coordinators, or else workers."""
     quorum: int
+    has_stand_ins: bool = False
+    """Whether those apart are no stores. Earlier versions then had the rules of three machines."""
 
     @classmethod
     def of(cls, cluster: ClusterDescription, member: Node) -> Self:
@@ -34,7 +41,8 @@ class Panel(NamedTuple):
         by_role = ([node for node in cluster.having(role) if "catalog" not in node.roles] for role in roles)
         by_zone = grouped((node.zone, node.name) for node in next(filter(None, by_role), []))
         apart = [name for turn in zip_longest(*by_zone.values()) for name in turn if name]
-        return panel._replace(apart=frozenset(apart[:_MOST_APART]))
+        has_stand_ins = bool(apart) and "store" not in cluster.node(apart[0]).roles
+        return panel._replace(apart=frozenset(apart[:_MOST_APART]), has_stand_ins=has_stand_ins)
 
     @property
     def names(self) -> frozenset[str]:
@@ -69,9 +77,17 @@ class Panel(NamedTuple):
         """Whether nobody can vouch any more for an earlier disk that names the `listeners`."""
         if not self._complete_a_quorum(heard):
             return False
+        if self.has_stand_ins and listeners < self.members and not listeners <= heard:
+            return False  # The disk still has an only listener, from its time on three machines.
         if self.asks_afresh:  # Any two such sets must share a witness too.
             return self.members <= heard or self._are_most(heard)
         return not self.can_vouch(self.names - heard, listeners)
+
+    def would_know(self, knowing: Set[str], listeners: Set[str]) -> bool:
+        """Whether these, who have kept their marks, make up for the witnesses that answer without any."""
+        if self.has_stand_ins:
+            return not self.are_enough(self.names - knowing, listeners)
+        return self.members <= knowing
 
     def _complete_a_quorum(self, names: Set[str]) -> bool:
         return len(self.members & names) + 1 >= self.quorum
@@ -80,5 +96,11 @@ class Panel(NamedTuple):
         return 2 * len(names) > len(self.names)
 
 
-def has_only_three_machines(cluster: ClusterDescription) -> bool:
-    return any(Panel.of(cluster, member).names_listeners for member in cluster.having("catalog"))
+def risk_of(cluster: ClusterDescription) -> str | None:
+    """What the catalog risks for want of a fourth machine that keeps its disk."""
+    if not (members := cluster.having("catalog")):
+        return None
+    panel = Panel.of(cluster, members[0])
+    if panel.has_stand_ins and all("coordinator" not in cluster.node(name).roles for name in panel.apart):
+        return _ONLY_WORKERS.format(", ".join(sorted(panel.apart)))
+    return THREE_MACHINES if panel.names_listeners else None

@@ -82,7 +82,7 @@ class Evidence:
             # A machine that has lost its marks cannot stand in for a member that is silent or empty.
             heard = self._who_has_heard(own.mark)
             vouching = fit | self._panel.apart.intersection(
-                self._answers if self._panel.members <= heard else heard
+                self._answers if self._panel.would_know(heard, own.listeners) else heard
             )
             if self._panel.can_vouch(vouching, own.listeners):
                 return None

@@ -227,11 +227,13 @@ class Marker:
 
     def _renew_listeners(self) -> None:
         own = self._own
-        if not self._panel.names_listeners or not self._is_heard(self._round):
+        if not (self._panel.names_listeners or self._panel.has_stand_ins) or not self._is_heard(self._round):
             return
         now = time.monotonic()
         listening = frozenset(name for name, at in self._answered_at.items() if now - at < _SILENT_SECONDS)
         listening -= {name for name in self._failing if self._head_heard[name] != own.mark.head}
+        if self._panel.has_stand_ins:
+            listening = self._panel.members  # From now on either may miss a mark.
         if own.former:
             self._disk.record(own := own._replace(former=frozenset()))
             self._own = own
