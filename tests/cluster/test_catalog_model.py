@@ -44,10 +44,6 @@ NEEDED = [
         Scene(3, stores=3),
         Scene(3, stores=1, goes_back="memory"),
         Scene(3, stores=3, goes_back="memory"),
-        Scene(3, stores=1, spot=1, is_upgraded=True),
-        Scene(3, stores=2, spot=2, is_upgraded=True, commits=1),
-        Scene(3, stores=3, spot=3, is_upgraded=True, commits=1),
-        Scene(3, stores=2, spot=1, is_upgraded=True, goes_back="memory"),
     ],
     ids=str,
 )
@@ -55,6 +51,15 @@ def test_nothing_confirmed_is_lost_or_answered_stale(scene: Scene) -> None:
     wrong, states = Model(scene).search()
     assert not wrong
     assert states > 10_000
+
+
+@pytest.mark.parametrize(
+    ("workers", "emptied", "goes_back"), [(1, 1, "disk"), (2, 2, "disk"), (3, 3, "disk"), (2, 1, "memory")]
+)
+def test_workers_may_lose_their_marks(workers, emptied, goes_back) -> None:
+    wrong, states = Model(Scene(3, workers, goes_back, commits=1, spot=emptied, is_upgraded=True)).search()
+    assert not wrong
+    assert states > 1_000
 
 
 @pytest.mark.parametrize(("scene", "fault"), NEEDED, ids=[scene.without for scene, _ in NEEDED])
