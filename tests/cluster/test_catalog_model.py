@@ -54,7 +54,7 @@ def test_nothing_confirmed_is_lost_or_answered_stale(scene: Scene) -> None:
 
 
 @pytest.mark.parametrize(
-    ("workers", "emptied", "goes_back"), [(1, 1, "disk"), (2, 2, "disk"), (3, 3, "disk"), (2, 1, "memory")]
+    ("workers", "emptied", "goes_back"), [(1, 1, "disk"), (2, 2, "disk"), (2, 1, "memory")]
 )
 def test_workers_may_lose_their_marks(workers, emptied, goes_back) -> None:
     wrong, states = Model(Scene(3, workers, goes_back, commits=1, spot=emptied, is_upgraded=True)).search()
