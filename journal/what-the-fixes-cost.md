@@ -63,3 +63,14 @@ The refresh does more to [forget](bug-ni1-a-refresh-kept-erased-purchases.md). T
 | An export to a bucket, s | 4.1 | 4.5 |
 | A fresh night on a cluster, s | 21.7 | 22.7 |
 | A continued night on a cluster, s | 20.6 | 22.2 |
+
+## From a16345f2 to e7ace954
+
+Likewise, on that cluster, with `synth --edges 10e6`. etcd now [syncs its database at each write](what-a-resumed-member-can-do.md). Each median lies within the earlier commit's range.
+A slower disk would show more. Wider tables and the further requests to a bucket were not timed.
+
+| | Before | After |
+|---|---|---|
+| A fresh night, s | 13.2 | 13.8 |
+| A continued night, s | 12.9 | 12.8 |
+| One of 200 commits in a row, ms | 45.6 | 45.7 |
