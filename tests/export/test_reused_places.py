@@ -214,3 +214,26 @@ def test_a_store_that_throttles_the_list_of_uploads_is_waited_for(s3_url, monkey
     monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lambda *_: slow_down)
     with pytest.raises(UnavailableError, match="503"):
         open_uploads.under(s3_url, "")
+
+
+def is_spared(runs, url, name):
+    """Whether another program's unfinished upload outlasts an export to that place."""
+    store, prefix = locate(url)
+    writer = open_writer(store, f"{prefix}/{name}", buffer_size=10)
+    writer.write(bytes(50))
+    assert open_uploads.under(url, prefix)
+    with suppress(UsageError):
+        runs["a"].export(url)
+    return bool(open_uploads.under(url, prefix))
+
+
+@pytest.mark.parametrize("name", ["orders/data/{}.parquet", "part-00000-{}.parquet", "model/weights.npy"])
+def test_another_programs_upload_is_not_aborted(runs, s3_url, name):
+    assert is_spared(runs, s3_url, name.format("01234567-89ab-cdef-0123-456789abcdef"))
+
+
+@pytest.mark.parametrize("format", ["npy", "parquet", "word2vec"])
+def test_the_upload_of_any_file_of_an_export_would_be_aborted(runs, tmp_path, format):
+    runs["a"].export(out := tmp_path / "out", format=format)
+    names = [name for name in visible(out) if not name.startswith("_")]
+    assert names and [name for name in names if not places._OUR_NAMES.fullmatch(name)] == []

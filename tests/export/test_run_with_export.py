@@ -115,3 +115,20 @@ def test_a_client_that_dies_once_its_run_is_queued_has_recorded_the_export(graph
     crashing = Commands(tmp_path / "home", {"GRAPHQUILT_CRASH_AT": "after-submission"})
     assert crashing.attempt("run", graph, "--export", tmp_path / "out")[0] == -signal.SIGKILL
     assert [export["state"] for export in crashing.ask("status")["exports"]] == ["waiting"]
+
+
+@pytest.mark.parametrize("copy", ["backup", "rehearsal"])
+def test_a_copy_of_a_home_writes_an_open_export_only_if_its_command_is_repeated(graph, tmp_path, copy):
+    original, out = Commands(tmp_path / "home"), tmp_path / "out"
+    night = "run", graph, "--run-id", "a", "--export", out
+    crashing = Commands(original.home, {"GRAPHQUILT_CRASH_AT": "before-marking-export"})
+    assert crashing.attempt(*night)[0] == -signal.SIGKILL
+    commands = Commands(tmp_path / copy)
+    if copy == "backup":
+        original.do("backup", commands.home)
+    else:
+        commands.do("restore", original.home)
+    commands.do("run", graph, "--run-id", "b")
+    assert not (out / "_SUCCESS").exists()
+    commands.do(*night)
+    assert exported_run(out) == "a"

@@ -630,3 +630,16 @@ def test_a_blob_that_a_run_did_without_is_never_left_out_in_silence(old, tmp_pat
     else:
         assert "1 blob(s) are missing" in command(home, "backup", tmp_path / "backup")
         assert "1 blob(s) are missing" in command(home, "restore", tmp_path / "backup")
+
+
+def test_a_fence_that_names_its_own_generation_is_reported(tmp_path, graph, monkeypatch):
+    command(tmp_path / "first", "upload", graph, "store://first")
+    command(home := tmp_path / "home", "restore", tmp_path / "first")
+    generation = Home(home).generation
+    (fence := home / generations.fence_of(generation)).write_text(generation)
+    successors, steps = generations._successors, iter(range(1000))
+    monkeypatch.setattr(generations, "_successors", lambda *given: (next(steps), successors(*given))[1])
+    with pytest.raises(GraphquiltError, match=f"{re.escape(str(fence))}.*delete it"):
+        command(home, "graphs")
+    fence.unlink()
+    assert "store://first" in command(home, "graphs")

@@ -2,7 +2,7 @@
 
 Both read the catalog as of one moment, copy and check the blobs into a new generation of the target, and then
 switch to it. Neither changes its source, nor anything that the target had, however late it wakes. The copy
-has a new identity, no leases and no cache.
+has a new identity, no leases, no cache and no open exports.
 """
 
 import hashlib
@@ -14,11 +14,14 @@ from functools import partial
 from itertools import compress
 from typing import Final, NamedTuple, TypeAlias, cast
 
+from pydantic import ValidationError
+
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import SETTINGS_FILE, Home
 from graphquilt.runs import sharing
 from graphquilt.runs.copies import Inventory
+from graphquilt.runs.exporting.records import OPEN, ExportRecord
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed, bucket_blobs, is_scratch
 from graphquilt.storage.blobs.disk import DAMAGED
@@ -260,8 +263,20 @@ def _fresh_start(state: State) -> State:
     revision = state.revision + 1
     entries = {key: entry for key, entry in state.entries.items() if key not in state.lease_of}
     entries[IDENTITY_KEY] = Entry(secrets.token_hex(8).encode(), revision)
+    entries |= {key: Entry(value, revision) for key, value in _exports_left_to_clients(state).items()}
     nonce = secrets.token_hex(8)
     return State(revision=revision, nonce=nonce, log=nonce, entries=entries)
+
+
+def _exports_left_to_clients(state: State) -> dict[str, bytes]:
+    """Their places are the original's, which may have rolled their runs back since."""
+    left = {"state": "left to the client", "reason": "the home was copied by a backup or a restore"}
+    changed = {}
+    for key, entry in _Moment(state).scan("exports/").items():
+        with suppress(ValidationError):
+            if (export := ExportRecord.model_validate_json(entry.value)).state in OPEN:
+                changed[key] = export.model_copy(update=left).model_dump_json().encode()
+    return changed
 
 
 def _precious_files(files: Bucket, blobs: Blobs) -> dict[str, tuple[str, BlobRef]]:

@@ -75,7 +75,9 @@ _LASTING_ERRORS: Final = {
 _NO_LINKS: Final = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK}
 """How s3fs, gcsfuse and many SMB shares refuse a hard link."""
 _OUR_NAMES: Final = re.compile(
-    r"vectors\.txt|biases\.tsv|[^/]+/\w+\.npy|.+-[0-9a-f]{12}\.parquet|groups\.parquet"
+    r"vectors\.txt|biases\.tsv|groups\.parquet"
+    r"|[^/]+/(vectors|queries|vector_scales|query_scales|ids|biases|degrees)\.npy"
+    r"|((int|string)(-removed)?-\d{5,}|part-\d{5,}|0-schema)-[0-9a-f]{12}\.parquet"
 )
 _TAG: Final = "graphquilt"
 """A file that is not copied has its claim's tag in this attribute."""

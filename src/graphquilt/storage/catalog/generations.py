@@ -45,7 +45,7 @@ def lineage(home: Files) -> list[str]:
     """The home's generations in turn, of which the last is in use."""
     pointers = home.list(_POINTERS)
     found = [FIRST]
-    while True:
+    while found[-1] not in found[:-1]:
         named = _successors(pointers, found[-1])
         if len(named) == 1:  # A second is a late request's, from before the home was emptied.
             found.append(named[0])
@@ -57,6 +57,10 @@ def lineage(home: Files) -> list[str]:
             advice = f"write into it the name of the folder in {FOLDER}/ that came next"
             raise CatalogDamagedError(f"{home.url}/{fence_of(found[-1])} is damaged: {advice}")
         found.append(bytes(fence or b"").decode())
+    raise CatalogDamagedError(
+        f"{home.url}/{fence_of(found[-2])} names {found[-1]}, which cannot have come after it: "
+        "if it was made by hand, delete it"
+    )
 
 
 def _successors(pointers: Iterable[str], generation: str) -> list[str]:
