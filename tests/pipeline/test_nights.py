@@ -205,11 +205,11 @@ def test_only_the_steps_that_training_waits_for_read_last_nights_run(tmp_path, c
     shutil.rmtree(tmp_path / "blobs/yesterday")
     done = {name: calm.results[name] for name in earlier[1:]}
     bereft = Run(calm.spec, FolderBlobs(tmp_path / "blobs"), results=done).finish()
-    # A refresh names its own copies of the blobs that it would have shared.
+    # A refresh puts back the blobs that it shares.
     ours, theirs = (Manifest.read(calm.blobs, each.manifest) for each in (bereft, calm))
-    assert ours.model_dump_json() == theirs.model_dump_json().replace('"yesterday"', f'"{calm.space}"')
+    assert ours.model_dump_json() == theirs.model_dump_json()
     assert all(calm.blobs.audit(ours.refs, deep=True))
-    assert (bereft.manifest == calm.manifest) == (continuation == "full")
+    assert bereft.manifest == calm.manifest
 
 
 @pytest.mark.parametrize("was_listed", [False, True])
