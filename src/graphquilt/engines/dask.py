@@ -77,6 +77,7 @@ class DaskEngine:
         So an engine changes nothing on the workers once its driver has been deposed. A cluster that
         `may_adapt` its size is told how many cores we could use.
         """
+        logging.getLogger("distributed.batched").addFilter(_is_not_a_closed_connection)
         self._may_adapt = may_adapt
         self._term = term
         self._given = None if isinstance(scheduler, str) else scheduler
@@ -427,6 +428,11 @@ def _address_of(client: distributed.Client) -> str:
     if client.scheduler is None:
         raise UnavailableError("the Dask client is closed")
     return str(client.scheduler.address)
+
+
+def _is_not_a_closed_connection(record: logging.LogRecord) -> bool:
+    """Dask prints a traceback if it was about to send as the scheduler went. We report that ourselves."""
+    return not str(record.msg).startswith("Batched Comm Closed")
 
 
 def _is_not_a_cancellation(record: logging.LogRecord) -> bool:
