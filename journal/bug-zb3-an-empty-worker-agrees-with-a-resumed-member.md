@@ -8,6 +8,13 @@
 
 **Weighed, and not built:** an empty worker hears nothing until all three members have answered it. That would close this, but then no new worker could join the witnesses while a member is down, which brings back all of [zb1](bug-zb1-replaced-workers-stopped-the-catalog.md) and [zb2](bug-zb2-an-upgrade-with-a-member-down.md). Taking no workers as witnesses loses the same commit, as x7.
 
-**So it stays open.** `cluster init` and `cluster status` now warn if workers are the witnesses, and the documents ask for a fourth machine that keeps its disk.
+Nor is the first worker made a fourth member. It may have no etcd, and a spot machine that is off would use up the one loss that four members outlast.
 
-**The tests** are the expected failure `test_a_replaced_worker_lets_no_resumed_member_answer`, and `test_init_and_status_warn_if_workers_are_the_witnesses`.
+**The safe default.** At first `cluster init` only warned. Now it refuses this layout without `--accept-risk`, by the same rule as three machines, which is `risk_of`. It writes nothing before that.
+No layout that the documents show, now or at 9a4aec29, is refused, and nor is one of the outside checker's or the benchmarks'.
+
+**The cost.** A script that sets up three members with all the stores, and workers apart, needs the flag or a fourth machine.
+
+**It stays open** for clusters that have this layout, or get it by the flag or by an edit of `cluster.toml`. They keep running, and `cluster status` warns.
+
+**The tests** are the expected failure `test_a_replaced_worker_lets_no_resumed_member_answer`, and `test_init_refuses_and_status_warns_if_workers_are_the_witnesses`.

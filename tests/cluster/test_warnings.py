@@ -70,7 +70,7 @@ def test_a_member_that_etcd_lists_and_that_cannot_vote_is_named(idle_cluster: Lo
 
 @pytest.mark.parametrize(
     ("members", "stores", "worker", "warns"),
-    [(3, 3, "m1", True), (3, 3, "w", False), (3, 4, "m1", False), (4, 3, "m1", False)],
+    [(3, 3, "m1", True), (3, 4, "m1", False), (4, 3, "m1", False)],
 )
 def test_init_warns_of_a_catalog_with_no_fourth_machine(
     tmp_path: Path, members, stores, worker, warns
@@ -87,9 +87,17 @@ def test_init_warns_of_a_catalog_with_no_fourth_machine(
 
 
 @pytest.mark.parametrize(("coordinators", "warns"), [("m[1-2]", True), ("m1,k", False)])
-def test_init_and_status_warn_if_workers_are_the_witnesses(tmp_path: Path, coordinators, warns) -> None:
+def test_init_refuses_and_status_warns_if_workers_are_the_witnesses(
+    tmp_path: Path, coordinators, warns
+) -> None:
     hosts = ["--catalog=m[1-3]", "--stores=m[1-3]", "--workers=w[0-9]", f"--coordinators={coordinators}"]
     result = CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts])
+    if warns:
+        assert result.exit_code
+        assert not any(tmp_path.iterdir())
+        result = CliRunner().invoke(
+            app, ["cluster", "init", "--home", str(tmp_path), *hosts, "--accept-risk"]
+        )
     words = "only workers as other witnesses (w0, w1, w2)"
     assert (result.exit_code, words in result.output) == (0, warns)
     assert any(words in each for each in concerns(Home(tmp_path), {}, None)) == warns

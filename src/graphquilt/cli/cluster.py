@@ -12,7 +12,7 @@ from typer import Argument, Option, Typer, echo
 from graphquilt import logs
 from graphquilt.cli.options import JsonOption
 from graphquilt.errors import UnavailableError, UsageError
-from graphquilt.home import Home
+from graphquilt.home import ClusterDescription, Home
 from graphquilt.home.description import DEFAULT_PORT, expand
 from graphquilt.paths import local_path
 
@@ -43,12 +43,15 @@ def init(
     copies: Annotated[int | None, Option(help="How many a published run has; 2 by default.")] = None,
     accept_risk: Annotated[
         bool,
-        Option("--accept-risk", envvar="GRAPHQUILT_ACCEPT_RISK", help="Allow only three machines in all."),
+        Option(
+            "--accept-risk", envvar="GRAPHQUILT_ACCEPT_RISK", help="Allow a catalog that can lose commits."
+        ),
     ] = False,
 ) -> None:
     """Write the description and credentials of a cluster of real machines. A host may have several roles."""
-    from graphquilt.cluster.membership.panel import THREE_MACHINES, risk_of
+    from graphquilt.cluster.membership.panel import risk_of
     from graphquilt.home.setup import create_cluster
+    from graphquilt.settings import validated
 
     patterns = {
         "catalog": catalog,
@@ -60,8 +63,6 @@ def init(
     for role, pattern in patterns.items():
         for host in dict.fromkeys(expand(pattern) if pattern else ()):
             roles[host].append(role)
-    if len(roles) == 3 and all("catalog" in own for own in roles.values()) and not accept_risk:
-        raise UsageError(f"{THREE_MACHINES}, or give --accept-risk")
     as_typed = {",".join(expand(pattern)): pattern for pattern in patterns.values()}
     entries: list[dict[str, object]] = []
     zones = _zones_of_hosts(zone or [], roles.keys())
@@ -69,6 +70,9 @@ def init(
         names = ",".join(hosts)
         name = as_typed.get(names, names)
         entries.append({"name": name, "roles": own, "port": port, "slots": slots, "zone": its_zone})
+    risk = None if etcd else risk_of(validated(ClusterDescription, {"nodes": entries}))
+    if risk and not accept_risk:
+        raise UsageError(f"{risk}, or give --accept-risk")
     if etcd:
         create_cluster(home, entries, {"endpoints": expand(etcd), "prefix": etcd_prefix}, copies=copies)
         echo(f"Put etcd's ca.pem, and a client's cert.pem and key.pem, in {home.credentials.etcd.folder}.")
@@ -76,7 +80,7 @@ def init(
         create_cluster(home, entries, copies=copies)
     echo(f"Described {len(roles)} machines. Copy {home.location} to each, and there run:")
     echo(f"  graphquilt node --home {home.location} --name HOST")
-    if risk := risk_of(home.latest_cluster()):
+    if risk:
         echo(f"warning: {risk}", err=True)
     warn_of_weak_zones(home)
 

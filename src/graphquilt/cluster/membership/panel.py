@@ -12,7 +12,7 @@ from graphquilt.storage.grouping import grouped
 
 _MOST_APART: Final = 3
 _STEADIEST_FIRST: Final[tuple[Role, ...]] = ("store", "coordinator", "worker")
-THREE_MACHINES: Final = (
+_THREE_MACHINES: Final = (
     "a catalog on only three machines can lose commits if one is resumed from a snapshot of its memory: "
     "add a fourth machine as a member, a store or a coordinator"
 )
@@ -103,4 +103,4 @@ def risk_of(cluster: ClusterDescription) -> str | None:
     panel = Panel.of(cluster, members[0])
     if panel.has_stand_ins and all("coordinator" not in cluster.node(name).roles for name in panel.apart):
         return _ONLY_WORKERS.format(", ".join(sorted(panel.apart)))
-    return THREE_MACHINES if panel.names_listeners else None
+    return _THREE_MACHINES if panel.names_listeners else None
