@@ -1,15 +1,19 @@
 """The Dask engine alone, on a stock cluster, with tasks that echo their requests."""
 
+import asyncio
+import logging
 import os
 import signal
 import time
 from contextlib import ExitStack, closing
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import distributed
 import pytest
+from distributed.batched import BatchedSend
+from distributed.comm import CommClosedError
 
 from graphquilt.engines import STARTING, Call, Machine, Report, dask_plugins
 from graphquilt.engines import dask as adapter
@@ -261,6 +265,26 @@ def test_a_scheduler_that_hangs_is_named_and_waited_for(dask, elect, monkeypatch
     eventually(lambda: driver.sees("the scheduler").problem)
     dask.signal("scheduler", signal.SIGCONT)
     eventually(lambda: driver.sees("a").code_version)
+
+
+def test_dask_prints_no_traceback_if_it_sends_just_as_the_scheduler_goes(tmp_path, monkeypatch, caplog):
+    async def send():
+        (stream := BatchedSend(interval="1ms")).start(Mock(closed=bool, write=write))
+        stream.send({"op": "heartbeat-client"})
+        await stream.stopped.wait()
+
+    write, logger = AsyncMock(side_effect=CommClosedError), logging.getLogger("distributed.batched")
+    for name, value in {"filters": [], "handlers": [caplog.handler], "propagate": False}.items():
+        monkeypatch.setattr(logger, name, value)
+    caplog.set_level(logging.INFO, logger.name)
+
+    def tracebacks():
+        asyncio.run(send())
+        return sum(bool(each.exc_info) for each in caplog.records if each.name == logger.name)
+
+    assert tracebacks() == 1
+    with closing(DaskEngine(StockDask(tmp_path, {}).address, Echo, name="ours", term=Mock())):
+        assert tracebacks() == 1
 
 
 def test_a_worker_stays_gone_while_it_is_silent_even_if_it_was_the_last(dask, elect):

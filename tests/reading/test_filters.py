@@ -219,8 +219,9 @@ def test_a_null_or_a_count_at_the_end_of_a_list_is_no_failure(home, file, conten
         b"ERROR: too slow\n1\n",
         b"1\n2\n" + bytes(99),
         b"id,qty\n1,5\n2",
+        b"id,qty\n1,5\n2,1" + bytes(99),
     ],
-    ids=["a comma in the message", "the message first", "zeros", "half a row"],
+    ids=["a comma in the message", "the message first", "zeros", "half a row", "zeros in a row"],
 )
 def test_the_server_takes_no_list_that_is_plainly_half_written(home, file, content):
     with graphquilt.open(home) as run, pytest.raises(BadInputError, match=r"found '|ends in zeros"):

@@ -1,0 +1,168 @@
+"""Where this version falls short of what `tests/outside/PROMISES.md` lists."""
+
+# ruff: noqa: F811
+
+import time
+from contextlib import suppress
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from graphquilt.cli.runs import rollback
+from graphquilt.driver import guest, turns
+from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.home import ClusterDescription, Home
+from graphquilt.pipeline.frame import vectors as frame_steps
+from graphquilt.published.export import tasks
+from graphquilt.runs import records, retention
+from graphquilt.runs.dates import DAY
+from graphquilt.runs.patience import patiently
+from graphquilt.settings import RunSettings
+from graphquilt.tools.estimate import Fleet, estimate
+from tests.cluster.members import disk_of
+from tests.cluster.test_earlier_clusters import upgraded  # noqa: F401
+from tests.cluster.test_failover import coordinators, ledger  # noqa: F401
+from tests.engines.stock_dask import StockDask
+from tests.export.test_exporter import LeaderDied, fleet, out_of_reach  # noqa: F401
+from tests.known_bugs.expected import open_bug, where_it_shows
+from tests.pipeline.test_gate import FRAME_SPOILS, sound  # noqa: F401
+from tests.runs.test_borrowing import lent  # noqa: F401
+from tests.runs.test_dates import night
+from tests.serving.scenes import publish_night, serving
+from tests.storage.test_refusals_and_slow_links import CONTENT, DOWNLOADS, server  # noqa: F401
+
+
+@open_bug("au1")
+def test_five_members_with_stores_apart_go_on_without_two():
+    roles = dict.fromkeys("abcde", "catalog coordinator worker") | dict.fromkeys("xyz", "store")
+    cluster = ClusterDescription(
+        nodes=[{"name": name, "roles": each.split()} for name, each in roles.items()]
+    )
+    with where_it_shows():
+        assert cluster.quorum <= 3
+
+
+@open_bug("au2")
+def test_a_blocked_leader_is_relieved_within_30_seconds(coordinators):
+    coordinators.wait(30)
+    by_then = list(coordinators.leaders)
+    coordinators.wait(30)
+    assert coordinators.leaders == ["a", "b"]
+    with where_it_shows():
+        assert by_then == ["a", "b"]
+
+
+@open_bug("au3")
+def test_a_wait_ends_at_its_bound_though_a_download_trickles(server):
+    server.answer = lambda request: request.reply(206, CONTENT, pause=0.2)
+    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(UnavailableError):
+        patiently(DOWNLOADS["input"], seconds=0.2)
+
+
+@open_bug("au4")
+@pytest.mark.parametrize(("version", "members"), [("0.3", 3), ("0.4", 3)])
+def test_a_member_that_is_upgraded_alone_can_start_from_its_disk(upgraded):
+    disk = disk_of(upgraded, "catalog-0")
+    assert disk.slot()
+    with where_it_shows():
+        assert disk.state() != "outdated"
+
+
+@open_bug("au5")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_a_driver_waits_for_a_scheduler_that_is_down_as_it_starts(tmp_path, monkeypatch):
+    monkeypatch.setattr(guest, "CONNECT_SECONDS", 0)
+    dask, term = StockDask(tmp_path, {}), SimpleNamespace(alive=True)
+    with where_it_shows(UnavailableError, "no Dask scheduler answers"):
+        guest._connect(dask.address, Mock(), term, is_rejoining=False).close()
+
+
+@open_bug("au6")
+def test_a_run_waits_for_an_older_one_that_is_still_taking_its_snapshot(nights, monkeypatch):
+    turns.Turns(nights.ledger, "old").announce()
+    nights.ledger.take_order("old", "a large input")
+    own, ours = nights.submit("new"), turns.Turns(nights.ledger, "new")
+    assert ours.next_run(own) is None
+    monkeypatch.setattr(turns, "GRACE_SECONDS", 0)
+    due = ours.next_run(own)
+    with where_it_shows():
+        assert due is None
+
+
+@open_bug("au7")
+def test_a_frame_that_goes_wrong_once_is_made_again(sound, monkeypatch):
+    write = frame_steps._write_round
+
+    def spoiled(task, piece, vectors):
+        monkeypatch.undo()
+        return write(task, piece, FRAME_SPOILS["two directions"](vectors))
+
+    monkeypatch.setattr(frame_steps, "_write_round", spoiled)
+    refusal = sound.again("diffuse-5", until="pack").refusal
+    with where_it_shows(saying="the frame does not follow"):
+        assert not refusal, refusal
+
+
+@open_bug("au8")
+def test_plan_is_within_25_percent_of_the_night_of_4_b_edges_or_warns():
+    found = estimate(211_000_000, 4_010_000_000, Fleet(60, 4, 16, 10, 1), RunSettings(partitions=1024), 3)
+    with where_it_shows():
+        assert found.warnings or found.seconds == pytest.approx(255.7, rel=0.25)
+
+
+@open_bug("au9")
+def test_no_mark_of_a_deleted_run_appears_after_a_later_rollback_has_succeeded(fleet, tmp_path):
+    home, place = Home(fleet.home), tmp_path / "place"
+
+    def before(task):
+        if not isinstance(task.action, tasks.Mark):
+            return task
+        with out_of_reach(place):
+            with pytest.raises(GraphquiltError, match="may yet be marked"):
+                rollback(home, "mon")
+            fleet.publish("wed")
+            for _ in range(2):
+                retention.clean_up(fleet.ledger, fleet.blobs, fence, keep_runs=1)
+            assert fleet.ledger.stored("tue") is None
+            fleet.publish("thu")
+            rollback(home)
+        with suppress(GraphquiltError):
+            tasks.perform(fleet.blobs, task)
+        raise LeaderDied
+
+    fleet.publish("mon")
+    fleet.request("tue", place)
+    fleet.before, fence = before, fleet.elect()
+    with pytest.raises(LeaderDied):
+        fleet.end_due(fence)
+    with where_it_shows():
+        assert not (place / "_SUCCESS").exists()
+
+
+@open_bug("au10")
+def test_verify_fails_if_a_part_of_the_cache_is_gone(nights, lent):
+    assert nights.command("verify").exit_code == 0
+    nights.blobs.delete([lent])
+    verified = nights.command("verify")
+    with where_it_shows():
+        assert verified.exit_code
+
+
+@open_bug("au11")
+def test_a_clock_that_is_days_behind_holds_no_run(nights, monkeypatch):
+    today = time.time() / DAY
+    assert night(nights, "earlier", end=today - 3) == "published"
+    monkeypatch.setattr(records, "time", Mock(wraps=time, time=lambda: (today - 3) * DAY))
+    state = night(nights, "tonight", end=today)
+    with where_it_shows(saying="in the future"):
+        assert state == "published", nights.ledger.run("tonight").reason
+
+
+@open_bug("au12")
+def test_a_server_without_a_token_answers_nobody(tmp_path):
+    publish_night(home := tmp_path / "home", 1)
+    with serving(home) as client:
+        answer = client.get("/v1/run")
+    with where_it_shows():
+        assert answer.status_code != 200
