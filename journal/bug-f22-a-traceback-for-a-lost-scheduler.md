@@ -10,4 +10,4 @@
 
 **Cost.** A program that has used our engine no longer gets that record for its own clients either.
 
-**Test.** `test_a_run_outlasts_the_scheduler`, which meets that moment only now and then.
+**Test.** `test_a_run_outlasts_the_scheduler`, which meets that moment only now and then. `test_dask_prints_no_traceback_if_it_sends_just_as_the_scheduler_goes` forces it.

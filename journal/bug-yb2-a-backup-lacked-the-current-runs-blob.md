@@ -10,4 +10,4 @@
 
 **Cost.** A plain copy or an older backup that lacks such a blob now takes `--allow-missing`.
 
-**Test.** `test_a_blob_that_a_run_did_without_is_never_left_out_in_silence`.
+**Test.** `test_a_blob_that_a_run_did_without_is_never_left_out_in_silence`. It needs only one of the two conditions of `backup`, so `tests/runs/test_excused_blobs.py` has a test for each.

@@ -10,4 +10,4 @@
 
 **Cost.** None. Text that is cut at the end of a row still cannot be told from a shorter list.
 
-**Test.** `test_the_server_takes_no_list_that_is_plainly_half_written`.
+**Test.** `test_the_server_takes_no_list_that_is_plainly_half_written`. Its first case of zeros was refused by another rule too, so a second has them inside a row.

@@ -18,6 +18,9 @@ its sound twin must be a night that we promise to pass, and that comes again and
 | A backfill reads the past as it is today | Read: yes | Yes. The input has no time of arrival, and to refuse is to refuse every backfill |
 | A plain `rollback` asks for the name | Read: yes | Yes, and asking is the safe default |
 
+A second model checked the gap's new wording, and found it sound. The home shows no rows of those days, so the twin is every weekend and holiday. Nor would holding be safer, since the current run lacks those days too.
+With a run on every day, gaps of one and two days held nothing. One of five held three nights as a stopped feed, and the first with new rows passed. So the entry now says that later rows follow the gap.
+
 ## What the checks cannot tell
 
 | These pass | True? | Proved? |

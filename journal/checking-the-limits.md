@@ -53,3 +53,13 @@ A model that wrote none of them read each entry against the code. It ran none of
 | wb2, k39, kn27, sw1 | These weigh designs, and prove nothing. They are rightly open |
 | k25 | It claims no proof, and is rightly open |
 | uc8: only an etcd's owner can turn 0.3 away | Plausible, and no proof. It is rightly open |
+
+## Later wordings
+
+Another model that wrote none of them checked these.
+
+| Wording | Verdict |
+|---|---|
+| Three members with a fourth machine that keeps its disk have neither limit | **False as worded.** The first three workers are the witnesses, whichever keep their disks. In the model, one witness that keeps its disk is safe, but one beside two that are emptied gives a stale answer. It now says that all must keep theirs. The rest is [zb3](bug-zb3-an-empty-worker-agrees-with-a-resumed-member.md), which stays a known issue. The proof for three machines is untouched |
+| What is lost holds up the runs that continue it until its disks are written off | Sound. A dead disk and a late volume leave the same folder for any length of time, and we also promise never to do without a blob that a missing disk may hold. Both promises cannot be kept, and waiting is the safe side. Runs take turns, so those behind wait too, as the row now says. This was read, and not run. kn29 stays a known issue |
+| Every port *of a cluster or a driver* demands credentials | No proof. The promise is back, and the gap is [au12](bug-au12-the-server-needs-no-token-on-loopback.md) |

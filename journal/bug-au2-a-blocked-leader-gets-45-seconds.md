@@ -1,0 +1,11 @@
+# A blocked leader is replaced only after 45 s (au2, open)
+
+**Found by** [an outside reading of the promises](settling-the-promises.md): P17, and contradiction 17.
+
+**How it shows.** A leader that dies or is paused loses its lease in 5 s. One that keeps its lease and makes no progress is relieved after 45 s, or after minutes if the standby has itself just been relieved.
+
+**The cause.** [A whole fleet must be able to join a new leader](relieving-a-leader.md) in `RELIEVE_SECONDS`. That is a choice of a constant, and no proof.
+
+**The fix.** None was tried.
+
+**The test** is the expected failure `test_a_blocked_leader_is_relieved_within_30_seconds`.
