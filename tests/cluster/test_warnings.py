@@ -103,6 +103,14 @@ def test_init_refuses_and_status_warns_if_workers_are_the_witnesses(
     assert any(words in each for each in concerns(Home(tmp_path), {}, None)) == warns
 
 
+def test_a_member_with_an_earlier_versions_witnesses_is_told_to_be_upgraded(tmp_path: Path) -> None:
+    hosts = ["--catalog=m[1-3]", "--stores=m[1-3]", "--workers=w", "--coordinators=k"]
+    assert CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts]).exit_code == 0
+    answers = {"m1": report("m1", version="0.4.0", catalog_witnesses=["m2", "m3"])}
+    (warning,) = concerns(Home(tmp_path), answers, None)
+    assert "restart it on the version" in warning
+
+
 def test_stores_that_share_a_host_are_named_unless_it_is_loopback(idle_cluster: LocalCluster) -> None:
     assert list(concerns(idle_cluster.home, {}, None)) == []
     file = idle_cluster.home.description_file

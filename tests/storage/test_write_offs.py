@@ -9,6 +9,7 @@ import pytest
 from graphquilt.cli import cluster as commands
 from graphquilt.runs import write_offs
 from graphquilt.runs.copies import Inventory
+from graphquilt.runs.exporting.records import Exports
 from graphquilt.storage.catalog import disk_list, given_up
 from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.transport.replicated import ReplicatedBlobs
@@ -157,6 +158,18 @@ def test_a_blob_that_no_run_keeps_is_forgotten(last_night):
     assert given_up.blobs(catalog) == {last_night.ref: []}
     write_offs.reconcile(catalog, last_night.blobs(), list)
     assert not given_up.blobs(catalog)
+
+
+def test_a_write_off_covers_the_inputs_of_a_table(last_night, monkeypatch, capsys):
+    inputs = Mock(space=last_night.ref.space, snapshot=Mock(listing=last_night.ref, splits=0))
+    monkeypatch.setattr(Inventory, "refs", lambda *_, **__: [])
+    monkeypatch.setattr(Exports, "open_inputs", lambda _: [inputs])
+    last_night.replace(lost := last_night.holders())
+    last_night.write_off(lost[:1])
+    assert "Runs still wait for 1 blob(s)" in capsys.readouterr().out
+    last_night.write_off(lost[1:])
+    last_night.restart(last_night.stores.nodes)
+    assert len(disk_list.listed_disks(last_night.stores.catalog)) == 4, "no disk is missing"
 
 
 def test_a_write_off_frees_the_night_after_copies_was_raised(last_night):

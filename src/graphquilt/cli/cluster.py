@@ -160,7 +160,7 @@ def write_off(
             if store in silent:
                 raise UnavailableError(f"{store} does not answer: start it, or take it out of cluster.toml")
         disks = {store: present.get(store, "") for store in stores}
-        awaited = write_offs.write_off(catalog, blobs, disks, Inventory(Ledger(catalog), blobs).refs())
+        awaited = write_offs.write_off(catalog, blobs, disks, Inventory(Ledger(catalog), blobs).all_kept())
         catalog.commit(expect={}, delete=list(map(disk_list.member_mount_key, members)))
     echo(f"Nothing waits for an earlier disk of {', '.join(named)}.")
     if awaited:

@@ -257,7 +257,10 @@ def _catalog_concerns(home: Home, answers: Mapping[str, NodeReport]) -> Iterator
     for name, report in answers.items():
         panel = Panel.of(cluster, cluster.node(name)) if report.catalog_witnesses else None
         if panel and panel.is_narrow and panel.names != set(report.catalog_witnesses):
-            yield f"{name} still has the witnesses of an earlier cluster.toml: restart it"
+            yield (
+                f"{name} still has the witnesses of an earlier cluster.toml, or of another version: "
+                "restart it on the version that all are to have"
+            )
         if report.catalog_set_aside:
             folders = _some(report.catalog_set_aside)
             yield f"the catalog went on without {name}'s disk: check `graphquilt runs`, then delete {folders}"
