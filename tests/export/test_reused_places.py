@@ -69,6 +69,11 @@ def test_a_writer_that_wakes_at_any_step_leaves_the_next_export_as_it_was(runs, 
     assert step > 20
 
 
+def abort_by_hand(url):
+    [upload] = open_uploads.under(url, locate(url)[1])
+    assert open_uploads._send(url, "DELETE", upload.key, {"uploadId": upload.id}).is_success
+
+
 def wake_after_the_last_look(runs, url, monkeypatch, format, ending="", has_arrived=False):
     """Returns the next run's export as it was confirmed, while an upload that needs no copy was paused."""
     confirmed = {}
@@ -77,6 +82,10 @@ def wake_after_the_last_look(runs, url, monkeypatch, format, ending="", has_arri
     def use_again():
         monkeypatch.setattr(places.Bucket, "_add_directly", add)
         empty(url)
+        if places.Bucket(url).uploads():
+            with pytest.raises(UsageError, match=f"unfinished upload of .*{ending}"):
+                runs["b"].export(url, format=format)
+            abort_by_hand(url)
         runs["b"].export(url, format=format)
         confirmed.update(visible(url))
 
@@ -117,14 +126,20 @@ def large_files(monkeypatch):
     monkeypatch.setattr(S3Store, "copy", refuse)
 
 
+@pytest.fixture
+def named(s3_url):
+    """A place that may take a large file of either run."""
+    return f"{s3_url}/a-or-b"
+
+
 @pytest.mark.parametrize("has_arrived", [False, True])
 @pytest.mark.parametrize("variable", ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"])
 def test_a_late_file_that_is_too_large_to_copy_spares_the_next_export(
-    runs, s3_url, large_files, monkeypatch, variable, has_arrived
+    runs, named, large_files, monkeypatch, variable, has_arrived
 ):
     monkeypatch.setenv(variable, os.environ["AWS_ENDPOINT_URL"])
-    confirmed = wake_after_the_last_look(runs, s3_url, monkeypatch, "npy", "vectors.npy", has_arrived)
-    assert visible(s3_url) == confirmed
+    confirmed = wake_after_the_last_look(runs, named, monkeypatch, "npy", "vectors.npy", has_arrived)
+    assert visible(named) == confirmed
 
 
 def test_a_writer_whose_file_came_in_time_takes_nothing_back(runs, s3_url, monkeypatch):
@@ -138,36 +153,40 @@ def wake_unseen(runs, url, monkeypatch):
     return wake_after_the_last_look(runs, url, monkeypatch, "npy", "vectors.npy")
 
 
-def test_a_late_file_that_is_too_large_to_copy_leaves_no_wrong_export(runs, s3_url, large_files, monkeypatch):
-    confirmed = wake_unseen(runs, s3_url, monkeypatch)
-    assert "_SUCCESS" not in visible(s3_url)
-    runs["b"].export(s3_url, format="npy")
-    assert contents(s3_url) == confirmed
+def test_a_late_file_that_is_too_large_to_copy_leaves_no_wrong_export(runs, named, large_files, monkeypatch):
+    confirmed = wake_unseen(runs, named, monkeypatch)
+    assert "_SUCCESS" not in visible(named)
+    runs["b"].export(named, format="npy")
+    assert contents(named) == confirmed
 
 
-def test_a_file_that_is_too_large_to_copy_is_whole(runs, s3_url, tmp_path, large_files):
-    for out in s3_url, tmp_path / "calm":
+def test_a_file_that_is_too_large_to_copy_is_whole(runs, named, tmp_path, large_files):
+    for out in named, tmp_path / "calm":
         runs["a"].export(out, format="npy")
-    assert contents(s3_url) == contents(tmp_path / "calm")
+    assert contents(named) == contents(tmp_path / "calm")
 
 
-def test_an_upload_that_nobody_could_abort_needs_a_place_of_the_runs_own(
-    runs, s3_url, large_files, monkeypatch
+@pytest.mark.parametrize("may_list_uploads", [False, True])
+def test_a_file_that_is_too_large_to_copy_needs_a_place_of_the_runs_own(
+    runs, s3_url, large_files, monkeypatch, may_list_uploads
 ):
-    monkeypatch.setattr(open_uploads, "_send", lambda *_: httpx.Response(403))
-    with pytest.raises(UsageError, match="ListBucketMultipartUploads"):
+    """Whatever our keys may do, those of the next export to that place may not see our upload."""
+    if not may_list_uploads:
+        monkeypatch.setattr(open_uploads, "_send", lambda *_: httpx.Response(403))
+    with pytest.raises(UsageError, match="in the place's name"):
         runs["a"].export(f"{s3_url}/latest", format="npy")
+    assert not places.Bucket(f"{s3_url}/latest").uploads()
     runs["a"].export(f"{s3_url}/run=a", format="npy")
     assert "_SUCCESS" in visible(f"{s3_url}/run=a")
 
 
-def test_a_forked_process_aborts_uploads_too(s3_url, monkeypatch):
+def test_a_forked_process_lists_uploads_too(s3_url, monkeypatch):
     store, prefix = locate(s3_url)
     writer = open_writer(store, f"{prefix}/a b+c=d.npy", buffer_size=10)
     writer.write(bytes(50))
     monkeypatch.setattr(object_stores, "is_relayed", lambda: True)
     [upload] = open_uploads.under(s3_url, prefix)
-    assert open_uploads.abort(s3_url, upload) and not open_uploads.under(s3_url, prefix)
+    assert upload.key == f"{prefix}/a b+c=d.npy"
 
 
 def test_a_writer_does_not_take_the_next_exports_mark_for_its_own(runs, place, monkeypatch):
@@ -196,8 +215,8 @@ def test_a_writer_that_tidies_late_spares_the_next_exports_hidden_files(runs, pl
     assert there.partials() == drafts != []
 
 
-def test_a_late_table_of_biases_is_aborted_too(runs, s3_url, large_files, monkeypatch):
-    assert wake_after_the_last_look(runs, s3_url, monkeypatch, "word2vec", "biases.tsv") == visible(s3_url)
+def test_a_late_table_of_biases_is_seen_too(runs, named, large_files, monkeypatch):
+    assert wake_after_the_last_look(runs, named, monkeypatch, "word2vec", "biases.tsv") == visible(named)
 
 
 @pytest.mark.parametrize("answer", [httpx.ConnectError("self-signed"), httpx.Response(503, text="a proxy")])
@@ -227,13 +246,15 @@ def is_spared(runs, url, name):
     return bool(open_uploads.under(url, prefix))
 
 
-@pytest.mark.parametrize("name", ["orders/data/{}.parquet", "part-00000-{}.parquet", "model/weights.npy"])
+@pytest.mark.parametrize(
+    "name", ["orders/data/{}.parquet", "part-00000-{}.parquet", "model/weights.npy", "vectors.txt"]
+)
 def test_another_programs_upload_is_not_aborted(runs, s3_url, name):
     assert is_spared(runs, s3_url, name.format("01234567-89ab-cdef-0123-456789abcdef"))
 
 
 @pytest.mark.parametrize("format", ["npy", "parquet", "word2vec"])
-def test_the_upload_of_any_file_of_an_export_would_be_aborted(runs, tmp_path, format):
+def test_the_upload_of_any_file_of_an_export_would_be_seen(runs, tmp_path, format):
     runs["a"].export(out := tmp_path / "out", format=format)
     names = [name for name in visible(out) if not name.startswith("_")]
     assert names and [name for name in names if not places._OUR_NAMES.fullmatch(name)] == []

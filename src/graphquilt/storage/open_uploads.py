@@ -46,12 +46,6 @@ def under(url: str, prefix: str) -> list[OpenUpload]:
         after = {"key-marker": found[-1].key, "upload-id-marker": found[-1].id}
 
 
-def abort(url: str, upload: OpenUpload) -> bool:
-    """Returns False if the store refuses."""
-    reply = _send(url, "DELETE", upload.key, {"uploadId": upload.id})
-    return reply is not None and (reply.is_success or reply.status_code == httpx.codes.NOT_FOUND)
-
-
 def _send(url: str, method: str, key: str, query: dict[str, str]) -> httpx.Response | None:
     """A signed URL is a secret. So no error quotes it, and it passes no `httpx.Client`, which logs it.
 

@@ -7,7 +7,8 @@ whole or not at all, and has the same contents whoever writes it, so any write m
 A writer may be paused for days, and someone may meanwhile empty the place and use it again. So a file is
 written under a hidden name, the claim is checked, and it gets its own name in one step that fails if the
 hidden file is gone. Whoever claims a place first deletes the hidden files that are left there.
-A file that is too large to copy is uploaded in parts instead, and whoever claims a place aborts such uploads.
+A file that is too large to copy is uploaded in parts instead, and only to a place that is named for its run.
+Nobody claims a place in which they see such an upload.
 
 `_SUCCESS` must not appear after a rollback either. Its hidden file is a *draft*, which a rollback deletes.
 """
@@ -357,26 +358,26 @@ class Bucket:
 
     def add(self, name: str, content: Content) -> None:
         partial, size = f"{_PARTIAL}{uuid.uuid4().hex}", 0
-        can_be_aborted: bool | None = None
-        """Whether the store shows the place's unfinished uploads. Only a large file needs that."""
+        is_like_s3: bool | None = None
+        """Whether the store shows unfinished uploads as S3 does, and so has its limit for a copy."""
 
         def while_it_can_be_copied() -> Iterator[bytes]:
-            nonlocal size, can_be_aborted
+            nonlocal size, is_like_s3
             size = 0
             for chunk in content.chunks():
                 size += len(chunk)
                 yield chunk
-                if size > _LARGEST_CREATE and can_be_aborted is None:
+                if size > _LARGEST_CREATE and is_like_s3 is None:
                     shown = open_uploads.under(self.name, self._prefix)
-                    can_be_aborted = any(each.key == self._prefix + partial for each in shown)
-                if size > _LARGEST_COPY and can_be_aborted:
+                    is_like_s3 = any(each.key == self._prefix + partial for each in shown)
+                if size > _LARGEST_COPY and is_like_s3:
                     return
 
         self.write(partial, Content(while_it_can_be_copied), content.most_bytes)
         try:
             content.check()
-            if (size > _LARGEST_COPY and can_be_aborted) or not self._copy(partial, name, size):
-                if size > _LARGEST_CREATE and not can_be_aborted:
+            if (size > _LARGEST_COPY and is_like_s3) or not self._copy(partial, name, size):
+                if size > _LARGEST_CREATE:
                     self._require_own_place(name, content.run_id)
                 self._add_directly(name, content, size)
         finally:
@@ -384,11 +385,11 @@ class Bucket:
                 self.remove(partial)
 
     def _require_own_place(self, name: str, run_id: str) -> None:
+        """A late upload could spoil the next export there, whose keys may not let it see that one."""
         if not re.search(rf"(?<![^\W_]){re.escape(run_id)}(?![^\W_])", self._prefix):
             raise OutOfReachError(
-                f"cannot export to {self.name}: the store neither copies {name} nor lists unfinished "
-                "uploads, so a late one could spoil the next export there. Put {run} in the place's name, "
-                "or give the rights s3:ListBucketMultipartUploads and s3:AbortMultipartUpload"
+                f"cannot export to {self.name}: the store will not copy a file as large as {name}, so a "
+                "late upload could spoil the next export there. Put {run} in the place's name"
             )
 
     def _copy(self, partial: str, name: str, size: int = 0) -> bool:
@@ -559,12 +560,12 @@ def _stop_earlier_writers(place: Place) -> None:
     left = [name for name in place.partials() if not name.startswith(_PARTIAL_CLAIM)]
     uploads = place.uploads()
     if (left or uploads) and find_claim(place) is None:
-        for upload in uploads:
-            if not open_uploads.abort(place.name, upload):
-                raise OutOfReachError(
-                    f"cannot export to {place.name}: abort the upload of {upload.key}, which an earlier "
-                    "export left unfinished, or give the right s3:AbortMultipartUpload"
-                )
+        if uploads:  # A listing does not show whose they are, so we may not abort them.
+            raise UsageError(
+                f"{place.name} has an unfinished upload of {uploads[0].key}, with the ID {uploads[0].id}. "
+                "If an earlier export left it, abort it, as with `aws s3api abort-multipart-upload`. "
+                "Otherwise choose another place"
+            )
         for name in left:
             try:
                 place.remove(name)
