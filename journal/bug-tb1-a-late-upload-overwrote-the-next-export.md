@@ -36,6 +36,20 @@ A writer looks whether the store shows its hidden upload. If not, it tries the c
 
 **A second bug.** A writer whose file had come in time, and who was paused before its look afterwards, took back the next export's file of that name. Files that are not copied now carry their claim's tag as an attribute. A writer takes back only its own, and no export accepts another's.
 
-**Still open.** If the paused writer's keys may list uploads and the next one's may not, nothing is aborted. To refuse then would refuse every export by such keys, since the place looks like a new one.
-
 **The cost.** One request for each claim on S3, and one for each large file.
+
+## Keys that may not list uploads
+
+If the paused writer's keys may list uploads and the next one's may not, the next sees nothing. Since zc7, an upload that is seen is no longer aborted, and keeps the next export out.
+
+| Option | What it would refuse |
+|---|---|
+| Refuse such keys any place without the run's ID in its name | Every small export by such keys, though only a large file of an earlier one can harm it |
+| **Refuse a file that is too large to copy any such place, whatever the keys** | Only the exports that can do the harm. Chosen |
+
+**The cost.** Such a file can no longer go to a place like `latest`, and the refusal comes after its first 5 GB were uploaded.
+
+**The test** is `test_a_file_that_is_too_large_to_copy_needs_a_place_of_the_runs_own`.
+
+**Still open.** A place that has one run's ID in its name may still be emptied, and given to another export by keys that cannot list. Neither option sees that, since the place looks like a new one.
+It would take a name that no other export can be given, such as one with the claim's tag, and users choose the names.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_late_table_of_biases_is_aborted_too`.
+**Test.** `test_a_late_table_of_biases_is_seen_too`.

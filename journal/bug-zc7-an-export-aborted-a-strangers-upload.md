@@ -1,4 +1,4 @@
-# zc7: an export aborted another program's upload (partly open)
+# zc7: an export aborted another program's upload
 
 **Who found it.** An outside test of the fixes to homes and exports.
 
@@ -6,10 +6,9 @@
 
 **Cause.** The pattern of an export's names matched any Parquet file that ends in a UUID, at any depth, and any array in a folder.
 
-**Fix.** It matches only the names that exports have.
+**Fix.** At first it matched only the names that exports have. That still aborted a stranger's `vectors.txt`, and a listing of uploads shows no attributes.
+So an export now aborts nothing. It refuses a new place that has an unfinished upload with such a name, and names the upload. A marker beside our own uploads would not prove them ours for long, since whoever empties the place deletes it.
 
-**Still open.** A stranger's upload with just such a name, like `vectors.txt`. A listing of uploads shows no attributes. Left to try: refuse the place and name the upload, which would cost a step by hand after each killed writer of a large file.
+**Cost.** A step by hand if a killed writer left a large upload, and its place is emptied and used again. The right to abort is no longer needed.
 
-**Cost.** None.
-
-**Test.** `test_another_programs_upload_is_not_aborted`. `test_another_programs_upload_is_spared_though_it_has_the_name_of_an_exports_file` is expected to fail.
+**Test.** `test_another_programs_upload_is_not_aborted`.
