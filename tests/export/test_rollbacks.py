@@ -101,6 +101,17 @@ def test_a_mark_that_cannot_be_taken_back_is_reported(fleet, run, place, monkeyp
         run.groups("product", seeds=[1], out=place)
 
 
+def test_groups_that_are_denied_the_look_after_their_mark_are_not_confirmed(fleet, run, place, monkeypatch):
+    def roll_back():
+        rollback(Home(fleet.home))
+        monkeypatch.setattr(type(fleet.ledger), "find_again", Mock(side_effect=AccessDeniedError("expired")))
+
+    monkeypatch.setattr(Exports, "deliver", Mock(side_effect=AccessDeniedError("a reader may only read")))
+    before_the_mark(monkeypatch, place, roll_back)
+    with pytest.raises(AccessDeniedError, match="expired"):
+        run.groups("product", seeds=[1], out=place)
+
+
 def test_a_rollback_need_not_reach_exports_that_are_complete(fleet, run, tmp_path):
     run.groups("product", seeds=[1], out=tmp_path / "place/alone")
     with fleet.leading():

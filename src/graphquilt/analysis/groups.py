@@ -122,11 +122,12 @@ class Groups(list[Group]):
         sink = pa.BufferOutputStream()
         pq.write_table(self.to_arrow(), sink)
         places.take(place, claim)
+        was_complete = place.has(places.SUCCESS)
         write_file(place, claim, name := "groups.parquet", partial(iter, [sink.getvalue().to_pybytes()]))
         try:
             mark(place.name, claim, (name,), perform_all)
         except UsageError:  # Once they are complete, other files may be put beside them.
-            if not place.has(places.SUCCESS):
+            if not (was_complete and place.has(places.SUCCESS)):
                 raise
         places.require_claim(place, claim)  # The mark that we saw may be a later export's.
 

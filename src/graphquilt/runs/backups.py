@@ -119,12 +119,13 @@ def _copy_and_switch(
         raise GraphquiltError(
             f"another restore or backup to {target.location} was first, so this one did nothing"
         )
-    if settings := new.restored_settings():
-        target.top().create(SETTINGS_FILE, settings)
-        with suppress(AccessDeniedError):  # A backup's keys often may not delete. The top's copy wins.
-            target.top().delete([generations.prefix_of(new.generation) + SETTINGS_FILE])
-    new.storage.close_the_top()
-    new.storage.mark_as_in_use()
+    with generations.after_the_switch():
+        if settings := new.restored_settings():
+            target.top().create(SETTINGS_FILE, settings)
+            with suppress(AccessDeniedError):  # A backup's keys often may not delete. The top's copy wins.
+                target.top().delete([generations.prefix_of(new.generation) + SETTINGS_FILE])
+        new.storage.close_the_top()
+        new.storage.mark_as_in_use()
     return copied
 
 

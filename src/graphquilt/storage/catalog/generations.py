@@ -11,7 +11,8 @@ no fence and several successors. So one that a later release writes to gets *dec
 
 import re
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from datetime import UTC, datetime
 from itertools import pairwise
 from typing import Final
@@ -91,10 +92,17 @@ def switch(home: Files, earlier: list[str], generation: str) -> bool:
     if set(_successors(home.list(_POINTERS), earlier[-1])) - {generation}:
         return False  # Its fence was deleted with the last generation, and its pointer outranks ours.
     crash_point("restore-after-switch")
-    try:
+    with after_the_switch():
         for last, later in pairwise([*earlier, generation]):  # An earlier restore may have been killed here.
             for word in _FOLLOWS:
                 home.create(f"{_POINTERS}/{later}{word}{last or 'first'}", b"", through=log)
-    except UnavailableError as error:
-        raise UnavailableError(f"the home is restored, but delete nothing in it: {error}") from error
     return True
+
+
+@contextmanager
+def after_the_switch() -> Iterator[None]:
+    """No error from here on may read like a refusal, which leaves the home as it was."""
+    try:
+        yield
+    except (GraphquiltError, OSError) as error:
+        raise UnavailableError(f"the home is restored, but delete nothing in it: {error}") from error
