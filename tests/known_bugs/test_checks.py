@@ -10,7 +10,14 @@ from support.nights import shuffled
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.runs.chain import Chain
 from tests.runs.nights import FULL
-from tests.runs.test_wrecks_and_sound_changes import edges, held_days, home_stores, log, purchases
+from tests.runs.test_wrecks_and_sound_changes import (
+    edges,
+    held_days,
+    held_in_a_chain,
+    home_stores,
+    log,
+    purchases,
+)
 
 
 @open_bug("kn5")
@@ -83,6 +90,30 @@ def test_an_early_row_in_the_next_months_table_holds_no_night(nights, tmp_path):
     held = held_days(nights, tmp_path, tables, [10, 13])
     with where_it_shows():
         assert not held
+
+
+@open_bug("qd6")
+def test_orders_in_delivery_may_stay_behind_when_rows_move_to_an_archive(nights, tmp_path):
+    def tables(day):
+        *ends, days = map(np.concatenate, zip(*(purchases(each, 300) for each in range(day)), strict=True))
+        is_delivered = days + 1 + ends[0] % 96 / 24 < day // 7 * 7
+        return edges(*ends, days).filter(is_delivered), edges(*ends, days).filter(~is_delivered)
+
+    held = held_in_a_chain(nights, Chain(tmp_path), tables, range(13, 19))
+    with where_it_shows():
+        assert not held
+
+
+@open_bug("qd2")
+def test_a_stopped_feed_is_held_beside_an_archive_in_another_form(nights, tmp_path):
+    def tables(day):
+        archive = [edges(*purchases(each, 300)[:2], np.full(300, each)) for each in range(day - 2)]
+        app = [edges(*purchases(each, 301)) for each in range(min(day, 10))]
+        return pa.concat_tables(archive), log([0] * (day - 2) + [300] * 2), pa.concat_tables(app)
+
+    held = held_in_a_chain(nights, Chain(tmp_path), tables, range(9, 14))
+    with where_it_shows():
+        assert held == [13]
 
 
 @open_bug("kn3")

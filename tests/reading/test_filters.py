@@ -1,5 +1,6 @@
 """A stock list or exclusions mean the same to the command, to a table and to the server."""
 
+import gzip
 import json
 from unittest.mock import Mock
 
@@ -223,6 +224,25 @@ def test_a_null_or_a_count_at_the_end_of_a_list_is_no_failure(home, file, conten
     ],
     ids=["a comma in the message", "the message first", "zeros", "half a row", "zeros in a row"],
 )
-def test_the_server_takes_no_list_that_is_plainly_half_written(home, file, content):
+@pytest.mark.parametrize(("name", "pack"), [("a.csv", bytes), ("a.csv.gz", gzip.compress)])
+def test_the_server_takes_no_list_that_is_plainly_half_written(home, file, content, name, pack):
     with graphquilt.open(home) as run, pytest.raises(BadInputError, match=r"found '|ends in zeros"):
-        StockWatcher("product", file(""), Mock())._read(content, run)
+        StockWatcher("product", file("", name), Mock())._read(pack(content), run)
+
+
+def test_a_list_of_joined_gzip_parts_may_end_in_an_empty_one(home, file):
+    content = gzip.compress(b"1\n2\n") + gzip.compress(b"")
+    with graphquilt.open(home) as run:
+        watcher = StockWatcher("product", file("", "a.csv.gz"), Mock())
+        assert watcher._read(content, run).to_pylist() == ["1", "2"]
+        with pytest.raises(BadInputError, match="cannot unpack"):
+            watcher._read(gzip.compress(b"1\n2\n") + bytes(99), run)
+
+
+def test_a_failed_writer_shows_in_a_list_that_is_large_enough_to_be_read_as_a_table(home, file, monkeypatch):
+    monkeypatch.setattr("graphquilt.published.lines._MOST_BYTES_UNDER_A_HEADER", 0)
+    with graphquilt.open(home) as run:
+        watcher = StockWatcher("product", file(""), Mock())
+        assert watcher._read(b"id\n1\n2\n(2 rows)\n", run).to_pylist()[:2] == ["1", "2"]
+        with pytest.raises(BadInputError, match="found 'ERROR"):
+            watcher._read(b"id\n1\nERROR: no connection\n", run)

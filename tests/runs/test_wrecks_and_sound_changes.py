@@ -104,6 +104,30 @@ def test_a_lost_day_is_held_though_one_end_has_only_a_few_nodes(chain, stores, e
     assert not chain.night(rows.filter(days >= 1))
 
 
+@pytest.mark.parametrize("stores", [6, 9])
+def test_a_lost_day_is_held_though_a_few_more_stores_have_since_opened(chain, stores):
+    shoppers, products, days = map(
+        np.concatenate, zip(*(purchases(day, 300) for day in range(15)), strict=True)
+    )
+    rows = edges(shoppers, products % np.where(days < 11, 5, stores), days)
+    assert not chain.night(rows.filter(days < 14))
+    assert "has lost its rows" in chain.night(rows.filter(days // 1 != 3))
+
+
+def test_one_of_five_buyers_may_be_erased_though_two_old_days_were_theirs(chain):
+    _, products, days = map(np.concatenate, zip(*(purchases(day, 60) for day in range(41)), strict=True))
+    buyers = np.where(np.isin(days // 1, [5, 6]), 99, days.astype(np.int64) % 4)
+    rows, orders = edges(buyers, products, days, relation="restocked"), log([300] * 41)
+    assert not chain.night(log([300] * 40), rows.filter(days < 40))
+    assert not chain.night(orders, rows.filter(buyers != 99))
+
+
+@pytest.mark.parametrize("lost", [3, 12])
+def test_lost_days_are_held_however_few_days_are_kept_before_them(chain, lost):
+    assert not chain.night(log([100] * 90))
+    assert "has lost its rows" in chain.night(log([100] * 3 + [0] * lost + [100] * (88 - lost)))
+
+
 def test_an_old_day_that_comes_back_with_other_ids_at_both_ends_is_held(chain):
     shoppers, products, days = purchases(3, 300)
     assert not chain.night(log([300] * 14))
@@ -244,6 +268,20 @@ def test_open_orders_may_stay_behind_when_rows_move_to_an_archive(
         return rows.filter(~is_live), rows.filter(is_live)
 
     assert not held_in_a_chain(nights, chain, tables, run_on)
+
+
+@pytest.mark.parametrize(
+    "kept_from",
+    [lambda day: day - 2, lambda day: day - 1, lambda day: (day - 6) // 7 * 7 + 5],
+    ids=["two days stay", "one day stays", "weekly"],
+)
+def test_a_live_table_is_its_archives_heir_and_not_that_of_another_feed(nights, chain, kept_from):
+    def tables(day):
+        web, start = log([300] * day), 300 * kept_from(day)
+        app = [edges(*purchases(each, 301)) for each in range(min(day, 10))]
+        return web[:start], web[start:], pa.concat_tables(app)
+
+    assert held_in_a_chain(nights, chain, tables, range(7, 15)) == [13, 14]
 
 
 def test_an_archive_may_take_a_weeks_rows_in_another_form(chain):

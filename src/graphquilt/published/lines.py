@@ -25,6 +25,7 @@ _PARQUET: Final = re.compile(rb"PAR1[\x00-\x08\x0e-\x1c]")
 _DELIMITERS: Final = re.compile(r'"?[,;\t|\x01]"?')
 _QUOTED: Final = r'^"([^"]|"")*"$'
 _NULL: Final = r"^\\\\?N$"
+_ZEROS: Final = 8
 _MOST_BYTES_UNDER_A_HEADER: Final = 1 << 26
 """A larger file of one column is read as a table, which needs less memory."""
 
@@ -67,6 +68,12 @@ def lines_without_fields(file: SourceFile) -> list[str]:
     delimiters = bytes(set(header).intersection(b",;\t|\x01"))
     lone = re.findall(rb"[\r\n]([^%b\r\n]+)(?=[\r\n]|\Z)" % delimiters, content)
     return [line.decode(errors="replace") for line in lone]
+
+
+def ends_in_zeros(file: SourceFile) -> bool:
+    """Whether its text does. A sound compressed file may end in a few."""
+    plain = _as_text(file)
+    return plain is not None and plain.size >= _ZEROS and not any(plain.read(plain.size - _ZEROS, plain.size))
 
 
 def _as_text(file: SourceFile) -> SourceFile | None:

@@ -16,7 +16,7 @@ from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.values import NULL_WORDS, integers_in
 from graphquilt.published.filters import read_ids
 from graphquilt.published.format import NodeType
-from graphquilt.published.lines import header_of, lines_of, lines_without_fields
+from graphquilt.published.lines import ends_in_zeros, header_of, lines_of, lines_without_fields
 from graphquilt.reader import Run
 from graphquilt.serving.watcher import RunWatcher, Version, Watcher
 from graphquilt.settings import InputSettings
@@ -193,9 +193,9 @@ class StockWatcher(Watcher[pa.Array]):
         texts = texts.filter(pc.not_equal(texts, ""))
         if not len(texts):
             raise BadInputError(f"{self.name} is empty")
-        if content.endswith(bytes(8)):  # A compressed file may end in a few.
+        if ends_in_zeros(file):
             raise BadInputError(f"{self._path} ends in zeros, as if it were only half written")
-        if lines_of(file, "id") is None:
+        if header_of(file) != ["id"] and lines_of(file, "id") is None:
             if len(odd := _complaints(pa.array(lines_without_fields(file), pa.large_string()))):
                 raise BadInputError(f"{self._path}: expected a row of the table, found {odd[0].as_py()!r}")
         elif len(odd := _of_a_failed_writer(kind, _without_header(file, texts))):

@@ -196,7 +196,13 @@ class _Relation:
     def _log_of(self, table: int) -> Log:
         times = self.times(table)
         eve = int(times[-1]) // DAY - 1  # A table that began before then ran beside it, as a feed of its own.
-        others = (other for other, past in self.pasts.items() if past.first_day >= eve and other != table)
+        others = (
+            other
+            for other, past in self.pasts.items()
+            if past.first_day >= eve
+            and other != table
+            and (self.pasts[table].is_archive or not past.has_archive)
+        )
         has_heir = any(self._follows(other, times) and self._may_replace(other, table) for other in others)
         feed = None if has_heir else short_name(self.sample.scope.title(table))
         return Log(end=times[-1], lull=_lull(times), feed=feed)
@@ -269,11 +275,15 @@ def _pasts(ours: _Relation, theirs: _Relation, found: Rows) -> dict[int, Past]:
     Any other has begun since the last run. So has a live table that has handed its old rows to an archive.
     """
     handed_on: dict[int, Past] = {}
+    moves: set[tuple[int, int]] = set()
     is_known = (theirs.rows.hashes <= ours.limit) | _are_among(theirs.rows.hashes, theirs.sample.sought)
     for table, places in theirs.tables.items():
         rows, past = theirs.rows.take(places[is_known[places]]), theirs.pasts[table]
         is_gone = ~_are_among(rows.hashes, found.hashes)
         now_in = found.tables[found.hashes.searchsorted(rows.hashes[~is_gone])].tolist()
+        if (live := _successor(table, theirs.sample.scope, ours.sample.scope)) in ours.tables:
+            takers = ours.tables.keys() & set(now_in)
+            moves |= {(live, taker) for taker in takers if ours.times(taker)[-1] < ours.times(live)[-1]}
         for now in now_in[:1]:
             if now in ours.tables:
                 passed = _passed(rows.times, is_gone, before=ours.end)
@@ -290,10 +300,14 @@ def _pasts(ours: _Relation, theirs: _Relation, found: Rows) -> dict[int, Past]:
         if ours.times(table)[0] > archived:  # The archive may have its rows in another form.
             handed_on[table] = past._replace(first_day=ours.pasts[table].first_day)
     renewed = {_successor(table, theirs.sample.scope, ours.sample.scope) for table in theirs.tables}
-    return {
+    pasts = {
         table: handed_on.get(table, Past(max(past.first_day, theirs.end // DAY), has_moved=table in renewed))
         for table, past in ours.pasts.items()
     }
+    for live, archive in moves:
+        pasts[live] = pasts[live]._replace(has_archive=True)
+        pasts[archive] = pasts[archive]._replace(is_archive=True)
+    return pasts
 
 
 def _has_late_rows(ours: _Relation, theirs: _Relation) -> bool:
@@ -344,7 +358,7 @@ def _overlap(
             times, is_gone[known] & ~_are_covered(times, is_gone[known], starts), before=latest_middle
         )
         rows, its_late = theirs.rows.take(known), late if theirs.pasts[table].has_moved else 0
-        holes += _holes(theirs.sample.scope.title(table), rows, is_gone[known], passed)
+        holes += _holes(theirs.sample.scope.title(table), rows, is_gone[known], is_sampled[known], passed)
         if passed and not _has_moved(rows, is_gone[known], is_sampled[known], passed, span, its_late):
             gaps.append(theirs.sample.scope.title(table))
             passed = 0
@@ -431,33 +445,42 @@ def _has_moved(rows: Rows, is_gone: Mask, is_sampled: Mask, passed: int, span: i
     return left < FEWEST_NODES or _GONE_FOR_EACH_KEPT * left < _usual_day(rows.times[is_sampled & ~is_passed])
 
 
-def _holes(table: str, rows: Rows, is_gone: Mask, passed: int) -> Iterator[Hole]:
+def _holes(table: str, rows: Rows, is_gone: Mask, is_sampled: Mask, passed: int) -> Iterator[Hole]:
     """The stretches of a day or more that had rows and have none, in the midst of rows that are left.
 
     The rows before one must lead right up to it. If they do not, it may be the start of a window, in a table
-    that also keeps an import or some stragglers.
+    that also keeps an import or some stragglers. Among rows that seem `passed`, they must fill half a day.
     """
     times, left = rows.times, np.flatnonzero(~is_gone)
+    erasable = [_erasable(end, rows.hashes, is_gone) for end in (rows.sources, rows.targets)]
     for at in np.flatnonzero((np.diff(times[left]) >= DAY) & (np.diff(left) > FEWEST_NODES)).tolist():
         first = int(
             times.searchsorted(times[left[at]], "right")
         )  # A moment that has kept a row is not in it.
         after = int(times.searchsorted(times[left[at + 1]]))
         before, gone = slice(times.searchsorted(times[first - 1] - DAY, "right"), first), slice(first, after)
+        kept, usual = int((is_sampled & ~is_gone)[before].sum()), _usual_day(times[gone][is_sampled[gone]])
         if (
-            passed <= first < after
+            first < after
+            and (passed <= first or kept >= max(usual / _GONE_FOR_EACH_KEPT, FEWEST_NODES))
             and times[first] - times[first - 1] < (np.diff(times[first:]).max() // DAY + 1) * DAY
-            and _are_many(rows, before)
-            and _are_many(rows, gone)
+            and _are_many(rows.hashes[before], *(end[before] for end in erasable))
+            and _are_many(rows.hashes[gone], *(end[gone] for end in erasable))
             and _GONE_FOR_EACH_KEPT * is_gone[before].mean() < 1
         ):
             yield Hole(table=table, first=times[first], last=times[after - 1])
 
 
-def _are_many(rows: Rows, some: slice) -> bool:
+def _erasable(end: I64, rows: I64, is_gone: Mask) -> I64:
+    """If a few nodes have most of an end's rows, each row of a node that is still there counts by itself."""
+    _, degrees = np.unique(end, return_counts=True)
+    is_narrow = 2 * np.sort(degrees)[1 - FEWEST_NODES :].sum() > len(end)
+    return np.where(np.isin(end, end[~is_gone]), rows, end) if is_narrow else end
+
+
+def _are_many(rows: I64, sources: I64, targets: I64) -> bool:
     """Whether it would take more than a few erased nodes to remove these."""
-    sources, targets = (end[some] for end in _ends(rows))
-    return bool(_least_share(rows.hashes[some], sources, targets, np.ones(len(sources), np.bool_)))
+    return bool(_least_share(rows, sources, targets, np.ones(len(rows), np.bool_)))
 
 
 def _ends(rows: Rows) -> list[I64]:

@@ -203,6 +203,10 @@ class Past(NamedTuple):
     """That of its oldest row when it began, or that on which the last run without it ended, if later."""
     has_moved: bool
     """Whether its start has ever changed, as that of a log which only grows does not."""
+    is_archive: bool = False
+    """Whether it has been seen to take rows of a table that went on with later ones."""
+    has_archive: bool = False
+    """Whether it is such a table. It then begins anew only to its archive, and ran beside any other."""
 
 
 class Scope(Frozen):
