@@ -13,6 +13,7 @@ from graphquilt.errors import AccessDeniedError, GraphquiltError, RefusedError, 
 from graphquilt.home import Home
 from graphquilt.published.export import places
 from graphquilt.published.export.options import ExportOptions, Screen, TableOptions
+from graphquilt.runs import backups
 from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportRecord, Exports
@@ -248,3 +249,38 @@ def test_a_late_mark_is_taken_back_or_reported_though_its_claim_fails_to_read(
     with pytest.raises(RefusedError, match="rolled back") as raised:
         run.groups("product", seeds=[1], out=tmp_path / "place")
     assert (tmp_path / "place/_SUCCESS").exists() == ("Delete its" in str(raised.value)) == (failures == 2)
+
+
+@pytest.mark.parametrize("has_leave_to_mark", [False, True])
+def test_a_rollback_after_a_restore_leaves_no_mark_of_a_writer_from_before(
+    fleet, run, place, tmp_path, monkeypatch, has_leave_to_mark
+):
+    def restore_and_roll_back():
+        backups.restore(Home(tmp_path / "backup"), Home(fleet.home))
+        rollback(Home(fleet.home))
+
+    backups.back_up(Home(fleet.home), Home(tmp_path / "backup"))
+    if has_leave_to_mark:
+        before_the_mark(monkeypatch, place, restore_and_roll_back)
+    else:
+        restore_and_roll_back()
+    with pytest.raises(RefusedError, match="restored"):
+        run.groups("product", seeds=[1], out=place)
+    assert "_SUCCESS" not in contents(place)
+
+
+@pytest.mark.parametrize("had_other_input", [False, True])
+def test_a_night_does_not_write_the_export_of_a_run_that_0_3_rolled_back(fleet, place, had_other_input):
+    fleet.publish("sun")
+    export = fleet.request("mon", place)
+    ledger, unmarked = fleet.ledger, fleet.ledger.run("mon").model_dump_json().encode()
+    ledger.roll_back()
+    ledger.catalog.commit(expect={}, put={"runs/mon": unmarked})
+    if had_other_input:
+        mark = f"rejected/{ledger.run('mon').spec.snapshot.fingerprint}"
+        ledger.catalog.commit(expect={}, put={mark: b"1"})
+    fleet.end_due()
+    assert not contents(place)
+    ledger.roll_back("mon")
+    fleet.end_due()
+    assert fleet.client.wait(export).state == "complete" and exported_run(place) == "mon"

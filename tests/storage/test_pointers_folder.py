@@ -1,4 +1,4 @@
-"""The folder of pointers may be made by any writer of a home that several users share."""
+"""The folders of pointers and of blobs may be made by any writer of a home that several users share."""
 
 import os
 import stat
@@ -43,3 +43,16 @@ def test_a_restore_that_is_denied_a_step_after_its_switch_says_that_it_has_switc
         patch.setattr("graphquilt.storage.catalog.barrier.stands", lambda _: False)
         command(home, "restore", tmp_path / "backup")
     assert raised.value.exit_code == 1 and Home(home).generation != generations.FIRST
+
+
+@pytest.mark.parametrize("mode", [0o700, 0o2775])
+def test_whoever_may_delete_a_homes_other_blobs_may_delete_ours_whatever_the_umask(tmp_path, mode):
+    home = Home(tmp_path)
+    home.blobs().put_sections("run-first", [b"theirs"])
+    (tmp_path / "blobs").chmod(mode)
+    usual = os.umask(0o022)
+    try:
+        home.blobs().put_sections("run-second", [b"ours"])
+    finally:
+        os.umask(usual)
+    assert stat.S_IMODE((tmp_path / "blobs/run-second").stat().st_mode) == mode

@@ -26,7 +26,7 @@ def until_rolled_back(ledger: Ledger, run: RunRecord, perform_all: PerformAll) -
         delivery, twins, written = None, [], []
 
         def take_back_if_late() -> None:
-            if not (delivery or was_marked):  # No rollback could know of us.
+            if not (was_marked or (delivery and not _is_replaced(ledger))):  # No rollback could know of us.
                 try:
                     patiently(partial(_unless_rolled_back, ledger, run))
                 except NotDueError:
@@ -55,23 +55,37 @@ def until_rolled_back(ledger: Ledger, run: RunRecord, perform_all: PerformAll) -
     return perform
 
 
+def _is_replaced(ledger: Ledger) -> bool:
+    """The catalog that took the place of ours has none of its later deliveries."""
+    try:
+        ledger.pointer()
+    except GraphquiltError as error:
+        return isinstance(error, CatalogReplacedError)
+    return False
+
+
 def _take_back(place: places.Place, claim: places.Claim, run: RunRecord) -> None:
     try:
         places.require_claim(place, claim)
         place.remove(places.SUCCESS)
     except (UnavailableError, places.OutOfReachError) as error:
         raise NotDueError(
-            f"run {run.id} was rolled back as {place.name} was being marked complete. "
+            f"run {run.id} was rolled back, or its home restored, as {place.name} was being marked. "
             f"Delete its {places.SUCCESS} yourself, since we could not: {error}"
         ) from error
 
 
 def _unless_rolled_back(ledger: Ledger, run: RunRecord) -> Stored | None:
-    """None if our catalog has lost the run, as by a restore. An open reader stays on it."""
+    """None if the catalog has lost the run, so that no rollback can leave it. An open reader stays on it."""
     try:
         stored = ledger.find_again(run.id, run.space)
-    except (UnknownRunError, CatalogReplacedError):
+    except UnknownRunError:
         return None
+    except CatalogReplacedError as error:
+        raise NotDueError(
+            f"the home was restored or replaced after run {run.id} was opened, and may have rolled that back "
+            "since. So nothing of it is marked complete: open it again"
+        ) from error
     if stored.record.rolled_back:
         raise NotDueError(
             f"run {run.id} was rolled back after it was opened, so nothing of it is marked complete. "
@@ -86,6 +100,9 @@ def _deliver(ledger: Ledger, run: RunRecord, place: str, draft: str) -> Delivery
         try:
             if delivery := Exports(ledger).deliver(stored, place, delivery_key(run.space, draft)):
                 return delivery
-        except (AccessDeniedError, NotWrittenError, CatalogReplacedError):
+        except (AccessDeniedError, NotWrittenError):
+            break
+        except CatalogReplacedError:
+            _unless_rolled_back(ledger, run)
             break
     return None

@@ -7,6 +7,7 @@ import mmap
 import os
 import re
 import shutil
+import stat
 import tempfile
 import time
 import uuid
@@ -155,7 +156,7 @@ class Disk:
             if durable and self._volume and not self.id():
                 raise OSError(errno.ENODEV, "the catalog does not list this disk yet")
             is_new = durable and not target.exists()
-            while not _move(draft, target):
+            while not _move(draft, target, is_shared=not self._is_private):
                 pass
         except BaseException:
             draft.unlink(missing_ok=True)
@@ -321,7 +322,7 @@ def _sha256_with(path: Path, flags: int) -> str:
     return running.hexdigest()
 
 
-def _move(draft: Path, target: Path) -> bool:
+def _move(draft: Path, target: Path, *, is_shared: bool) -> bool:
     """Rename the draft, or make its folder and return False. Sweeps remove empty folders at any time."""
     try:
         draft.replace(target)
@@ -330,5 +331,21 @@ def _move(draft: Path, target: Path) -> bool:
             raise
         with suppress(FileExistsError):
             target.parent.mkdir()
+            if is_shared:
+                _give_to_the_homes_users(target.parent)
         return False
     return True
+
+
+def _give_to_the_homes_users(space: Path) -> None:
+    """Any of them may be the one whose retention must delete our blobs, whatever our umask."""
+    with suppress(OSError):  # Some file systems have no modes, and a sweep may have removed the folder.
+        if (model := space.parent.stat()).st_mode & stat.S_ISVTX:  # There, each deletes only their own.
+            return
+        made = os.open(space, os.O_DIRECTORY | os.O_NOFOLLOW)  # The home's owner could swap it.
+        try:
+            with suppress(OSError):
+                os.fchown(made, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)
+            os.fchmod(made, stat.S_IMODE(model.st_mode) | stat.S_IRWXU)
+        finally:
+            os.close(made)
