@@ -27,6 +27,7 @@ from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportStatus
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.local_scratch import sweep_local_scratch
+from graphquilt.runs.noted_end import require_noted_end
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
@@ -119,6 +120,8 @@ def carried_out(
             sweep_local_scratch(ledger, blobs)
         current = submitter.current()
         yield Outcome(record, current, wait_for_export=lambda: exports.wait(exported) if exported else None)
+    if not record.exit_code:
+        require_noted_end(home)
 
 
 def _leave_to_its_version(ledger: Ledger, run_id: str) -> None:

@@ -1,20 +1,12 @@
 """Open bugs of homes that are put back or upgraded, and of erasure."""
 
-import shutil
 from contextlib import closing
-from unittest.mock import Mock
 
-import pytest
-
-from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs import completion
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog.decisions import Decision
-from tests import earlier_homes
-from tests.earlier_releases import Release
 from tests.known_bugs.expected import open_bug, where_it_shows
-from tests.runs.test_backups import command, contents, copy_of
 from tests.runs.test_unknown_runs import is_there, write
 
 
@@ -32,41 +24,6 @@ def test_a_late_deletion_spares_a_bucket_that_was_copied_back_and_not_yet_verifi
             Bucket.delete(*request)
         with where_it_shows():
             assert blobs.audit([vectors], deep=True) != [0]
-
-
-@open_bug("uc7")
-def test_a_copy_that_lacks_every_commit_since_a_restore_by_0_4_is_not_restored(tmp_path):
-    """It has just the files of a backup by that release."""
-    earlier, beside = earlier_homes.unpack(tmp_path)
-    old, home = Release("0.4-late", tmp_path), tmp_path / "restored"
-    assert old.command(home, "restore", earlier)[0] == 0
-    copy = shutil.copytree(home, tmp_path / "copy")
-    assert old.command(home, "upload", beside / "edges", "store://later")[0] == 0
-    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
-        earlier_homes.command(tmp_path / "new", "restore", copy)
-
-
-@open_bug("zc5")
-def test_a_backup_by_0_4_is_restored_though_it_was_verified(tmp_path):
-    home, _ = earlier_homes.unpack(tmp_path)
-    old, backup = Release("0.4-late", tmp_path), tmp_path / "backup"
-    assert old.command(home, "backup", backup)[0] == 0
-    assert old.command(backup, "verify")[0] == 0
-    with where_it_shows(UsageError, "--is-whole"):
-        earlier_homes.command(tmp_path / "new", "restore", backup)
-
-
-@open_bug("zc6")
-def test_a_copy_that_lacks_a_commit_whose_note_was_throttled_is_not_restored(s3_url, tmp_path, monkeypatch):
-    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
-    command(home := f"{s3_url}/home", "upload", graph, "store://first")
-    earlier = contents(home)
-    with monkeypatch.context() as patch:
-        patch.setattr(Bucket, "replace", Mock(side_effect=UnavailableError("503 Slow Down")))
-        command(home, "upload", graph, "store://second")
-    cut = copy_of(home, f"{s3_url}/cut", earlier.__contains__)
-    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
-        command(tmp_path / "new", "restore", cut)
 
 
 @open_bug("wb2")

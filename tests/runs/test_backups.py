@@ -38,6 +38,7 @@ from graphquilt.storage.catalog.ownership import Stamp
 from graphquilt.storage.object_stores import locate
 from support.services import flip_byte
 from tests import earlier_homes
+from tests.earlier_releases import Release
 
 
 @pytest.fixture
@@ -643,3 +644,26 @@ def test_a_fence_that_names_its_own_generation_is_reported(tmp_path, graph, monk
         command(home, "graphs")
     fence.unlink()
     assert "store://first" in command(home, "graphs")
+
+
+def test_a_copy_that_lacks_every_commit_since_a_restore_by_0_4_is_not_restored(tmp_path):
+    """It has just the files of a backup by that release."""
+    earlier, beside = earlier_homes.unpack(tmp_path)
+    old, home = Release("0.4-late", tmp_path), tmp_path / "restored"
+    assert old.command(home, "restore", earlier)[0] == 0
+    copy = shutil.copytree(home, tmp_path / "copy")
+    assert old.command(home, "upload", beside / "edges", "store://later")[0] == 0
+    with pytest.raises(UsageError, match="--is-whole"):
+        command(tmp_path / "new", "restore", copy)
+
+
+@pytest.mark.parametrize("was_verified", [False, True])
+def test_a_backup_by_0_4_takes_the_users_word_whether_or_not_it_was_verified(tmp_path, was_verified):
+    home, beside = earlier_homes.unpack(tmp_path)
+    old, backup = Release("0.4-late", tmp_path), tmp_path / "backup"
+    assert old.command(home, "backup", backup)[0] == 0
+    assert not was_verified or old.command(backup, "verify")[0] == 0
+    with pytest.raises(UsageError, match="--is-whole"):
+        command(tmp_path / "new", "restore", backup)
+    command(tmp_path / "new", "restore", backup, "--is-whole")
+    earlier_homes.assert_whole(tmp_path / "new", beside)

@@ -10,6 +10,7 @@ from typer import Argument, Option, echo
 from graphquilt.cli.options import HomeOption, OptionalHome, open_ledger
 from graphquilt.errors import BadInputError, BlobLostError, UsageError
 from graphquilt.home import Home
+from graphquilt.runs.noted_end import require_noted_end
 from graphquilt.runs.patience import until_answered
 from graphquilt.settings import validated
 
@@ -113,6 +114,8 @@ def graphs(
                 until_answered(lambda: stored.remove(remove, lambda: _require_unused(ledger, remove)))
         for url in stored.urls():
             echo(_describe(stored, url))
+    if remove:
+        require_noted_end(home)
 
 
 def _require_unused(ledger: "Ledger", url: str) -> None:
@@ -150,3 +153,5 @@ def _stored_graphs(home: Home, *, to_write: bool = False) -> Iterator["StoredGra
         catalog = home.clients.catalog(patience=HOLD_SECONDS)
     with closing(catalog), closing(home.blobs()) as blobs:
         yield StoredGraphs(catalog, blobs)
+    if to_write:
+        require_noted_end(home)

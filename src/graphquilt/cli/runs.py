@@ -204,24 +204,26 @@ def metrics(home: HomeOption) -> None:
 
 def cancel(run_id: RunArgument, home: HomeOption) -> None:
     """End a run that is queued, under way or failed. Its tasks stop, and all its blobs are freed."""
+    from graphquilt.runs.noted_end import require_noted_end
     from graphquilt.runs.patience import until_answered
     from graphquilt.runs.retention import free_cancelled
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
         record = until_answered(lambda: None if ledger.cancel_submission(run_id) else ledger.cancel(run_id))
         echo(f"run {run_id} is cancelled")
-        if record is None:
-            return  # Its client stops at its next check, and retention frees what it had copied.
         try:
-            free_cancelled(ledger, blobs, record)
+            if record:  # Otherwise its client stops at its next check, and retention frees its copies.
+                free_cancelled(ledger, blobs, record)
         except UnavailableError as error:
             echo(f"a coordinator will free the rest of its blobs later: {error}", err=True)
+    require_noted_end(home)
 
 
 def promote(run_id: RunArgument, home: HomeOption) -> None:
     """Make a held run the current one, atomically, and export it if `run` was given --export."""
     from graphquilt.progress import say
     from graphquilt.runs.exporting.client import ExportClient
+    from graphquilt.runs.noted_end import require_noted_end
     from graphquilt.runs.patience import patiently
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
@@ -236,6 +238,7 @@ def promote(run_id: RunArgument, home: HomeOption) -> None:
         if export := exports.request_with(promoted, None):
             stack.callback(patiently(lambda: ledger.hold(run_id)).release)
             _announce_export(exports.wait(export), is_published=True)
+    require_noted_end(home)
 
 
 def rollback(
@@ -245,6 +248,7 @@ def rollback(
     """Make an earlier run the current one, atomically."""
     from graphquilt.progress import say
     from graphquilt.runs.exporting.client import refuse_unfinished_rollback, stop_rolled_back
+    from graphquilt.runs.noted_end import require_noted_end
 
     with open_ledger(home) as ledger:
         if run_id is None:
@@ -256,6 +260,7 @@ def rollback(
             for under_way in ledger.queue():
                 echo(f"run {under_way.id} goes on, and will be held; `graphquilt cancel` would end it")
         stop_rolled_back(ledger, current, say, is_repeat=is_repeat)
+    require_noted_end(home, f"rollback {current}")
 
 
 def verify(home: HomeOption, run_id: RunOption = None) -> None:
@@ -263,6 +268,7 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
     from graphquilt.inputs.stored import StoredGraphs
     from graphquilt.progress import say
     from graphquilt.runs import copies
+    from graphquilt.runs.noted_end import require_noted_end
     from graphquilt.runs.status import chosen_run
     from graphquilt.storage.catalog.commit_log import NotWrittenError
 
@@ -270,6 +276,11 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
     warn_of_weak_zones(home)
     verdicts: dict[str, copies.Verdict] = {}
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
+        if not home.cluster and home.storage.is_cut_short():  # The commits of our hold would hide that.
+            raise GraphquiltError(
+                f"{home.storage.root}/catalog lacks its last files, as a copy does that was cut short. "
+                "`graphquilt restore --allow-missing` takes it as far as it goes"
+            )
         has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()
         record = None if has_only_graphs else chosen_run(ledger, run_id)
         absent = copies.absent_stores(blobs, say)
@@ -302,6 +313,7 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
             echo(f"{what} is sound: {found}{uncounted}")
     if failures:
         raise GraphquiltError("; ".join(failures) + uncounted)
+    require_noted_end(home)
 
 
 def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> None:

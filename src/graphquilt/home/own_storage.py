@@ -117,6 +117,16 @@ class OwnStorage:
                 files = earlier.files() if self._bucket else FolderFiles(Path(earlier.root))
                 log_end.LogEnd(files).note(log_end.RESTORED)
 
+    def mend_the_logs_end(self) -> None:
+        if self._log:
+            self._log.mend_its_end()
+
+    def is_cut_short(self) -> bool:
+        """Whether the note of `log_end` names a commit that the log lacks."""
+        end = log_end.End.parse(self.top().get(prefix_of(self._generation) + log_end.FILE))
+        state = self.catalog(start_over=False).latest()
+        return bool(end and end.log == state.log and end.revision > state.revision)
+
     def _restored_logs(self) -> list[str]:
         """The later generations that have a catalog, whether or not the home was switched to them."""
         if self._bucket:

@@ -206,8 +206,9 @@ class BucketCatalog:
             return self._transact(decide)
 
         def decide_and_say_so() -> Commit | None:
-            if (commit := decide()) and not self._state.notes_its_end:
-                commit.notes_its_end = end.note(End(self._state.revision, self._state.log))
+            if commit := decide():
+                state = self._state
+                commit.notes_its_end = state.notes_its_end or end.note(End(state.revision, state.log))
             return commit
 
         if revision := self._transact(decide_and_say_so, compacts=False):
@@ -215,6 +216,12 @@ class BucketCatalog:
             with self._lock.held():
                 self._compact_if_due()
         return revision
+
+    def mend_its_end(self) -> None:
+        """See that the commits which we know of are noted. Their writer may have failed to, or have died."""
+        state = self._state
+        if self._end and state.last_to_note:
+            self._end.mend(End(state.last_to_note, state.log))
 
     def shut_out_older_releases(self) -> None:
         """This comes before any change to the catalog or its blobs. A run that one of them drives may end."""

@@ -132,7 +132,7 @@ class Commit(Document):
     gives_back: bool = False
     """Whether version 0.4 ended the log here, to give the catalog back to a folder's old file."""
     notes_its_end: bool = False
-    """Whether the log has the file of `log_end` from here on."""
+    """Whether the log has the file of `log_end` from here on, and its writer must note this commit there."""
 
 
 class Term(NamedTuple):
@@ -160,6 +160,8 @@ class State(Document):
     """For each lease, that of its last renewal, and of each other machine's first commit since."""
     is_given_back: bool = False
     notes_its_end: bool = False
+    last_to_note: int = ABSENT
+    """The file of `log_end` should name this revision, or a later one."""
 
     def is_parent_of(self, commit: Commit) -> bool:
         return not (commit.parent and self.nonce) or commit.parent == self.nonce
@@ -181,7 +183,8 @@ class State(Document):
         self.follow(self.revision + 1, commit)
         self.written = written
         self.is_given_back = commit.gives_back
-        self.notes_its_end |= commit.notes_its_end
+        if commit.notes_its_end:
+            self.notes_its_end, self.last_to_note = True, self.revision
         expired = [key for key, lease in self.lease_of.items() if lease in commit.revoke]
         for key in [*expired, *commit.delete, *commit.put]:
             self.entries.pop(key, None)

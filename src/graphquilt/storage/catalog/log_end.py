@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Final, NamedTuple, Self
 
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, path_of
+from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Listing, path_of
 from graphquilt.storage.catalog.folder_files import FolderFiles
 
 if TYPE_CHECKING:
@@ -44,22 +44,38 @@ class LogEnd:
         self._lock = threading.Lock()
         self._seen: tuple[End | None, UpdateVersion | None] | None = None
         """The bucket's object, as we last knew it."""
+        self._noted: End | None = None
 
     def note(self, end: End) -> bool:
-        """Returns whether it could. No commit fails for it."""
-        with self._lock, suppress(UnavailableError, UsageError):
+        """Returns whether it could. No commit fails for it, so a command must `mend` before it confirms."""
+        with suppress(UnavailableError, UsageError):
+            self._write(end)
+            return True
+        return False
+
+    def mend(self, end: End) -> None:
+        """Bring the note up to this end, or raise. A copy that has no note of its log must not gain one."""
+        if self._noted != end:
+            noted = End.parse(self._files.get(FILE))
+            if noted and noted.log == end.log and noted.revision < end.revision:
+                self._write(end)
+
+    def _write(self, end: End) -> None:
+        with self._lock:
             if isinstance(self._files, Bucket):
                 self._note_in_bucket(self._files, end)
             else:
                 self._note_in_folder(self._files, end)
-            return True
-        return False
+            self._noted = end
 
     def _note_in_folder(self, folder: FolderFiles, end: End) -> None:
         """We may replace a later writer's note, so we look afterwards."""
         folder.replace(FILE, end.encode())
         last = next(each for each in count(end.revision) if folder.get(path_of(each + 1)) is None)
-        if end.revision < last < RESTORED.revision:
+        if end != RESTORED and folder.get(path_of(last)) is None:  # The log was pruned or put back meanwhile.
+            log = Listing(folder)
+            last = max({*log.commits, *log.checkpoints} - {RESTORED.revision}, default=last)
+        if end.revision != last < RESTORED.revision:
             folder.replace(FILE, End(last, end.log).encode())
         if end != RESTORED and folder.get(path_of(RESTORED.revision)) is not None:
             folder.replace(FILE, RESTORED.encode())
