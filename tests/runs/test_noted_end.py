@@ -142,14 +142,15 @@ def test_a_note_that_comes_late_to_a_folder_that_was_put_back_does_not_make_it_l
     command(folder, "backup", tmp_path / "backup")
 
 
-def test_a_reader_that_may_not_write_waits_for_the_writers_own_note(home, cut_copy, monkeypatch):
+def test_a_reader_that_may_not_write_waits_for_the_writers_own_note(home, cut_copy):
     def deny_and_be_overtaken(*_):
-        monkeypatch.undo()
+        patch.undo()
         writer.mend_its_end()
         raise AccessDeniedError("these keys only read")
 
     with throttled():
         (writer := ledger(home).catalog).commit(expect={}, put={"new": b"1"})
-    for files in Bucket, FolderFiles:
-        monkeypatch.setattr(files, "replace", deny_and_be_overtaken)
-    command(home, "verify")
+    with pytest.MonkeyPatch.context() as patch:
+        for files in Bucket, FolderFiles:
+            patch.setattr(files, "replace", deny_and_be_overtaken)
+        command(home, "verify")
