@@ -202,3 +202,17 @@ def test_a_table_asks_for_the_turn_that_another_command_has(commands, monkeypatc
             table.with_fleet(Mock())
         giving_way.GivingWay(catalog).look(Mock(term=term), lambda: True)
         assert election.leader(catalog) is None
+
+
+def test_a_table_without_workers_gives_way(commands, monkeypatch):
+    def wait_for_workers(_):
+        another = giving_way.GivingWay(catalog)
+        eventually(lambda: another.ask() or election.leader(catalog) is None)
+
+    monkeypatch.setattr(giving_way, "ASK_AFTER_SECONDS", 0)
+    monkeypatch.setattr(giving_way, "IDLE_SECONDS", 0)
+    monkeypatch.setattr(caller, "join", lambda *given, **_: Mock(engine=Mock(machines=dict), term=given[4]))
+    monkeypatch.setattr(caller, "look_after", Mock())
+    with closing(commands.home.catalog()) as catalog:
+        table = caller.Caller(commands.home, Ledger(catalog), Mock(), print, run_id="", scheduler=Mock())
+        table.with_fleet(wait_for_workers)

@@ -378,7 +378,8 @@ def test_a_folder_that_another_thread_stamps_meanwhile_is_not_taken_for_gone(tmp
 
 @pytest.mark.parametrize("moment", ["before the listing", "after the listing"])
 @pytest.mark.parametrize("tries", [1, 2])
-def test_a_backup_that_retention_overtakes_begins_again(old, tmp_path, monkeypatch, moment, tries):
+@pytest.mark.parametrize("flags", [[], ["--allow-missing"]])
+def test_a_backup_that_retention_overtakes_begins_again(old, tmp_path, monkeypatch, moment, tries, flags):
     home, list_files = old / "folder", backups._precious_files
 
     def list_and_be_overtaken(files, blobs):
@@ -393,9 +394,9 @@ def test_a_backup_that_retention_overtakes_begins_again(old, tmp_path, monkeypat
     monkeypatch.setattr(backups, "TRIES", tries)
     if tries == 1:
         with pytest.raises(GraphquiltError, match="repeat this") as failure:
-            command(home, "backup", tmp_path / "backup")
+            command(home, "backup", tmp_path / "backup", *flags)
         assert failure.value.exit_code == 1
-    command(home, "backup", tmp_path / "backup")
+    command(home, "backup", tmp_path / "backup", *flags)
     assert ledger(tmp_path / "backup").run("killed").state == "cancelled"
     command(tmp_path / "backup", "verify")
 

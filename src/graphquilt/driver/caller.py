@@ -126,6 +126,7 @@ class Caller:
                 continue
             with suppress(DeposedError), self._turn:
                 fleet = self._begin_turn(term)
+                self._has_led = True
                 self._gather(fleet)
                 return job(fleet)
             self._say("this process was paused or cut off, and lost its turn; it will wait for another")
@@ -297,7 +298,7 @@ class Caller:
         return fleet
 
     def _is_idle(self, fleet: Fleet) -> bool:
-        """Whether we lack our input, or lead a run without workers."""
+        """Whether we lack our input, or lead a run or a job without workers."""
         has_workers = any(each.code_version or each.is_starting for each in fleet.engine.machines().values())
         return not self._is_submitted or (self._has_led and not has_workers)
 

@@ -138,7 +138,7 @@ def _require_no_cluster(*homes: Home) -> None:
 
 
 def _copy(source: Home, target: Home, excused: Excused, *, allow_missing: bool) -> Copied:
-    state = _fresh_start(_read_catalog(source))
+    state = _fresh_start(moment := _read_catalog(source))
     identity = state.entries[IDENTITY_KEY].value.decode()
     ledger = Ledger(cast(Catalog, _Moment(state)))
     blobs = source.storage.blobs()
@@ -163,9 +163,11 @@ def _copy(source: Home, target: Home, excused: Excused, *, allow_missing: bool) 
     lasting += Inventory(ledger, copies).refs(with_caches=False)
     needed = _needed(ledger, lasting, excused)
     missing = set(map(_name, lasting)) - sound
-    if needed - sound and not allow_missing:
+    if needed - sound and (not allow_missing or _was_overtaken(source, moment, needed - sound)):
         for space in copies.spaces():
             copies.sweep(space)
+        if allow_missing:
+            raise _OvertakenError
         _require_all(source, needed - sound, "has lost or damaged", excused)
     if sound - _precious_files(target.storage.files(), copies).keys():
         raise GraphquiltError(
@@ -307,6 +309,15 @@ def _copy_blob(source: Bucket, target: Blobs, file: tuple[str, BlobRef]) -> bool
     target.put(Sealed(ref, data))
     crash_point("while-copying-a-home")
     return True
+
+
+def _was_overtaken(source: Home, moment: State, missing: set[str]) -> bool:
+    """Whether the catalog has since given up one of these blobs, whatever else the home has lost."""
+    now = _read_catalog(source)
+    if now.revision == moment.revision:
+        return False
+    lasting = Inventory(Ledger(cast(Catalog, _Moment(now))), source.storage.blobs()).refs(with_caches=False)
+    return not missing.issubset(map(_name, lasting))
 
 
 def _require_all(source: Home, missing: Collection[str], how: str, excused: Excused) -> None:
