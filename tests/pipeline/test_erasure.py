@@ -131,3 +131,26 @@ def test_a_small_component_that_has_lost_only_a_few_of_its_edges_stays_where_it_
     before = night(tmp_path, "before", [leaves])
     after = night(tmp_path, "after", [leaves[:, leaves[1] % 6 > 0]], before.manifest)
     assert np.median((by_id(before)[0][PEOPLE] * by_id(after)[0][PEOPLE]).sum(axis=1)) > 0.7
+
+
+def test_a_night_that_only_gains_edges_does_not_draw_the_communities_together(tmp_path):
+    """The figure is .007, and would be .021 if the nodes that have gained started their last round anew."""
+
+    def tightness(done):
+        vectors, _ = by_id(done)
+        return np.linalg.norm(vectors[:NODES].reshape(COMMUNITIES, 100, -1).mean(axis=1), axis=1).mean()
+
+    random, nodes = np.random.default_rng(0), np.arange(NODES)
+    noise = np.stack([nodes.repeat(10), random.integers(NODES, size=10 * NODES)])
+    some = nodes[::2]
+    new = np.stack([some, some // 100 * 100 + (some + 1 + random.integers(99, size=len(some))) % 100])
+    before = night(tmp_path, "before", [noise])
+    after = night(tmp_path, "after", [noise, new], before.manifest)
+    assert tightness(after) - tightness(before) < 0.014
+
+
+def test_a_night_forgets_erased_purchases_that_new_ones_hide(tmp_path):
+    kept = [purchases(30, 1), purchases(3, 1)]
+    before = night(tmp_path, "before", kept[:1], secret=2)
+    after = night(tmp_path, "after", kept, before.manifest)
+    assert leaning(after, kept) < leaning(before, kept[:1]) / 10

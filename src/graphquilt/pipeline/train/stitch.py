@@ -249,7 +249,9 @@ def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objec
         stitching.blend(model, objective, blended)
     elif flags and around and not attempt.recut:
         # The bystanders shed what they took from a node's old vector, and then it starts among them again.
-        restarting = flags.forgetting & (task.spec.is_incremental & ~flags.gained | ~flags.changed)
+        # On a full night, one that has gained does not: in a growing log that would be most popular nodes.
+        goes_on = flags.gained & flags.changed if task.spec.is_incremental else flags.gained | flags.changed
+        restarting = flags.forgetting & ~goes_on
         stitching.blend(model, objective, moving & (restarting if is_last else around.bystanders))
     phase = phase._replace(epochs=phase.epochs * attempt.effort)
     seed = derive(task.spec.settings.seed, attempt.seed, turn, task.index)
