@@ -25,6 +25,7 @@ as a mean of three graphs. A fresh run gave 0 to 3 on a like graph, and the rest
 | Before; now | 9.7; 8.3 | 16.3; 15.7 |
 | ... if most other nodes gain an edge too | 12.0; 12.0 | 13.0; 12.3 |
 
-Dropping that start for every node gave the same recall, but two to nine times the `leaning` of `tests/pipeline/test_erasure.py`. The bits of continued nights change, so the code version is 120.
+Dropping that start for every node gave the same recall, but two to nine times the `leaning` of `tests/pipeline/test_erasure.py`. Beauty went from .1421 to .1416, and keeps its floor. `takeover.py` gives .477 on the next night. The original cases of ni1, ni2 and ni12 still pass.
+The bits of continued nights change, so the code version is 120.
 
 **Test.** `test_a_night_that_only_gains_edges_does_not_draw_the_communities_together`. `test_a_night_forgets_erased_purchases_that_new_ones_hide` guards the other side.
