@@ -124,7 +124,7 @@ def night_or_refresh() -> str | None:
     lake = [Variable.get("graphquilt_graphs"), f"--window={Variable.get('graphquilt_window')}"]
     runs = all_runs()
     if run_id in runs:
-        is_night = bool(status(run_id)["exports"])
+        is_night = any(export["with_run"] for export in status(run_id)["exports"])
     elif latest_run(runs, "running", "published")["date"] > date:
         return None
     else:  # So the next hour makes up for a night that was skipped, has failed, was held or was rolled back.

@@ -1,6 +1,8 @@
 """What the DAGs in deploy/airflow ask of the command. The home is real, and Airflow is a stand-in."""
 
+import json
 import runpy
+import subprocess
 import sys
 from datetime import UTC, datetime
 from pathlib import Path
@@ -73,3 +75,19 @@ def test_no_refresh_follows_a_night_that_lacks_its_export(at, monkeypatch):
     crashed(at, monkeypatch, "after-publication", 7, 0)
     assert at(7, 1)
     assert not at(7, 2)
+
+
+def test_a_refresh_is_repeated_as_one_though_it_has_been_exported_since(at, monkeypatch):
+    assert at(7, 0)
+    assert not at(7, 1)
+    ask = subprocess.check_output
+
+    def with_an_export(words):
+        """As a cluster of our own records one that a reader asks for."""
+        status = json.loads(ask(words))
+        return json.dumps(
+            status | {"exports": [*status["exports"], {"with_run": False, "state": "complete"}]}
+        )
+
+    monkeypatch.setattr(subprocess, "check_output", with_an_export)
+    assert not at(7, 1)

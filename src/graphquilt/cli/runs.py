@@ -397,17 +397,19 @@ def _export_options(
         echo(f"warning: {error}. The run goes ahead, and its export will be tried after it", err=True)
         return options
     if claim:  # Another home may have a run of the same ID.
-        digest = once_reached(lambda: _digest_of(home, request.run_id), request.deadline)
-        places.require_digest(places.open_place(options.place), claim, digest)
+        record = once_reached(lambda: _record_of(home, request.run_id), request.deadline)
+        if not (record and record.is_resumable):  # It may have ended before a restore. Its export will tell.
+            digest = record.facts.digest if record and record.facts else None
+            places.require_digest(places.open_place(options.place), claim, digest)
     return options
 
 
-def _digest_of(home: Home, run_id: str) -> str | None:
+def _record_of(home: Home, run_id: str) -> "RunRecord | None":
     if not home.exists():
         return None
     with open_ledger(home) as ledger:
         stored = ledger.stored(run_id)
-    return stored.record.facts.digest if stored and stored.record.facts else None
+    return stored.record if stored else None
 
 
 def _announce_export(export: "ExportStatus", *, is_published: bool) -> None:

@@ -407,7 +407,9 @@ def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
         doomed = [run for run, _ in runs if run.retired and not _is_read(ledger, run, needed, runs)]
         try:
             spaces -= sharing.by_space(blobs, (run for run, _ in runs if run not in doomed)).keys()
-            break
+            # A cache that is gone raises nothing, and may have handed its blobs on.
+            if {run.cache for run, _ in runs if run.cache} <= {run.cache for run, _ in ledger.all_stored()}:
+                break
         except BlobLostError:  # We hold nothing, but a record changes before what it names is freed.
             if ledger.all_stored() == runs:
                 raise

@@ -32,6 +32,7 @@ async def accept(server: uvicorn.Server, listener: socket.socket) -> None:
     """The oldest stranger makes room for a new one, even in the midst of its TLS handshake."""
     loop = asyncio.get_running_loop()
     room = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2, _MOST_STRANGERS)
+    closing_seconds = _SENDING_SECONDS if server.config.ssl else None  # They include sending the last answer.
     tasks: set[asyncio.Task[None]] = set()
     strangers: dict[socket.socket, asyncio.Task[None]] = {}
 
@@ -39,7 +40,9 @@ async def accept(server: uvicorn.Server, listener: socket.socket) -> None:
         forget = partial(strangers.pop, connection, None)
         protocol = _Protocol(server.config, server.server_state, {ADMIT: forget})
         try:
-            await loop.connect_accepted_socket(lambda: protocol, connection, ssl=server.config.ssl)
+            await loop.connect_accepted_socket(
+                lambda: protocol, connection, ssl=server.config.ssl, ssl_shutdown_timeout=closing_seconds
+            )
             await protocol.lost.wait()
         except OSError as error:
             log.debug("a handshake failed: %s", error)
