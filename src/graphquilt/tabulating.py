@@ -156,7 +156,7 @@ def tabulate(
 
         def guarded(perform_all: PerformAll) -> PerformAll:
             """A table of suspects is only a step on the way to groups, which nobody loads."""
-            return perform_all if wanted.screen else until_rolled_back(ledger, run, perform_all)
+            return perform_all if wanted.screen else until_rolled_back(pin.home, ledger, run, perform_all)
 
         def lead(fleet: Fleet) -> Exported:
             on_workers = partial(exports.perform_all, fleet, lambda _, news: say(news))

@@ -284,3 +284,18 @@ def test_a_night_does_not_write_the_export_of_a_run_that_0_3_rolled_back(fleet, 
     ledger.roll_back("mon")
     fleet.end_due()
     assert fleet.client.wait(export).state == "complete" and exported_run(place) == "mon"
+
+
+def test_a_writer_from_before_a_restore_spares_the_mark_of_its_repeat(
+    fleet, run, place, tmp_path, monkeypatch
+):
+    def restore_and_repeat():
+        backups.restore(Home(tmp_path / "backup"), Home(fleet.home))
+        with graphquilt.open(fleet.home) as again:
+            again.groups("product", seeds=[1], out=place)
+
+    backups.back_up(Home(fleet.home), Home(tmp_path / "backup"))
+    before_the_mark(monkeypatch, place, restore_and_repeat)
+    with pytest.raises(RefusedError, match="restored"):
+        run.groups("product", seeds=[1], out=place)
+    assert "_SUCCESS" in contents(place)

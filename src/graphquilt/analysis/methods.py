@@ -92,7 +92,7 @@ class Analyses(Reader):
             found = search.among(suspects)
         if options:
             claim = places.Claim.of(options, run_id=self.id, digest=self.digest)
-            perform_all = until_rolled_back(pin.ledger, pin.record, in_threads(pin.blobs))
+            perform_all = until_rolled_back(pin.home, pin.ledger, pin.record, in_threads(pin.blobs))
             found.write(places.open_place(options.place), claim, perform_all)
         return found
 

@@ -1,10 +1,11 @@
 """An export that its client sees through alone has no record. A rollback must stop its mark all the same."""
 
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UnknownRunError
+from graphquilt.home import Home
 from graphquilt.published.export import places
 from graphquilt.published.export.tasks import ExportTask, Mark, PerformAll, Written
 from graphquilt.runs.exporting.records import Delivery, Exports, NotDueError, delivery_key
@@ -15,7 +16,7 @@ from graphquilt.storage.catalog import CatalogReplacedError
 from graphquilt.storage.catalog.commit_log import NotWrittenError
 
 
-def until_rolled_back(ledger: Ledger, run: RunRecord, perform_all: PerformAll) -> PerformAll:
+def until_rolled_back(home: Home, ledger: Ledger, run: RunRecord, perform_all: PerformAll) -> PerformAll:
     """`run` is the record as it was opened. Whoever opens a run that has been rolled back means that one."""
 
     def perform(tasks: Sequence[ExportTask]) -> list[Written]:
@@ -30,7 +31,9 @@ def until_rolled_back(ledger: Ledger, run: RunRecord, perform_all: PerformAll) -
                 try:
                     patiently(partial(_unless_rolled_back, ledger, run))
                 except NotDueError:
-                    _take_back(place, tasks[0].claim, run)
+                    # After a restore the mark may be a later command's, which only a rollback may undo.
+                    if not _is_replaced(ledger) or patiently(partial(_is_rolled_back_now, home, run)):
+                        _take_back(place, tasks[0].claim, run)
                     raise
 
         try:
@@ -64,13 +67,23 @@ def _is_replaced(ledger: Ledger) -> bool:
     return False
 
 
+def _is_rolled_back_now(home: Home, run: RunRecord) -> bool:
+    """By the catalog that the home has now."""
+    with (
+        closing(Home(home.location, is_reader=True).existing_catalog()) as catalog,
+        suppress(UnknownRunError),
+    ):
+        return Ledger(catalog).find_again(run.id, run.space).record.rolled_back
+    return False
+
+
 def _take_back(place: places.Place, claim: places.Claim, run: RunRecord) -> None:
     try:
         places.require_claim(place, claim)
         place.remove(places.SUCCESS)
     except (UnavailableError, places.OutOfReachError) as error:
         raise NotDueError(
-            f"run {run.id} was rolled back, or its home restored, as {place.name} was being marked. "
+            f"run {run.id} was rolled back as {place.name} was being marked complete. "
             f"Delete its {places.SUCCESS} yourself, since we could not: {error}"
         ) from error
 
@@ -84,7 +97,7 @@ def _unless_rolled_back(ledger: Ledger, run: RunRecord) -> Stored | None:
     except CatalogReplacedError as error:
         raise NotDueError(
             f"the home was restored or replaced after run {run.id} was opened, and may have rolled that back "
-            "since. So nothing of it is marked complete: open it again"
+            "since. So this is not confirmed as complete: open the run again"
         ) from error
     if stored.record.rolled_back:
         raise NotDueError(
