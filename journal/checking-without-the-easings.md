@@ -66,3 +66,10 @@ Ten names of tests had gone by d3031cf2.
 | Two on a reader's and an upload's lapsed hold | Renamed, with the same assertions. They end both of a hold's leases |
 | One member permits a partition | Stricter. It lost only the demand that no quorum be asked, which was kn14 |
 | The old version keeps nobody out while it is paused in a write | A writer now waits, which is the cost of kn28. The old test let a confirmed write be lost |
+
+## The recorder's check of `verify`
+
+The recorder blamed `verify` for passing a run that had no copy on the corrupted store, which was that of a resting machine. So the test was wrong, and e6e832b5 changed it in two ways. A second reader judged them by reading.
+
+- It skips the check if that store has stored nothing since the run was submitted. That stays. It also skips a refresh whose only copies there are shared ones, which the old check might have covered.
+- It no longer corrupted a resting machine. That is undone, since it changed which faults a seed gives.
