@@ -25,9 +25,10 @@ A bucket now has the file too. It is written after the commit, outside the clien
 A log of an earlier release does not say where it ends, and SQLite's file does not say whether a `-wal` belonged to it. A cut copy of today has the catalog of a whole copy of yesterday.
 So `restore` refuses both, and `--is-whole` settles it. Unlike `--allow-missing`, that waives no other check.
 
-**Backups by 0.4.** Take a home that 0.4 restored, and a copy that lacks every commit since. It has the same files as a backup by 0.4, which is a restore into a new place.
-At first we accepted both, since a refusal comes on the day that a backup is needed. But that refusal loses nothing and names its remedy, so both now take `--is-whole`.
+**Still open.** Take a home that 0.4 restored, and a copy that lacks every commit since. It has the same files as a backup by 0.4, which is a restore into a new place.
+We built a refusal of both (297e577e), which closed this, and then undid it. It refused every backup that `graphquilt backup` made before the upgrade, on the day that one is needed, though what users stored must open unchanged.
+It would also have put `--is-whole` into their scripts, where it waives this check for every plain copy of an earlier release. We judged that worse than this one case.
 
-**Cost.** One more request for each lasting commit in a bucket. A store that allows one write a second to a name slows those commits to that. Neither was timed. Restoring an older backup or plain copy takes a flag.
+**Cost.** One more request for each lasting commit in a bucket. A store that allows one write a second to a name slows those commits to that. Neither was timed. Restoring an older plain copy takes a flag.
 
-**Tests.** `test_a_copy_of_a_bucket_that_lacks_only_its_last_commits_is_refused`, `test_a_late_note_of_a_buckets_end_takes_nothing_back`, `test_a_plain_copy_of_an_earlier_releases_home_takes_the_users_word`, `test_a_copy_that_lacks_every_commit_since_a_restore_by_0_4_is_not_restored`.
+**Tests.** `test_a_copy_of_a_bucket_that_lacks_only_its_last_commits_is_refused`, `test_a_late_note_of_a_buckets_end_takes_nothing_back`, `test_a_plain_copy_of_an_earlier_releases_home_takes_the_users_word`, `test_a_backup_by_0_4_is_restored_as_that_release_said`, and the expected failure `test_a_copy_that_lacks_every_commit_since_a_restore_by_0_4_is_not_restored`.

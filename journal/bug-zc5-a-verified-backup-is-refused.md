@@ -1,4 +1,4 @@
-# zc5: a backup by 0.4 was refused only once it had been verified
+# zc5: a backup by 0.4 is refused once it has been verified (open)
 
 **Who found it.** An outside test of the fixes to homes and exports.
 
@@ -6,9 +6,6 @@
 
 **Cause.** `verify` holds the run, which commits. The log is then no longer as `backup` left it, and 0.4 notes no end.
 
-**How it was settled.** Not by accepting that backup. A backup by 0.4 cannot be told from a cut copy ([uc7](bug-uc7-a-cp-that-was-cut-short-was-restored.md)), so the mistake was to accept the unverified one. Every such backup now takes `--is-whole`, and the upgrade steps say so.
-To pass over commits that only concern leases would have let more cut copies pass, since a night begins with such commits.
+**Why it is open.** No fix was built. One was weighed: to pass over commits that only concern leases. But a night begins with such commits, so more cut copies of a home that 0.4 restored would pass (uc7). Undoing the check would let all cut copies of older homes pass. Both lose data, and this refusal loses none and names its remedy.
 
-**Cost.** A script that restores an older backup needs the flag.
-
-**Test.** `test_a_backup_by_0_4_takes_the_users_word_whether_or_not_it_was_verified`.
+**Test.** `test_a_backup_by_0_4_is_restored_though_it_was_verified`, which is expected to fail.

@@ -1,16 +1,18 @@
 """Open bugs of homes that are put back or upgraded, and of erasure."""
 
+import shutil
 from contextlib import closing
 
 import pytest
 
 import graphquilt
-from graphquilt.errors import UsageError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs import completion
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog.decisions import Decision
 from tests import earlier_homes
+from tests.earlier_releases import Release
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.runs.test_backups import contents, copy_of
 from tests.runs.test_unknown_runs import is_there, write
@@ -44,6 +46,28 @@ def test_a_cut_copy_is_not_restored_though_a_reader_has_opened_it(tmp_path):
     graphquilt.open(cut).close()
     with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(UsageError):
         earlier_homes.command(tmp_path / "new", "restore", cut)
+
+
+@open_bug("uc7")
+def test_a_copy_that_lacks_every_commit_since_a_restore_by_0_4_is_not_restored(tmp_path):
+    """It has just the files of a backup by that release."""
+    earlier, beside = earlier_homes.unpack(tmp_path)
+    old, home = Release("0.4-late", tmp_path), tmp_path / "restored"
+    assert old.command(home, "restore", earlier)[0] == 0
+    copy = shutil.copytree(home, tmp_path / "copy")
+    assert old.command(home, "upload", beside / "edges", "store://later")[0] == 0
+    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
+        earlier_homes.command(tmp_path / "new", "restore", copy)
+
+
+@open_bug("zc5")
+def test_a_backup_by_0_4_is_restored_though_it_was_verified(tmp_path):
+    home, _ = earlier_homes.unpack(tmp_path)
+    old, backup = Release("0.4-late", tmp_path), tmp_path / "backup"
+    assert old.command(home, "backup", backup)[0] == 0
+    assert old.command(backup, "verify")[0] == 0
+    with where_it_shows(UsageError, "--is-whole"):
+        earlier_homes.command(tmp_path / "new", "restore", backup)
 
 
 @open_bug("wb2")

@@ -647,24 +647,8 @@ def test_a_fence_that_names_its_own_generation_is_reported(tmp_path, graph, monk
     assert "store://first" in command(home, "graphs")
 
 
-def test_a_copy_that_lacks_every_commit_since_a_restore_by_0_4_is_not_restored(tmp_path):
-    """It has just the files of a backup by that release."""
-    earlier, beside = earlier_homes.unpack(tmp_path)
-    old, home = Release("0.4-late", tmp_path), tmp_path / "restored"
-    assert old.command(home, "restore", earlier)[0] == 0
-    copy = shutil.copytree(home, tmp_path / "copy")
-    assert old.command(home, "upload", beside / "edges", "store://later")[0] == 0
-    with pytest.raises(UsageError, match="--is-whole"):
-        command(tmp_path / "new", "restore", copy)
-
-
-@pytest.mark.parametrize("was_verified", [False, True])
-def test_a_backup_by_0_4_takes_the_users_word_whether_or_not_it_was_verified(tmp_path, was_verified):
+def test_a_backup_by_0_4_is_restored_as_that_release_said(tmp_path):
     home, beside = earlier_homes.unpack(tmp_path)
-    old, backup = Release("0.4-late", tmp_path), tmp_path / "backup"
-    assert old.command(home, "backup", backup)[0] == 0
-    assert not was_verified or old.command(backup, "verify")[0] == 0
-    with pytest.raises(UsageError, match="--is-whole"):
-        command(tmp_path / "new", "restore", backup)
-    command(tmp_path / "new", "restore", backup, "--is-whole")
+    assert Release("0.4-late", tmp_path).command(home, "backup", tmp_path / "backup")[0] == 0
+    command(tmp_path / "new", "restore", tmp_path / "backup")
     earlier_homes.assert_whole(tmp_path / "new", beside)

@@ -13,9 +13,9 @@ if TYPE_CHECKING:
 # Saves what is left of a damaged home or backup; nothing was measured. Off, because the runs that lack a blob
 # cannot be read in full. Give it when there is no whole copy. See journal/restoring-under-new-names.md.
 AllowMissing = Annotated[bool, Option("--allow-missing", help="Do without blobs that are lost or damaged.")]
-# Restores an earlier release's backup or plain copy. Off, because a copy that was cut short looks the same.
-# Give it if the copying is known to have ended. See journal/bug-uc7-a-cp-that-was-cut-short-was-restored.md.
-IsWhole = Annotated[bool, Option("--is-whole", help="Vouch for an older copy that cannot show it is whole.")]
+# Restores a plain copy of an earlier release's home. Off, because one that was cut short looks the same. Give
+# it if the copying is known to have ended. See journal/bug-uc7-a-cp-that-was-cut-short-was-restored.md.
+IsWhole = Annotated[bool, Option("--is-whole", help="Vouch for a plain copy that cannot show it is whole.")]
 
 
 def backup(

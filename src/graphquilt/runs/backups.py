@@ -92,7 +92,7 @@ def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
 def restore(backup: Home, home: Home, *, allow_missing: bool = False, is_whole: bool = False) -> Copied:
     """Until its switch, the home is as it was. What it had before stays where it is.
 
-    `is_whole` is the user's word for a copy that cannot show it.
+    `is_whole` is the user's word for a plain copy that cannot show it.
     """
     _require_no_cluster(backup, home)
     if not allow_missing:
@@ -248,8 +248,9 @@ def _require_the_logs_end(backup: Home, *, is_whole: bool) -> None:
     elif end and end.log == state.log:
         is_cut, doubt = end.revision > state.revision, ""
     else:
+        is_as_backup_left_it = state.revision > 1 and state.nonce == state.log != ""
         is_cut = state.notes_its_end and not end
-        doubt = "does not say where it ends, as none did before version 0.5"
+        doubt = "" if is_as_backup_left_it else "does not say where it ends, as none did before version 0.5"
     if is_cut or not has_a_later_name:
         raise UsageError(
             f"{files.url}/{commit_log.FOLDER} lacks its last files, as a copy does that was cut short, "
