@@ -11,11 +11,11 @@ from pathlib import Path
 import pytest
 
 from graphquilt.cluster import processes
-from graphquilt.cluster.backup import back_up
+from graphquilt.cluster.backup import Backup, back_up
 from graphquilt.cluster.health import cluster_status
 from graphquilt.cluster.marks import Mark
 from graphquilt.cluster.reports import NodeReport
-from graphquilt.cluster.restore import _next_epoch, found, restore
+from graphquilt.cluster.restore import _next_epoch, _Steps, found, restore
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home, Port
 from graphquilt.runs.ledger import Ledger
@@ -453,6 +453,30 @@ def test_a_new_catalog_takes_no_disk_of_the_right_one_that_is_put_back(
     await_reason(catalog, last, "its disk holds another catalog")
     go_on(catalog)
     assert_whole(catalog, {"early"})
+
+
+def test_a_restore_keeps_a_readers_hold_that_only_one_side_of_a_fork_has(
+    catalog: LocalCluster, monkeypatch
+) -> None:
+    """A writer's hold is not brought back: it may have been ended since, and what it wrote deleted."""
+    with closing(catalog.home.catalog()) as client:
+        client.commit(expect={}, put={"runs/monday": b'{"space": "run-a"}'})
+        lease = client.grant(600)
+        client.commit(expect={}, put={"lasting/run-a/1/2": b"1", "lasting/graph-b/1/2": b"1"}, lease=lease)
+    read = _Steps.read
+
+    def read_a_fork(steps: _Steps) -> dict[str, Backup]:
+        folders = read(steps)
+        knowing = next(name for name, folder in folders.items() if folder.values("lasting/"))
+        return {
+            name: folder.model_copy(update={"revision": folder.revision + 9, "keys": folder.unleased()})
+            for name, folder in folders.items()
+        } | {knowing: folders[knowing]}
+
+    monkeypatch.setattr(_Steps, "read", read_a_fork)
+    restore(catalog.home)
+    with closing(catalog.home.catalog()) as client:
+        assert (Holds(client).kept(), client.renew(lease)) == ({"run-a"}, True)
 
 
 def test_a_restore_keeps_the_very_last_hold_though_the_first_member_lacks_it(catalog: LocalCluster) -> None:

@@ -1,6 +1,13 @@
 """Open bugs of a catalog member that is resumed from a snapshot of its memory."""
 
+from unittest.mock import Mock
+
+import pytest
+
+from graphquilt.cluster import forks
 from graphquilt.cluster.marks import Mark, highest_head
+from graphquilt.cluster.membership.checkup import AGREEMENT
+from graphquilt.errors import UnavailableError
 from graphquilt.storage.catalog.head import Head
 from tests.cluster.catalog_model import STALE, Model, Scene
 from tests.known_bugs.expected import open_bug, where_it_shows
@@ -11,6 +18,24 @@ def test_three_machines_answer_nothing_stale():
     wrong, _ = Model(Scene(3, goes_back="memory")).search(until=STALE)
     with where_it_shows():
         assert STALE not in wrong
+
+
+@open_bug("qb2")
+def test_a_member_repeats_its_own_restore_if_that_was_interrupted(monkeypatch):
+    member = Mock(state=Mock(waiting_for=AGREEMENT))
+
+    def interrupted(*_, **__):
+        member.state.waiting_for = "the other catalog members, since its own disk is of an earlier epoch"
+        raise UnavailableError("the new epoch has not formed")
+
+    monkeypatch.setattr(forks, "restore", restore := Mock(side_effect=interrupted))
+    monkeypatch.setattr(forks, "epoch_to_mend", lambda *_: "epoch")
+    monkeypatch.setattr(forks, "time", Mock(sleep=Mock(side_effect=[None] * 20 + [KeyboardInterrupt])))
+    with pytest.raises(KeyboardInterrupt):
+        forks.keep_mending(Mock(), Mock(), member)
+    assert restore.called
+    with where_it_shows():
+        assert restore.call_count > 1
 
 
 @open_bug("k25")

@@ -6,6 +6,7 @@ import tempfile
 import zlib
 from base64 import b64decode, b64encode
 from collections import Counter
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import groupby
 from pathlib import Path
@@ -164,6 +165,20 @@ class Backup(Frozen):
     def with_holds_of(self, latest: "Backup") -> Self:
         """Readers may have opened runs since the backup was made."""
         keys = {key.name: key for key in self.keys} | {key.name: key for key in latest.keys if key.is_a_hold}
+        return self.model_copy(update={"keys": tuple(sorted(keys.values()))})
+
+    def with_readers_of(self, folders: Iterable["Backup"]) -> Self:
+        """Holds are not chained, so after a fork any folder of the epoch may have one that we lack.
+
+        Only those on runs are taken. A writer's may have been ended since, and what it wrote deleted.
+        """
+        from graphquilt.runs.records import RunOutline  # A supervisor must stay light.
+
+        spaces = {RunOutline.of(b64decode(record)).space for record in self.values("runs/").values()}
+        wanted = tuple(f"{prefix}{space}/".encode() for space in spaces for prefix in (LIVE, LASTING))
+        theirs = (key for folder in folders if folder.epoch == self.epoch for key in folder.keys if key.lease)
+        keys = {key.name: key for key in theirs if b64decode(key.name).startswith(wanted)}
+        keys |= {key.name: key for key in self.keys}
         return self.model_copy(update={"keys": tuple(sorted(keys.values()))})
 
     @property

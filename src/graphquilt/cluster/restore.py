@@ -59,7 +59,9 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         )
         if may_be_a_copy(disks, best, chosen):
             chosen = chosen.with_exports_left_to_clients()
-        steps.enter(epoch, chosen.with_holds_of(best) if best else chosen)
+        if best:
+            chosen = chosen.with_holds_of(best.with_readers_of(folders.values()))
+        steps.enter(epoch, chosen)
     _await_forming(home, present, epoch)
     _fence(home, epoch)
     return epoch

@@ -120,6 +120,10 @@ class Member:
         # etcd ends by itself if its data is damaged, or lacks what it had acknowledged, or it was removed.
         has_crashed = self._process is not None and (self._process.returncode or 0) >= 0
         self._process = None
+        # It also ends if its disk is full. To give up its vote then would only leave it with no copy at all.
+        if has_crashed and self.disk.slot() and not self.disk.has_room_for_a_copy():
+            log.warning("this member's etcd has ended, and its disk is too full for a new copy")
+            has_crashed = False
         while not self._is_halted():
             evidence = Evidence(self._home, self._node, self.disk)
             if objection := evidence.objection_to_its_host() or self._awaited_volume():

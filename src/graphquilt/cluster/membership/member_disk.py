@@ -31,6 +31,7 @@ from graphquilt.storage.durable import (
 
 SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
 _SET_ASIDE: Final = "set-aside-"
+_LOG_FILE_BYTES: Final = 64_000_000
 _SHORTAGES: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
@@ -84,6 +85,11 @@ class MemberDisk:
 
     def free_slot(self) -> str:
         return min(SLOTS, key=lambda slot: slot == self.slot())
+
+    def has_room_for_a_copy(self) -> bool:
+        """A copy takes the database and two files of etcd's log."""
+        database = sum(file.stat().st_size for file in self.folder.glob(f"{self.slot()}/member/snap/db"))
+        return shutil.disk_usage(self.folder).free >= database + 2 * _LOG_FILE_BYTES
 
     def state(self) -> DiskState:
         if (slot := self.slot()) is None:
