@@ -28,4 +28,4 @@ Every night was published, and `verify` then found two sound copies of everythin
 **Fix.** None. We found no wait beyond what the store's delay explains. Going round such a store takes reads that overtake it, which 16b6d4a6 removed, and the same for writes. That is a design for speed, and needs a trial on a fleet.
 A cluster this small cannot say why the 240 machines were slower than before, so a regression there is still not ruled out.
 
-**Test.** None, since only time is lost, and tests do not time behaviour.
+**Test.** `test_reads_go_round_a_store_that_is_always_slow_and_never_late`, an expected failure.
