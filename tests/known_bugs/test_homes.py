@@ -5,7 +5,6 @@ from contextlib import closing
 
 import pytest
 
-import graphquilt
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs import completion
@@ -14,7 +13,6 @@ from graphquilt.storage.catalog.decisions import Decision
 from tests import earlier_homes
 from tests.earlier_releases import Release
 from tests.known_bugs.expected import open_bug, where_it_shows
-from tests.runs.test_backups import contents, copy_of
 from tests.runs.test_unknown_runs import is_there, write
 
 
@@ -32,20 +30,6 @@ def test_a_late_deletion_spares_a_bucket_that_was_copied_back_and_not_yet_verifi
             Bucket.delete(*request)
         with where_it_shows():
             assert blobs.audit([vectors], deep=True) != [0]
-
-
-@open_bug("hm3")
-def test_a_cut_copy_is_not_restored_though_a_reader_has_opened_it(tmp_path):
-    home, _ = earlier_homes.unpack(tmp_path)
-    earlier_homes.command(home, "rollback")
-    earlier = contents(home)
-    earlier_homes.command(home, "rollback")
-    cut = copy_of(home, str(tmp_path / "cut"), earlier.__contains__)
-    with pytest.raises(UsageError, match="cut short"):
-        earlier_homes.command(tmp_path / "new", "restore", cut)
-    graphquilt.open(cut).close()
-    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(UsageError):
-        earlier_homes.command(tmp_path / "new", "restore", cut)
 
 
 @open_bug("uc7")

@@ -8,6 +8,7 @@ from itertools import count
 
 import pytest
 
+import graphquilt
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import bucket_catalog, log_end
@@ -121,8 +122,68 @@ def test_a_cut_copy_is_neither_verified_nor_backed_up(home, cut_copy, places, tm
 
 def test_verify_gives_no_note_to_a_copy_that_lacks_it(home, cut_copy, tmp_path):
     Bucket(copy := cut_copy()).delete([log_end.FILE])
-    command(copy, "verify")
+    with pytest.raises(GraphquiltError, match="lacks its last files"):
+        command(copy, "verify")
     assert_is_refused(copy, tmp_path)
+
+
+def test_a_cut_copy_is_not_restored_though_readers_have_opened_it(home, cut_copy, graph, tmp_path):
+    command(home, "rollback")
+    copy = cut_copy()
+    for _ in range(2):
+        before = ledger(copy).catalog.scan("holds/")
+        with graphquilt.open(copy):
+            assert ledger(copy).catalog.scan("holds/").keys() - before.keys()
+    assert_is_refused(copy, tmp_path)
+    command(copy, "upload", graph, "store://second")  # Whoever changes it has made it a home of its own.
+    command(copy, "verify")
+
+
+def test_a_reader_that_is_behind_a_writer_takes_the_home_for_no_cut_copy(home, cut_copy):
+    def be_overtaken(end):
+        patch.undo()
+        command(home, "rollback")
+        return end.read()
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(log_end.LogEnd, "read", be_overtaken)
+        graphquilt.open(home).close()
+    command(home, "verify")
+
+
+def test_a_late_reader_of_a_cut_copy_leaves_a_writers_note(home, cut_copy, graph):
+    def be_overtaken(end, cut):
+        patch.undo()
+        command(copy, "upload", graph, "store://second")
+        end.put_out_of_reach(cut)
+
+    command(home, "rollback")
+    copy = cut_copy()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(log_end.LogEnd, "put_out_of_reach", be_overtaken)
+        graphquilt.open(copy).close()
+    command(copy, "verify")
+
+
+def test_verify_reads_the_blobs_of_a_copy_that_it_refuses(home, cut_copy, monkeypatch):
+    """That makes the spares of a bucket that was put back by hand, but for its note."""
+    command(home, "rollback")
+    monkeypatch.setattr("graphquilt.runs.copies._problems", lambda _, refs, __: read.extend(refs) or [])
+    read = []
+    with pytest.raises(GraphquiltError, match="lacks its last files"):
+        command(cut_copy(), "verify")
+    assert read
+
+
+def test_verify_needs_no_right_to_write_after_a_writer_was_killed(home, cut_copy, impatient, monkeypatch):
+    def deny(*_):
+        raise AccessDeniedError("these keys only read")
+
+    with throttled():
+        ledger(home).catalog.commit(expect={}, put={"new": b"1"})
+    for files in Bucket, FolderFiles:
+        monkeypatch.setattr(files, "replace", deny)
+    assert "last-commit is behind" in command(home, "verify")
 
 
 def test_a_note_that_comes_late_to_a_folder_that_was_put_back_does_not_make_it_look_cut(

@@ -276,11 +276,9 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
     warn_of_weak_zones(home)
     verdicts: dict[str, copies.Verdict] = {}
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
-        if not home.cluster and home.storage.is_cut_short():  # The commits of our hold would hide that.
-            raise GraphquiltError(
-                f"{home.storage.root}/catalog lacks its last files, as a copy does that was cut short. "
-                "`graphquilt restore --allow-missing` takes it as far as it goes"
-            )
+        if not home.cluster and home.storage.is_cut_short():
+            # The blobs are still read, since that makes the spares of a bucket that was put back.
+            stack.callback(_refuse_cut_copy, home)
         has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()
         record = None if has_only_graphs else chosen_run(ledger, run_id)
         absent = copies.absent_stores(blobs, say)
@@ -313,7 +311,21 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
             echo(f"{what} is sound: {found}{uncounted}")
     if failures:
         raise GraphquiltError("; ".join(failures) + uncounted)
-    require_noted_end(home)
+    try:
+        if not home.cluster:
+            home.storage.mend_the_logs_end()
+    except AccessDeniedError:  # This command has changed nothing, so it has nothing to confirm.
+        echo("note: catalog/last-commit is behind. `verify` mends that with keys that may write")
+    except GraphquiltError:
+        require_noted_end(home)
+
+
+def _refuse_cut_copy(home: Home) -> None:
+    raise GraphquiltError(
+        f"{home.storage.root}/catalog lacks its last files, as a copy does that was cut short. "
+        "If it was put back by hand, copy catalog/last-commit too. "
+        "`graphquilt restore --allow-missing` takes it as far as it goes"
+    )
 
 
 def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> None:

@@ -122,10 +122,12 @@ class OwnStorage:
             self._log.mend_its_end()
 
     def is_cut_short(self) -> bool:
-        """Whether the note of `log_end` names a commit that the log lacks."""
+        """Whether the note of `log_end` is missing, or names a commit that the log lacks."""
+        log = self.catalog(start_over=False)
+        must_have_one = log.latest().notes_its_end
         end = log_end.End.parse(self.top().get(prefix_of(self._generation) + log_end.FILE))
-        state = self.catalog(start_over=False).latest()
-        return bool(end and end.log == state.log and end.revision > state.revision)
+        state = log.latest()
+        return end.log == state.log and end.revision > state.revision if end else must_have_one
 
     def _restored_logs(self) -> list[str]:
         """The later generations that have a catalog, whether or not the home was switched to them."""

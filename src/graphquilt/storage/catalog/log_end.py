@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Final, NamedTuple, Self
 
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Listing, path_of
+from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Listing, NotWrittenError, path_of
 from graphquilt.storage.catalog.folder_files import FolderFiles
 
 if TYPE_CHECKING:
@@ -36,6 +36,8 @@ class End(NamedTuple):
 
 
 RESTORED: Final = End(int(FENCE), "")
+OUT_OF_REACH: Final = RESTORED.revision // 2
+"""Noted in a copy that lacks commits, since holds and leases will take their revisions."""
 
 
 class LogEnd:
@@ -53,10 +55,26 @@ class LogEnd:
             return True
         return False
 
+    def read(self) -> End | None:
+        return End.parse(self._files.get(FILE))
+
+    def put_out_of_reach(self, cut: End) -> None:
+        """Only the note of a lasting commit undoes this."""
+        far = End(OUT_OF_REACH, cut.log).encode()
+        try:
+            if not isinstance(self._files, Bucket):
+                self._files.replace(FILE, far)
+                return
+            version = self._files.version(FILE)
+            if self.read() == cut and not self._files.replace(FILE, far, version) and self.read() == cut:
+                self._files.put(FILE, far)  # This store meets no such condition.
+        except UnavailableError as error:
+            raise NotWrittenError(str(error)) from error
+
     def mend(self, end: End) -> None:
         """Bring the note up to this end, or raise. A copy that has no note of its log must not gain one."""
         if self._noted != end:
-            noted = End.parse(self._files.get(FILE))
+            noted = self.read()
             if noted and noted.log == end.log and noted.revision < end.revision:
                 self._write(end)
 
