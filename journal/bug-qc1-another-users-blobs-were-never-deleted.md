@@ -1,4 +1,4 @@
-# qc1: another user's blobs were never deleted (partly open)
+# qc1: another user's blobs were never deleted
 
 **Who found it.** An outside test of shared folders, restores and upgrades.
 
@@ -8,8 +8,8 @@
 
 **Fix.** A new space gets the mode and the group of `blobs/`, and its owner too if root makes it. A `blobs/` with the sticky bit is left as it was.
 
-**Still open.** A space that an earlier version made keeps its mode, and a sweep that is denied there still says nothing. To raise from the sweep would end retention's whole pass at that space, on every night, so that the disk fills. It needs a way to go on and report what is left, which was not built.
+A space that an earlier version made keeps its mode, and only its owner or root can change that. To raise from the sweep would end retention's whole pass at that space, on every night, so that the disk fills. So a sweep goes on, and the folder's store remembers where it was denied. `graphs --remove`, `cancel` and `adopt --delete-unknown` then exit 2 and name the folder, and repeating them deletes it once they may. A night warns and exits 0, since its run is sound, and the next tries again.
 
 **Cost.** Five system calls for each new space.
 
-**Tests.** `test_whoever_may_delete_a_homes_other_blobs_may_delete_ours_whatever_the_umask`. `test_a_graph_whose_folder_is_another_users_is_not_said_to_be_removed` is expected to fail.
+**Tests.** `test_whoever_may_delete_a_homes_other_blobs_may_delete_ours_whatever_the_umask`. `tests/runs/test_denied_deletions.py` has those of the report.

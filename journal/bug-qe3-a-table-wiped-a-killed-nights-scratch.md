@@ -6,6 +6,8 @@
 
 **Cause.** A worker has one folder for each home, and any command that ends its turn removes it whole. Ray's code reads alike, and was not tried.
 
-**Why it is open.** It was found late, and no fix was built. Simply to keep the folder while a run is unfinished would leave the graph's edges on the workers with nobody due to remove them. Left to try: have such a command leave the workers as a killed driver does, so that they clear up after an hour.
+**Why it is open.** A fix of six lines was built for Dask: while a run can be resumed, a table leaves the workers as a killed driver does. In the original case 100 of 100 files stayed, and no task ran again. It was not kept, for three reasons that its code shows. Each table starts the scheduler's hour anew, so hourly tables would keep a dead night's edges on the workers without end. With the caller's own `Client`, that hour does not begin until the client closes. And Ray has no such timer. It needs a deadline that belongs to the scratch, and outlasts the next command.
+
+Two other ways were weighed. Simply to keep the folder would leave nobody due to remove it. To give tables a plugin and a folder of their own would leave the dead night's store on its port, which may be the only one that is open.
 
 **Test.** `test_a_table_that_ends_leaves_a_killed_nights_scratch_on_its_worker`, which is expected to fail.

@@ -1,31 +1,13 @@
 """Open bugs of homes that an earlier release has made."""
 
-from pathlib import Path
-
 import numpy as np
 
 import graphquilt
-from tests import earlier_homes
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.runs.test_backups import old
 from tests.storage.test_catalogs_of_0_3 import home, old_client
 
 __all__ = ["home", "old", "old_client"]
-
-
-@open_bug("qc1")
-def test_a_graph_whose_folder_is_another_users_is_not_said_to_be_removed(tmp_path, monkeypatch):
-    def deny(*_):
-        raise PermissionError
-
-    home, _ = earlier_homes.unpack(tmp_path)
-    blobs = set(Path(home).glob("blobs/graph*/*"))
-    assert blobs
-    with monkeypatch.context() as patch:
-        patch.setattr(Path, "rename", deny)
-        earlier_homes.command(home, "graphs", "--remove", "store://shop")
-    with where_it_shows():
-        assert not any(map(Path.exists, blobs))
 
 
 @open_bug("qc3")

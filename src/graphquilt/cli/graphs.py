@@ -114,8 +114,9 @@ def graphs(
                 until_answered(lambda: stored.remove(remove, lambda: _require_unused(ledger, remove)))
         for url in stored.urls():
             echo(_describe(stored, url))
-    if remove:
-        require_noted_end(home)
+        if remove:
+            require_noted_end(home)
+            stored.require_swept()
 
 
 def _require_unused(ledger: "Ledger", url: str) -> None:

@@ -217,6 +217,7 @@ def cancel(run_id: RunArgument, home: HomeOption) -> None:
         except UnavailableError as error:
             echo(f"a coordinator will free the rest of its blobs later: {error}", err=True)
     require_noted_end(home)
+    blobs.require_swept()
 
 
 def promote(run_id: RunArgument, home: HomeOption) -> None:
@@ -370,6 +371,7 @@ def adopt(
             for space in unknown:
                 sweep(space, ())
             free_abandoned(ledger, blobs)
+            blobs.require_swept()
             give_up(ledger)
         else:
             preserve(ledger, blobs)  # Now, so that it covers none of the runs to come.

@@ -23,7 +23,7 @@ from graphquilt.driver.recorder import deadline_reason
 from graphquilt.driver.turns import Turns, pid_namespace, start_of
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
-from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs import retention
 from graphquilt.runs.exporting.exporter import end_due, in_this_process
@@ -347,6 +347,10 @@ class Caller:
             )
         except UnavailableError as error:
             self._say(f"the next run will finish the cleaning up: {error}")
+        try:
+            fleet.blobs.require_swept()
+        except AccessDeniedError as error:  # The run is sound, so its command must not fail.
+            self._say_once(f"warning: {error}")
 
     def _drive(self, run: RunRecord, fleet: Fleet) -> None:
         def stop_if_ours_has_ended() -> None:

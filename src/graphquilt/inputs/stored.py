@@ -339,6 +339,9 @@ class StoredGraphs:
         self._sweep_known(spaces - self.spaces(), decision)
         del self._removing[url]
 
+    def require_swept(self) -> None:
+        self._blobs.require_swept()
+
     def _delete(self, url: str, parts: dict[str, Entry], require_unused: Callable[[], None]) -> None:
         """Each request expects the parts that we saw, since it may arrive after the name is used again."""
         doomed = set(map(_space_of, parts.values()))  # A part keeps its space, whatever its revision.

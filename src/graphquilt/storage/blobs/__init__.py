@@ -90,6 +90,10 @@ class Blobs(Protocol):
         Nothing is deleted if the catalog that `decided_by` read has been replaced or restored since.
         """
 
+    def require_swept(self) -> None:
+        """Raise if a sweep has left blobs in a folder for lack of rights. A sweep itself goes on."""
+        return
+
     def adopt(self) -> list[str]:
         """Make this catalog the owner of every storage node, and return the nodes that did not answer."""
         return []

@@ -241,19 +241,24 @@ class Disk:
                 precious.append(Path(self._path(space, digest)))
         removal.remove(precious, confirm)
 
-    def sweep(self, space: str, keep: Collection[str], confirm: Callable[[], None] | None = None) -> None:
+    def sweep(self, space: str, keep: Collection[str], confirm: Callable[[], None] | None = None) -> bool:
+        """Returns whether we had the right to."""
         check_space(space)
         folder = self.root / space
+        is_allowed = True
         if confirm and not is_scratch(space):
-            removal.remove_all_but(folder, keep, confirm)
+            is_allowed = removal.remove_all_but(folder, keep, confirm)
         else:
-            with suppress(OSError):
+            try:
                 for path in folder.iterdir():
                     if path.name not in keep:
                         path.unlink(missing_ok=True)
+            except OSError as error:
+                is_allowed = not isinstance(error, PermissionError)
         with suppress(OSError):
             folder.rmdir()
         self.drop_drafts(older_than=ABANDONED_SECONDS)
+        return is_allowed
 
     def spaces(self) -> set[str]:
         return {path.name for path in self.root.glob("*/") if SPACE.fullmatch(path.name)}

@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import closing, nullcontext
 from pathlib import Path
 
-from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch, removal
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk
 from graphquilt.storage.blobs.readings import Reading, Sections
@@ -35,6 +35,8 @@ class FolderBlobs(Blobs):
         self._disk = Disk(Path(path), is_private=is_private)
         self._turn = threading.Lock()
         self._has_seen_stamp = False
+        self._denied: set[str] = set()
+        """The spaces whose last sweep lacked the rights."""
 
     def put(self, blob: Sealed) -> BlobRef:
         ref = blob.ref
@@ -110,7 +112,17 @@ class FolderBlobs(Blobs):
             decided_by.confirm(identity)
         self._disk.stamp.check(identity)
         confirm = functools.partial(decided_by.confirm, identity) if decided_by else None
-        self._disk.sweep(space, {ref.digest for ref in keep}, confirm)
+        if self._disk.sweep(space, {ref.digest for ref in keep}, confirm):
+            self._denied.discard(space)
+        else:
+            self._denied.add(space)
+
+    def require_swept(self) -> None:
+        if denied := sorted(self._denied):
+            raise AccessDeniedError(
+                f"blobs in {len(denied):,} folder(s), such as {self._disk.root / denied[0]}, were not "
+                "deleted: access is denied. Have their owner give `chmod -R g+rwX` there"
+            )
 
     def _find_again(self, refs: Iterable[BlobRef]) -> None:
         """Put back those of these blobs that a sweep has set aside."""

@@ -14,15 +14,21 @@ from pathlib import Path
 from graphquilt.crashpoints import crash_point
 
 
-def remove(files: Iterable[Path], confirm: Callable[[], None]) -> None:
-    """If `confirm` raises, the files stay. It is not called if there are none."""
+def remove(files: Iterable[Path], confirm: Callable[[], None]) -> bool:
+    """If `confirm` raises, the files stay. It is not called if there are none.
+
+    Returns whether we had the right to remove them all.
+    """
+    is_allowed = True
     suffix = f".{secrets.token_hex(8)}"
     set_aside = []
     for file in files:
-        with suppress(OSError):
+        try:
             set_aside.append(file.rename(file.with_suffix(suffix)))
+        except OSError as error:
+            is_allowed &= not isinstance(error, PermissionError)
     if not set_aside:
-        return
+        return is_allowed
     crash_point("after-setting-blobs-aside")
     try:
         confirm()
@@ -32,12 +38,17 @@ def remove(files: Iterable[Path], confirm: Callable[[], None]) -> None:
     for file in set_aside:
         with suppress(OSError):
             file.unlink()
+    return is_allowed
 
 
-def remove_all_but(folder: Path, keep: Collection[str], confirm: Callable[[], None]) -> None:
+def remove_all_but(folder: Path, keep: Collection[str], confirm: Callable[[], None]) -> bool:
     put_back(folder, keep)
+    try:
+        files = list(folder.iterdir())
+    except OSError as error:
+        return not isinstance(error, PermissionError)
     # A late sweep may have just set aside one that we keep.
-    remove((file for file in _files_in(folder) if file.stem not in keep), confirm)
+    return remove((file for file in files if file.stem not in keep), confirm)
 
 
 def put_back(folder: Path, digests: Collection[str]) -> None:

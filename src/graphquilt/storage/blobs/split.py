@@ -86,6 +86,9 @@ class SplitBlobs(Blobs):
         self._scratch.delete([self._cached(ref) for ref in refs])
         self._home.delete([ref for ref in refs if self.is_in_home(ref.space)])
 
+    def require_swept(self) -> None:
+        self._home.require_swept()
+
     def sweep(self, space: str, keep: Sequence[BlobRef] = (), *, decided_by: Decision | None = None) -> None:
         if is_scratch(space):
             self._scratch.sweep(space, keep)
