@@ -17,7 +17,8 @@ On a full night that also took in every node that had only gained a few, as a po
 **Fix.** On a full night, a node that has more edges and whose signature shows no loss no longer starts again. One that has changed much never did. Its first round still starts among its neighbours,
 and they still shed its old vector, which costs the other .001. A refresh is as it was.
 
-**Cost.** We expected erasure to suffer where new edges hide a loss, and it did not. 80 people each lost 2 of 32 purchases and made 3 more. This is how many had the erased community named by their vector after a night,
+**Cost.** We expected erasure to suffer where new edges hide a loss. In our trial it did not, but in an outside test's it did: of 400 such people, 16 to 19 in 100 had the erased community named, where 14 to 16 had before, in three seeds. Chance is 3.
+We kept the fix, since the floor must hold and that trace is open in any case. In our trial, 80 people each lost 2 of 32 purchases and made 3 more. This is how many had the erased community named by their vector after a night,
 as a mean of three graphs. A fresh run gave 0 to 3 on a like graph, and the rest is [ni13](bug-ni13-the-graph-hands-a-trace-back.md).
 
 | | 4 partitions | 24 partitions |

@@ -11,6 +11,6 @@ A rule without marks was weighed: no table is heir to two. But at the stop the a
 
 It stays open if the archive has the rows in another form, since no run then sees them move.
 
-**Cost.** None.
+**Cost.** At first it held a sound night, [ra4](bug-ra4-an-archived-successor-was-no-heir.md).
 
 **Test.** `test_a_live_table_is_its_archives_heir_and_not_that_of_another_feed`, and the expected failure `test_a_stopped_feed_is_held_beside_an_archive_in_another_form`.

@@ -104,6 +104,40 @@ def test_orders_in_delivery_may_stay_behind_when_rows_move_to_an_archive(nights,
         assert not held
 
 
+@open_bug("ra1")
+def test_a_lost_day_is_held_though_few_stores_were_open_on_its_eve(tmp_path):
+    chain = Chain(tmp_path)
+    shoppers, _, days = map(np.concatenate, zip(*(purchases(day, 300) for day in range(15)), strict=True))
+    rows = edges(shoppers, np.arange(len(days)) % np.where(days < 3, 4, 28), days)
+    assert not chain.night(rows.filter(days < 14))
+    reason = chain.night(rows.filter(days // 1 != 3))
+    with where_it_shows():
+        assert reason
+
+
+@open_bug("ra2")
+def test_a_long_loss_is_held_though_its_eve_was_a_thin_day(tmp_path):
+    chain = Chain(tmp_path)
+    assert not chain.night(log([300, 300, 30] + [300] * 87))
+    reason = chain.night(log([300, 300, 30] + [0] * 12 + [300] * 76))
+    with where_it_shows():
+        assert reason
+
+
+@open_bug("ra3")
+def test_a_stopped_feed_is_held_though_another_has_an_archive_too(nights, tmp_path):
+    def tables(day):
+        web = log([300] * day)
+        app = pa.concat_tables(edges(*purchases(each, 301)) for each in range(min(day, 10)))
+        is_old = np.arange(len(app)) < 301 * (day - 2)
+        is_old[[400, 900]] = False  # These orders are still open.
+        return web[:-600], web[-600:], app.filter(is_old), app.filter(~is_old)
+
+    held = held_in_a_chain(nights, Chain(tmp_path), tables, range(8, 15))
+    with where_it_shows():
+        assert held
+
+
 @open_bug("qd2")
 def test_a_stopped_feed_is_held_beside_an_archive_in_another_form(nights, tmp_path):
     def tables(day):

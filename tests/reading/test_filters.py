@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 import graphquilt
@@ -237,6 +238,13 @@ def test_a_list_of_joined_gzip_parts_may_end_in_an_empty_one(home, file):
         assert watcher._read(content, run).to_pylist() == ["1", "2"]
         with pytest.raises(BadInputError, match="cannot unpack"):
             watcher._read(gzip.compress(b"1\n2\n") + bytes(99), run)
+
+
+def test_a_zstd_list_whose_packed_tail_is_zeros_is_refused(home, file):
+    """With no checksum they may unpack to other ids. Here they are in a frame that is skipped."""
+    packed = pa.compress(b"1\n2\n3\n4\n5\n", "zstd", asbytes=True) + b"\x50\x2a\x4d\x18\x08\0\0\0" + bytes(8)
+    with graphquilt.open(home) as run, pytest.raises(BadInputError, match="ends in zeros"):
+        StockWatcher("product", file("", "a.csv.zst"), Mock())._read(packed, run)
 
 
 def test_a_failed_writer_shows_in_a_list_that_is_large_enough_to_be_read_as_a_table(home, file, monkeypatch):

@@ -122,10 +122,11 @@ def test_one_of_five_buyers_may_be_erased_though_two_old_days_were_theirs(chain)
     assert not chain.night(orders, rows.filter(buyers != 99))
 
 
+@pytest.mark.parametrize("eve", [100, 40])
 @pytest.mark.parametrize("lost", [3, 12])
-def test_lost_days_are_held_however_few_days_are_kept_before_them(chain, lost):
-    assert not chain.night(log([100] * 90))
-    assert "has lost its rows" in chain.night(log([100] * 3 + [0] * lost + [100] * (88 - lost)))
+def test_lost_days_are_held_however_few_days_are_kept_before_them(chain, lost, eve):
+    assert not chain.night(log([100, 100, eve] + [100] * 87))
+    assert "has lost its rows" in chain.night(log([100, 100, eve] + [0] * lost + [100] * (88 - lost)))
 
 
 def test_an_old_day_that_comes_back_with_other_ids_at_both_ends_is_held(chain):
@@ -282,6 +283,15 @@ def test_a_live_table_is_its_archives_heir_and_not_that_of_another_feed(nights, 
         return web[:start], web[start:], pa.concat_tables(app)
 
     assert held_in_a_chain(nights, chain, tables, range(7, 15)) == [13, 14]
+
+
+def test_a_table_that_has_taken_over_stays_the_heir_once_its_own_rows_are_archived(nights, chain):
+    def tables(day):
+        last = log([0] * min(day - 1, 9) + [300])
+        archived = [300 * (each != min(day - 1, 9)) for each in range(day - 1)]
+        return log(archived), last, *[log([0] * (day - 1) + [300])] * (day > 10)
+
+    assert not held_in_a_chain(nights, chain, tables, range(8, 15))
 
 
 def test_an_archive_may_take_a_weeks_rows_in_another_form(chain):

@@ -25,7 +25,7 @@ _PARQUET: Final = re.compile(rb"PAR1[\x00-\x08\x0e-\x1c]")
 _DELIMITERS: Final = re.compile(r'"?[,;\t|\x01]"?')
 _QUOTED: Final = r'^"([^"]|"")*"$'
 _NULL: Final = r"^\\\\?N$"
-_ZEROS: Final = 8
+_GZIP: Final = b"\x1f\x8b"
 _MOST_BYTES_UNDER_A_HEADER: Final = 1 << 26
 """A larger file of one column is read as a table, which needs less memory."""
 
@@ -71,9 +71,9 @@ def lines_without_fields(file: SourceFile) -> list[str]:
 
 
 def ends_in_zeros(file: SourceFile) -> bool:
-    """Whether its text does. A sound compressed file may end in a few."""
-    plain = _as_text(file)
-    return plain is not None and plain.size >= _ZEROS and not any(plain.read(plain.size - _ZEROS, plain.size))
+    """Whether it does, or its text. A sound gzip may, but that has a checksum."""
+    forms = [_as_text(file), None if _top(file).startswith(_GZIP) else file]
+    return any(each and bytes(each.read(max(each.size - 8, 0), each.size)) == bytes(8) for each in forms)
 
 
 def _as_text(file: SourceFile) -> SourceFile | None:

@@ -196,12 +196,11 @@ class _Relation:
     def _log_of(self, table: int) -> Log:
         times = self.times(table)
         eve = int(times[-1]) // DAY - 1  # A table that began before then ran beside it, as a feed of its own.
+        is_archive = self.pasts[table].is_archive
         others = (
             other
             for other, past in self.pasts.items()
-            if past.first_day >= eve
-            and other != table
-            and (self.pasts[table].is_archive or not past.has_archive)
+            if past.first_day >= eve and other != table and (is_archive or past.live_since >= eve)
         )
         has_heir = any(self._follows(other, times) and self._may_replace(other, table) for other in others)
         feed = None if has_heir else short_name(self.sample.scope.title(table))
@@ -275,7 +274,7 @@ def _pasts(ours: _Relation, theirs: _Relation, found: Rows) -> dict[int, Past]:
     Any other has begun since the last run. So has a live table that has handed its old rows to an archive.
     """
     handed_on: dict[int, Past] = {}
-    moves: set[tuple[int, int]] = set()
+    moves: set[tuple[int, int, int]] = set()
     is_known = (theirs.rows.hashes <= ours.limit) | _are_among(theirs.rows.hashes, theirs.sample.sought)
     for table, places in theirs.tables.items():
         rows, past = theirs.rows.take(places[is_known[places]]), theirs.pasts[table]
@@ -283,7 +282,8 @@ def _pasts(ours: _Relation, theirs: _Relation, found: Rows) -> dict[int, Past]:
         now_in = found.tables[found.hashes.searchsorted(rows.hashes[~is_gone])].tolist()
         if (live := _successor(table, theirs.sample.scope, ours.sample.scope)) in ours.tables:
             takers = ours.tables.keys() & set(now_in)
-            moves |= {(live, taker) for taker in takers if ours.times(taker)[-1] < ours.times(live)[-1]}
+            since, newest_time = min(past.first_day, past.live_since), ours.times(live)[-1]
+            moves |= {(live, since, taker) for taker in takers if ours.times(taker)[-1] < newest_time}
         for now in now_in[:1]:
             if now in ours.tables:
                 passed = _passed(rows.times, is_gone, before=ours.end)
@@ -304,8 +304,8 @@ def _pasts(ours: _Relation, theirs: _Relation, found: Rows) -> dict[int, Past]:
         table: handed_on.get(table, Past(max(past.first_day, theirs.end // DAY), has_moved=table in renewed))
         for table, past in ours.pasts.items()
     }
-    for live, archive in moves:
-        pasts[live] = pasts[live]._replace(has_archive=True)
+    for live, since, archive in moves:
+        pasts[live] = pasts[live]._replace(live_since=min(since, pasts[live].live_since))
         pasts[archive] = pasts[archive]._replace(is_archive=True)
     return pasts
 
@@ -449,7 +449,7 @@ def _holes(table: str, rows: Rows, is_gone: Mask, is_sampled: Mask, passed: int)
     """The stretches of a day or more that had rows and have none, in the midst of rows that are left.
 
     The rows before one must lead right up to it. If they do not, it may be the start of a window, in a table
-    that also keeps an import or some stragglers. Among rows that seem `passed`, they must fill half a day.
+    that also keeps an import or some stragglers. Among rows that seem `passed`, they must be no thin day.
     """
     times, left = rows.times, np.flatnonzero(~is_gone)
     erasable = [_erasable(end, rows.hashes, is_gone) for end in (rows.sources, rows.targets)]
@@ -462,7 +462,7 @@ def _holes(table: str, rows: Rows, is_gone: Mask, is_sampled: Mask, passed: int)
         kept, usual = int((is_sampled & ~is_gone)[before].sum()), _usual_day(times[gone][is_sampled[gone]])
         if (
             first < after
-            and (passed <= first or kept >= max(usual / _GONE_FOR_EACH_KEPT, FEWEST_NODES))
+            and (passed <= first or kept >= max(_THIN_DAY * usual, FEWEST_NODES))
             and times[first] - times[first - 1] < (np.diff(times[first:]).max() // DAY + 1) * DAY
             and _are_many(rows.hashes[before], *(end[before] for end in erasable))
             and _are_many(rows.hashes[gone], *(end[gone] for end in erasable))

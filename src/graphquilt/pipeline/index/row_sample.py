@@ -5,6 +5,7 @@ table's newest rows are kept too, and the next run looks for those in all its ta
 and times, and only of rows that it has itself.
 """
 
+import sys
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -205,8 +206,8 @@ class Past(NamedTuple):
     """Whether its start has ever changed, as that of a log which only grows does not."""
     is_archive: bool = False
     """Whether it has been seen to take rows of a table that went on with later ones."""
-    has_archive: bool = False
-    """Whether it is such a table. It then begins anew only to its archive, and ran beside any other."""
+    live_since: int = sys.maxsize
+    """If it is such a table, its `first_day` before any move. It begins anew only to an archive."""
 
 
 class Scope(Frozen):
