@@ -10,15 +10,18 @@ import sys
 import sysconfig
 import tempfile
 import time
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from functools import partial
+from multiprocessing.connection import Connection
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
 from graphquilt.engines.task_processes import TaskProcesses
+from graphquilt.errors import UnavailableError
 from graphquilt.home import DATA_DIR_VARIABLE, Home
 from graphquilt.home.guest import invite
 from tests.engines.offline_ray import offline_ray
@@ -230,6 +233,30 @@ def test_a_node_whose_actor_could_not_start_is_named_and_tried_again(cli, ray, t
         eventually(lambda: any("stale file handle" in each.problem for each in engine.machines().values()))
         (shadow / "graphquilt.py").unlink()
         eventually(lambda: sum(bool(each.code_version) for each in engine.machines().values()) == 4)
+
+
+@pytest.mark.parametrize(("failures", "is_an_error"), [(2, False), (3, True)])
+def test_a_head_that_fails_to_start_our_client_server_is_asked_again(
+    cli, ray, monkeypatch, failures, is_an_error
+):
+    from graphquilt.engines import ray_process  # Ray may not be installed.
+
+    left, start = iter(range(failures)), ray_process.children.start
+
+    def start_or_fail(*arguments, **options):
+        if next(left, None) is None:
+            return start(*arguments, **options)
+        ours, theirs = socket.socketpair()
+        child = Connection(theirs.detach())
+        child.send(("aborted", "Initialization failure from server"))
+        return Mock(wait=child.close), ours
+
+    monkeypatch.setattr(ray_process.children, "start", start_or_fail)
+    setup = partial(TaskProcesses.as_guest, invite(cli.home).model_dump_json())
+    with pytest.raises(UnavailableError, match="Initialization") if is_an_error else nullcontext():
+        ray_process.RayProcess(
+            f"ray://{ray.head}", setup, name="ours", term=SimpleNamespace(alive=True)
+        ).close()
 
 
 def test_nodes_that_ray_drains_hand_over_their_scratch_and_leave(cli, ray, tmp_path):

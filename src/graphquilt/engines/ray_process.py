@@ -21,6 +21,8 @@ from graphquilt.errors import UnavailableError, describe
 SILENT_POLLS: Final = 30
 """The child is replaced after so many seconds without a look at Ray. A pause of ours counts as one."""
 CONNECTING_POLLS: Final = 120
+_FIRST_TRIES: Final = 3
+"""A head that answers may still fail, now and then, to start the server that each Ray Client gets."""
 
 
 class RayProcess:
@@ -63,19 +65,24 @@ class RayProcess:
         self._watcher.join(3 * CLOSE_SECONDS)
 
     def _keep_connected(self) -> None:
+        tries = 0
         while not self._closed.is_set():
+            tries += 1
+            may_retry = False
             try:
                 self._follow_a_child()
             except (EOFError, OSError) as error:
+                may_retry = isinstance(error, ConnectionAbortedError) and tries < _FIRST_TRIES
                 problem = describe(error) if str(error) else "the connection to it was lost"
                 self._machines = {"Ray's head": Machine(problem=problem)}
             self._outbox.put(None)
             self._outbox = SimpleQueue()
             for call in list(self._listeners):
                 self._pass_on(Report(call, "dropped", text="Ray's head has gone"))
-            if not self._has_connected:
-                self._closed.set()
-            self._has_tried.set()
+            if not may_retry:
+                if not self._has_connected:
+                    self._closed.set()
+                self._has_tried.set()
             self._closed.wait(LOOK_SECONDS)
 
     def _follow_a_child(self) -> None:
@@ -105,6 +112,8 @@ class RayProcess:
                     self._pass_on(report)
                 case "term", _:
                     self._outbox.put(("term", self._term.alive))
+                case "aborted", reason:
+                    raise ConnectionAbortedError(reason)
                 case "failed", reason:
                     raise ConnectionError(reason)
         raise TimeoutError("it does not answer")
@@ -171,7 +180,7 @@ def _serve(line: Connection) -> None:
                     engine.close()
                     break
     except Exception as error:
-        parent.tell("failed", describe(error))
+        parent.tell("aborted" if isinstance(error, ConnectionAbortedError) else "failed", describe(error))
     os._exit(0)
 
 
