@@ -74,3 +74,14 @@ A slower disk would show more. Wider tables and the further requests to a bucket
 | A fresh night, s | 13.2 | 13.8 |
 | A continued night, s | 12.9 | 12.8 |
 | One of 200 commits in a row, ms | 45.6 | 45.7 |
+
+## From 6ea31494 to 0981670c
+
+Likewise, in a folder home, with `synth --edges 10e6`. All four took 24.7 s together at both commits. The requests that a bucket gained for `last-commit` were not timed, and nor were the later fixes.
+
+| | Before | After |
+|---|---|---|
+| A fresh night, s | 11.2 | 11.6 |
+| A continued night, s | 10.6 | 10.8 |
+| `verify`, s | 1.66 | 1.42 |
+| `rollback`, s | 0.83 | 0.87 |

@@ -54,6 +54,15 @@ def test_a_backup_by_0_4_is_restored_though_it_was_verified(tmp_path):
         earlier_homes.command(tmp_path / "new", "restore", backup)
 
 
+@open_bug("rb4")
+def test_a_home_that_has_lost_only_the_note_of_its_end_is_backed_up(tmp_path):
+    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    earlier_homes.command(home := tmp_path / "home", "upload", graph, "store://first")
+    (home / "catalog/last-commit").unlink()
+    with where_it_shows(UsageError, "lacks its last files"):
+        earlier_homes.command(home, "backup", tmp_path / "backup")
+
+
 @open_bug("wb2")
 def test_a_cancelled_run_is_freed_while_two_stores_are_silent(nights, monkeypatch):
     work = write(nights, nights.submit("monday"))
