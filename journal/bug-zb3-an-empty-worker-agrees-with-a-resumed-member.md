@@ -11,7 +11,7 @@
 Nor is the first worker made a fourth member. It may have no etcd, and a spot machine that is off would use up the one loss that four members outlast.
 
 **The safe default.** At first `cluster init` only warned. Now it refuses this layout without `--accept-risk`, by the same rule as three machines, which is `risk_of`. It writes nothing before that.
-No layout that the documents show, now or at 9a4aec29, is refused, and nor is one of the outside checker's or the benchmarks'.
+No `cluster init` that the documents show is refused, and nor is a layout of the outside checker's or the benchmarks'. The row for three members in docs/zones.md does cover it, and says so.
 
 **The cost.** A script that sets up three members with all the stores, and workers apart, needs the flag or a fourth machine.
 

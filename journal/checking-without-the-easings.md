@@ -73,3 +73,11 @@ The recorder blamed `verify` for passing a run that had no copy on the corrupted
 
 - It skips the check if that store has stored nothing since the run was submitted. That stays. It also skips a refresh whose only copies there are shared ones, which the old check might have covered.
 - It no longer corrupted a resting machine. That is undone, since it changed which faults a seed gives.
+
+## A test that could miss its scene
+
+`test_an_empty_machine_does_not_vouch_for_a_snapshot[pause]` failed once on overloaded cores, and its message was lost. An outside tester then forced a failure in two ways: A or B hears C last, names it as its only listener, and rightly confirms nothing without it.
+The test now sets its scene again until the snapshot names both listeners. Its assertions are the same, it still fails if an empty member vouches, and a second reader checked it.
+
+**One failure is unexplained.** In 1 of 48 runs of the old form, at a load of about 400, a member's supervisor seems to have died with nothing in its log. Process IDs were wrapping every ten seconds, so another program may have killed by an old one.
+Our source signals only its own children that it has not collected, and supervisors that it has just looked up.

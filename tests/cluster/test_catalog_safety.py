@@ -1,6 +1,7 @@
 """The catalog's members, when a copy rots, a disk goes back in time, or a voter is missing."""
 
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -231,13 +232,33 @@ def test_a_snapshot_from_the_moment_of_anothers_death_does_not_vote_with_that_on
         assert catalog.get("runs/two")
 
 
-@pytest.mark.parametrize("absence", ["kill", "pause"])
-def test_an_empty_machine_does_not_vouch_for_a_snapshot(three: LocalCluster, absence: str) -> None:
+def go_on_without_c_after_a_snapshot_of_a(three: LocalCluster, absence: str) -> bool:
+    """Whether that went as planned, with a snapshot that names both listeners.
+
+    On a busy machine A or B may hear C last and name it alone, and then rightly confirms nothing without it.
+    """
+
+    def named_by(name: str) -> tuple[frozenset[str], frozenset[str]] | None:
+        own = disk_of(three, name).own_mark()
+        return own and (own.listeners, own.former)
+
     await_listeners(three, *MEMBERS)
     three.pause(A)
     getattr(three, absence)(C)
     take_snapshot(three, A)
+    names_both = named_by(A) == ({B, C}, set())
     three.resume(A)
+    while names_both and (named := [named_by(A), named_by(B)]) != [({B}, set()), ({A}, set())]:
+        if any({C} in each for each in named if each):
+            return False
+        time.sleep(0.1)
+    return names_both
+
+
+@pytest.mark.parametrize("absence", ["kill", "pause"])
+def test_an_empty_machine_does_not_vouch_for_a_snapshot(three: LocalCluster, absence: str) -> None:
+    while not go_on_without_c_after_a_snapshot_of_a(three, absence):
+        (three.start if absence == "kill" else three.resume)(C)
     write(three, "known to A and B alone", through=B)
     three.kill(A, B)
     take_snapshot(three, B)

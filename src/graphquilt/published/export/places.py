@@ -389,7 +389,8 @@ class Bucket:
         if not re.search(rf"(?<![^\W_]){re.escape(run_id)}(?![^\W_])", self._prefix):
             raise OutOfReachError(
                 f"cannot export to {self.name}: the store will not copy a file as large as {name}, so a "
-                "late upload could spoil the next export there. Put {run} in the place's name"
+                "late upload could spoil the next export there. Put {run} in the place's name, "
+                "with no letter or digit beside it"
             )
 
     def _copy(self, partial: str, name: str, size: int = 0) -> bool:
