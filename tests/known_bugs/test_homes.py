@@ -5,6 +5,7 @@ from contextlib import closing
 
 import pytest
 
+import graphquilt
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs import completion
@@ -61,6 +62,19 @@ def test_a_home_that_has_lost_only_the_note_of_its_end_is_backed_up(tmp_path):
     (home / "catalog/last-commit").unlink()
     with where_it_shows(UsageError, "lacks its last files"):
         earlier_homes.command(home, "backup", tmp_path / "backup")
+
+
+@open_bug("rd2")
+def test_a_cut_copy_that_a_reader_has_opened_can_be_finished(tmp_path):
+    home, beside = earlier_homes.unpack(tmp_path)
+    earlier_homes.command(home, "upload", beside / "edges", "store://first")
+    copy = shutil.copytree(home, tmp_path / "copy")
+    earlier_homes.command(home, "rollback")
+    for _ in range(5):
+        graphquilt.open(copy).close()
+    shutil.copytree(home, copy, dirs_exist_ok=True)
+    with where_it_shows(GraphquiltError, "does not follow"):
+        earlier_homes.command(tmp_path / "new", "restore", copy)
 
 
 @open_bug("wb2")

@@ -175,6 +175,16 @@ def test_verify_reads_the_blobs_of_a_copy_that_it_refuses(home, cut_copy, monkey
     assert read
 
 
+def test_verify_commits_nothing_to_a_copy_that_it_refuses(home, cut_copy):
+    command(home, "rollback")
+    before = contents(copy := cut_copy())
+    with pytest.raises(GraphquiltError, match="lacks its last files"):
+        command(copy, "verify")
+    assert {name: data for name, data in contents(copy).items() if name.startswith("catalog/")} == {
+        name: data for name, data in before.items() if name.startswith("catalog/")
+    }
+
+
 def test_verify_needs_no_right_to_write_after_a_writer_was_killed(home, cut_copy, impatient, monkeypatch):
     def deny(*_):
         raise AccessDeniedError("these keys only read")

@@ -277,7 +277,7 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
     warn_of_weak_zones(home)
     verdicts: dict[str, copies.Verdict] = {}
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
-        if not home.cluster and home.storage.is_cut_short():
+        if is_cut := not home.cluster and home.storage.is_cut_short():
             # The blobs are still read, since that makes the spares of a bucket that was put back.
             stack.callback(_refuse_cut_copy, home)
         has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()
@@ -286,7 +286,8 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
         verified = []
         if record:
             with suppress(AccessDeniedError, NotWrittenError):
-                stack.callback(ledger.hold(record.id).release)
+                if not is_cut:  # A hold's commits would take the names of those that the copy lacks.
+                    stack.callback(ledger.hold(record.id).release)
             if mark := ledger.holds.mark(record.space):  # Unlike a hold, that outlasts a pause.
                 stack.enter_context(mark)
             verdict = copies.verify(ledger, blobs, record, absent)
