@@ -77,6 +77,20 @@ def test_a_cut_copy_that_a_reader_has_opened_can_be_finished(tmp_path):
         earlier_homes.command(tmp_path / "new", "restore", copy)
 
 
+@open_bug("rd4")
+def test_a_copy_that_lacks_its_homes_restore_is_not_backed_up(tmp_path):
+    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    earlier_homes.command(home := tmp_path / "home", "upload", graph, "store://first")
+    earlier_homes.command(home, "backup", tmp_path / "first")
+    copy = shutil.copytree(home, tmp_path / "copy")
+    earlier_homes.command(home, "restore", tmp_path / "first")
+    shutil.copy(home / "catalog/last-commit", copy / "catalog")
+    with pytest.raises(UsageError, match="ended by a restore"):
+        earlier_homes.command(tmp_path / "new", "restore", copy)
+    with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(GraphquiltError):
+        earlier_homes.command(copy, "backup", tmp_path / "second")
+
+
 @open_bug("wb2")
 def test_a_cancelled_run_is_freed_while_two_stores_are_silent(nights, monkeypatch):
     work = write(nights, nights.submit("monday"))

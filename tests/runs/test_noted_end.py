@@ -5,6 +5,7 @@
 import shutil
 from contextlib import contextmanager
 from itertools import count
+from unittest.mock import Mock
 
 import pytest
 
@@ -183,6 +184,12 @@ def test_verify_commits_nothing_to_a_copy_that_it_refuses(home, cut_copy):
     assert {name: data for name, data in contents(copy).items() if name.startswith("catalog/")} == {
         name: data for name, data in before.items() if name.startswith("catalog/")
     }
+
+
+@pytest.mark.parametrize("error", [AccessDeniedError, UnavailableError])
+def test_a_note_that_cannot_be_read_stops_no_commit(home, cut_copy, monkeypatch, error):
+    monkeypatch.setattr(log_end.LogEnd, "read", Mock(side_effect=error("a bad sector")))
+    assert ledger(home).catalog.commit(expect={}, put={"new": b"1"})
 
 
 def test_verify_needs_no_right_to_write_after_a_writer_was_killed(home, cut_copy, impatient, monkeypatch):

@@ -405,7 +405,10 @@ class BucketCatalog:
 
     def _keep_a_cut_in_sight(self, end: LogEnd) -> None:
         """If this is a copy that lacks its last commits, ours must not pass for them."""
-        noted = end.read()
+        try:
+            noted = end.read()
+        except (AccessDeniedError, UnavailableError):  # The loss of one object must stop no commit.
+            return
         if not (noted and noted.log == self._state.log):
             return
         if self._state.revision < noted.revision < OUT_OF_REACH:
