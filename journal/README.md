@@ -119,6 +119,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Checking a lake](checking-a-lake.md) | The promises of the cache, the histories that were recorded against them, and why all scratch has two copies again |
 | [Checking zones, spot machines, tables and the server from outside](checking-zones-and-the-server.md) | Their promises, every record, and why the loser of a race has its 5 s again |
 | [Checking Dask, Ray and backups from outside](checking-dask-ray-and-backups.md) | 28 records, and a second reading of the checker's rules |
+| [Checking the last fixes](checking-the-last-fixes.md) | Twenty outside records of 0.5.1, and the rules that they broke |
 | [Checking without the easings](checking-without-the-easings.md) | Tests that had been loosened, and what holds each promise now |
 | [The seconds after a zone is lost](the-seconds-after-a-zone-is-lost.md) | How much of that wait is ours |
 | [What a resumed member can still do](what-a-resumed-member-can-do.md) | Why four members need a second fault to lose a commit, and what three machines cannot be given |

@@ -7,6 +7,7 @@
 **Cause.** The copy had gained commits of its own, and the second copying replaced only some of them.
 
 **Fix.** `verify` [makes none](bug-rd1-verify-filled-the-gap-that-it-refused.md) now. A reader still does, since without a hold it could lose its run in a home that was put back by hand. A second copying that skips such names can hide the cut, as in rd1.
+By a reading of the code, `verify` too may still commit there, to end a lease that is overdue. That is suspected, and was not shown.
 
 **Cost.** None.
 
