@@ -128,7 +128,7 @@ def test_a_cluster_of_0_5_opens_whole_and_is_continued_and_restored(cluster_of_0
     home, beside = cluster_of_0_5.home.location, cluster_of_0_5.home.path
     assert_whole(home, beside, RUNS[1:])
     assert_continued(home, beside)
-    command(home, "cluster", "restore", beside / "catalog.backup")
+    command(home, "cluster", "restore", beside / "catalog.backup", "--accept-loss")  # Of night-3.
     cluster_of_0_5.up()
     with graphquilt.open(home) as run:
         assert run.id == RUNS[-1]
