@@ -544,7 +544,7 @@ def test_an_export_that_was_complete_fails_no_rollback_once_it_is_deleted_and_as
 def test_a_rollback_fails_while_a_mark_is_on_its_way_to_a_store_that_will_not_copy(
     fleet, s3_url, monkeypatch
 ):
-    def refuse(*_):
+    def refuse(*_, **__):
         raise GenericError("Server returned non-2xx status code: 501 Not Implemented")
 
     def write(place, name, *rest, write=places.Bucket.write):

@@ -170,7 +170,7 @@ def test_a_path_that_cannot_exist_is_refused(run, tmp_path, monkeypatch, name):
 )
 @pytest.mark.parametrize("method", ["copy", "delete"])
 def test_a_bucket_need_neither_copy_nor_delete(run, s3_url, monkeypatch, method, answer):
-    def refuse(*_):
+    def refuse(*_, **__):
         raise GenericError(f"Server returned non-2xx status code: {answer}")
 
     monkeypatch.setattr(S3Store, method, refuse)
@@ -188,7 +188,7 @@ def test_a_bucket_need_neither_copy_nor_delete(run, s3_url, monkeypatch, method,
     ],
 )
 def test_a_bucket_that_is_only_busy_gets_no_mark_that_a_rollback_could_not_stop(s3_url, monkeypatch, answer):
-    def refuse(*_):
+    def refuse(*_, **__):
         raise GenericError(f"Server returned non-2xx status code: {answer}")
 
     place = places.open_place(s3_url)

@@ -34,7 +34,7 @@ def empty(place):
         store.delete(f"{key}/{name}".lstrip("/"))
 
 
-def refuse(*_):
+def refuse(*_, **__):
     raise GenericError("Server returned non-2xx status code: 501 Not Implemented")
 
 

@@ -123,9 +123,11 @@ class Groups(list[Group]):
         pq.write_table(self.to_arrow(), sink)
         places.take(place, claim)
         was_complete = place.has(places.SUCCESS)
-        write_file(place, claim, name := "groups.parquet", partial(iter, [sink.getvalue().to_pybytes()]))
+        size = write_file(
+            place, claim, name := "groups.parquet", partial(iter, [sink.getvalue().to_pybytes()])
+        )
         try:
-            mark(place.name, claim, (name,), perform_all)
+            mark(place.name, claim, {name: size}, perform_all)
         except UsageError:  # Once they are complete, other files may be put beside them.
             if not (was_complete and place.has(places.SUCCESS)):
                 raise

@@ -91,12 +91,20 @@ _LARGEST_CREATE: Final = 1 << 29
 """An upload on the condition that it replaces nothing must be held in memory."""
 _UPLOAD_SECONDS: Final = 60
 """What a part is given at first."""
+_UPLOADS: Final = 3
+_COPIES_SLOWLY: Final = ("az://", "abfs://", "abfss://")
+"""Azure may answer a copy at once. The new file is then empty until it has all its bytes."""
+_COPY_SECONDS: Final = 300
 _WILL_NOT_COPY: Final = re.compile(r"status(?: code)?: (?!408|409|429)(4\d\d|501)")
 """The three that are left out may pass, like an error of the server's."""
 
 
 class OutOfReachError(UsageError):
     """This machine cannot write to the place, and waiting will not help. Another machine may be able to."""
+
+
+class _UploadLostError(UnavailableError):
+    """The store no longer knows our upload in parts. It may have completed it, and lost its answer."""
 
 
 class _TakenError(UsageError):
@@ -183,6 +191,11 @@ class Folder:
     def has(self, name: str) -> bool:
         with self._our_errors():
             return (self._path / name).exists()
+
+    def size_of(self, name: str) -> int | None:
+        with self._our_errors(), suppress(FileNotFoundError):
+            return (self._path / name).stat().st_size
+        return None
 
     def is_claimed(self) -> bool:
         """In a folder like /tmp, a stranger's file must not keep everyone from exporting."""
@@ -323,9 +336,24 @@ class Bucket:
         return {name: size for name, size in sizes.items() if not name.startswith(_PARTIAL)}
 
     def has(self, name: str) -> bool:
+        return self._size_now(name) is not None
+
+    def size_of(self, name: str) -> int | None:
+        """That of one of an export's files, none of which is empty, once no copy to it is under way."""
+        give_up = time.monotonic() + _COPY_SECONDS
+        while (size := self._size_now(name)) == 0 and self.name.startswith(_COPIES_SLOWLY):
+            if time.monotonic() > give_up:
+                raise UnavailableError(
+                    f"waiting to export to {self.name}: the store has yet to fill {name}. "
+                    "If its copy has failed, delete it"
+                )
+            time.sleep(0.2)
+        return size
+
+    def _size_now(self, name: str) -> int | None:
         with self._our_errors(), suppress(FileNotFoundError):
-            return bool(self._store.head(self._prefix + name))
-        return False
+            return self._store.head(self._prefix + name)["size"]
+        return None
 
     def tag_of(self, name: str) -> str | None:
         with self._our_errors(), suppress(FileNotFoundError):
@@ -374,15 +402,20 @@ class Bucket:
                     return
 
         self.write(partial, Content(while_it_can_be_copied), content.most_bytes)
+        is_in_use = False
         try:
             content.check()
             if (size > _LARGEST_COPY and is_like_s3) or not self._copy(partial, name, size):
                 if size > _LARGEST_CREATE:
                     self._require_own_place(name, content.run_id)
                 self._add_directly(name, content, size)
+            is_in_use = True  # A copy that is under way fails without its source.
+            self.size_of(name)
+            is_in_use = False
         finally:
             with suppress(OutOfReachError, UnavailableError):  # An export needs no right to delete.
-                self.remove(partial)
+                if not is_in_use:
+                    self.remove(partial)
 
     def _require_own_place(self, name: str, run_id: str) -> None:
         """A late upload could spoil the next export there, whose keys may not let it see that one."""
@@ -396,9 +429,11 @@ class Bucket:
     def _copy(self, partial: str, name: str, size: int = 0) -> bool:
         """Returns False if the store will not copy. If the partial file is gone, nothing is copied."""
         store, _ = locate(self.name, timeout=30 << (size >> 27).bit_length())
+        may_replace = not self.name.startswith(_COPIES_SLOWLY)  # A twin's copy would empty a whole file.
+        harmless = () if may_replace else (exceptions.AlreadyExistsError, exceptions.PreconditionError)
         try:
-            with self._our_errors():
-                store.copy(self._prefix + partial, self._prefix + name)
+            with self._our_errors(), suppress(*harmless):
+                store.copy(self._prefix + partial, self._prefix + name, overwrite=may_replace)
         except GraphquiltError as error:
             if not self.has(partial):  # Stores differ in how they say that it is gone.
                 return True
@@ -447,12 +482,15 @@ class Bucket:
                 size = min(size + len(chunk), part_bytes)
                 yield chunk
 
-        timeout = _UPLOAD_SECONDS
+        timeout, uploads = _UPLOAD_SECONDS, 0
         while True:
             size, began = 0, time.monotonic()
             try:
                 with self._our_errors():
                     return self._upload(name, counted(), part_bytes, timeout, tag)
+            except _UploadLostError:
+                if (uploads := uploads + 1) == _UPLOADS:
+                    raise
             except UnavailableError:
                 longer = longer_timeout(
                     self.name, size=size, timeout=timeout, waited=time.monotonic() - began
@@ -505,6 +543,8 @@ class Bucket:
             reason = without_reply(str(error))
             if cause := refusal(error):
                 raise OutOfReachError(f"cannot export to {self.name}: it was refused: {cause}") from None
+            if "NoSuchUpload" in reason:
+                raise _UploadLostError(f"waiting to export to {self.name}: {reason}") from None
             if "404 Not Found" in reason:
                 raise OutOfReachError(
                     f"cannot export to {self.name}: it was refused; check the URL"

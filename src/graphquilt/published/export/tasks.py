@@ -33,7 +33,8 @@ Chunks: TypeAlias = Callable[[], Iterator[bytes]]
 class Mark(Frozen):
     """Make `_SUCCESS` of this draft, if the place has these files and no others."""
 
-    names: tuple[str, ...]
+    sizes: dict[str, int | None]
+    """None stands for any size but 0."""
     draft: str
 
 
@@ -52,7 +53,7 @@ class ExportTask(Frozen):
 
 class Written(Frozen):
     bytes: int = 0
-    """The size of the whole export. Only the task that marks it gives this."""
+    """The size of the file, or that of the whole export from the task that marks it."""
     changed: int = 0
     """The vectors in a file of an export of changes."""
     draft: str = ""
@@ -96,20 +97,21 @@ def write_export(
         perform_all([task(action="claim", stamp=time, signs=signs)])
     written = perform_all([task(action=table)] if table else [task(action=file) for file in files])
     crash_point("before-marking-export")
-    names = table.names if table else tuple(file.name for file in files)
+    sizes: dict[str, int | None] = dict.fromkeys(table.names if table else ())
+    sizes |= {file.name: each.bytes for file, each in zip(files, written, strict=not table)}
     vectors = sum(kind.nodes for kind in formats.chosen_types(contents, claim).values())
     if baseline or table:
         vectors = sum(each.changed for each in written)
-    size = mark(options.place, claim, names, perform_all)
+    size = mark(options.place, claim, sizes, perform_all)
     return Exported(vectors=vectors, bytes=size, report=written[0].report)
 
 
-def mark(place: str, claim: Claim, names: tuple[str, ...], perform_all: PerformAll) -> int:
+def mark(place: str, claim: Claim, sizes: dict[str, int | None], perform_all: PerformAll) -> int:
     """Mark the place as complete, if it is still the claim's and has these files. Returns their size."""
     task = partial(ExportTask, place=place, claim=claim)
     for _ in range(_DRAFTS):
         [drafted] = perform_all([task(action="draft")])
-        [marked] = perform_all([task(action=Mark(names=names, draft=drafted.draft))])
+        [marked] = perform_all([task(action=Mark(sizes=sizes, draft=drafted.draft))])
         if marked.is_marked:
             return marked.bytes
     raise GraphquiltError(f"something keeps deleting the draft of {SUCCESS} in {place}")
@@ -141,30 +143,39 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
         case File() as file:
             if not places.require_claim(place, task.claim).has_run_column:
                 file = file.model_copy(update={"run_id": None})
-            write_file(place, task.claim, file.name, partial(file.chunks, blobs), file.most_bytes)
-            return Written(changed=file.count_changed(blobs))
+            size = write_file(place, task.claim, file.name, partial(file.chunks, blobs), file.most_bytes)
+            return Written(bytes=size, changed=file.count_changed(blobs))
         case "draft":
             return _draft(place, task.claim)
-        case Mark(names=names, draft=draft):
-            return _mark(place, task.claim, set(names), draft)
+        case Mark() as wanted:
+            return _mark(place, task.claim, wanted)
     return Written()
 
 
-def write_file(place: Place, claim: Claim, name: str, chunks: Chunks, most_bytes: int = 0) -> None:
-    """Write one of the claim's files, or check it if it is there."""
+def write_file(place: Place, claim: Claim, name: str, chunks: Chunks, most_bytes: int = 0) -> int:
+    """Write one of the claim's files, or check it if it is there. Returns its size."""
     places.require_claim(place, claim)
     crash_point("before-writing-export")
-    if place.has(name):
-        places.refuse_late_file(place, name, claim.tag)
-        _require_sound(place, name, chunks)
-        return
-    content = places.Content(
-        chunks, partial(places.require_claim, place, claim), most_bytes, claim.run_id, claim.tag
-    )
-    place.add(name, content)
-    if not place.has(name):
-        content.check()
-        raise UnavailableError(f"waiting to export to {place.name}: {name} was deleted as it was written")
+    made = 0
+
+    def counted() -> Iterator[bytes]:
+        nonlocal made
+        made = 0
+        for chunk in chunks():
+            made += len(chunk)
+            yield chunk
+
+    check = partial(places.require_claim, place, claim)
+    if (size := place.size_of(name)) is None:
+        place.add(name, places.Content(counted, check, most_bytes, claim.run_id, claim.tag))
+        if (size := place.size_of(name)) == made:
+            return made
+        check()
+        if size is None:
+            raise UnavailableError(f"waiting to export to {place.name}: {name} was deleted as it was written")
+    places.refuse_late_file(place, name, claim.tag)
+    _require_sound(place, name, chunks)
+    return size
 
 
 def _require_sound(place: Place, name: str, chunks: Chunks) -> None:
@@ -174,7 +185,11 @@ def _require_sound(place: Place, name: str, chunks: Chunks) -> None:
     # Another version of PyArrow writes the same table with other bytes.
     if name.endswith(".parquet") and formats.same_table(place.stream(name), chunks()):
         return
-    raise UsageError(
+    raise _damaged(place, name)
+
+
+def _damaged(place: Place, name: str) -> UsageError:
+    return UsageError(
         f"{place.name} holds a damaged {name}. An export replaces nothing: "
         f"delete that file and any {SUCCESS}, and then repeat the command"
     )
@@ -195,13 +210,16 @@ def _draft(place: Place, claim: Claim) -> Written:
     return Written(draft=draft)
 
 
-def _mark(place: Place, claim: Claim, names: set[str], draft: str) -> Written:
+def _mark(place: Place, claim: Claim, mark: Mark) -> Written:
     places.require_claim(place, claim)
-    sizes = place.sizes()
+    sizes, names = place.sizes(), mark.sizes.keys()
     places.refuse_strangers(place, sizes.keys() - names - {CLAIM, SUCCESS})
     if missing := names - sizes.keys():
         raise OutOfReachError(f"this machine does not see the file {min(missing)} in {place.name}")
-    place.mark(draft)
+    for name, size in mark.sizes.items():
+        if not sizes[name] or size not in (None, sizes[name]):
+            raise _damaged(place, name)
+    place.mark(mark.draft)
     if not place.has(SUCCESS):
         return Written()
     places.require_claim(place, claim)  # The mark that we saw may be a later export's.
