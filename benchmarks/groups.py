@@ -68,11 +68,14 @@ def measure(run: Run, truth: pd.DataFrame, workers: int) -> dict[str, object]:
         return f"{hits / max(len(found), 1):.3f}, {hits / len(fake):.3f}"
 
     began = time.monotonic()
-    unaided = run.groups("shopper", workers=workers).to_pandas()
+    unaided = run.groups("shopper", approximate=True, workers=workers).to_pandas()
     seconds = time.monotonic() - began
-    seeded = run.groups("shopper", truth.groupby(["kind", "ring"]).id.first().tolist()).to_pandas()
+    seeded = run.groups(
+        "shopper", truth.groupby(["kind", "ring"]).id.first().tolist(), approximate=True
+    ).to_pandas()
     accounts = pd.concat(batch.select(["id", "degree"]).to_pandas() for batch in run.scan("shopper"))
     honest = accounts.id[(accounts.degree > 3) & ~accounts.id.isin(fake)].sample(100, random_state=0)
+    alone = run.groups("shopper", honest.tolist(), approximate=True).alone
     return {
         "accounts": len(accounts),
         "planted": len(fake),
@@ -82,7 +85,7 @@ def measure(run: Run, truth: pd.DataFrame, workers: int) -> dict[str, object]:
         ),
         "seconds": round(seconds),
         "from seeds": scores(seeded),
-        "honest seeds": f"{1 - len(run.groups('shopper', honest.tolist()).alone) / len(honest):.2f}",
+        "honest seeds": f"{1 - len(alone) / len(honest):.2f}",
     }
 
 

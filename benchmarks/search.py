@@ -97,10 +97,10 @@ def recalls(run: Run, graph: Path, source: str, among: str, relation: str | None
 def measure(home: str, name: str, ask: Callable[..., list], count: int) -> dict:
     """`ask` takes a reader, a slice of the queries, and options."""
     with graphquilt.open(home) as run:
-        cold = milliseconds(lambda some: ask(run, some), count)
-        warm = milliseconds(lambda some: ask(run, some), count)
+        cold = milliseconds(lambda some: ask(run, some, approximate=True), count)
+        warm = milliseconds(lambda some: ask(run, some, approximate=True), count)
         started = time.perf_counter()
-        found = ask(run, slice(None))
+        found = ask(run, slice(None), approximate=True)
         together = 1000 * (time.perf_counter() - started) / count
         exact = ask(run, slice(None), exact=True)
     return {

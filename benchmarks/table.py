@@ -80,7 +80,9 @@ def main() -> None:
             subprocess.run([*GRAPHQUILT, "run", graph, *where], check=True, stdout=sys.stderr)
         words = ["similar"] if options.similar else ["recommend", f"--exclude-edges={graph}"]
         out = Path(folder, "table")
-        report, cpu, wall = timed(*words, type, "--all", f"--among={among}", f"-k{K}", f"--out={out}", *where)
+        report, cpu, wall = timed(
+            *words, type, "--all", f"--among={among}", f"-k{K}", f"--out={out}", "--approximate", *where
+        )
 
         with graphquilt.open(home) as run:
             if options.similar:

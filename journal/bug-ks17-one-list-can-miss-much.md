@@ -1,4 +1,4 @@
-# ks17: one list can miss many of the best targets (open)
+# ks17: one list can miss many of the best targets
 
 **Found by** a comparison of today's promises with earlier ones, which saw that the floor of 96% (P76) was gone. It is what is left of [K17](bug-k17-groups-of-centres-hid-the-best.md).
 
@@ -17,3 +17,5 @@ So the floor held on average in every case, and is promised and tested again. It
 Only reading every cell ends that, which `exact` does.
 
 **Tests.** `test_the_index_finds_96_in_100_of_the_exact_top_20`, and `test_no_single_search_misses_over_a_tenth_of_the_best`, which is expected to fail.
+
+**Fix.** [A search is now exact unless the caller says otherwise](exact-unless-asked.md).

@@ -157,6 +157,7 @@ def serve(
     workers: int = 1,
     only: "Mapping[str, str | os.PathLike[str]] | None" = None,
     preload: "Sequence[str]" = (),
+    approximate: bool = False,
     token: str | None = None,
     tls_certificate: str | os.PathLike[str] | None = None,
     tls_key: str | os.PathLike[str] | None = None,
@@ -175,6 +176,7 @@ def serve(
         workers: How many processes answer. Each can use about a core, and has its own copy of what it reads.
         only: For some types, a file of the ids that searches may offer. It is read again when it changes.
         preload: Types to keep in memory, although they have more than 4 million nodes.
+        approximate: What a request that does not say is taken to want. See `Run.recommend`.
         token: What clients must send as `Authorization: Bearer TOKEN`. By default, `$GRAPHQUILT_TOKEN`.
         tls_certificate: A PEM file, with which to serve HTTPS.
         tls_key: Its key, unless that is in the same file.
@@ -190,6 +192,7 @@ def serve(
         "workers": workers,
         "only": only or {},
         "preload": preload,
+        "approximate": approximate,
         "token": os.environ.get(TOKEN_VARIABLE) if token is None else token,
         "tls_certificate": tls_certificate,
         "tls_key": tls_key,

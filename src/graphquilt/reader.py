@@ -50,8 +50,9 @@ from graphquilt.published.ids import (
     plain_ids,
     unknown,
 )
+from graphquilt.published.rankings import Answer, Measure, Neighbour, Rankings
 from graphquilt.published.scan import batches
-from graphquilt.published.search import Neighbour, Rankings, Search
+from graphquilt.published.search import Cells, Search, exactness
 from graphquilt.published.stock import Stock
 from graphquilt.settings import DIMENSION, validated
 from graphquilt.storage.blobs import Blobs
@@ -293,8 +294,10 @@ class Run(Analyses):
         exclude: Iterable[Ids] | Mapping[Any, Ids] | None = None,
         only: Ids | Stock | None = None,
         relation: str | None = None,
-        # `Search` says what this gains, here and in `similar`, why it is off and when to turn it on.
-        exact: bool = False,
+        # Scans 16,000 nodes or more in place of all. Off, because one list may then lack much of the best.
+        # Turn it on among millions of targets. See journal/exact-unless-asked.md.
+        approximate: bool = False,
+        exact: bool | None = None,
     ) -> Rankings:
         """For each source, the k targets that it is most likely to have an edge to next, best first.
 
@@ -315,8 +318,10 @@ class Run(Analyses):
             only: The targets that are allowed, such as those in stock. Unknown ones are ignored.
                 A list is looked up on every call, so prepare a long one with `stock`.
             relation: The kind of edge to predict, such as "bought". By default, any.
-            exact: Compare with every target. Otherwise a type of over 250,000 nodes is searched through the
-                run's index, which may miss a few of the best.
+            approximate: Search a type of over 250,000 nodes through the run's index, which is faster and may
+                miss some of the best. The result then has `approximate` set, and measures its `overlap`.
+            exact: By default a search is exact, and is refused among over 4 million targets. True lifts that
+                limit, and False is the same as `approximate`.
         """
         ids = listed(ids)
         queries = self.queries(type, ids, relation)
@@ -325,8 +330,10 @@ class Run(Analyses):
         excluded = [set(plain_ids(self.kind(among), some)) for some in lists]
         if among == type:
             excluded = [some | {source} for some, source in zip(excluded, sources, strict=True)]
+        exact = exactness(exact=exact, approximate=approximate)
         search = Search(type=among, k=k, with_bias=True, relation=relation, exact=exact)
-        return Rankings(sources, self._search(search, queries, excluded, only), self._id_types(type, among))
+        found, measure = self._search(search, queries, excluded, only)
+        return Rankings(sources, found, self._id_types(type, among), measure)
 
     def recommend_all(
         self,
@@ -343,9 +350,10 @@ class Run(Analyses):
         """Write every source's k best targets as Parquet, with the columns source, rank, id and score.
 
         The fleet does the work, and `out` is treated as by `export`. The scores are those of `recommend`.
-        A few of the best targets may be missed, and the report says what share of them a sample lacks.
+        The lists are exact, and over 10^13 pairs of a source and a target are refused. With `approximate`
+        a few of the best targets may be missed, and the report says what share of them a sample has.
 
-        >>> run.recommend_all("shopper", "product", "top/{run}", k=50, exclude_edges="graph").overlap
+        >>> run.recommend_all("shopper", "product", "top/{run}", k=50, exclude_edges="graph")
 
         Args:
             type: The type of the sources.
@@ -356,7 +364,8 @@ class Run(Analyses):
             only: The targets that are allowed: a list of ids, a file with one on each line, or a table of
                 nodes in any form that `embed` takes.
             relation: The kind of edge to predict. By default, any.
-            how: `scheduler`, `workers` and `progress`, as `embed` takes them.
+            how: `approximate` and `exact`, as `recommend` takes them, and `scheduler`, `workers` and
+                `progress`, as `embed` does.
         """
         from graphquilt.tabulating import Wanted, tabulate
 
@@ -406,8 +415,9 @@ class Run(Analyses):
         k: int = 10,
         *,
         only: Ids | Stock | None = None,
-        exact: bool = False,
-    ) -> list[Neighbour]: ...
+        approximate: bool = False,
+        exact: bool | None = None,
+    ) -> Answer[Neighbour]: ...
 
     @overload
     def similar(
@@ -418,7 +428,8 @@ class Run(Analyses):
         k: int = 10,
         *,
         only: Ids | Stock | None = None,
-        exact: bool = False,
+        approximate: bool = False,
+        exact: bool | None = None,
     ) -> Rankings: ...
 
     def similar(
@@ -429,28 +440,31 @@ class Run(Analyses):
         k: int = 10,
         *,
         only: Ids | Stock | None = None,
-        exact: bool = False,
-    ) -> list[Neighbour] | Rankings:
+        approximate: bool = False,
+        exact: bool | None = None,
+    ) -> Answer[Neighbour] | Rankings:
         """The k other nodes that have the highest cosine with a node, by default among its own type.
 
         One id gives one list, and a list of ids gives a list for each. Popularity plays no part.
         A node without edges is like no other, so it is in no list, and its own is empty.
-        `only` and `exact` are as for `recommend`.
+        `only`, `approximate` and `exact` are as for `recommend`.
 
         >>> run.similar("product", 17, among="term")
         >>> run.similar("product", [17, 42]).to_pandas()
         """
+        exact = exactness(exact=exact, approximate=approximate)
         if is_single(ids):
-            return self.similar(type, [ids], among, k, only=only, exact=exact)[0]
+            return self.similar(type, [ids], among, k, only=only, exact=exact).first()
         ids = listed(ids)
         located, vectors = self._of_those_with_edges(type, ids)
         sources = plain_ids(self.kind(type), ids)
         search = Search(type=among or type, k=k, exact=exact)
         asked = compress(sources, located.has_edges)
         excluded = [{source} if search.type == type else set() for source in asked]
-        found = iter(self._search(search, vectors, excluded, only))
-        lists = (next(found) if has_edges else [] for has_edges in located.has_edges)
-        return Rankings(sources, lists, self._id_types(type, search.type))
+        found, measure = self._search(search, vectors, excluded, only)
+        rest = iter(found)
+        lists = (next(rest) if has_edges else [] for has_edges in located.has_edges)
+        return Rankings(sources, lists, self._id_types(type, search.type), measure)
 
     def nearest(
         self,
@@ -459,23 +473,24 @@ class Run(Analyses):
         k: int = 10,
         *,
         # The bias raised Gowalla's Recall@20 from .111 to .166, at 775ae63. Off, because it favours popular
-        # nodes over near ones. Turn it on to recommend. See journal/bias-and-degrees.md. For `exact`, see
-        # `Search`.
+        # nodes over near ones. Turn it on to recommend. See journal/bias-and-degrees.md.
         with_bias: bool = False,
         relation: str | None = None,
         only: Ids | Stock | None = None,
-        exact: bool = False,
+        approximate: bool = False,
+        exact: bool | None = None,
     ) -> Rankings:
         """For each of any vectors, the k nodes of the type `among` that have the highest cosine, best first.
 
         `with_bias` ranks as `recommend` does, by the cosine plus each node's bias. So does a `relation`.
-        Nodes without edges are left out. `only` and `exact` are as for `recommend`.
+        Nodes without edges are left out. `only`, `approximate` and `exact` are as for `recommend`.
         """
         queries = _unit_vectors(vectors)
         with_bias = with_bias or relation is not None
+        exact = exactness(exact=exact, approximate=approximate)
         search = Search(type=among, k=k, with_bias=with_bias, relation=relation, exact=exact)
-        found = self._search(search, queries, [set()] * len(queries), only)
-        return Rankings(range(len(queries)), found, (pa.int64(), id_type(self.kind(among))))
+        found, measure = self._search(search, queries, [set()] * len(queries), only)
+        return Rankings(range(len(queries)), found, (pa.int64(), id_type(self.kind(among))), measure)
 
     def stock(self, type: str, ids: Ids) -> Stock:
         """Prepare a list of allowed targets, to pass as `only` to many searches of this run or a later one.
@@ -497,10 +512,18 @@ class Run(Analyses):
 
     def _search(
         self, search: Search, queries: F32, excluded: Sequence[set[Id]], only: Ids | Stock | None
-    ) -> list[list[Neighbour]]:
+    ) -> tuple[list[list[Neighbour]], Measure | None]:
         check_counts(k=search.k)
-        cells = self._index(search.type, search.relation).cells(self._allowed(search.type, only))
-        return search._replace(k=min(search.k, self.kind(search.type).nodes)).best(cells, queries, excluded)
+        nodes, stock = self.kind(search.type).nodes, self._allowed(search.type, only)
+
+        def get_cells() -> Cells:
+            return self._index(search.type, search.relation).cells(stock)
+
+        cells, search = get_cells(), search._replace(k=min(search.k, nodes))
+        search.check_cost(min(int(cells.bounds[-1]), nodes))
+        found = search.best(cells, queries, excluded)
+        is_approximate = search.exact is False and cells.router
+        return found, search.measure(get_cells, queries, excluded, found) if is_approximate else None
 
     def _allowed(self, among: str, only: Ids | Stock | None) -> Stock | None:
         if not isinstance(only, Stock):

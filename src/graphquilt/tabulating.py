@@ -42,6 +42,7 @@ from graphquilt.published.filters import Given, given_edges, given_ids, rows_of_
 from graphquilt.published.format import Manifest, NodeType
 from graphquilt.published.ids import Ids, check_counts
 from graphquilt.published.lookup import Published
+from graphquilt.published.search import HOW_TO_CHOOSE, exactness
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.exporter import in_this_process
 from graphquilt.runs.exporting.records import Exports
@@ -56,6 +57,8 @@ from graphquilt.storage.blobs import Blobs
 
 SOURCES_PER_WORKER: Final = 5_000
 """With fewer than this for each, starting another task process costs more time than it saves."""
+MOST_PAIRS: Final = 10**13
+"""Of a source and a target, in a table that is exact by default. They take over an hour of CPU."""
 _SPLITS_BETWEEN_NEWS: Final = 64
 
 
@@ -73,6 +76,8 @@ class Wanted(NamedTuple):
 class How(TypedDict, total=False):
     """The keywords of `tabulate`."""
 
+    approximate: bool
+    exact: bool | None
     scheduler: "Scheduler | None"
     workers: int | None
     progress: bool
@@ -86,6 +91,8 @@ def tabulate(
     wanted: Wanted,
     out: str | os.PathLike[str],
     *,
+    approximate: bool = False,
+    exact: bool | None = None,
     scheduler: "Scheduler | None" = None,
     workers: int | None = None,
     progress: bool = True,
@@ -97,6 +104,9 @@ def tabulate(
     run, contents = pin.record, reader.manifest
     assert run.manifest and run.facts, "a published run has both"
     check_counts(k=wanted.k, workers=1 if workers is None else workers)
+    exact = exactness(exact=exact, approximate=approximate)
+    if exact is None and wanted.only is None:
+        _check_cost(wanted.source.nodes, wanted.target.nodes)
     if home.cluster and not home.credentials.is_node:
         raise UsageError("a table is computed by the fleet, to which a reader's credentials cannot give work")
     check_scheduler(home, scheduler)
@@ -122,6 +132,8 @@ def tabulate(
             stack.callback(caller.close)
         space = stack.enter_context(_new_space(ledger, blobs))
         of_edges, of_stock = (given and _pin(given, ledger, blobs, space, say) for given in (edges, only))
+        if exact is None and of_stock:
+            _check_cost(wanted.source.nodes, min(of_stock.node_rows, wanted.target.nodes))
         inputs = TableInputs(
             space=space,
             manifest=run.manifest,
@@ -138,6 +150,7 @@ def tabulate(
             excluded_edges=of_edges.content if of_edges else "",
             only=of_stock.content if of_stock else "",
             screen=wanted.screen,
+            exact=exact is not False,
             code_version=str(load_pipeline().CODE_VERSION),
         )
         options = ExportOptions(place=place, relation=wanted.relation, table=table)
@@ -176,6 +189,14 @@ def _told(report: TableReport) -> TableReport:
     if report.skipped:
         say_aloud(f"warning: skipped {report.skipped:,} row(s) that lack an id or are malformed")
     return report
+
+
+def _check_cost(sources: int, targets: int) -> None:
+    if sources * targets > MOST_PAIRS:
+        raise UsageError(
+            f"an exact table would compare each of {sources:,} nodes with {targets:,}, and the limit is "
+            f"{MOST_PAIRS:,} pairs. {HOW_TO_CHOOSE}"
+        )
 
 
 @contextmanager

@@ -83,7 +83,7 @@ def test_the_index_offers_a_changed_node_only_as_it_is_now(home, monkeypatch, st
     only = step and [*changed, *range(0, SHOPPERS, step)]
     with graphquilt.open(home, "two") as run:
         now = run.find("shopper", changed)
-        rankings = run.nearest(now.vectors, "shopper", only=only)
+        rankings = run.nearest(now.vectors, "shopper", only=only, approximate=True)
     for id, degree, ranking in zip(changed, now.degrees, rankings, strict=True):
         assert [(one.degree, round(one.cosine, 4)) for one in ranking if one.id == id] == [(degree, 1)]
 
@@ -95,7 +95,7 @@ def test_superseded_rows_do_not_make_the_search_of_a_small_type_inexact(home, mo
     queries = np.random.default_rng(0).normal(size=(20, 128))
     with graphquilt.open(home, "two") as run:
         monkeypatch.setattr(index, "SMALL_TYPE", run.types["shopper"].nodes)
-        assert run.nearest(queries, "shopper") == run.nearest(queries, "shopper", exact=True)
+        assert run.nearest(queries, "shopper", approximate=True) == run.nearest(queries, "shopper")
 
 
 def test_a_refresh_long_after_its_night_shares_nothing_so_that_popularity_fades(tmp_path):

@@ -17,7 +17,6 @@ from tests.pipeline.test_erasure import (
     night,
     purchases,
 )
-from tests.reading.test_overlap import evenly_spread, overlaps
 
 
 @open_bug("ni13")
@@ -52,10 +51,3 @@ def test_no_private_group_hands_the_old_vector_back(tmp_path, kept, continuation
     after = night(tmp_path, "after", kept, before.manifest, continuation)
     with where_it_shows():
         assert leaning(after, kept) < 0.1 * leaning(before, kept)
-
-
-@open_bug("ks17")
-def test_no_single_search_misses_over_a_tenth_of_the_best(tmp_path):
-    found = overlaps(tmp_path, evenly_spread, with_bias=True)
-    with where_it_shows():
-        assert found.min() >= 0.9

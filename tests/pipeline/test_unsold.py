@@ -66,7 +66,10 @@ def test_every_way_of_reading_has_the_lift(shop, tmp_path, monkeypatch):
 
     run.recommend_all("shopper", "product", tmp_path / "table", 20, exclude_edges=orders, workers=2)
     monkeypatch.setattr(index, "SMALL_TYPE", 100)
-    for found in pd.read_parquet(tmp_path / "table"), lists_of(graphquilt.open(home, run.id), orders):
+    for found in (
+        pd.read_parquet(tmp_path / "table"),
+        lists_of(graphquilt.open(home, run.id), orders, approximate=True),
+    ):
         assert len(exact.merge(found[found.id >= SOLD], on=["source", "rank"])) > 0.95 * len(exact)
 
 

@@ -73,7 +73,7 @@ def test_ids_that_the_run_lacks_do_not_make_the_search_of_a_small_stock_inexact(
     known = PRODUCTS[run.find("product", PRODUCTS).known][::3][: index.SMALL_TYPE]
     only = [*known, *(f"new {each}" for each in range(strangers))]
     nearest = partial(run.nearest, np.random.default_rng(0).normal(size=(20, 128)), "product")
-    assert nearest(only=only) == nearest(only=known, exact=True)
+    assert nearest(only=only, approximate=True) == nearest(only=known)
 
 
 @pytest.mark.parametrize("first_cells", [16, 2])
@@ -100,7 +100,7 @@ def test_the_neighbours_of_a_best_seller_are_found_in_every_aisle(run):
 def test_a_source_that_has_seen_more_than_a_search_reads_still_gets_k_targets(run):
     [best] = run.recommend("shopper", [0], among="product", k=5000, exact=True)
     seen = {one.id for one in best}
-    [found] = run.recommend("shopper", [0], among="product", k=20, exclude=[seen])
+    [found] = run.recommend("shopper", [0], among="product", k=20, exclude=[seen], approximate=True)
     assert len({one.id for one in found} - seen) == 20
 
 
@@ -113,24 +113,25 @@ def test_a_search_reads_only_a_few_cells_and_only_once(run, monkeypatch):
         return read_sections(blobs, wanted)
 
     monkeypatch.setattr(FolderBlobs, "read_sections", counted)
-    first = run.similar("product", "p1")
+    first = run.similar("product", "p1", approximate=True)
     count = len(read)
     assert 0 < count < sum(part.nodes.count - 1 for part in run.manifest.parts) / 4
-    assert run.similar("product", "p1") == first
+    assert run.similar("product", "p1", approximate=True) == first
     assert len(read) == count
 
 
-def test_after_preloading_a_search_reads_nothing(home, run, monkeypatch):
+@pytest.mark.parametrize("exact", [None, False])
+def test_after_preloading_a_search_reads_nothing(home, run, monkeypatch, exact):
     queries = run.vectors("shopper", range(50))
     stocks = [None, *(run.stock("product", PRODUCTS[::step]) for step in (2, 100))]
-    expected = [run.nearest(queries, "product", only=only) for only in stocks]
+    expected = [run.nearest(queries, "product", only=only, exact=exact) for only in stocks]
     monkeypatch.setattr(index, "CACHED_NODES", 0)
     with graphquilt.open(home) as other:
-        assert other.nearest(queries, "product") == expected[0], "a full cache changes no answer"
+        assert other.nearest(queries, "product", exact=exact) == expected[0], "a full cache changes no answer"
         for only in stocks:
             other.preload("product", only=only)
         monkeypatch.setattr(FolderBlobs, "read", None)
-        assert [other.nearest(queries, "product", only=only) for only in stocks] == expected
+        assert [other.nearest(queries, "product", only=only, exact=exact) for only in stocks] == expected
 
 
 def ids_of(rankings):
@@ -160,7 +161,7 @@ def found_among(cell_count, best_cells):
         Targets(encode(vectors), biases, rows), rows, rows, {row: ids[row:] for row in range(cell_count)}
     )
     cells = search.Cells(np.arange(cell_count + 1), routes, lambda _: cached)
-    [found] = search.Search("product", len(best_cells)).best(cells, query, [set()])
+    [found] = search.Search("product", len(best_cells), exact=False).best(cells, query, [set()])
     return np.isin(best_cells, [one.id for one in found]).mean()
 
 
@@ -192,8 +193,8 @@ def test_a_stock_gives_full_lists_of_the_best_that_it_has(run, monkeypatch, name
     ]
     for ask in searches:
         best = [[one for one in ranking if one.id in allowed][:20] for ranking in ask(k=10**9, exact=True)]
-        assert ask(k=20, only=only, exact=True) == best
-        found = ask(k=20, only=only)
+        assert ask(k=20, only=only) == best
+        found = ask(k=20, only=only, approximate=True)
         assert list(map(len, found)) == list(map(len, best))
         assert {id for _, id in ids_of(found)} <= allowed
         assert len(ids_of(found) & ids_of(best)) >= 0.95 * len(ids_of(best))
@@ -203,7 +204,9 @@ def test_a_list_is_full_even_if_all_the_stock_is_further_off_than_a_search_would
     monkeypatch.setattr(search, "_LATE_SHARE", float("inf"))
     furthest = [one.id for one in run.similar("shopper", 0, "product", k=10**6, exact=True)[-30:]]
     only = furthest + [f"unknown {number}" for number in range(5000)]  # So many filter the type's cells.
-    assert [one.id for one in run.similar("shopper", 0, "product", k=20, only=only)] == furthest[:20]
+    assert [
+        one.id for one in run.similar("shopper", 0, "product", k=20, only=only, approximate=True)
+    ] == furthest[:20]
 
 
 def test_a_stock_tells_apart_strings_that_have_one_hash(run, monkeypatch):
@@ -228,7 +231,7 @@ def test_a_list_is_the_same_alone_in_a_batch_and_among_threads_that_overflow_the
     home, run, monkeypatch
 ):
     only = run.stock("product", STOCKS["most"])
-    options = [{}, {"relation": "bought"}, {"only": only}, {"exact": True}]
+    options = [{}, *({"approximate": True} | how for how in ({}, {"relation": "bought"}, {"only": only}))]
     seen = {shopper: PRODUCTS[shopper * 500 :][: shopper * 9] for shopper in range(40)}
     expected = [run.recommend("shopper", seen, "product", exclude=seen, **how) for how in options]
     monkeypatch.setattr(index, "CACHED_NODES", 8000)
@@ -258,8 +261,8 @@ def test_a_preloaded_stock_that_shrinks_needs_no_store(
     first, second = (run.stock("product", [*PRODUCTS[:count], *unknown]) for count in (before, after))
     queries = run.vectors("shopper", range(50))
     with graphquilt.open(home) as other:
-        expected = other.nearest(queries, "product", only=second)
+        expected = other.nearest(queries, "product", only=second, approximate=True)
     run.preload("product", only=first)
     monkeypatch.setattr(FolderBlobs, "read", fail)
     monkeypatch.setattr(index.lookup, "find", fail)
-    assert run.nearest(queries, "product", only=second) == expected
+    assert run.nearest(queries, "product", only=second, approximate=True) == expected

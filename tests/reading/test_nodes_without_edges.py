@@ -109,7 +109,7 @@ def test_a_search_by_the_vector_of_a_node_without_edges_finds_another(tmp_path, 
     with graphquilt.open(tmp_path) as run:
         vectors = run.vectors("product", range(3000))
         cosines = np.where(has_edges, vectors[~has_edges] @ vectors.T, -1)
-        found = run.nearest(vectors[~has_edges], "product", k=1)
+        found = run.nearest(vectors[~has_edges], "product", k=1, approximate=True)
     assert [best.id for [best] in found] == cosines.argmax(axis=1).tolist() != []
 
 
@@ -121,5 +121,5 @@ def test_the_cells_of_earlier_versions_hold_nodes_without_edges(tmp_path, monkey
         archive.extractall(tmp_path, filter="data")
     with graphquilt.open(tmp_path) as run:
         sold, unsold = np.split(run.vectors("product", range(20)), 2)
-        found = run.nearest(unsold, "product", k=1)
+        found = run.nearest(unsold, "product", k=1, approximate=True)
     assert [best.id for [best] in found] == (unsold @ sold.T).argmax(axis=1).tolist()

@@ -49,7 +49,9 @@ def command(home, *words):
 def test_every_shopper_gets_nearly_the_exact_list_and_the_report_says_how_nearly(run, home, orders, tmp_path):
     strangers = pd.DataFrame({"src": ["nobody", SHOPPERS[1], None], "dst": [1, 10**9, 2]})
     edges = pd.concat([orders, orders, strangers])
-    report = run.recommend_all("shopper", "product", tmp_path / "{run}", 50, exclude_edges=edges, **QUIETLY)
+    report = run.recommend_all(
+        "shopper", "product", tmp_path / "{run}", 50, exclude_edges=edges, approximate=True, **QUIETLY
+    )
 
     overlaps = check(run, place := tmp_path / run.id, "shopper", "product", 50, excluded=orders)
     assert overlaps.mean() > 0.95
@@ -73,11 +75,14 @@ def test_every_shopper_gets_nearly_the_exact_list_and_the_report_says_how_nearly
 
 def test_a_relation_and_a_stock_list_change_the_ranking(run, tmp_path):
     stock = PRODUCTS[::2]
-    run.recommend_all("shopper", "product", tmp_path, 20, only=stock, relation="bought", **QUIETLY)
+    run.recommend_all(
+        "shopper", "product", tmp_path, 20, only=stock, relation="bought", approximate=True, **QUIETLY
+    )
     assert check(run, tmp_path, "shopper", "product", 20, only=stock, relation="bought").mean() > 0.98
 
 
-def test_a_list_is_short_only_when_no_allowed_target_is_left(run, tmp_path):
+@pytest.mark.parametrize("approximate", [False, True])
+def test_a_list_is_short_only_when_no_allowed_target_is_left(run, tmp_path, approximate):
     """These buyers have the head and all the cells near them, and the first has everything."""
     left = {SHOPPERS[1]: 0, SHOPPERS[2]: 7, SHOPPERS[3]: 30, SHOPPERS[4]: 15_000}
     ranked = run.recommend("shopper", list(left), "product", len(PRODUCTS), exact=True)
@@ -86,7 +91,13 @@ def test_a_list_is_short_only_when_no_allowed_target_is_left(run, tmp_path):
     ]
     edges = pd.DataFrame(pairs, columns=["src", "dst"])
     report = run.recommend_all(
-        "shopper", "product", tmp_path, 20, exclude_edges=pl.from_pandas(edges), **QUIETLY
+        "shopper",
+        "product",
+        tmp_path,
+        20,
+        exclude_edges=pl.from_pandas(edges),
+        approximate=approximate,
+        **QUIETLY,
     )
     assert (check(run, tmp_path, "shopper", "product", 20, excluded=edges)[list(left)[1:]] == 1).all()
     assert report.sources == len(SHOPPERS) - 1
@@ -199,7 +210,7 @@ def test_bad_input_is_refused_and_leaves_the_place_free(run, tmp_path, filters, 
         (["--all"], "needs --out"),
         (["a", "--out=x"], "--out needs --all"),
         (["a", "--all", "--out=x"], "an id cannot be given with --all"),
-        (["--all", "--out=x", "--exact"], "--exact cannot"),
+        (["--all", "--out=x", "--exact", "--approximate"], "either exact or approximate"),
         ([], "say which nodes are meant"),
     ],
 )
@@ -259,7 +270,9 @@ def test_a_table_looks_at_every_target_if_the_cells_tell_nothing(tmp_path):
     """A shopper is in no cell's neighbourhood here, since all the vectors are random."""
     publish(tmp_path / "home", random_nodes(shopper=SHOPPERS[:500], product=PRODUCTS))
     with graphquilt.open(tmp_path / "home") as run:
-        report = run.similar_all("shopper", tmp_path / "out", 20, among="product", **QUIETLY)
+        report = run.similar_all(
+            "shopper", tmp_path / "out", 20, among="product", approximate=True, **QUIETLY
+        )
         overlaps = check(run, tmp_path / "out", "shopper", "product", 20, with_bias=False)
         assert report.overlap == overlaps.mean() == 1
         assert report.sample == np.count_nonzero(run.degrees("shopper", SHOPPERS[:500]))

@@ -21,7 +21,7 @@ from graphquilt.kernels.columns import Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.published.ids import Id
-from graphquilt.published.search import Neighbour
+from graphquilt.published.rankings import Neighbour
 
 _Targets: TypeAlias = dict[EdgeKind, dict[Id, Counter[Id]]]
 
@@ -43,6 +43,9 @@ class Comparison(NamedTuple):
     by_relation: dict[str, Difference]
     unknown_sources: int
     """How many of the sources that were drawn are left out, since a run has no edges of theirs."""
+    approximate: bool
+    overlap: float
+    """The least share of their exact lists that a sample had, of any run and relation."""
 
 
 class _Answer(NamedTuple):
@@ -59,6 +62,8 @@ def compare(
     sources: int,
     say: Callable[[str], None],
     trained: Sequence[Trained],
+    *,
+    exact: bool | None,
 ) -> Comparison:
     for each in trained:
         each.require_end_before(since)
@@ -78,10 +83,13 @@ def compare(
         )
     for each in trained:
         each.require_only_earlier(edges, since, later)
-    answers = []
+    answers: list[_Answer] = []
+    overlaps: list[float] = []
     for kind, targets in sorted(later.items()):
         say(f"asking both runs for {len(targets):,} lists of {' '.join(kind)}")
-        answers += _ask(runs, kind, earlier[kind], targets, k)
+        some, measured = _ask(runs, kind, earlier[kind], targets, k, exact=exact)
+        answers += some
+        overlaps += measured
     if not answers:
         raise BadInputError(f"no source that both runs know has a new target from {since.isoformat()} on")
     return Comparison(
@@ -91,6 +99,8 @@ def compare(
             for name in sorted({answer.relation for answer in answers})
         },
         unknown_sources=sum(map(len, drawn.values())) - sum(map(len, known.values())),
+        approximate=bool(overlaps),
+        overlap=min(overlaps, default=1.0),
     )
 
 
@@ -136,21 +146,25 @@ def _ask(
     earlier: dict[Id, Counter[Id]],
     later: dict[Id, Counter[Id]],
     k: int,
-) -> list[_Answer]:
-    """A run that lacks the relation ranks by all of its own."""
+    *,
+    exact: bool | None,
+) -> tuple[list[_Answer], list[float]]:
+    """Also the overlap of each approximate search. A run that lacks the relation ranks by all of its own."""
     new = {source: left for source in sorted(later) if (left := later[source].keys() - earlier[source])}
     excluded = [list(earlier[source]) for source in new]
     answers = [_Answer(kind.relation, (kind.src_type, source), []) for source in new]
+    overlaps = []
     for run in runs:
         relation = kind.relation if kind.relation in run.relations else None
         lists: Sequence[list[Neighbour]] = [[]] * len(new)
         if kind.dst_type in run.types:
             lists = run.recommend(
-                kind.src_type, list(new), kind.dst_type, k, exclude=excluded, relation=relation
+                kind.src_type, list(new), kind.dst_type, k, exclude=excluded, relation=relation, exact=exact
             )
+            overlaps += [lists.overlap] * lists.approximate
         for answer, wanted, offered in zip(answers, new.values(), lists, strict=True):
             answer.recalls.append(sum(target.id in wanted for target in offered) / len(wanted))
-    return answers
+    return answers, overlaps
 
 
 def _difference(answers: Sequence[_Answer]) -> Difference:

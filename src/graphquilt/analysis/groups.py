@@ -23,7 +23,8 @@ from graphquilt.published.export.tasks import PerformAll, mark, write_file
 from graphquilt.published.filters import read_ids
 from graphquilt.published.format import NodeType
 from graphquilt.published.ids import Id
-from graphquilt.published.search import Neighbour
+from graphquilt.published.rankings import Neighbour
+from graphquilt.published.search import MEASURED_LISTS
 from graphquilt.settings import InputSettings
 
 USUAL_SCORE: Final = 0.2
@@ -70,7 +71,13 @@ Reduce = Callable[[Group, list[Member]], Group | None]
 
 
 class Groups(list[Group]):
-    """Groups that share no node, with the highest score first. `alone` lists the seeds that are in none."""
+    """Groups that share no node, with the highest score first. `alone` lists the seeds that are in none.
+
+    If the searches were `approximate`, `overlap` is the share of their exact lists that a sample had.
+    """
+
+    approximate = False
+    overlap = 1.0
 
     def __init__(
         self, kind: NodeType, found: Iterable[Group], reduce: Reduce, seeds: Sequence[Id] = ()
@@ -160,6 +167,7 @@ class Search(NamedTuple):
     min_score: float
     min_degree: int
     say: Callable[[str], None]
+    exact: bool | None
 
     def read_seeds(self, given: object, settings: InputSettings) -> list[Id]:
         return list(read_ids(self.run, given, settings, self.kind, self.say).unique().sort().tolist())
@@ -177,7 +185,12 @@ class Search(NamedTuple):
 
         degrees = degrees_or_zero(self.run, self.kind.name, seeds)
         starts = [seed for seed, degree in zip(seeds, degrees, strict=True) if degree]
-        return Groups(self.kind, self._grow_each(starts, grow), partial(self._reduce, seeds=known), seeds)
+        found = Groups(self.kind, self._grow_each(starts, grow), partial(self._reduce, seeds=known), seeds)
+        if self.exact is False and starts:
+            vectors = self.run.vectors(self.kind.name, starts[:MEASURED_LISTS])
+            lists = self.run.nearest(vectors, self.kind.name, 2 * _REACH, exact=False)
+            found.approximate, found.overlap = lists.approximate, lists.overlap
+        return found
 
     def _grow_each(self, starts: Sequence[Id], grow: Callable[[Id], Group | None]) -> list[Group]:
         found = []
@@ -227,7 +240,7 @@ class Search(NamedTuple):
     def _near(self, centre: F32, count: int, seeds: set[Id]) -> list[Neighbour]:
         asked = 2 * count
         while True:
-            [found] = self.run.nearest(centre, self.kind.name, asked)
+            [found] = self.run.nearest(centre, self.kind.name, asked, exact=self.exact)
             if not seeds and self._is_a_crowd(found):
                 return []
             near = [node for node in found if node.degree >= self.min_degree or node.id in seeds]

@@ -17,6 +17,7 @@ from graphquilt.pin import Pin
 from graphquilt.published.export.options import ExportOptions, Screen, place_named
 from graphquilt.published.format import Manifest
 from graphquilt.published.ids import Id, Ids, check_counts, plain_ids
+from graphquilt.published.search import exactness
 from graphquilt.settings import InputSettings, validated
 
 if TYPE_CHECKING:
@@ -62,7 +63,7 @@ class Analyses(Reader):
             min_degree: A node with fewer edges is in no group, unless it is a seed.
             work: A new place for a table of suspects. By default it is a temporary folder of this machine,
                 so give one that the workers can reach if they are elsewhere.
-            how: `scheduler`, `workers` and `progress`, as `embed` takes them.
+            how: As `recommend_all` takes them.
         """
         from graphquilt.analysis import groups
         from graphquilt.published.export import places
@@ -74,12 +75,14 @@ class Analyses(Reader):
             min_score = groups.USUAL_SCORE if seeds is None else groups.USUAL_SCORE_FROM_SEEDS
         screen = validated(Screen, {"min_score": min_score, "min_degree": min_degree})
         pin, kind = self._open_pin(), self.kind(type)
-        search = groups.Search(self, kind, min_score, min_degree, _saying(progress=how.get("progress", True)))
+        exact = exactness(exact=how.get("exact"), approximate=how.get("approximate", False))
+        say = _saying(progress=how.get("progress", True))
+        search = groups.Search(self, kind, min_score, min_degree, say, exact)
         if seeds is not None:
             seeds = search.read_seeds(seeds, how.get("reading") or pin.home.config.input)
         options = None
         if out is not None:
-            asked = xxhash.xxh3_64_hexdigest(ascii([screen, seeds]).encode())
+            asked = xxhash.xxh3_64_hexdigest(ascii([screen, seeds, exact is False]).encode())
             options = ExportOptions(place=place_named(out, self.id), types=(type,), groups=asked)
             places.prepare(options, self.id)
         if seeds is not None:
@@ -87,9 +90,10 @@ class Analyses(Reader):
         else:
             with tempfile.TemporaryDirectory() as folder:
                 wanted = Wanted(kind, kind, groups.NEAREST, with_bias=False, screen=screen)
-                tabulate(pin, self, wanted, work or folder, **how)
+                report = tabulate(pin, self, wanted, work or folder, **how)
                 suspects = groups.read_suspects(places.open_place(place_named(work or folder, self.id)))
             found = search.among(suspects)
+            found.approximate, found.overlap = report.approximate, report.overlap
         if options:
             claim = places.Claim.of(options, run_id=self.id, digest=self.digest)
             perform_all = until_rolled_back(pin.home, pin.ledger, pin.record, in_threads(pin.blobs))
@@ -131,6 +135,8 @@ class Analyses(Reader):
         until: str | date | None = None,
         k: int = 20,
         sources: int = 20_000,
+        approximate: bool = False,
+        exact: bool | None = None,
         progress: bool = True,
         reading: InputSettings | None = None,
     ) -> "Comparison":
@@ -146,6 +152,8 @@ class Analyses(Reader):
             until: Edges at this time or later are left out.
             k: How long each list is.
             sources: How many of each type's sources that have later edges are drawn.
+            approximate: As for `recommend`.
+            exact: Likewise.
             progress: Whether to say how it is going.
         """
         from graphquilt.analysis.compare import compare
@@ -163,7 +171,8 @@ class Analyses(Reader):
         ours = Edges.of(on, reading, home, self, say, until=window.until)
         edges = ours.also_for(Edges.of(ours.graph, reading, home, other, say))
         trained = [each for run in (self, other) for each in run._with_forebears()]
-        return compare((self, other), edges, window.since, k, sources, say, trained)
+        exact = exactness(exact=exact, approximate=approximate)
+        return compare((self, other), edges, window.since, k, sources, say, trained, exact=exact)
 
     def _with_forebears(self) -> "Iterator[Trained]":
         """Its vectors also hold what the runs that it continues had learnt."""

@@ -10,7 +10,7 @@ from graphquilt.kernels.columns import F32, I64
 from graphquilt.published.format import NodeType
 from graphquilt.published.ids import Ids
 from graphquilt.published.lookup import Published
-from graphquilt.published.search import Rankings
+from graphquilt.published.rankings import Rankings
 
 
 class Reader(Published, Protocol):
@@ -24,9 +24,17 @@ class Reader(Published, Protocol):
     def vectors(self, type: str, ids: Ids) -> F32: ...
     def degrees(self, type: str, ids: Ids, relation: str | None = None) -> I64: ...
     def find(self, type: str, ids: Ids, relation: str | None = None) -> Any: ...
-    def nearest(self, vectors: ArrayLike, among: str, k: int) -> Rankings: ...
+    def nearest(self, vectors: ArrayLike, among: str, k: int, *, exact: bool | None) -> Rankings: ...
     def recommend(
-        self, type: str, ids: Ids, among: str, k: int, *, exclude: Iterable[Ids], relation: str | None
+        self,
+        type: str,
+        ids: Ids,
+        among: str,
+        k: int,
+        *,
+        exclude: Iterable[Ids],
+        relation: str | None,
+        exact: bool | None,
     ) -> Rankings: ...
 
 

@@ -22,7 +22,14 @@ from graphquilt.cli.options import (
     WorkersOption,
     input_settings,
 )
-from graphquilt.cli.searching import OutOption, TypeArgument, parsed_ids
+from graphquilt.cli.searching import (
+    ApproximateOption,
+    ExactOption,
+    OutOption,
+    TypeArgument,
+    parsed_ids,
+    warn_of_overlap,
+)
 
 _SURE = 2
 """A gain of so many standard errors is called real."""
@@ -45,6 +52,8 @@ def groups(
         Option(metavar="PLACE", help="For a table of suspects: a new place that workers can reach."),
     ] = None,
     column: Columns = None,
+    approximate: ApproximateOption = False,
+    exact: ExactOption = False,
     scheduler: SchedulerOption = None,
     workers: WorkersOption = None,
     run_id: RunOption = None,
@@ -59,10 +68,14 @@ def groups(
             min_score=min_score,
             min_degree=min_degree,
             work=work,
+            approximate=approximate,
+            exact=exact or None,
             scheduler=scheduler,
             workers=workers,
             reading=input_settings(home.config.input, column, None),
         )
+    if found.approximate:
+        warn_of_overlap(found.overlap)
     if found.alone:
         echo(f"{len(found.alone):,} seed(s) are in no group: {' '.join(map(str, found.alone))}", err=True)
     if as_json:
@@ -123,6 +136,8 @@ def compare(
     k: Annotated[int, Option("-k", min=1, help="How long each list is.")] = 20,
     sources: Annotated[int, Option(min=1, help="How many sources of each type to draw.")] = 20_000,
     until: Until = None,
+    approximate: ApproximateOption = False,
+    exact: ExactOption = False,
     column: Columns = None,
     default: Defaults = None,
     time_unit: TimeUnit = None,
@@ -138,7 +153,19 @@ def compare(
         home.config.input, column, default, time_unit=time_unit, max_bad_rows=max_bad_rows, **text
     )
     with graphquilt.open(home.location, first) as run:
-        found = run.compare(second, on, since, until=until, k=k, sources=sources, reading=reading)
+        found = run.compare(
+            second,
+            on,
+            since,
+            until=until,
+            k=k,
+            sources=sources,
+            approximate=approximate,
+            exact=exact or None,
+            reading=reading,
+        )
+    if found.approximate:
+        warn_of_overlap(found.overlap)
     if as_json:
         echo(json.dumps(_plain(found)))
         return

@@ -31,7 +31,7 @@ if TYPE_CHECKING:
     from graphquilt.published.filters import Given
     from graphquilt.published.format import NodeType
     from graphquilt.published.ids import Id
-    from graphquilt.published.search import Rankings
+    from graphquilt.published.rankings import Rankings
     from graphquilt.reader import Run
 
 TypeArgument = Annotated[str, Argument(help="The type of the nodes that are asked about.")]
@@ -51,8 +51,11 @@ OnlyOption = Annotated[
     str | None, Option(metavar="FILE", help="The allowed ids: one on a line, or a table with the column id.")
 ]
 CountOption = Annotated[int, Option("-k", min=1, help="How many nodes to list for each.")]
-# `Search` says what this gains, why it is off and when to turn it on.
-ExactOption = Annotated[bool, Option("--exact", help="Scan a large type instead of using the index.")]
+# `Run.recommend` says what this gains, why it is off and when to turn it on.
+ApproximateOption = Annotated[
+    bool, Option("--approximate", help="Search faster, and perhaps miss a few of the best.")
+]
+ExactOption = Annotated[bool, Option("--exact", help="Stay exact, however much that costs.")]
 
 
 def recommend(
@@ -76,6 +79,7 @@ def recommend(
     default: Defaults = None,
     csv_header: CsvHeader = None,
     csv_delimiter: CsvDelimiter = None,
+    approximate: ApproximateOption = False,
     exact: ExactOption = False,
     scheduler: SchedulerOption = None,
     workers: WorkersOption = None,
@@ -85,7 +89,7 @@ def recommend(
     """List what each node is most likely to have an edge to next."""
     _check_mode(
         everyone=everyone,
-        for_some={"an id": ids, "--ids": ids_file, "--exact": exact, "--exclude": exclude},
+        for_some={"an id": ids, "--ids": ids_file, "--exclude": exclude},
         for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
     )
     reading = input_settings(
@@ -101,6 +105,8 @@ def recommend(
                 exclude_edges=exclude_edges,
                 only=only,
                 relation=relation,
+                approximate=approximate,
+                exact=exact or None,
                 scheduler=scheduler,
                 workers=workers,
                 reading=reading,
@@ -131,9 +137,10 @@ def recommend(
             exclude=[excluded[source] for source in sources],
             only=None if only is None else _ids_in(run, among, only, reading),
             relation=relation,
-            exact=exact,
+            approximate=approximate,
+            exact=exact or None,
         )
-    return _print(rankings, as_json=as_json)
+        return _print(rankings, as_json=as_json)
 
 
 def similar(
@@ -147,6 +154,7 @@ def similar(
     k: CountOption = 10,
     only: OnlyOption = None,
     column: Columns = None,
+    approximate: ApproximateOption = False,
     exact: ExactOption = False,
     scheduler: SchedulerOption = None,
     workers: WorkersOption = None,
@@ -156,23 +164,34 @@ def similar(
     """List the nodes that are most like each node, however popular they are."""
     _check_mode(
         everyone=everyone,
-        for_some={"an id": ids, "--ids": ids_file, "--exact": exact},
+        for_some={"an id": ids, "--ids": ids_file},
         for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
     )
     reading = input_settings(home.config.input, column, None)
     with graphquilt.open(home.location, run_id) as run:
         if out is not None:
             report = run.similar_all(
-                type, out, k, among=among, only=only, scheduler=scheduler, workers=workers, reading=reading
+                type,
+                out,
+                k,
+                among=among,
+                only=only,
+                approximate=approximate,
+                exact=exact or None,
+                scheduler=scheduler,
+                workers=workers,
+                reading=reading,
             )
             return _print_report(report, place_named(out, run.id), as_json=as_json)
         sources = _sources(run, type, ids, ids_file, reading)
         allowed = None if only is None else _ids_in(run, among or type, only, reading)
-        rankings = run.similar(type, sources, among=among, k=k, only=allowed, exact=exact)
+        rankings = run.similar(
+            type, sources, among=among, k=k, only=allowed, approximate=approximate, exact=exact or None
+        )
         for source, degree in zip(sources, run.degrees(type, sources), strict=True):
             if not degree:
                 echo(f"warning: {type} {source} has no edges, so no node is like it", err=True)
-    return _print(rankings, as_json=as_json)
+        return _print(rankings, as_json=as_json)
 
 
 def _check_mode(*, everyone: bool, for_some: dict[str, object], for_all: dict[str, object]) -> None:
@@ -240,8 +259,15 @@ def parsed_ids(kind: "NodeType", texts: Sequence[str]) -> "list[Id]":
     return [id_from_text(kind, text) for text in texts if text or kind.textual]
 
 
+def warn_of_overlap(overlap: float) -> None:
+    _warn(f"the search was approximate: a sample of its lists has {overlap:.1%} of what an exact one finds")
+
+
 def _print(rankings: "Rankings", *, as_json: bool) -> None:
     rows = rankings.to_arrow().to_pylist()
+    if rankings.approximate:
+        warn_of_overlap(rankings.overlap)
+        rows = [row | {"approximate": True, "overlap": rankings.overlap} for row in rows]
     if as_json:
         echo(json.dumps(rows))
         return
@@ -254,4 +280,8 @@ def _print_report(report: TableReport, place: str, *, as_json: bool) -> None:
         echo(report.model_dump_json())
         return
     echo(f"wrote {report.sources:,} lists to {place}: {report.rows:,} rows, from {report.targets:,} targets")
-    echo(f"a sample of {report.sample:,} of them has {report.overlap:.1%} of what an exact search finds")
+    if report.approximate:
+        echo(
+            f"they are approximate: a sample of {report.sample:,} has {report.overlap:.1%} of what an exact "
+            "search finds"
+        )

@@ -10,6 +10,7 @@ from typer import Option, echo
 import graphquilt
 from graphquilt import logs
 from graphquilt.cli.options import HomeOption
+from graphquilt.cli.searching import ApproximateOption
 from graphquilt.errors import UsageError
 
 
@@ -27,6 +28,7 @@ def serve(
     preload: Annotated[
         list[str] | None, Option(metavar="TYPE", help="Keep this type in memory, however large it is.")
     ] = None,
+    approximate: ApproximateOption = False,
     token_file: Annotated[
         Path | None, Option(help="Holds the token that clients must send. By default, $GRAPHQUILT_TOKEN.")
     ] = None,
@@ -45,6 +47,7 @@ def serve(
             workers=workers,
             only=_stock_files(only or []),
             preload=preload or (),
+            approximate=approximate,
             token=token_file.read_text("utf-8-sig", errors="replace").strip() if token_file else None,
             tls_certificate=tls_certificate,
             tls_key=tls_key,

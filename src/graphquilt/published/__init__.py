@@ -10,7 +10,8 @@ index      one type's cells, as a reader holds them
 router     which cells a query scans first
 cell_cache the cells that are in memory
 stock      a prepared list of allowed targets
-search     the rounds of a search, and its results
+search     the rounds of a search
+rankings   its results
 export     a run as files, in a folder or a bucket
 
 The pipeline writes these formats, and `graphquilt.reader` offers the rest to users.

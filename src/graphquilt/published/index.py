@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from functools import partial
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, islice, pairwise
 from typing import Final, NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -21,6 +21,7 @@ from graphquilt.published import lookup
 from graphquilt.published.cell_cache import Cached, Candidates, CellCache, places_of
 from graphquilt.published.directory import read_shard
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
+from graphquilt.published.ids import Id
 from graphquilt.published.parts import read_cell_lists, read_cells
 from graphquilt.published.router import Router
 from graphquilt.published.search import Cells
@@ -28,13 +29,24 @@ from graphquilt.published.stock import Stock
 from graphquilt.storage.blobs import Blobs
 
 SMALL_TYPE: Final = 250_000
-"""So many nodes are searched exactly. They take 40 MB, and a query is compared with them all in 2 ms."""
+"""So many nodes are always searched exactly. They take 40 MB, and a query meets them all in 2 ms."""
 CACHED_NODES: Final = 4_000_000
 """They take about 650 MB."""
 _THIN_STOCK: Final = 1 / 16
 """If less of a type is in stock, a search of the type's own cells reads nearly all their nodes in vain."""
 _SAMPLE: Final = 1024
 """A huge stock is judged by so many ids. That they show four times too many has a chance of under 1e-35."""
+
+
+def some_ids(blobs: Blobs, manifest: Manifest, kind: NodeType, count: int) -> list[Id]:
+    """A shard is a random share of the nodes, so its first are a fair sample."""
+    shards = (_ids_of_shard(blobs, manifest, kind, shard)[:count] for shard in range(len(manifest.shards)))
+    return list(islice(chain.from_iterable(ids.to_pylist() for ids in shards), count))
+
+
+def _ids_of_shard(blobs: Blobs, manifest: Manifest, kind: NodeType, shard: int) -> pa.Array:
+    keys = read_shard(blobs, manifest.shards[shard], shard).keys
+    return keys.where(keys.types == manifest.types.index(kind)).ids(textual=kind.textual)
 
 
 def cache_for(manifest: Manifest) -> CellCache:
@@ -188,8 +200,7 @@ class TypeIndex:
             return _picked(self.cells(), stock)
 
     def _ids_of_shard(self, shard: int) -> pa.Array:
-        keys = read_shard(self.blobs, self._manifest.shards[shard], shard).keys
-        return keys.where(keys.types == self._type).ids(textual=self._kind.textual)
+        return _ids_of_shard(self.blobs, self._manifest, self._kind, shard)
 
     def _look_up(self, ids: pa.Array) -> Candidates:
         """Those of these nodes that the run has."""

@@ -1,23 +1,32 @@
 """Finding the best nodes for many queries, by the dot product and optionally the bias.
 
-A query scans its most promising cells. If the later half of those still had some of its best nodes, the cells
-tell little, and it begins again with four times as many. In the end it may scan them all.
+An exact search scans every cell. An approximate one scans a query's most promising cells. If the later half
+of those still had some of its best nodes, the cells tell little, and it begins again with four times as many.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterator, Sequence, Set
+from functools import partial
 from itertools import islice
 from typing import Any, Final, NamedTuple
 
 import numpy as np
-import pyarrow as pa
 
+from graphquilt.errors import UsageError
 from graphquilt.kernels.columns import F32, I64, Mask
 from graphquilt.kernels.grouping import distinct, paired
 from graphquilt.kernels.top_k import NOBODY, TopK
 from graphquilt.published.cell_cache import Cached
 from graphquilt.published.ids import Id
+from graphquilt.published.rankings import Measure, Neighbour
 from graphquilt.published.router import Router
 
+MOST_TARGETS: Final = 4_000_000
+"""Of a search that is exact by default. A reader keeps no more, so it would read them anew for each call."""
+MEASURED_LISTS: Final = 100
+HOW_TO_CHOOSE: Final = (
+    "Say --approximate or approximate=True to allow a few of the best to be missed, "
+    "or --exact or exact=True to pay the cost"
+)
 FIRST_CELLS: Final = 128
 _GROWTH: Final = 4
 _FIRST_SHARE: Final = 1 / 128
@@ -33,53 +42,11 @@ _ENTRIES_AT_ONCE: Final = 262_144
 """In the lists of the queries that share a scan. Their heaps then stay in the processor's cache."""
 
 
-class Neighbour(NamedTuple):
-    """One node that a search found. `pandas.DataFrame` and `polars.DataFrame` both take a list of them."""
-
-    type: str
-    id: Id
-    score: float
-    """What the results are ordered by: the cosine, plus the bias if this is a recommendation."""
-    cosine: float
-    bias: float
-    degree: int
-
-
-class Rankings(list[list[Neighbour]]):
-    """A list of neighbours for each source, best first.
-
-    As a table it has a row for each neighbour, with the columns `source`, `rank` (from 1) and the fields of
-    `Neighbour`. If the queries were plain vectors, a source is the position of its vector.
-    """
-
-    def __init__(
-        self,
-        sources: Sequence[Id],
-        rankings: Iterable[list[Neighbour]],
-        id_types: tuple[pa.DataType, pa.DataType],
-    ) -> None:
-        super().__init__(rankings)
-        self.sources = sources
-        self._id_types = id_types
-
-    def to_arrow(self) -> pa.Table:
-        rows = [
-            (source, rank, *neighbour)
-            for source, ranking in zip(self.sources, self, strict=True)
-            for rank, neighbour in enumerate(ranking, start=1)
-        ]
-        of_sources, of_targets = self._id_types
-        columns = {"source": of_sources, "rank": pa.int64(), "type": pa.string(), "id": of_targets}
-        columns |= dict.fromkeys(("score", "cosine", "bias"), pa.float64()) | {"degree": pa.int64()}
-        return pa.table([[row[at] for row in rows] for at in range(len(columns))], schema=pa.schema(columns))
-
-    def to_pandas(self) -> Any:
-        return self.to_arrow().to_pandas()
-
-    def to_polars(self) -> Any:
-        import polars
-
-        return polars.from_arrow(self.to_arrow())
+def exactness(*, exact: bool | None, approximate: bool) -> bool | None:
+    """What the caller has said. None stands for exact, unless that would cost too much."""
+    if exact and approximate:
+        raise UsageError("a search is either exact or approximate, but both were asked for")
+    return False if approximate else exact
 
 
 class Cells(NamedTuple):
@@ -92,10 +59,12 @@ class Cells(NamedTuple):
     fetch: Callable[[I64], Cached]
     allowed: Mask | None = None
     """By place. It is known for the cells that have been fetched."""
+    step: int = 1
+    """Only one cell in so many is gone through."""
 
     @property
     def every(self) -> I64:
-        return np.arange(len(self.bounds) - 1)
+        return np.arange(0, len(self.bounds) - 1, self.step)
 
     def holding(self, places: I64) -> I64:
         return self.bounds.searchsorted(places, "right") - 1
@@ -119,10 +88,15 @@ class Search(NamedTuple):
     k: int
     with_bias: bool = False
     relation: str | None = None
-    # Finds all of the best 50, where the index found at least .98 of them on the graphs that we tried. Off,
-    # because it scans all of a type, and the index 16,000 nodes or more. Turn it on if no neighbour may be
-    # missed. See journal/one-search-index.md.
-    exact: bool = False
+    exact: bool | None = None
+    """As `exactness` gives it."""
+
+    def check_cost(self, targets: int) -> None:
+        if self.exact is None and targets > MOST_TARGETS:
+            raise UsageError(
+                f"an exact search would go through {targets:,} nodes of the type {self.type}, and the limit "
+                f"is {MOST_TARGETS:,}. {HOW_TO_CHOOSE}"
+            )
 
     def best(self, cells: Cells, queries: F32, excluded: Sequence[Set[Id]]) -> list[list[Neighbour]]:
         """A query's list does not depend on the other queries, or on what is in memory."""
@@ -143,7 +117,7 @@ class Search(NamedTuple):
         watched = max(_FEWEST_WATCHED, _WATCHED_PER_RESULT * self.k)
         most_late = _LATE_SHARE * watched
         for count in _rounds(len(cells.bounds) - 1):
-            if self.exact or not cells.router or not is_open.any():
+            if self.exact is not False or not cells.router or not is_open.any():
                 break
             for rows in _blocks(np.flatnonzero(is_open), np.maximum(watched + spare, count)):
                 chosen = cells.router.route(queries[rows], count, with_bias=self.with_bias)
@@ -156,6 +130,36 @@ class Search(NamedTuple):
         for rows in _blocks(np.flatnonzero(is_open), np.minimum(self.k + spare, size)):
             settle(rows, *self._scan(cells, queries[rows], self.k + spare[rows], None))
         return rankings
+
+    def measure(
+        self,
+        cells: Callable[[], Cells],
+        queries: F32,
+        excluded: Sequence[Set[Id]],
+        found: Sequence[Sequence[Neighbour]],
+    ) -> Measure:
+        """What finds the overlap of some of these lists, as they are now, with the exact ones."""
+        rows = np.random.default_rng(0).permutation(len(queries))[:MEASURED_LISTS]
+        sample = queries[rows], [excluded[row] for row in rows], [list(found[row]) for row in rows]
+        return partial(self._overlap, cells, *sample)
+
+    def _overlap(
+        self,
+        get_cells: Callable[[], Cells],
+        queries: F32,
+        excluded: Sequence[Set[Id]],
+        found: Sequence[list[Neighbour]],
+    ) -> float:
+        """Of too many targets only a share is scanned, and each miss then stands for several."""
+        cells = get_cells()
+        step = -(-int(cells.bounds[-1]) // MOST_TARGETS)
+        exact = self._replace(exact=True).best(cells._replace(step=step), queries, excluded)
+        missed = 0
+        for ours, best in zip(found, exact, strict=True):
+            ids = {each.id for each in ours}
+            for better, lacked in enumerate(each for each in best if each.id not in ids):
+                missed += step * better + sum(each.score >= lacked.score for each in ours) < len(ours)
+        return max(1 - step * missed / max(sum(map(len, found)), 1), 0)
 
     def _scan(self, cells: Cells, queries: F32, lengths: I64, chosen: I64 | None) -> tuple[I64, F32]:
         """The places and scores of each query's best nodes, in its row of chosen cells or else in all."""

@@ -1,5 +1,6 @@
 """The answers of one edition, from the reader's calls. Ids come and go as text."""
 
+import threading
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
 from itertools import compress
@@ -9,8 +10,11 @@ import numpy as np
 import pyarrow as pa
 
 from graphquilt.errors import UnknownNodeError
+from graphquilt.kernels.columns import F32
 from graphquilt.published.ids import Id, id_from_text
-from graphquilt.published.search import Neighbour
+from graphquilt.published.index import some_ids
+from graphquilt.published.rankings import Neighbour, Rankings
+from graphquilt.published.search import MEASURED_LISTS
 from graphquilt.published.stock import Stock
 from graphquilt.reader import Run
 from graphquilt.serving import api
@@ -19,6 +23,7 @@ from graphquilt.settings import DIMENSION
 
 _ALWAYS_PRELOADED: Final = 4_000_000
 """A reader would keep so many nodes in memory in any case, once it had searched enough."""
+_MEASURED_K: Final = 20
 _RECENT_NODES: Final = 20_000
 """They take about 100 MB."""
 
@@ -27,6 +32,14 @@ class Searched(NamedTuple):
     among: str
     relation: str | None = None
     in_stock: bool = True
+
+
+class Probe(NamedTuple):
+    """A kind of approximate search, whose overlap is measured with some nodes of the `type` as queries."""
+
+    type: str
+    with_bias: bool
+    searched: Searched
 
 
 class RecentNodes:
@@ -57,6 +70,9 @@ class Answers:
         self.run = run
         self.recent = RecentNodes()
         self.searched: set[Searched] = set()
+        self.accuracies: dict[Probe, api.Accuracy] = {}
+        self._measuring = threading.Lock()
+        self._queries: dict[tuple[str, bool], F32] = alike._queries if alike else {}
         self._texts: Mapping[str, pa.Array] = stock
         kept = (
             {type: each for type, each in alike._stock.items() if alike._texts[type] == stock[type]}
@@ -79,7 +95,7 @@ class Answers:
             stock={type: len(ids) for type, ids in stock.items()},
         )
 
-    def warm(self, preload: Collection[str], searched: Set[Searched]) -> None:
+    def warm(self, preload: Collection[str], searched: Set[Searched], probes: Iterable[Probe]) -> None:
         """Read what the first requests would wait for, and load the kernels that they need."""
         smallest = min(self.run.types.values(), key=lambda kind: kind.nodes)
         expected = {*searched, *map(Searched, [*preload, *self._stock])}
@@ -94,8 +110,40 @@ class Answers:
                 continue
             if among in preload or nodes <= _ALWAYS_PRELOADED:
                 self.run.preload(among, relation, only=only)
-            [found] = self.run.nearest(np.ones(DIMENSION), among, relation=relation)
-            self.run.recommend(among, [each.id for each in found[:1]], among, relation=relation, only=only)
+            [found] = self.run.nearest(np.ones(DIMENSION), among, relation=relation, approximate=True)
+            sources = [each.id for each in found[:1]]
+            self.run.recommend(among, sources, among, relation=relation, only=only, approximate=True)
+        for probe in probes:
+            if probe.type in self.run.types and self._has(probe.searched.among, probe.searched.relation):
+                self.measure(probe)
+
+    def measure(self, probe: Probe) -> None:
+        """Once for each edition. Those that wait need not measure it too."""
+        with self._measuring:
+            if probe not in self.accuracies:
+                self.accuracies[probe] = self._accuracy(probe)
+
+    def _accuracy(self, probe: Probe) -> api.Accuracy:
+        def search(queries: F32) -> Rankings:
+            among, relation, _ = probe.searched
+            only = self._only(*probe.searched)
+            return self.run.nearest(
+                queries,
+                among,
+                _MEASURED_K,
+                with_bias=probe.with_bias,
+                relation=relation,
+                only=only,
+                approximate=True,
+            )
+
+        if not search(np.empty((0, DIMENSION), np.float32)).approximate:
+            return {}
+        if (key := (probe.type, probe.with_bias)) not in self._queries:
+            ids = some_ids(self.run.blobs, self.run.manifest, self.run.kind(probe.type), MEASURED_LISTS)
+            ids = list(compress(ids, self.run.degrees(probe.type, ids)))
+            self._queries[key] = (self.run.queries if probe.with_bias else self.run.vectors)(probe.type, ids)
+        return {"approximate": True, "overlap": search(self._queries[key]).overlap}
 
     def lookup(self, ids: Sequence[str], type: str, relation: str | None) -> list[api.Node]:
         found = self.run.find(type, self._parsed(type, ids), relation)
@@ -111,29 +159,43 @@ class Answers:
         self,
         sources: Sequence[tuple[str, Sequence[str]]],
         type: str,
-        among: str,
+        searched: Searched,
         k: int,
-        relation: str | None,
-        in_stock: bool,
+        approximate: bool,
     ) -> list[api.Ranking]:
         """Each source is an id, and those to exclude for it."""
-        only = self._only(among, relation, in_stock)
+        among, relation, _ = searched
+        only = self._only(*searched)
         excluded = [self._possible(among, ids) for _, ids in sources]
 
         def search(ids: list[Id], known: Sequence[bool]) -> Iterable[list[Neighbour]]:
             exclude = list(compress(excluded, known))
-            return self.run.recommend(type, ids, among, k, exclude=exclude, only=only, relation=relation)
+            return self.run.recommend(
+                type, ids, among, k, exclude=exclude, only=only, relation=relation, approximate=approximate
+            )
 
         return self._rankings(type, [id for id, _ in sources], search)
 
-    def similar(self, ids: Sequence[str], type: str, among: str, k: int, in_stock: bool) -> list[api.Ranking]:
-        only = self._only(among, None, in_stock)
-        return self._rankings(type, ids, lambda some, _: self.run.similar(type, some, among, k, only=only))
+    def similar(
+        self, ids: Sequence[str], type: str, searched: Searched, k: int, approximate: bool
+    ) -> list[api.Ranking]:
+        only = self._only(*searched)
 
-    def nearest(self, asked: api.Nearest) -> list[api.Ranking]:
+        def search(some: list[Id], _: Sequence[bool]) -> Iterable[list[Neighbour]]:
+            return self.run.similar(type, some, searched.among, k, only=only, approximate=approximate)
+
+        return self._rankings(type, ids, search)
+
+    def nearest(self, asked: api.Nearest, approximate: bool) -> list[api.Ranking]:
         only = self._only(asked.among, asked.relation, asked.in_stock)
         rankings = self.run.nearest(
-            asked.vectors, asked.among, asked.k, with_bias=asked.with_bias, relation=asked.relation, only=only
+            asked.vectors,
+            asked.among,
+            asked.k,
+            with_bias=asked.with_bias,
+            relation=asked.relation,
+            only=only,
+            approximate=approximate,
         )
         return [api.Ranking(id=str(at), known=True, items=_items(found)) for at, found in enumerate(rankings)]
 

@@ -46,6 +46,8 @@ class _Search(Question):
     """How many nodes to list for each."""
     in_stock: bool = True
     """Whether to keep to the server's stock list of the type that is searched, if it has one."""
+    approximate: bool | None = None
+    """Whether a few of the best may be missed, for speed. By default, only if the server was started so."""
 
     def results(self) -> int:
         raise NotImplementedError
@@ -147,7 +149,17 @@ class Nodes(TypedDict):
     results: list[Node]
 
 
-class Rankings(TypedDict):
+class Accuracy(TypedDict, total=False):
+    approximate: bool
+    overlap: float
+
+
+class Rankings(Accuracy):
+    """Only approximate lists have `approximate`, and `overlap`.
+
+    That is the share of the exact top 20 that such searches find, as measured on 100 of the run's nodes.
+    """
+
     run: str
     results: list[Ranking]
 

@@ -17,6 +17,7 @@ from starlette.exceptions import HTTPException
 
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnknownNodeError, UsageError, describe
 from graphquilt.serving import api
+from graphquilt.serving.answers import Answers, Probe, Searched
 from graphquilt.serving.batching import Batcher
 from graphquilt.serving.editions import Editions
 from graphquilt.serving.guard import WITHOUT_DATA, as_json, counted_paths, failure
@@ -59,6 +60,15 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
     # `nearest` needs no store if its type is in memory, so it shares no thread with requests that may wait.
     threads = defaultdict[str | None, ThreadPoolExecutor](lambda: ThreadPoolExecutor(THREADS))
 
+    def is_approximate(asked: api.Recommend | api.Similar | api.Nearest) -> bool:
+        return editions.approximate if asked.approximate is None else asked.approximate
+
+    async def answer(edition: Answers, results: list[api.Ranking], probe: Probe | None) -> Response:
+        if probe and probe not in edition.accuracies:
+            await asyncio.to_thread(edition.measure, probe)
+        accuracy = edition.accuracies[probe] if probe else api.Accuracy()
+        return as_json({"run": edition.run.id, "results": results, **accuracy})
+
     @app.post("/v1/lookup", response_model=api.Nodes)
     async def lookup(asked: api.Lookup) -> Response:
         """Each node's unit vector, bias and degree. The vector of a node without edges is random."""
@@ -73,26 +83,28 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
         """For each source, the targets that it is most likely to have an edge to next."""
         edition = editions.served()
         sources = list(zip(asked.ids, asked.exclude or [[]] * len(asked.ids), strict=True))
-        results = await batcher.call(
-            edition.recommend, sources, asked.type, asked.among, asked.k, asked.relation, asked.in_stock
-        )
-        return as_json(api.Rankings(run=edition.run.id, results=results))
+        searched, approximate = Searched(asked.among, asked.relation, asked.in_stock), is_approximate(asked)
+        results = await batcher.call(edition.recommend, sources, asked.type, searched, asked.k, approximate)
+        return await answer(edition, results, Probe(asked.type, True, searched) if approximate else None)
 
     @app.post("/v1/similar", response_model=api.Rankings)
     async def similar(asked: api.Similar) -> Response:
         """For each node, the others with the highest cosine, however popular they are."""
         edition = editions.served()
         among = asked.among or asked.type  # Many generated clients send "" for a string that is not set.
-        results = await batcher.call(edition.similar, asked.ids, asked.type, among, asked.k, asked.in_stock)
-        return as_json(api.Rankings(run=edition.run.id, results=results))
+        searched, approximate = Searched(among, None, asked.in_stock), is_approximate(asked)
+        results = await batcher.call(edition.similar, asked.ids, asked.type, searched, asked.k, approximate)
+        return await answer(edition, results, Probe(asked.type, False, searched) if approximate else None)
 
     @app.post("/v1/nearest", response_model=api.Rankings)
     async def nearest(asked: api.Nearest) -> Response:
         """For each of any vectors, the nodes with the highest cosine. A result's `id` is its position."""
         edition = editions.served()
         own = threads[asked.among if asked.among in edition.run.types else None]
-        results = await asyncio.wrap_future(own.submit(edition.nearest, asked))
-        return as_json(api.Rankings(run=edition.run.id, results=results))
+        searched, approximate = Searched(asked.among, asked.relation, asked.in_stock), is_approximate(asked)
+        results = await asyncio.wrap_future(own.submit(edition.nearest, asked, approximate))
+        probe = Probe(asked.among, asked.with_bias or asked.relation is not None, searched)
+        return await answer(edition, results, probe if approximate else None)
 
     @app.post("/v1/fold-in", response_model=api.FoldedIn)
     async def fold_in(asked: api.FoldIn) -> Response:

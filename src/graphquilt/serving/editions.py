@@ -62,6 +62,7 @@ class Editions:
 
     def __init__(self, options: ServerOptions, shared: Shared) -> None:
         self.shared = shared
+        self.approximate = options.approximate
         self._options = options
         self._loaded: dict[int, Answers] = {}
 
@@ -86,8 +87,9 @@ class Editions:
         alike = next((each for each in others[::-1] if each.run.chosen.key == edition.run.key), None)
         answers = Answers(alike.run if alike else Run(self._options.home, edition.run), edition.stock, alike)
         served = self._loaded.get(int(self.shared.edition))
+        searched, probes = (served.searched.copy(), served.accuracies.copy()) if served else (set(), {})
         try:
-            answers.warm(self._options.preload, served.searched.copy() if served else set())
+            answers.warm(self._options.preload, searched, probes)
         except (BlobLostError, UnavailableError) as error:
             is_for_good = isinstance(error, BlobLostError) and not error.unreached
             is_new_stock = served and served.run is answers.run  # A 503 is better than what is sold out.

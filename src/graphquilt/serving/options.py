@@ -49,6 +49,7 @@ class ServerOptions(Frozen):
     workers: int = Field(ge=1)
     only: dict[str, _File]
     preload: tuple[str, ...]
+    approximate: bool
     token: SecretStr | None
     tls_certificate: _File | None
     tls_key: _File | None

@@ -1,4 +1,4 @@
-"""Making the lists of a table, with as wide a search as a sample of them shows to be needed."""
+"""Making the lists of a table. An approximate one gets as wide a search as a sample shows to be needed."""
 
 import math
 from collections.abc import Sequence
@@ -73,7 +73,7 @@ def try_searches(
 ) -> Trials:
     """Find how much of their exact lists the file's part of the sample would get with each effort."""
     sources = _in_order(askers.rows)
-    if not (sampled := sources.is_sampled).any():
+    if job.options.exact or not (sampled := sources.is_sampled).any():
         return Trials(np.empty(0, np.int64), np.empty(0, np.float32))
     index = Index(task.blobs, head.targets, cells, contents)
     queries = sources.queries(task, job)
@@ -115,7 +115,8 @@ def write_lists(
     sources = _in_order(askers.rows)
     queries = sources.queries(task, job)
     index = Index(task.blobs, head.targets, cells, contents)
-    names, scores = index.search(sources, queries, job.k, trials.least_effort)
+    effort = len(index.widths(job.k)) - 1 if job.options.exact else trials.least_effort
+    names, scores = index.search(sources, queries, job.k, effort)
     sampled = sources.is_sampled
     _, best = _exact_lists(sources.where(sampled), queries[sampled], job.k, head.targets, exact.rows)
     overlaps = _overlaps(scores[sampled], best)
@@ -162,9 +163,8 @@ def _overlaps(scores: F32, exact: F32) -> list[float]:
 @step("publish", per="run")
 def report_table(task: Task, job: TableJob, given: Counts, named: Counts, written: Counts) -> TableReport:
     overlap = round(written.overlap / written.sample, 4) if written.sample else 1
-    report = TableReport.model_validate(
-        written.model_dump() | {"skipped": given.skipped, "targets": named.targets, "overlap": overlap}
-    )
+    counts = written.model_dump() | {"skipped": given.skipped, "targets": named.targets}
+    report = TableReport.model_validate(counts | {"approximate": not job.options.exact, "overlap": overlap})
     content = report.model_dump_json(indent=1).encode()
     write_file(open_place(job.place), job.claim, REPORT, partial(iter, [content]))
     return report

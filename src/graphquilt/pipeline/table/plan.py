@@ -34,7 +34,7 @@ def plan_table(spec: RunSpec) -> list[Step]:
         excluded=excluded,
     )
 
-    # Find how wide a search a sample needs, and give every source that.
+    # Unless the table is exact, find how wide a search a sample needs, and give every source that.
     head, cells, contents = joined(nodes.head), joined(filled.cells), every(filled.contents)
     exact = search_exactly(job, sample=joined(dealt.sample), cells=cells, contents=filled.contents)
     trials = try_searches(job, askers=dealt.askers, head=head, cells=cells, contents=contents, exact=exact)

@@ -49,6 +49,7 @@ class TableOptions(Frozen):
     only: str = ""
     """These two are the `Snapshot.content` of what was given."""
     screen: Screen | None = None
+    exact: bool = Field(default=False, exclude_if=lambda exact: not exact)
     code_version: str
 
 
@@ -72,6 +73,7 @@ class TableReport(Facts):
         targets: How many nodes could be offered.
         excluded: How many pairs of a source and a target were left out.
         skipped: How many rows of the exclusions and the stock list could not be read.
+        approximate: Whether some of the best targets may have been missed.
         overlap: The share of their exact best targets that some random sources' lists have.
         sample: How many sources that was measured on.
     """
@@ -81,6 +83,7 @@ class TableReport(Facts):
     targets: int
     excluded: int
     skipped: int
+    approximate: bool = True
     overlap: float
     sample: int
 
