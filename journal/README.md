@@ -146,6 +146,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Unsold products](unsold-products.md) | A lift that is fitted to a share of the places |
 | [An export on two cores](an-export-on-two-cores.md) | Four guesses that gained nothing, and then processes |
 | [One search index](one-search-index.md) | Finer cells, when a search stops, an index of the centres, and stock lists |
+| [Exact unless asked](exact-unless-asked.md) | The limits of an exact search and table, and how an approximate answer measures its overlap |
 | [Smaller exports](smaller-exports.md) | int8, a projection that stays from night to night, and the run's ID |
 | [Publishing from the partitions](publishing-from-the-partitions.md) | Vectors written once, a directory in the shards, and exports of changes |
 | [The first minutes](the-first-minutes.md) | Compiling on several cores, and the defaults of `embed` |
