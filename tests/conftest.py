@@ -14,8 +14,10 @@ from pathlib import Path
 
 import pytest
 
+from graphquilt import children
 from graphquilt.cluster import local
 from graphquilt.home import Port
+from tests import shared_fork_server
 from tests.bucket_proxy import BucketProxy
 from tests.local_cluster import LocalCluster
 from tests.tls_sockets import close_what_python_drops
@@ -50,6 +52,8 @@ SLOW_AMONG_THE_QUICK = {
     "reading/test_old_runs.py",
 }
 SERVICES = {"s3_server", "idle_cluster"}
+ABOUT_PROCESSES = ("cluster", "engines", "faults", "outside")
+"""The tests in these folders start every process as the product does."""
 
 
 def pytest_configure() -> None:
@@ -73,6 +77,14 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items[:] = [item for item in items if not any(item in group for group in longest)]
     for number, group in enumerate(longest):
         items[number * share : number * share] = group
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _sharing_a_fork_server(request: pytest.FixtureRequest) -> Iterator[None]:
+    with pytest.MonkeyPatch.context() as patch:
+        if request.path.parent.name not in ABOUT_PROCESSES:
+            patch.setattr(children, "start", shared_fork_server.start)
+        yield
 
 
 @pytest.fixture

@@ -61,7 +61,7 @@ def main() -> None:
     log_file = None if invitation else home.log_file
     if not log_file:
         logs.configure(None, node=workplace.name, role="task")
-    pipeline = _load()  # If it must compile, the user of an embedded run is told on the terminal.
+    pipeline = load()  # If it must compile, the user of an embedded run is told on the terminal.
     logs.configure(log_file, node=workplace.name, role="task")
     memory = shared_memory()
     parent = socket.socket(fileno=sys.stdin.fileno())
@@ -148,7 +148,7 @@ class _Multiplexers:
                         self._children.fork(partial(multiplexer.serve, entrance))
 
 
-def _load() -> Pipeline:
+def load() -> Pipeline:
     """Load all that tasks need, so that no child has to, and nothing else."""
     sys.meta_path.insert(0, _UnwantedImports())
     gc.disable()  # Nearly all that is made here lasts, and would be visited again and again.
