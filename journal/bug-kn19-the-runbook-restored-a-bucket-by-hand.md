@@ -38,3 +38,5 @@ Overwriting the blob with a tombstone first only makes that write the late reque
 
 No default of ours can come in between. The copy is made by another program, from a backup that is older than the decision to delete, and none of our code runs from the sending to the arrival.
 So a blob outlasts the request only if the backup has it under a second name, which doubles every home. If the home is not emptied, a copy that is made before each deletion would do, but would keep erased vectors until the next sweep. Neither was built.
+
+**Since 0.6,** [sealed backups and one check for a cut](sealing-backups.md) settle this.

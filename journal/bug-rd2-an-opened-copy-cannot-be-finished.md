@@ -12,3 +12,5 @@ By a reading of the code, `verify` too may still commit there, to end a lease th
 **Cost.** None.
 
 **Test.** `test_a_cut_copy_that_a_reader_has_opened_can_be_finished`, an expected failure.
+
+**Since 0.6,** [sealed backups and one check for a cut](sealing-backups.md) settle this.

@@ -11,3 +11,5 @@
 **Cost.** A reader of a cut copy that fails in just that read can still hide the cut.
 
 **Test.** `test_a_note_that_cannot_be_read_stops_no_commit`.
+
+**Since 0.6,** [sealed backups and one check for a cut](sealing-backups.md) settle this.

@@ -1,4 +1,4 @@
-# rd4: a copy that lacks its home's restore is verified and backed up (open)
+# rd4: a copy that lacks its home's restore is verified and backed up
 
 **Who found it.** An outside test of the fixes to copies.
 
@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_copy_that_lacks_its_homes_restore_is_not_backed_up`, an expected failure.
+
+**Since 0.6,** [sealed backups and one check for a cut](sealing-backups.md) settle this.

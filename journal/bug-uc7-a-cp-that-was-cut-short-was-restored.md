@@ -32,3 +32,5 @@ It would also have put `--is-whole` into their scripts, where it waives this che
 **Cost.** One more request for each lasting commit in a bucket. A store that allows one write a second to a name slows those commits to that. Neither was timed. Restoring an older plain copy takes a flag.
 
 **Tests.** `test_a_copy_of_a_bucket_that_lacks_only_its_last_commits_is_refused`, `test_a_late_note_of_a_buckets_end_takes_nothing_back`, `test_a_plain_copy_of_an_earlier_releases_home_takes_the_users_word`, `test_a_backup_by_0_4_is_restored_as_that_release_said`, and the expected failure `test_a_copy_that_lacks_every_commit_since_a_restore_by_0_4_is_not_restored`.
+
+**Since 0.6,** [sealed backups and one check for a cut](sealing-backups.md) settle this.

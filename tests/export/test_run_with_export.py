@@ -127,7 +127,7 @@ def test_a_copy_of_a_home_writes_an_open_export_only_if_its_command_is_repeated(
     if copy == "backup":
         original.do("backup", commands.home)
     else:
-        commands.do("restore", original.home)
+        commands.do("restore", original.home, "--is-whole")
     commands.do("run", graph, "--run-id", "b")
     assert not (out / "_SUCCESS").exists()
     commands.do(*night)

@@ -240,11 +240,17 @@ def test_a_blob_that_no_worker_can_cache_is_read_from_the_home(fleet):
     assert reads_back(fleet.task_on("b"), refs)
 
 
-def test_a_precious_blob_that_the_home_lacks_is_lost(fleet):
+@pytest.fixture
+def patient(monkeypatch):
+    """A deletion does not wait for a store that is late, as any may be on a busy machine."""
+    monkeypatch.setattr(replicated, "Timing", lambda: Timing(late=60, patience=60))
+
+
+def test_a_precious_blob_that_the_home_lacks_is_lost(patient, fleet):
     fleet.join("a", "b")
     refs = put_some(fleet.task_on("a"), STEP)
-    # A busy store is not waited for, and its cache would still answer.
-    eventually(lambda: fleet.driver.delete(refs[:1]) or not fleet.files(refs[0]))
+    fleet.driver.delete(refs[:1])
+    assert not fleet.files(refs[0])
     with pytest.raises(BlobLostError) as caught:
         reads_back(fleet.task_on("b"), refs)
     assert caught.value.digests == (refs[0].digest,)

@@ -210,7 +210,7 @@ def test_the_restore_of_0_4_does_not_switch_an_upgraded_home(scene, tmp_path, re
     if restored_by == "0.4":
         assert old.command(home, "restore", backup)[0] == 0
     if restored_by == "this version":
-        command(home, "restore", backup)
+        command(home, "restore", backup, "--is-whole")
     else:
         command(home, "upload", beside / "edges", "store://new")
     Bucket(home).delete([name for name in contents(home) if name.startswith("pointers/0")])

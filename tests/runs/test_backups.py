@@ -347,7 +347,9 @@ def test_a_bad_backup_is_refused_with_the_reason_and_changes_nothing(home, old, 
 
 def test_what_is_left_of_a_backup_is_restored_on_request(home, old):
     spoil(old / "folder", "a flipped bit")
-    assert "1 blob(s) are missing" in command(home, "restore", old / "folder", "--allow-missing")
+    assert "1 blob(s) are missing" in command(
+        home, "restore", old / "folder", "--allow-missing", "--is-whole"
+    )
     command(home, "verify", "--run=second")
 
 
@@ -408,7 +410,7 @@ def test_a_tidied_home_that_lost_its_pointer_is_not_taken_for_a_new_one(home, ki
     for words in (["runs"], ["upload", old / "later.csv", "store://later"]):
         with pytest.raises(UsageError, match=f"graphquilt restore {re.escape(root)}"):
             command(home, *words)
-    command(home, "restore", root)
+    command(home, "restore", root, "--is-whole")
     assert_is_as_0_4_left_it(home, old / f"export-{kind}")
 
 
@@ -423,7 +425,7 @@ def test_a_plain_copy_that_was_cut_short_in_its_log_is_refused(home, kind, old, 
     with pytest.raises(UsageError, match="cut short"):
         command(home, "restore", f"{places}/copy")
     assert Home(home).generation == generations.FIRST
-    command(home, "restore", f"{places}/copy", "--allow-missing")
+    command(home, "restore", f"{places}/copy", "--allow-missing", "--is-whole")
 
 
 @pytest.mark.parametrize("paused_at", [generations.FENCE, ".follows."])
@@ -511,16 +513,16 @@ def test_a_copy_of_a_folder_that_lacks_only_its_last_commits_is_refused(
     graph.write_text("src,dst\n1,2\n2,3\n")
     command(home, "upload", graph, "store://first")
     if was_restored:
-        command(home := tmp_path / "second home", "restore", tmp_path / "home")
+        command(home := tmp_path / "second home", "restore", tmp_path / "home", "--is-whole")
     earlier = {file.name for file in home.glob("**/catalog/*")} - {"last-commit" * lacks_the_note}
     command(home, "upload", graph, "store://second")
-    command(tmp_path / "whole", "restore", shutil.copytree(home, copy))
+    command(tmp_path / "whole", "restore", shutil.copytree(home, copy), "--is-whole")
     for file in list(copy.glob("**/catalog/*")):
         if file.name not in earlier:
             file.unlink()
-    with pytest.raises(UsageError, match="cut short"):
-        command(tmp_path / "restored", "restore", copy)
-    command(tmp_path / "restored", "restore", copy, "--allow-missing")
+    with pytest.raises(UsageError, match=r"lacks .* cut short"):
+        command(tmp_path / "restored", "restore", copy, "--is-whole")
+    command(tmp_path / "restored", "restore", copy, "--allow-missing", "--is-whole")
 
 
 def test_a_home_that_was_restored_twice_and_tidied_outlasts_any_one_pointer(home, places):
@@ -565,9 +567,9 @@ def test_a_copy_of_a_bucket_that_lacks_only_its_last_commits_is_refused(s3_url, 
     command(home := f"{s3_url}/home", "upload", graph, "store://first")
     earlier = contents(home).keys() - {f"catalog/{lacks}"}
     command(home, "upload", graph, "store://second")
-    command(tmp_path / "whole", "restore", copy_of(home, f"{s3_url}/whole"))
+    command(tmp_path / "whole", "restore", copy_of(home, f"{s3_url}/whole"), "--is-whole")
     cut = copy_of(home, f"{s3_url}/cut", lambda name: name in earlier or not name.startswith("catalog/"))
-    with pytest.raises(UsageError, match="lacks its last files"):
+    with pytest.raises(UsageError, match=r"lacks .* cut short"):
         command(tmp_path / "restored", "restore", cut, "--is-whole")
 
 
@@ -600,11 +602,15 @@ def test_a_copy_that_lacks_its_homes_last_restore_is_refused(places, graph, earl
     else:
         command(home, "restore", backup)
     command(home, "upload", graph, "store://second")
-    command(f"{places}/sound", "restore", copy_of(home, f"{places}/whole"))
+    command(f"{places}/sound", "restore", copy_of(home, f"{places}/whole"), "--is-whole")
     cut = copy_of(home, f"{places}/cut", earlier.__contains__)
-    with pytest.raises(UsageError, match="ended by a restore"):
-        command(f"{places}/new", "restore", cut)
-    command(home, "restore", cut, "--is-whole")  # That is how a wrong restore is undone.
+    for words in ["graphs"], ["verify"], ["backup", f"{places}/second"]:
+        with pytest.raises(UsageError, match="lacks its home's last restore"):
+            command(cut, *words)
+    with pytest.raises(UsageError, match="lacks its home's last restore"):
+        command(f"{places}/new", "restore", cut, "--is-whole")
+    command(cut, "verify", "--accept-cut")  # That is how a wrong restore is undone.
+    command(home, "restore", cut, "--is-whole")
     assert "store://second" not in command(home, "graphs")
 
 
@@ -623,8 +629,11 @@ def test_a_blob_that_a_run_did_without_is_never_left_out_in_silence(old, tmp_pat
         command(home, "rollback")
     command(home, "backup", tmp_path / "whole")
     next(tmp_path.glob(f"whole/restored/*/blobs/{lost.space}/{lost.digest}")).unlink()
-    with pytest.raises(UsageError, match="lacks 1 blob"):
+    with pytest.raises(UsageError, match="lacks 1 file"):
         command(home, "restore", tmp_path / "whole")
+    (tmp_path / "whole/seal.json").unlink()
+    with pytest.raises(UsageError, match="lacks 1 blob"):
+        command(home, "restore", tmp_path / "whole", "--is-whole")
     spoil(home, "a blob is missing")
     if current == "first":
         with pytest.raises(UsageError, match="lacks 1 blob"):
@@ -636,7 +645,7 @@ def test_a_blob_that_a_run_did_without_is_never_left_out_in_silence(old, tmp_pat
 
 def test_a_fence_that_names_its_own_generation_is_reported(tmp_path, graph, monkeypatch):
     command(tmp_path / "first", "upload", graph, "store://first")
-    command(home := tmp_path / "home", "restore", tmp_path / "first")
+    command(home := tmp_path / "home", "restore", tmp_path / "first", "--is-whole")
     generation = Home(home).generation
     (fence := home / generations.fence_of(generation)).write_text(generation)
     successors, steps = generations._successors, iter(range(1000))
@@ -647,8 +656,24 @@ def test_a_fence_that_names_its_own_generation_is_reported(tmp_path, graph, monk
     assert "store://first" in command(home, "graphs")
 
 
-def test_a_backup_by_0_4_is_restored_as_that_release_said(tmp_path):
+@pytest.mark.parametrize("was_verified", [False, True])
+def test_a_backup_by_0_4_takes_the_users_word_and_is_then_restored_whole(tmp_path, was_verified):
+    """It has just the files of a copy that lacks every commit since a restore by that release."""
     home, beside = earlier_homes.unpack(tmp_path)
-    assert Release("0.4-late", tmp_path).command(home, "backup", tmp_path / "backup")[0] == 0
-    command(tmp_path / "new", "restore", tmp_path / "backup")
+    release, backup = Release("0.4-late", tmp_path), tmp_path / "backup"
+    assert release.command(home, "backup", backup)[0] == 0
+    assert not was_verified or release.command(backup, "verify")[0] == 0
+    with pytest.raises(UsageError, match=r"current run is refresh-2.* is dated 20.*--is-whole"):
+        command(tmp_path / "new", "restore", backup)
+    command(tmp_path / "new", "restore", backup, "--is-whole")
     earlier_homes.assert_whole(tmp_path / "new", beside)
+
+
+def test_a_copy_that_lacks_every_commit_since_a_restore_by_0_4_is_not_restored(tmp_path):
+    earlier, beside = earlier_homes.unpack(tmp_path)
+    release, home = Release("0.4-late", tmp_path), tmp_path / "restored"
+    assert release.command(home, "restore", earlier)[0] == 0
+    copy = shutil.copytree(home, tmp_path / "copy")
+    assert release.command(home, "upload", beside / "edges", "store://later")[0] == 0
+    with pytest.raises(UsageError, match="has no seal"):
+        command(tmp_path / "new", "restore", copy)

@@ -2,10 +2,10 @@
 
 # ruff: noqa: F811
 
+import re
 import shutil
 from contextlib import contextmanager
 from itertools import count
-from unittest.mock import Mock
 
 import pytest
 
@@ -25,6 +25,8 @@ from tests.runs.test_backups import (  # noqa: F401
     old,
     places,
 )
+
+CUT = "as a copy does that was cut short"
 
 
 @contextmanager
@@ -59,8 +61,8 @@ def cut_copy(home, graph, places):
 
 
 def assert_is_refused(copy, tmp_path):
-    with pytest.raises(UsageError, match="lacks its last files"):
-        command(tmp_path / "new", "restore", copy)
+    with pytest.raises(UsageError, match=CUT):
+        command(tmp_path / "new", "restore", copy, "--is-whole")
 
 
 def test_a_copy_that_lacks_a_commit_whose_note_was_throttled_is_not_restored(home, cut_copy, tmp_path):
@@ -111,85 +113,99 @@ def test_a_missed_note_is_known_after_a_checkpoint(home, cut_copy, monkeypatch):
     assert log_end.End.parse(contents(home)[log_end.FILE]).revision >= last
 
 
-def test_a_cut_copy_is_neither_verified_nor_backed_up(home, cut_copy, places, tmp_path):
+@pytest.fixture(params=["its last commits", "the note too", "the end of the note"])
+def without_a_rollback(request, home, cut_copy):
     command(home, "rollback")
-    copy = cut_copy()
-    for words in ["verify"], ["backup", f"{places}/backup"]:
-        with pytest.raises(GraphquiltError, match="lacks its last files"):
+    note = bytes(Bucket(copy := cut_copy()).get(log_end.FILE))
+    if request.param == "the note too":
+        Bucket(copy).delete([log_end.FILE])
+    if request.param == "the end of the note":
+        Bucket(copy).put(log_end.FILE, note[:-5])
+    return copy
+
+
+def test_nothing_opens_a_cut_copy_or_writes_to_it_and_so_it_can_be_finished(
+    home, without_a_rollback, graph, old, places, tmp_path
+):
+    copy = without_a_rollback
+    Bucket(copy).delete([max(name for name in contents(copy) if re.fullmatch(r"catalog/0\d+", name))])
+    before = contents(copy)  # Whoever read that log would mend it.
+    for words in (
+        ["verify"],
+        ["status"],
+        ["adopt"],
+        ["rollback"],
+        ["export", tmp_path / "out"],
+        ["upload", graph, "store://second"],
+        ["run", old / "later.csv", "--partitions=1"],
+        ["backup", f"{places}/backup"],
+        ["backup", f"{places}/backup", "--allow-missing"],
+    ):
+        with pytest.raises(UsageError, match=CUT):
             command(copy, *words)
+    with pytest.raises(UsageError, match=CUT):
+        graphquilt.open(copy)
     assert_is_refused(copy, tmp_path)
-    command(copy, "backup", f"{places}/backup", "--allow-missing")
+    assert {name: data for name, data in contents(copy).items() if name != "log.jsonl"} == before
+
+    copy_of(home, copy, lambda name: name not in before or name == log_end.FILE)
+    with graphquilt.open(copy) as run:
+        assert run.id == "first"
+    assert "run first is current" in command(tmp_path / "new", "restore", copy, "--is-whole")
 
 
-def test_verify_gives_no_note_to_a_copy_that_lacks_it(home, cut_copy, tmp_path):
-    Bucket(copy := cut_copy()).delete([log_end.FILE])
-    with pytest.raises(GraphquiltError, match="lacks its last files"):
-        command(copy, "verify")
-    assert_is_refused(copy, tmp_path)
-
-
-def test_a_cut_copy_is_not_restored_though_readers_have_opened_it(home, cut_copy, graph, tmp_path):
-    command(home, "rollback")
-    copy = cut_copy()
-    for _ in range(2):
-        before = ledger(copy).catalog.scan("holds/")
-        with graphquilt.open(copy):
-            assert ledger(copy).catalog.scan("holds/").keys() - before.keys()
-    assert_is_refused(copy, tmp_path)
-    command(copy, "upload", graph, "store://second")  # Whoever changes it has made it a home of its own.
-    command(copy, "verify")
-
-
-def test_a_reader_that_is_behind_a_writer_takes_the_home_for_no_cut_copy(home, cut_copy):
-    def be_overtaken(end):
-        patch.undo()
-        command(home, "rollback")
-        return end.read()
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(log_end.LogEnd, "read", be_overtaken)
-        graphquilt.open(home).close()
-    command(home, "verify")
-
-
-def test_a_late_reader_of_a_cut_copy_leaves_a_writers_note(home, cut_copy, graph):
-    def be_overtaken(end, cut):
-        patch.undo()
-        command(copy, "upload", graph, "store://second")
-        end.put_out_of_reach(cut)
-
-    command(home, "rollback")
-    copy = cut_copy()
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(log_end.LogEnd, "put_out_of_reach", be_overtaken)
-        graphquilt.open(copy).close()
-    command(copy, "verify")
-
-
-def test_verify_reads_the_blobs_of_a_copy_that_it_refuses(home, cut_copy, monkeypatch):
-    """That makes the spares of a bucket that was put back by hand, but for its note."""
-    command(home, "rollback")
-    monkeypatch.setattr("graphquilt.runs.copies._problems", lambda _, refs, __: read.extend(refs) or [])
-    read = []
-    with pytest.raises(GraphquiltError, match="lacks its last files"):
-        command(cut_copy(), "verify")
-    assert read
-
-
-def test_verify_commits_nothing_to_a_copy_that_it_refuses(home, cut_copy):
-    command(home, "rollback")
-    before = contents(copy := cut_copy())
-    with pytest.raises(GraphquiltError, match="lacks its last files"):
-        command(copy, "verify")
-    assert {name: data for name, data in contents(copy).items() if name.startswith("catalog/")} == {
-        name: data for name, data in before.items() if name.startswith("catalog/")
-    }
+def test_a_cut_copy_is_taken_as_far_as_it_goes_on_request(without_a_rollback, graph, places, tmp_path):
+    """So is a home that has lost only its note, which has the same bytes as one of these."""
+    copy = without_a_rollback
+    said = command(tmp_path / "new", "restore", copy, "--is-whole", "--allow-missing")
+    assert "run second is current" in said
+    assert "run second (published) is sound" in command(copy, "verify", "--accept-cut")
+    command(copy, "upload", graph, "store://second")
+    command(copy, "backup", f"{places}/backup")
 
 
 @pytest.mark.parametrize("error", [AccessDeniedError, UnavailableError])
-def test_a_note_that_cannot_be_read_stops_no_commit(home, cut_copy, monkeypatch, error):
-    monkeypatch.setattr(log_end.LogEnd, "read", Mock(side_effect=error("a bad sector")))
-    assert ledger(home).catalog.commit(expect={}, put={"new": b"1"})
+def test_a_failed_read_of_the_note_hides_no_cut(home, cut_copy, tmp_path, error):
+    def failing(get):
+        def perhaps(files, name, *rest):
+            if name == log_end.FILE:
+                raise error("a bad sector")
+            return get(files, name, *rest)
+
+        return perhaps
+
+    command(home, "rollback")
+    copy, writer = cut_copy(), ledger(home).catalog
+    with pytest.MonkeyPatch.context() as patch:
+        for files in Bucket, FolderFiles:
+            patch.setattr(files, "get", failing(files.get))
+        with pytest.raises(error, match="bad sector"):
+            graphquilt.open(copy)
+        assert writer.commit(expect={}, put={"new": b"1"})  # It found its home whole when it opened it.
+    assert_is_refused(copy, tmp_path)
+
+
+@pytest.mark.parametrize("has_a_note", [False, True])
+def test_a_reader_that_is_behind_a_writer_takes_the_home_for_no_cut_copy(home, graph, has_a_note):
+    def be_overtaken(noted):
+        patch.undo()
+        command(home, "rollback")
+        return log_end.End.parse(noted)
+
+    if has_a_note:
+        command(home, "upload", graph, "store://first")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(log_end.End, "parse", be_overtaken)
+        with graphquilt.open(home) as run:
+            assert run.id == "first"
+    command(home, "verify")
+
+
+def test_a_home_may_be_moved_or_copied(home, cut_copy, graph, places):
+    command(home, "rollback")
+    command(copy := copy_of(home, f"{places}/elsewhere"), "upload", graph, "store://second")
+    with graphquilt.open(copy) as run:
+        assert run.id == "first"
 
 
 def test_verify_needs_no_right_to_write_after_a_writer_was_killed(home, cut_copy, impatient, monkeypatch):

@@ -1,13 +1,18 @@
 """A bucket is copied back by hand while a sweep's request is still on its way."""
 
+import time
+
 import pytest
 
+import graphquilt
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.retention import sweeper
 from graphquilt.storage.blobs import BlobRef, late_deletions
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.formats import seal_sections
+from tests.runs.test_backups import command, contents, copy_of, delete_all
 
 VECTORS = seal_sections("run-0-publish", [b"vectors"])
 SPACE = VECTORS.ref.space
@@ -48,6 +53,63 @@ def test_a_blob_that_was_seen_to_be_needed_outlasts_the_request_and_can_still_be
 def test_notes_go_once_no_request_can_be_that_late(scene, s3_url, monkeypatch):
     _, sweep, _ = scene
     [note] = Bucket(s3_url).list("deleting")
-    monkeypatch.setattr(late_deletions, "_LATE_SECONDS", -1)
+    monkeypatch.setattr(late_deletions, "LATE_SECONDS", -1)
     sweep(SPACE, ())
     assert note not in Bucket(s3_url).list("deleting")
+
+
+@pytest.fixture
+def copy_back(s3_url, tmp_path, monkeypatch):
+    """Removes a graph. The call puts the bucket back, and returns one that lets the request arrive."""
+    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    Home(s3_url).catalog_identity()
+    command(s3_url, "upload", graph, "store://first")
+    saved, delayed = contents(s3_url), []
+    with monkeypatch.context() as patch:
+        patch.setattr(Bucket, "delete", lambda _, names: delayed.extend(names))
+        command(s3_url, "graphs", "--remove", "store://first")
+    assert any(name.startswith("blobs/") for name in delayed)
+    time.sleep(1.1)  # A store's times are in whole seconds.
+
+    def copy_back(how):
+        delete_all(s3_url, but=() if how == "emptied first" else tuple(saved))
+        left = contents(s3_url)
+        for name, content in saved.items():
+            if name not in left or (left[name] != content and how != "synced, but for the note"):
+                Bucket(s3_url).put(name, content)
+        return lambda: Bucket(s3_url).delete(delayed)
+
+    return copy_back
+
+
+@pytest.mark.parametrize("how", ["emptied first", "synced", "synced, but for the note"])
+def test_a_bucket_that_was_copied_back_is_refused_until_no_late_deletion_can_harm_it(s3_url, copy_back, how):
+    arrive, shows_as_a_cut = copy_back(how), how == "synced, but for the note"
+    with pytest.raises(UsageError, match="`graphquilt verify"):
+        graphquilt.open(s3_url)
+    with pytest.raises(UsageError, match="`graphquilt verify"):
+        command(s3_url, "graphs")
+    command(s3_url, "verify", *["--accept-cut"] * shows_as_a_cut)
+    arrive()
+    assert "store://first: 1 files" in command(s3_url, "graphs")
+    guarded = {name for name in contents(s3_url) if name.startswith("blobs/")}
+    command(s3_url, "verify")
+    assert {name for name in contents(s3_url) if name.startswith("blobs/")} == guarded
+
+
+def test_a_bucket_that_a_late_deletion_reached_first_never_passes(s3_url, copy_back):
+    copy_back("emptied first")()
+    with pytest.raises(UsageError, match="Keep what you copied from"):
+        command(s3_url, "graphs")
+    with pytest.raises(GraphquiltError, match="not sound"):
+        command(s3_url, "verify")
+
+
+def test_a_bucket_that_was_copied_to_other_names_is_used_at_once_and_gets_no_spares(s3_url, tmp_path):
+    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    command(home := f"{s3_url}/home", "upload", graph, "store://first")
+    time.sleep(1.1)
+    for place in home, copy_of(home, f"{s3_url}/moved"):
+        assert "store://first" in command(place, "graphs")
+        command(place, "verify")
+        assert not any("." in name for name in contents(place) if name.startswith("blobs/"))

@@ -281,7 +281,6 @@ def test_two_late_deletions_do_no_harm_to_a_restored_catalog(s3_url):
     home, backup = Bucket(f"{s3_url}/home"), Bucket(f"{s3_url}/backup")
     for name, data in objects.items():
         backup.put(name, data)
-    backup.put("conditional-write-probe", b"")  # Any real bucket has this.
     assert CliRunner().invoke(app, ["restore", backup.url, "--is-whole", "--home", home.url]).exit_code == 0
     for late in (["delete"], ["create", "delete"]):
         for _, (method, *arguments) in writes:

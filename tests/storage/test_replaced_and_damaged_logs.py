@@ -39,7 +39,8 @@ class Place:
         return catalog
 
     def objects(self):
-        names = [f"catalog/{name}" for name in sorted(self.files.list("catalog")) if name[0].isdigit()]
+        paths = {f"catalog/{name}": name for name in sorted(self.files.list("catalog"))}
+        names = [path for path, name in paths.items() if name[0].isdigit() or path == log_end.FILE]
         return {name: bytes(self.files.get(name)) for name in names}
 
     def restore(self, objects):
@@ -223,13 +224,12 @@ def test_a_sweep_that_is_on_its_way_takes_no_blob_from_a_restored_home(place, mo
         blob = f"blobs/run-1/{PRECIOUS.digest}"
         for name, content in (saved | {blob: place.files.get(blob)}).items():
             backup.files.put(name, content)
-        end = log_end.End.parse(place.files.get(log_end.FILE))
-        backup.files.put(log_end.FILE, end._replace(revision=end.revision - 1).encode())  # As it was then.
         on_their_way = []
         with monkeypatch.context() as patch:
             patch.setattr(Bucket, "delete", lambda _, names: on_their_way.extend(names))
             sweep("run-1", ())
-        assert CliRunner().invoke(app, ["restore", backup.location, "--home", place.location]).exit_code == 0
+        words = ["restore", backup.location, "--is-whole", "--home", place.location]
+        assert CliRunner().invoke(app, words).exit_code == 0
         assert on_their_way == [blob]
         place.files.delete(on_their_way)
     else:

@@ -13,9 +13,12 @@ if TYPE_CHECKING:
 # Saves what is left of a damaged home or backup; nothing was measured. Off, because the runs that lack a blob
 # cannot be read in full. Give it when there is no whole copy. See journal/restoring-under-new-names.md.
 AllowMissing = Annotated[bool, Option("--allow-missing", help="Do without blobs that are lost or damaged.")]
-# Restores a plain copy of an earlier release's home. Off, because one that was cut short looks the same. Give
-# it if the copying is known to have ended. See journal/bug-uc7-a-cp-that-was-cut-short-was-restored.md.
-IsWhole = Annotated[bool, Option("--is-whole", help="Vouch for a plain copy that cannot show it is whole.")]
+# Restores what has no seal. Off, because a copy that was cut short may look just like an earlier, whole one.
+# Give it if the run and the time that `restore` shows are right. See journal/sealing-backups.md.
+IsWhole = Annotated[bool, Option("--is-whole", help="Vouch for a copy that has no seal.")]
+# Lets a home be opened again that lacks its last commits, or the note of them. Off, because a rollback that
+# it lacks is undone. Give it if there is no more to copy. See journal/sealing-backups.md.
+AcceptCut = Annotated[bool, Option("--accept-cut", help="Take a cut catalog as far as it goes.")]
 
 
 def backup(
@@ -23,7 +26,7 @@ def backup(
     home: HomeOption,
     allow_missing: AllowMissing = False,
 ) -> None:
-    """Copy a folder or a bucket as it is at one moment, and check each blob. Runs may go on meanwhile."""
+    """Copy a folder or a bucket as of one moment, and check and seal the copy. Runs may go on meanwhile."""
     from graphquilt.runs import backups
 
     target = Home(place)
@@ -39,7 +42,7 @@ def restore(
     """Take a folder or a bucket back to a backup. What it has now is kept, and is no longer used."""
     from graphquilt.runs import backups
 
-    copied = backups.restore(Home(backup), home, allow_missing=allow_missing, is_whole=is_whole)
+    copied = backups.restore(Home(backup), home, allow_missing=allow_missing, is_whole=is_whole, say=echo)
     _announce(copied, f"Restored {home.location}")
     root = Home(home.location).storage.root
     echo(f"It now uses {root}. Any other blobs/ in the home may be deleted.")

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 from typer import Argument, Exit, Option, echo
 
 from graphquilt.cli import options
+from graphquilt.cli.backups import AcceptCut
 from graphquilt.cli.cluster import warn_of_weak_zones
 from graphquilt.cli.options import (
     DimensionsOption,
@@ -264,7 +265,7 @@ def rollback(
     require_noted_end(home, f"rollback {current}")
 
 
-def verify(home: HomeOption, run_id: RunOption = None) -> None:
+def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = False) -> None:
     """Read every copy of all that the home keeps, or of one run's blobs. Exits 0 only if all are sound."""
     from graphquilt.inputs.stored import StoredGraphs
     from graphquilt.progress import say
@@ -276,18 +277,18 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
     home = Home(home.location, is_reader=True)
     warn_of_weak_zones(home)
     verdicts: dict[str, copies.Verdict] = {}
+    if not home.cluster:
+        if accept_cut:
+            home.storage.accept_cut()
+        home.storage.guard_if_put_back()
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
-        if is_cut := not home.cluster and home.storage.is_cut_short():
-            # The blobs are still read, since that makes the spares of a bucket that was put back.
-            stack.callback(_refuse_cut_copy, home)
         has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()
         record = None if has_only_graphs else chosen_run(ledger, run_id)
         absent = copies.absent_stores(blobs, say)
         verified = []
         if record:
             with suppress(AccessDeniedError, NotWrittenError):
-                if not is_cut:  # A hold's commits would take the names of those that the copy lacks.
-                    stack.callback(ledger.hold(record.id).release)
+                stack.callback(ledger.hold(record.id).release)
             if mark := ledger.holds.mark(record.space):  # Unlike a hold, that outlasts a pause.
                 stack.enter_context(mark)
             verdict = copies.verify(ledger, blobs, record, absent)
@@ -320,14 +321,6 @@ def verify(home: HomeOption, run_id: RunOption = None) -> None:
         echo("note: catalog/last-commit is behind. `verify` mends that with keys that may write")
     except GraphquiltError:
         require_noted_end(home)
-
-
-def _refuse_cut_copy(home: Home) -> None:
-    raise GraphquiltError(
-        f"{home.storage.root}/catalog lacks its last files, as a copy does that was cut short. "
-        "If it was put back by hand, copy catalog/last-commit too. "
-        "`graphquilt restore --allow-missing` takes it as far as it goes"
-    )
 
 
 def _announce(record: "RunRecord", current: "RunRecord | None", home: Home) -> None:

@@ -5,15 +5,17 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from graphquilt.errors import AccessDeniedError, UsageError
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UsageError
 from graphquilt.storage.catalog import (
     CatalogDamagedError,
     CatalogReplacedError,
     barrier,
     commit_log,
+    cuts,
     generations,
     log_end,
     ownership,
+    put_back,
 )
 from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog.commit_log import NotWrittenError
@@ -56,7 +58,7 @@ class OwnStorage:
         elif restored := [name for name in self._restored_logs() if name > self._generation]:
             raise UsageError(
                 f"{self._location} has a restored catalog that nothing points to: put pointers/ back, "
-                f"or give `graphquilt restore {self._location}/{prefix_of(max(restored))}`"
+                f"or give `graphquilt restore {self._location}/{prefix_of(max(restored))} --is-whole`"
             )
         elif self._generation:
             raise UsageError(
@@ -82,7 +84,7 @@ class OwnStorage:
             return bool(
                 self._generation or self._existing_log() or self.blobs().spaces() or self._restored_logs()
             )
-        except CatalogDamagedError:
+        except (CatalogDamagedError, cuts.CutShortError, put_back.PutBackError):
             return True
 
     def has_old_catalog(self) -> bool:
@@ -114,20 +116,37 @@ class OwnStorage:
             is_noted = log_end.End.parse(top.get(prefix_of(ended) + log_end.FILE)) == log_end.RESTORED
             if not is_noted and top.list(prefix_of(ended) + commit_log.FOLDER):
                 earlier = OwnStorage(self._location, self._bucket, ended, is_reader=False)
-                files = earlier.files() if self._bucket else FolderFiles(Path(earlier.root))
-                log_end.LogEnd(files).note(log_end.RESTORED)
+                log_end.LogEnd(earlier._log_files()).note(log_end.RESTORED)
 
     def mend_the_logs_end(self) -> None:
         if self._log:
             self._log.mend_its_end()
+            if self._bucket:
+                with suppress(AccessDeniedError):  # A reader's keys may not write.
+                    put_back.record(self.files())
 
-    def is_cut_short(self) -> bool:
-        """Whether the note of `log_end` is missing, or names a commit that the log lacks."""
-        log = self.catalog(start_over=False)
-        must_have_one = log.latest().notes_its_end
-        end = log_end.End.parse(self.top().get(prefix_of(self._generation) + log_end.FILE))
-        state = log.latest()
-        return end.log == state.log and end.revision > state.revision if end else must_have_one
+    def require_whole(self) -> None:
+        cuts.require_whole(self._log_files(), self.new_log().peek)
+
+    def guard_if_put_back(self, *, is_cut: bool = False) -> None:
+        """A bucket whose note of the log's end was not copied back with the rest shows only as a cut."""
+        if self._bucket and (put_back.was_here if is_cut else put_back.is_exposed)(self.files()):
+            from graphquilt.storage.blobs import bucket_blobs, late_deletions
+
+            late_deletions.guard_all(self.files(), bucket_blobs.FOLDER)
+            put_back.record(self.files(), is_guarded=True)
+
+    def accept_cut(self) -> None:
+        """From now on, the catalog counts as whole as it is."""
+        try:
+            self.require_whole()
+        except GraphquiltError:  # The note may also be unreadable.
+            state = self.new_log().peek()
+            self.guard_if_put_back(is_cut=True)
+            log_end.LogEnd(self._log_files()).write(log_end.End(state.revision, state.log))
+
+    def _log_files(self) -> "Bucket | FolderFiles":
+        return self.files() if self._bucket else FolderFiles(Path(self.root))
 
     def _restored_logs(self) -> list[str]:
         """The later generations that have a catalog, whether or not the home was switched to them."""
@@ -139,14 +158,20 @@ class OwnStorage:
         return [name for name, log in logs.items() if log]
 
     def _existing_log(self) -> BucketCatalog | None:
-        log = self._log = self._log or self.new_log()
+        log = self._log = self._log or self._open_log()
         try:
             return log if log.exists() else None
         except CatalogReplacedError:
-            if not (log := self.new_log()).exists():
+            if not (log := self._open_log()).exists():
                 return None
             self._log = log
             return log
+
+    def _open_log(self) -> BucketCatalog:
+        self.require_whole()
+        if self._bucket:
+            put_back.require_unexposed(self.files())
+        return self.new_log()
 
     def new_log(self) -> BucketCatalog:
         if self._bucket:

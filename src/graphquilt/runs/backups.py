@@ -2,7 +2,7 @@
 
 Both read the catalog as of one moment, copy and check the blobs into a new generation of the target, and then
 switch to it. Neither changes its source, nor anything that the target had, however late it wakes. The copy
-has a new identity, no leases, no cache and no open exports.
+has a new identity, no leases, no cache and no open exports. A backup then gets its seal: see `seals`.
 """
 
 import hashlib
@@ -10,6 +10,7 @@ import secrets
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import UTC, datetime
 from functools import partial
 from itertools import compress
 from typing import Final, NamedTuple, TypeAlias, cast
@@ -19,7 +20,7 @@ from pydantic import ValidationError
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import SETTINGS_FILE, Home
-from graphquilt.runs import sharing
+from graphquilt.runs import seals, sharing
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.exporting.records import OPEN, ExportRecord
 from graphquilt.runs.ledger import Ledger
@@ -33,11 +34,8 @@ from graphquilt.storage.catalog import (
     Entry,
     commit_log,
     generations,
-    log_end,
-    old_catalog,
     value_of,
 )
-from graphquilt.storage.catalog.bucket_catalog import PROBE
 from graphquilt.storage.catalog.commit_log import State
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY
 
@@ -56,6 +54,8 @@ class Copied(NamedTuple):
     blobs: int
     missing: int
     """How many blobs the copy needs and lacks."""
+    generation: str
+    catalog: State
 
 
 class _OvertakenError(Exception):
@@ -81,25 +81,63 @@ def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
     begun = (
         Home(backup.location, generation=name) for name in backup.storage.files().folders(generations.FOLDER)
     )
-    if backup.exists() or any(each.storage.blobs().spaces() for each in begun):
+    is_sealed = backup.top().get(seals.FILE) is not None
+    if is_sealed or backup.exists() or any(each.storage.blobs().spaces() for each in begun):
         raise UsageError(f"{backup.location} holds a home, or the start of a backup: choose a new place")
-    if not allow_missing:  # The backup would show no sign of what a cut copy lacks.
-        _require_the_logs_end(home, is_whole=True)
+    # The new seal would hide what the home lacks, if that is a copy itself.
+    state = _read_catalog(home)
+    home.storage.require_whole()
+    seals.check(home, state, allow_missing=allow_missing)
     excused = partial(_done_without, home.storage.blobs())
-    return _copy_and_switch(home, backup, [generations.FIRST], excused, allow_missing=allow_missing)
+    copied = _copy_and_switch(home, backup, [generations.FIRST], excused, allow_missing=allow_missing)
+    crash_point("before-the-seal")
+    seals.put_on(Home(backup.location, generation=copied.generation), copied.catalog)
+    return copied
 
 
-def restore(backup: Home, home: Home, *, allow_missing: bool = False, is_whole: bool = False) -> Copied:
+def restore(
+    backup: Home,
+    home: Home,
+    *,
+    allow_missing: bool = False,
+    is_whole: bool = False,
+    say: Callable[[str], object] = lambda _: None,
+) -> Copied:
     """Until its switch, the home is as it was. What it had before stays where it is.
 
-    `is_whole` is the user's word for a plain copy that cannot show it.
+    `is_whole` is the user's word for a copy that no seal vouches for.
     """
     _require_no_cluster(backup, home)
+    state = _read_catalog(backup)
     if not allow_missing:
-        _require_the_logs_end(backup, is_whole=is_whole)
+        backup.storage.require_whole()
+    if doubt := seals.check(backup, state, allow_missing=allow_missing):
+        found = f"{backup.location} {doubt}. {_how_far_it_goes(backup, state)}"
+        if not is_whole:
+            raise UsageError(
+                f"{found} A copy that was cut short can look just like an earlier one, so nothing was "
+                "copied. If this is the one that you mean, give `--is-whole`"
+            )
+        say(found)
     return _copy_and_switch(
         backup, home, generations.lineage(home.top()), _never_copied, allow_missing=allow_missing
     )
+
+
+def _how_far_it_goes(copy: Home, state: State) -> str:
+    current = Ledger(cast(Catalog, _Moment(state))).current()
+    run = f"Its current run is {current.id}" if current else "It has no current run"
+    if current and current.ended:
+        run += f", which ended at {_time(current.ended)}"
+    if state.changed:
+        return f"{run}. Its last commit was made at {_time(state.changed)}."
+    files = copy.storage.files().list(commit_log.FOLDER).values()
+    dated = state.written or max((listed.written for listed in files), default=0)
+    return f"{run}. Its last commit is dated {_time(dated)}, though copying may have made that later."
+
+
+def _time(seconds: float) -> str:
+    return f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%d %H:%M:%S} UTC"
 
 
 def _copy_and_switch(
@@ -180,7 +218,7 @@ def _copy(source: Home, target: Home, excused: Excused, *, allow_missing: bool) 
         state.entries[_LACKED_KEY] = Entry(" ".join(lacked).encode(), state.revision)
     log.begin_with(state)
     current = ledger.current()
-    return Copied(current.id if current else None, blobs=len(sound), missing=len(missing))
+    return Copied(current.id if current else None, len(sound), len(missing), target.generation, state)
 
 
 def _cached(ledger: Ledger, blobs: Blobs) -> set[str]:
@@ -233,36 +271,6 @@ def _read_catalog(home: Home) -> State:
     return state
 
 
-def _require_the_logs_end(backup: Home, *, is_whole: bool) -> None:
-    """The start of a log is a sound log too. So a plain copy must show where its log ends: see `log_end`."""
-    files = backup.storage.files()
-    end = log_end.End.parse(files.get(log_end.FILE))  # First, since the backup may be a home that is in use.
-    state = _read_catalog(backup)
-    has_a_later_name = (
-        any(not name.startswith("0") for name in files.list(commit_log.FOLDER))
-        or state.nonce == old_catalog.JUST_MOVED
-        or files.get(PROBE) is not None  # A bucket of 0.4 or earlier has nothing else.
-    )
-    if end == log_end.RESTORED:
-        is_cut, doubt = False, "was ended by a restore, and the copy lacks all that came after that"
-    elif end and end.log == state.log:
-        is_cut, doubt = end.revision > state.revision, ""
-    else:
-        is_as_backup_left_it = state.revision > 1 and state.nonce == state.log != ""
-        is_cut = state.notes_its_end and not end
-        doubt = "" if is_as_backup_left_it else "does not say where it ends, as none did before version 0.5"
-    if is_cut or not has_a_later_name:
-        raise UsageError(
-            f"{files.url}/{commit_log.FOLDER} lacks its last files, as a copy does that was cut short, "
-            "so nothing was copied. `--allow-missing` takes the catalog as far as it goes"
-        )
-    if doubt and not is_whole:
-        raise UsageError(
-            f"the catalog in {files.url} {doubt}. A copy that was cut short looks the same, so nothing was "
-            "copied. If this one has all that you meant to copy, give `--is-whole`"
-        )
-
-
 def _fresh_start(state: State) -> State:
     """Whoever held a lease, or acts for the old identity, has no part in the copy."""
     revision = state.revision + 1
@@ -270,7 +278,7 @@ def _fresh_start(state: State) -> State:
     entries[IDENTITY_KEY] = Entry(secrets.token_hex(8).encode(), revision)
     entries |= {key: Entry(value, revision) for key, value in _exports_left_to_clients(state).items()}
     nonce = secrets.token_hex(8)
-    return State(revision=revision, nonce=nonce, log=nonce, entries=entries)
+    return State(revision=revision, nonce=nonce, log=nonce, entries=entries, changed=state.changed)
 
 
 def _exports_left_to_clients(state: State) -> dict[str, bytes]:

@@ -23,6 +23,8 @@ Item = TypeVar("Item")
 
 FIRST_TIMEOUT_SECONDS: Final = 2
 """A request that hangs is best sent again soon. Each further try waits twice as long as the one before."""
+LATE_SECONDS: Final = 2 * 3600
+"""By then a store refuses a request: its signature lasts for 15 minutes, or its token for an hour."""
 _TRIES: Final = 5
 _ANSWERS_REMEMBERED: Final = 3
 _REQUESTS_AT_ONCE: Final = 16
@@ -91,15 +93,21 @@ class Bucket:
 
     def list(self, folder: str, *, after: str = "") -> dict[str, Listed]:
         """The objects directly in a folder whose names sort after the given one."""
+        depth = len(PurePosixPath(folder).parts)
+        found = self.walk(folder, after=after).items()
+        return {name.rpartition("/")[2]: listed for name, listed in found if name.count("/") == depth}
+
+    def walk(self, folder: str, *, after: str = "") -> dict[str, Listed]:
+        """All the objects below a folder, by their whole names."""
         prefix = self._root + folder
         offset = f"{prefix}/{after}" if after else None
         found = self._request(lambda store: store.list(prefix, offset=offset).collect())
+        depth = len(PurePosixPath(self._root).parts)
         return {
-            PurePosixPath(each["path"]).name: Listed(
+            "/".join(each["path"].split("/")[depth:]): Listed(
                 size=each["size"], etag=each["e_tag"], written=each["last_modified"].timestamp()
             )
             for each in found
-            if len(PurePosixPath(each["path"]).parts) == len(PurePosixPath(prefix).parts) + 1
         }
 
     def folders(self, folder: str) -> set[str]:

@@ -3,20 +3,21 @@
 Nobody can recall a request, so a sweep first notes what it will ask for, in `deleting/HASH.NONCE`. Whoever
 finds that a needed blob is in such a note gives it a *spare*, `DIGEST.NONCE`, which that request cannot name.
 A reader that misses a blob looks for a spare. The hash is of the blobs' space.
+
+The copying may have deleted the notes. So where it shows, every blob gets a spare: see `put_back`.
 """
 
 import hashlib
+import math
 import secrets
 from collections.abc import Collection, Sequence
 from typing import Final
 
-from graphquilt.storage.bucket import Bucket, in_parallel
-from graphquilt.storage.formats import BlobRef
+from graphquilt.storage.bucket import LATE_SECONDS, Bucket, in_parallel
+from graphquilt.storage.formats import BlobRef, is_scratch
 from graphquilt.storage.grouping import grouped
 
 _NOTES: Final = "deleting"
-_LATE_SECONDS: Final = 2 * 3600
-"""By then a store refuses the request: its signature lasts for 15 minutes, or its token for an hour."""
 
 
 def digest_of(name: str) -> str:
@@ -29,7 +30,7 @@ def announce(bucket: Bucket, space: str, names: Collection[str]) -> None:
     bucket.put(f"{_NOTES}/{note}", " ".join(map(digest_of, names)).encode())
     notes = bucket.list(_NOTES)
     now = notes[note].written if note in notes else 0
-    if old := [f"{_NOTES}/{name}" for name, each in notes.items() if now - each.written > _LATE_SECONDS]:
+    if old := [f"{_NOTES}/{name}" for name, each in notes.items() if now - each.written > LATE_SECONDS]:
         bucket.delete(old)
 
 
@@ -42,9 +43,14 @@ def guard(bucket: Bucket, folder: str, needed: Sequence[BlobRef]) -> None:
             continue
         named = bytes(bucket.get(f"{_NOTES}/{note}", announced.size) or b"").decode(errors="replace")
         if digests := {ref.digest for ref in refs}.intersection(named.split()):
-            _add_spares(
-                bucket, f"{folder}/{refs[0].space}", digests, nonce, announced.written + _LATE_SECONDS
-            )
+            _add_spares(bucket, f"{folder}/{refs[0].space}", digests, nonce, announced.written + LATE_SECONDS)
+
+
+def guard_all(bucket: Bucket, folder: str) -> None:
+    """Give each precious blob a spare that no earlier request can name."""
+    nonce = secrets.token_hex(8)
+    for space in (f"{folder}/{space}" for space in bucket.folders(folder) if not is_scratch(space)):
+        _add_spares(bucket, space, set(map(digest_of, bucket.list(space))), nonce, math.inf)
 
 
 def _hashed(space: str) -> str:

@@ -37,7 +37,7 @@ from graphquilt.storage.catalog.commit_log import (
     name_of,
     path_of,
 )
-from graphquilt.storage.catalog.log_end import OUT_OF_REACH, End, LogEnd
+from graphquilt.storage.catalog.log_end import End, LogEnd
 from graphquilt.storage.catalog.log_reading import Pair, Reading, Step
 from graphquilt.storage.catalog.tickets import Place, Queue
 from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, require_format
@@ -125,7 +125,6 @@ class BucketCatalog:
         `before_writing` does whatever else that takes, outside the log. It is called once.
         """
         self._end = end
-        self._has_looked_for_a_cut = False
         self._before_writing = before_writing
         self.leaps = 0
         """How often we were too far behind to tell whether the log still held what we had read."""
@@ -201,7 +200,7 @@ class BucketCatalog:
         self._change(decide, is_lasting=True)
 
     def _change(self, decide: Callable[[], Commit | None], *, is_lasting: bool) -> int | None:
-        """Holds and leases are not noted as the log's end, so readers spoil no plain copy."""
+        """Holds and leases do not last, so they are not noted as the log's end."""
         self.shut_out_older_releases()
         if self._is_reader or not is_lasting or not (end := self._end):
             return self._transact(decide)
@@ -209,6 +208,7 @@ class BucketCatalog:
         def decide_and_say_so() -> Commit | None:
             if commit := decide():
                 state = self._state
+                commit.time = time.time()
                 commit.notes_its_end = state.notes_its_end or end.note(End(state.revision, state.log))
             return commit
 
@@ -370,11 +370,6 @@ class BucketCatalog:
         """Try to make this the next commit, and return its revision unless another writer was first."""
         self._require_conditional_writes()
         revision = self._state.revision + 1
-        if self._end and not self._has_looked_for_a_cut:
-            self._keep_a_cut_in_sight(self._end)
-            self._has_looked_for_a_cut = True
-            if self._state.revision >= revision:
-                return None
         commit.parent = self._state.nonce
         commit.log = self._state.log
         commit.needs_copy = True
@@ -402,23 +397,6 @@ class BucketCatalog:
                 raise OutcomeUnknownError(f"the catalog at {self._files.url} moved far on during a commit")
             # Two writes collided, and the store may have refused both.
         raise OutcomeUnknownError(f"{self._files.url}/{path_of(revision)} can be neither written nor listed")
-
-    def _keep_a_cut_in_sight(self, end: LogEnd) -> None:
-        """If this is a copy that lacks its last commits, ours must not pass for them."""
-        try:
-            noted = end.read()
-        except (AccessDeniedError, UnavailableError):  # The loss of one object must stop no commit.
-            return
-        if not (noted and noted.log == self._state.log):
-            return
-        if self._state.revision < noted.revision < OUT_OF_REACH:
-            self._catch_up()
-        if self._state.revision < noted.revision < OUT_OF_REACH:
-            lasting = self._state.last_to_note
-            end.put_out_of_reach(noted)
-            self._catch_up()
-            if self._state.last_to_note != lasting:  # We may have replaced its writer's note.
-                end.note(End(self._state.last_to_note, self._state.log))
 
     def _require_conditional_writes(self) -> None:
         if not self._has_probed and self._files.create(PROBE, b"") and self._files.create(PROBE, b""):

@@ -133,6 +133,8 @@ class Commit(Document):
     """Whether version 0.4 ended the log here, to give the catalog back to a folder's old file."""
     notes_its_end: bool = False
     """Whether the log has the file of `log_end` from here on, and its writer must note this commit there."""
+    time: float | None = None
+    """When a lasting commit was made, by its writer's clock. Copying changes only its file's time."""
 
 
 class Term(NamedTuple):
@@ -162,6 +164,8 @@ class State(Document):
     notes_its_end: bool = False
     last_to_note: int = ABSENT
     """The file of `log_end` should name this revision, or a later one."""
+    changed: float | None = None
+    """The `time` of the last commit that has one. None has before version 0.6."""
 
     def is_parent_of(self, commit: Commit) -> bool:
         return not (commit.parent and self.nonce) or commit.parent == self.nonce
@@ -182,6 +186,7 @@ class State(Document):
     def apply(self, commit: Commit, written: float) -> None:
         self.follow(self.revision + 1, commit)
         self.written = written
+        self.changed = commit.time or self.changed
         self.is_given_back = commit.gives_back
         if commit.notes_its_end:
             self.notes_its_end, self.last_to_note = True, self.revision

@@ -24,7 +24,7 @@ from graphquilt.storage.catalog.commit_log import FENCE, Files
 
 FIRST: Final = ""
 FOLDER: Final = "restored"
-_POINTERS: Final = "pointers"
+POINTERS: Final = "pointers"
 _FOLLOWS: Final = (".follows.", ".after.")
 _DECOYS: Final = tuple(f"{number}-keeps-older-releases-out" for number in range(3))
 _NAME: Final = re.compile(rb"[0-9]{8}-[0-9]{6}-[0-9a-f]{16}")
@@ -44,7 +44,7 @@ def fence_of(generation: str) -> str:
 
 def lineage(home: Files) -> list[str]:
     """The home's generations in turn, of which the last is in use."""
-    pointers = home.list(_POINTERS)
+    pointers = home.list(POINTERS)
     found = [FIRST]
     while found[-1] not in found[:-1]:
         named = _successors(pointers, found[-1])
@@ -73,9 +73,9 @@ def _successors(pointers: Iterable[str], generation: str) -> list[str]:
 def keep_older_restores_out(home: Files, generation: str) -> None:
     decoys = {f"{decoy}{_FOLLOWS[0]}{generation or 'first'}" for decoy in _DECOYS}
     log = f"{prefix_of(generation)}{commit_log.FOLDER}"
-    if (missing := decoys - home.list(_POINTERS).keys()) and home.list(log):  # Its mount may have gone.
+    if (missing := decoys - home.list(POINTERS).keys()) and home.list(log):  # Its mount may have gone.
         for name in sorted(missing):
-            home.create(f"{_POINTERS}/{name}", b"", through=log)
+            home.create(f"{POINTERS}/{name}", b"", through=log)
 
 
 def switch(home: Files, earlier: list[str], generation: str) -> bool:
@@ -83,19 +83,19 @@ def switch(home: Files, earlier: list[str], generation: str) -> bool:
     fence = fence_of(earlier[-1])
     name = generation.encode()
     log = f"{prefix_of(generation)}{commit_log.FOLDER}"
-    if _successors(home.list(_POINTERS), earlier[-1]):
+    if _successors(home.list(POINTERS), earlier[-1]):
         return False
     if not home.list(log):
         raise GraphquiltError(f"{home.url}/{log} was deleted while it was being written, so it is not used")
     if not home.create(fence, name, through=log) and bytes(home.get(fence) or b"") != name:
         return False
-    if set(_successors(home.list(_POINTERS), earlier[-1])) - {generation}:
+    if set(_successors(home.list(POINTERS), earlier[-1])) - {generation}:
         return False  # Its fence was deleted with the last generation, and its pointer outranks ours.
     crash_point("restore-after-switch")
     with after_the_switch():
         for last, later in pairwise([*earlier, generation]):  # An earlier restore may have been killed here.
             for word in _FOLLOWS:
-                home.create(f"{_POINTERS}/{later}{word}{last or 'first'}", b"", through=log)
+                home.create(f"{POINTERS}/{later}{word}{last or 'first'}", b"", through=log)
     return True
 
 

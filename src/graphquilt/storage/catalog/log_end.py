@@ -1,10 +1,11 @@
-"""A log notes how far it has got, so that a plain copy of it can be seen to be whole.
+"""A log notes how far it has got, so that `cuts` can tell a plain copy that lacks its last commits.
 
 The start of a log is a sound log too, and `cp -r` goes in no useful order. But a copy either has this file,
 which names the last commit that changed anything lasting, or it lacks it. Once a restore has ended the log,
 the file names the fence, which no replay reaches.
 """
 
+import re
 import threading
 from contextlib import suppress
 from itertools import count
@@ -12,13 +13,14 @@ from typing import TYPE_CHECKING, Final, NamedTuple, Self
 
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Listing, NotWrittenError, path_of
+from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Listing, path_of
 from graphquilt.storage.catalog.folder_files import FolderFiles
 
 if TYPE_CHECKING:
     from obstore import UpdateVersion
 
 FILE: Final = f"{FOLDER}/last-commit"
+_NOTE: Final = re.compile(rb"([0-9]+) (\w*)\n")
 _TRIES: Final = 8
 
 
@@ -28,16 +30,15 @@ class End(NamedTuple):
 
     @classmethod
     def parse(cls, noted: memoryview | None) -> Self | None:
-        revision, _, log = bytes(noted or b"").strip().partition(b" ")
-        return cls(int(revision), log.decode(errors="replace")) if revision.isdigit() else None
+        """None unless the note is there, up to its last byte."""
+        found = _NOTE.fullmatch(noted or b"")
+        return cls(int(found[1]), bytes(found[2]).decode()) if found else None
 
     def encode(self) -> bytes:
         return f"{self.revision} {self.log}\n".encode()
 
 
 RESTORED: Final = End(int(FENCE), "")
-OUT_OF_REACH: Final = RESTORED.revision // 2
-"""Noted in a copy that lacks commits, since holds and leases will take their revisions."""
 
 
 class LogEnd:
@@ -51,34 +52,18 @@ class LogEnd:
     def note(self, end: End) -> bool:
         """Returns whether it could. No commit fails for it, so a command must `mend` before it confirms."""
         with suppress(UnavailableError, UsageError):
-            self._write(end)
+            self.write(end)
             return True
         return False
-
-    def read(self) -> End | None:
-        return End.parse(self._files.get(FILE))
-
-    def put_out_of_reach(self, cut: End) -> None:
-        """Only the note of a lasting commit undoes this."""
-        far = End(OUT_OF_REACH, cut.log).encode()
-        try:
-            if not isinstance(self._files, Bucket):
-                self._files.replace(FILE, far)
-                return
-            version = self._files.version(FILE)
-            if self.read() == cut and not self._files.replace(FILE, far, version) and self.read() == cut:
-                self._files.put(FILE, far)  # This store meets no such condition.
-        except UnavailableError as error:
-            raise NotWrittenError(str(error)) from error
 
     def mend(self, end: End) -> None:
         """Bring the note up to this end, or raise. A copy that has no note of its log must not gain one."""
         if self._noted != end:
-            noted = self.read()
+            noted = End.parse(self._files.get(FILE))
             if noted and noted.log == end.log and noted.revision < end.revision:
-                self._write(end)
+                self.write(end)
 
-    def _write(self, end: End) -> None:
+    def write(self, end: End) -> None:
         with self._lock:
             if isinstance(self._files, Bucket):
                 self._note_in_bucket(self._files, end)
