@@ -97,12 +97,16 @@ class Run:
         [wanted] = (each for each in self.call(step).step.fields if each.name == name)
         return outputs.load(self.task(step, index), wanted, [self.results[step][index]])
 
-    def finish(self, replace: Mapping[str, Work] | None = None, until: str | None = None) -> "Run":
-        """Run each step that has no results yet. Stops after the step `until`, or after a refusal.
+    def finish(
+        self, replace: Mapping[str, Work] | None = None, until: str | None = None, before: str | None = None
+    ) -> "Run":
+        """Run each step that has no results yet. Stops after `until`, at the step `before`, or at a refusal.
 
         If a step asks for a replan, this starts again under the revised `spec`, as a coordinator would.
         """
         for step in plan(self.spec):
+            if step.name == before:
+                break
             if step.name not in self.results:
                 perform = partial(self._measure, step.name, (replace or {}).get(step.name))
                 outcomes = _each(perform, step.tasks, self.processes)
@@ -114,7 +118,7 @@ class Run:
                 results = {name: self.results[name] for name in kept}
                 self.spec, self.results, self.seconds, self.peaks = replan.spec, results, {}, {}
                 vars(self).pop("steps", None)
-                return self.finish(replace, until)
+                return self.finish(replace, until, before)
             if step.name == until or self.refusal:
                 break
         return self
@@ -136,6 +140,11 @@ class Run:
 
     def facts(self, step: str, name: str) -> list[Any]:
         return [result.facts[name] for result in self.results[step]]
+
+    @property
+    def summary(self) -> Mapping[str, Any]:
+        """The facts of the whole run, such as its digest, its drift and its score."""
+        return self.results[list(self.steps)[-1]][0].facts
 
     @property
     def refusal(self) -> str | None:
@@ -193,9 +202,10 @@ def run(
     replace: Mapping[str, Work] | None = None,
     until: str | None = None,
     space: str = _SPACE,
+    before: str | None = None,
 ) -> Run:
     """`replace` gives other work for the steps that it names."""
-    return Run(spec, blobs, space, processes).finish(replace, until)
+    return Run(spec, blobs, space, processes).finish(replace, until, before)
 
 
 def whole_graph(done: Run) -> tuple[I64, Arcs, I32]:

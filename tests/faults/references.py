@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+import graphquilt
 from tests.faults.commands import CommandError, Commands
 from tests.faults.history import Event, Json, Recording, task_starts
 
@@ -158,7 +159,9 @@ def _calm_run(calm: Commands, recipe: Recipe, probes: list[Probe]) -> Json:
     starts = [start.sent for start in task_starts(calm.home) if start.sent["run"] == recipe.name]
     replanned = sum(start["step"] == "list_labels" for start in starts) > 1
     got["pieces"] = sum(start["step"] == "start_piece" for start in starts)
-    return got | {"steps": [step["name"] for step in status["steps"]], "replanned": replanned}
+    with graphquilt.open(calm.home, recipe.name) as run:
+        spec = run.chosen.record.spec
+    return got | {"kind": spec.continuation if spec.previous else "fresh", "replanned": replanned}
 
 
 def _read_export(folder: Path) -> tuple[list[Node], np.ndarray]:

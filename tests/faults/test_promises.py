@@ -82,13 +82,11 @@ def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path)
 
     assert checker.check(events) == []
     assert sum(event.op == "fault" for event in events) == len(NIGHTLY)
-    steps = {event.sent["recipe"]: event.got["steps"] for event in events if event.op == "reference"}
+    kinds = {event.sent["recipe"]: event.got["kind"] for event in events if event.op == "reference"}
     pieces = [event.got["pieces"] for event in events if event.op == "reference"]
     assert pieces[0] > 1, "the frame was not made in several pieces"
-    assert any("diffuse-1" in names for names in steps.values()), "no night was a fresh one"
-    assert "turn_back" in steps["next-night"], "the second night was not a full one"
-    assert "diffuse-1" not in steps["next-night"], "the second night was not a continued one"
-    assert "inspect_last_night" in steps["night-3"], "the last night was not an incremental one"
+    assert "fresh" in kinds.values()
+    assert (kinds["next-night"], kinds["night-3"]) == ("full", "incremental")
 
 
 @pytest.mark.parametrize("mode", ["dask", pytest.param("ray", marks=pytest.mark.integration)])

@@ -9,7 +9,7 @@ from support.inprocess import Run, prepare, run
 from support.shapes import write_graph
 
 
-def embed(folder: Path, *tables, shards=1, until=None, **settings) -> Run:
+def embed(folder: Path, *tables, shards=1, until=None, before=None, **settings) -> Run:
     """Allows a task so little memory that the run has at least this many shards."""
     spec, blobs = prepare(write_graph(folder / "graph", *tables), folder / "blobs", **settings)
     # The nodes need memory too. If they were left out here, the census would ask for many times the shards.
@@ -18,7 +18,7 @@ def embed(folder: Path, *tables, shards=1, until=None, **settings) -> Run:
         changes = {"task_memory_gib": spec.settings.task_memory_gib / 2}
         less = spec.settings.model_copy(update=changes | {"partitions": settings.get("partitions") or shards})
         spec = spec.model_copy(update={"settings": less})
-    return run(spec, blobs, until=until)
+    return run(spec, blobs, until=until, before=before)
 
 
 def nodes_of(tables) -> set[tuple[str, int | str]]:

@@ -12,19 +12,22 @@ from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings
 from support.shapes import communities, edge_table, node_table
 from tests.pipeline.embedding import embed
+from tests.pipeline.from_outside import night
 
 EDGES = communities(400)
 
 
 def test_the_census_counts_nodes_by_type_and_edges_by_relation(tmp_path):
-    done = embed(
+    done = night(
         tmp_path,
         edge_table([1, 2, 3], [7, 7, 8], src_type="shopper", relation="bought", dst_type="product"),
         edge_table([7, 8], [8, 8], src_type="product", relation="like", dst_type="product"),
         node_table([9], "product"),
-        shards=4,
+        partitions=4,
+        task_memory_gib=1e-7,
     )
-    [census] = done.facts("write_manifest", "census")
+    assert len(done.manifest.shards) >= 4
+    census = done.status["census"]
     assert census["nodes"] == {"product": 3, "shopper": 3}
     assert census["edges"] == census["distinct"]["by_relation"] == {"bought": 3, "like": 1}
     assert census["connected"] == {"bought": {"product": 2, "shopper": 3}, "like": {"product": 2}}
@@ -35,7 +38,7 @@ def test_relations_whose_names_have_one_checksum_stay_apart(tmp_path):
 
     def vectors(rare):
         relations = np.where(np.arange(EDGES.shape[1]) % 10, "common", rare)
-        return embed(tmp_path / rare, edge_table(*EDGES, relation=relations)).published().vectors.tobytes()
+        return night(tmp_path, edge_table(*EDGES, relation=relations)).vectors.tobytes()
 
     assert vectors(twin) == vectors("rare") != vectors("common")
 
@@ -65,7 +68,7 @@ def test_every_result_fits_in_the_catalog_with_the_most_and_the_longest_names(tm
     done = embed(tmp_path, edges, holdout_share=0.1)
     sizes = [len(result.model_dump_json().encode()) for step in done.results.values() for result in step]
     assert max(sizes) < 0.9 * LONGEST_OUTCOME_BYTES
-    [census] = done.facts("write_manifest", "census")
+    census = done.summary["census"]
     assert (len(census["nodes"]), len(census["edges"])) == (1024, 4096)
     published = done.published()
     assert published.manifest.relations == tuple(sorted(long_names(4096)))

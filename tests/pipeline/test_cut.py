@@ -3,18 +3,14 @@
 import numpy as np
 import pytest
 
-from graphquilt.method import tuning
-from support.inprocess import whole_graph
 from support.shapes import communities, edge_table, star
-from tests.pipeline.embedding import embed
+from tests.pipeline.from_outside import night, share_cut
 
 
 def cut_of(folder, *tables, **settings):
     """Each partition's work as a share of the mean, and the share of arcs that are cut."""
-    done = embed(folder, *tables, until="pack", **settings)
-    _, arcs, owners = whole_graph(done)
-    work = np.bincount(owners, arcs.counts() + tuning.WORK_OF_A_NODE, settings["partitions"])
-    return work / work.mean(), (owners[arcs.tails()] != owners[arcs.heads]).mean()
+    done = night(folder, *tables, **settings)
+    return done.shares_of_work(), share_cut(done, *tables)
 
 
 @pytest.mark.parametrize("nodes_per_landmark", [None, 200])

@@ -45,7 +45,7 @@ def test_the_digest_covers_the_degrees(tmp_path):
     edges = communities(400)
     one, other = (embed(tmp_path / name, edge_table(*edges, relation=name)) for name in ("bought", "viewed"))
     assert np.array_equal(one.published().vectors, other.published().vectors)
-    assert one.facts("write_manifest", "digest") != other.facts("write_manifest", "digest")
+    assert one.summary["digest"] != other.summary["digest"]
 
 
 def test_the_bias_follows_its_formula():

@@ -21,6 +21,7 @@ from graphquilt.tools.synth.recipe import Recipe
 from support.damages import DAMAGES, MISHAPS, SPOILS, after_training, first_error, mean_cosine
 from support.inprocess import prepare, run
 from support.shapes import SHAPES, communities, dense_noise, edge_table, node_table, star, write_graph
+from tests.pipeline import probes
 from tests.pipeline.embedding import by_id, embed, nearest
 
 THRESHOLD = RunSettings().max_alignment_error
@@ -32,7 +33,7 @@ def sound(tmp_path_factory):
     return embed(tmp_path_factory.mktemp("sound"), EDGES, shards=2, partitions=2)
 
 
-def next_night(sound, folder, continuation, until):
+def next_night(sound, folder, continuation, **stop):
     """A tenth of the nodes have gained two edges, so that an incremental run has nodes to train."""
     active = np.arange(0, 3000, 10).repeat(2)
     graph = write_graph(folder, EDGES, edge_table(active, active + np.tile([3, 7], 300)))
@@ -42,7 +43,7 @@ def next_night(sound, folder, continuation, until):
         previous=sound.manifest,
         continuation=continuation,
     )
-    tonight = run(spec, sound.blobs, until=until)
+    tonight = run(spec, sound.blobs, **stop)
     assert tonight.spec.continuation == continuation
     return tonight
 
@@ -68,14 +69,14 @@ def test_a_broken_partition_fails_every_attempt_and_is_never_saved(sound, damage
 @pytest.mark.parametrize("damage", DAMAGES)
 @pytest.mark.parametrize("continuation", ["incremental", "full"])
 def test_a_broken_partition_fails_on_a_continued_night_too(sound, tmp_path, damage, continuation):
-    tonight = next_night(sound, tmp_path, continuation, "read_last_night")
+    tonight = next_night(sound, tmp_path, continuation, before="train")
     assert first_error(tonight, 0) < THRESHOLD
     with DAMAGES[damage]():
         assert first_error(tonight, 0) > THRESHOLD
 
 
 def test_the_held_out_anchors_alone_show_scrambled_anchors(sound, tmp_path):
-    continued = [next_night(sound, tmp_path, kind, "read_last_night") for kind in ("full", "incremental")]
+    continued = [next_night(sound, tmp_path, kind, before="train") for kind in ("full", "incremental")]
     with DAMAGES["scrambled anchors"](), without_seals():
         assert all(first_error(night, 0) > THRESHOLD for night in (sound, *continued))
 
@@ -87,7 +88,7 @@ def test_a_partition_fails_if_two_of_its_anchors_were_looked_up_under_each_other
         return look_up(frame, np.r_[landmarks[1::-1], landmarks[2:]], sizes)
 
     with mock.patch.object(anchor_steps, "look_up_landmarks", swapping):
-        assert sound.again("pack", until="train").refusal
+        assert run(sound.spec, sound.blobs, until="train").refusal
 
 
 @pytest.mark.parametrize("spoil", SPOILS)
@@ -128,7 +129,7 @@ def test_the_frame_of_a_graph_of_any_shape_passes(tmp_path, shape, nodes, nodes_
 
 @pytest.mark.parametrize("shape", ["pairs", "chain", "islands", "stars"])
 def test_the_gate_is_not_blind_where_landmarks_seldom_meet(tmp_path, shape):
-    packed = embed(tmp_path, edge_table(*SHAPES[shape](5000)), partitions=4, until="pack")
+    packed = embed(tmp_path, edge_table(*SHAPES[shape](5000)), partitions=4, before="train")
     for damage in DAMAGES.values():
         with damage():
             assert first_error(packed, 0) > THRESHOLD
@@ -141,7 +142,7 @@ def test_a_partition_that_has_turned_away_from_its_neighbours_fails_though_its_o
 
 @pytest.mark.parametrize("shape", ["pairs", "chain", "grid"])
 def test_noise_fails_in_a_graph_with_so_few_anchors_that_a_rotation_fits_it_to_the_frame(tmp_path, shape):
-    packed = embed(tmp_path, edge_table(*SHAPES[shape](100)), partitions=1, until="pack")
+    packed = embed(tmp_path, edge_table(*SHAPES[shape](100)), partitions=1, before="train")
     assert first_error(packed, 0) < THRESHOLD
     with DAMAGES["noise"]():
         assert first_error(packed, 0) > THRESHOLD
@@ -175,7 +176,7 @@ def test_the_targets_of_held_out_anchors_decide_the_error_and_not_one_bit_of_the
 
 
 def test_a_continued_nights_controls_do_not_know_their_targets_and_fail_a_bad_trainer(sound, tmp_path):
-    tonight = next_night(sound, tmp_path, "full", "train")
+    tonight = next_night(sound, tmp_path, "full", until="train")
     assert min(tonight.facts("train", "held_out_anchors")) == 64
     start, cosines = starts.from_frame, []
 
@@ -254,7 +255,7 @@ def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_
 def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_have(
     sound, tmp_path, continuation
 ):
-    tonight = next_night(sound, tmp_path, continuation, "train")
+    tonight = next_night(sound, tmp_path, continuation, until="train")
     with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[-1:]):
         recut = tonight.perform("train", 0)
     assert mean_cosine(tonight, recut, tonight.results["train"][0]) > 0.9
@@ -402,7 +403,7 @@ def test_a_sound_graph_is_published_though_its_only_landmarks_are_a_few_hubs(tmp
 
 def test_a_partition_fails_if_its_few_anchors_are_scrambled(tmp_path):
     packed = embed(
-        tmp_path, edge_table(*communities(3000)), partitions=4, nodes_per_landmark=200, until="pack"
+        tmp_path, edge_table(*communities(3000)), partitions=4, nodes_per_landmark=200, before="train"
     )
     with DAMAGES["scrambled anchors"]():
         assert first_error(packed, 1) > THRESHOLD
@@ -416,7 +417,7 @@ def test_every_damage_shows_on_either_night_however_few_the_landmarks(tmp_path, 
     second = run(first.spec.model_copy(update={"previous": first.manifest}), first.blobs, until="train")
     for night in (first, second):
         assert all(error < THRESHOLD for [error] in night.facts("train", "errors"))
-        frame = night.output("pack", 0, "anchors").frame
+        frame = probes.anchors_of(night, 0).frame
         for name, damage in DAMAGES.items():
             if name == "scrambled anchors" and (frame @ frame.T).min() > 0.99:
                 continue  # They all have one vector, so a scramble changes nothing.
@@ -440,7 +441,7 @@ def test_a_recut_rescues_a_partition_with_few_anchors_that_was_trained_until_it_
 
 
 def test_a_recut_does_not_pass_because_its_halves_are_too_small_to_probe(tmp_path):
-    packed = embed(tmp_path, edge_table(*SHAPES["pairs"](40)), partitions=1, until="pack")
+    packed = embed(tmp_path, edge_table(*SHAPES["pairs"](40)), partitions=1, before="train")
     assert not packed.perform("train", 0).refusal
     with DAMAGES["noise"]():
         assert packed.perform("train", 0).refusal

@@ -6,22 +6,17 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from graphquilt.dataflow.transport import read_shuffle
-from graphquilt.method import handles, tuning
+from graphquilt.method import tuning
 from graphquilt.method.bias import TEMPERATURE, TEMPERATURES
 from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.facts import Holdout
-from graphquilt.pipeline.index.holdout import fits
-from graphquilt.pipeline.publish.edges import Ties
 from graphquilt.published.directory import read_degrees
 from graphquilt.published.format import Manifest, published_vectors
 from graphquilt.published.index import TypeIndex, cache_for
 from support.inprocess import Run, prepare, run
 from support.shapes import communities, edge_table, pairs, star, write_graph
 from tests.pipeline.embedding import embed, keys_of
-
-EARLY = "set_exams"
-"""By this step, the test edges are chosen and training's graph is built."""
+from tests.pipeline.probes import held_out_edges, loose_nodes, scored_edges, trained_degrees, trained_pairs
 
 
 def table(edges, relation="chose", source="shopper", target="product"):
@@ -57,59 +52,8 @@ def rows_of(tables):
     return [edge for edge in edges if edge[0] != edge[2]]
 
 
-def names(done: Run):
-    """The (type, id) of each node number."""
-    types, shards = list(done.output("list_labels", 0, "labels").types), len(done.results["number"])
-    keys = [done.output("number", shard, "keys") for shard in range(shards)]
-    return {
-        rank * shards + shard: (types[kind], word)
-        for shard, some in enumerate(keys)
-        for rank, (kind, word) in enumerate(zip(some.types.tolist(), some.words.tolist(), strict=True))
-    }
-
-
-def exam_edges(done: Run, *, newest):
-    edges = done.output("set_exams", 0, "edges")
-    return edges.where(edges.is_newest == newest)
-
-
-def scored_edges(done: Run):
-    edges = exam_edges(done, newest=False)
-    return named(done, edges.take(np.flatnonzero(~fits(edges.tickets))))
-
-
-def held_out_edges(done: Run):
-    """Those that fit the bias too."""
-    return named(done, exam_edges(done, newest=False))
-
-
-def named(done: Run, asked):
-    name = names(done)
-    relations = done.output("list_labels", 0, "labels").relations_with_edges
-    columns = asked.sources.tolist(), asked.relations.tolist(), asked.targets.tolist()
-    return {(name[s], relations[r], name[t]) for s, r, t in zip(*columns, strict=True)}
-
-
 def pairs_of(edges):
     return {frozenset((source, target)) for source, _, target in edges}
-
-
-def trained_pairs(done: Run):
-    name, found = names(done), set()
-    step = next(name for name in ("revise", "weigh") if name in done.results)
-    for shard in range(len(done.results[step])):
-        numbers = handles.numbers(done.output("collect", shard, "nodes").handles)
-        nodes = [name[number] for number in numbers.tolist()]
-        arcs = done.output(step, shard, "adjacency").arcs
-        found |= {frozenset((nodes[a], nodes[b])) for a, b in zip(arcs.tails(), arcs.heads, strict=True)}
-    return found
-
-
-def loose_nodes(done: Run):
-    name = names(done)
-    sent = [result.blobs["ties"] for result in done.results["set_aside"]]
-    ties = (read_shuffle(done.blobs, Ties, sent, owner).rows for owner in range(sent[0].count))
-    return {name[number] for some in ties for number in handles.numbers(some.tails).tolist()}
 
 
 def vectors_by_key(done: Run):
@@ -118,7 +62,7 @@ def vectors_by_key(done: Run):
 
 
 def holdout(done: Run) -> Holdout:
-    return Holdout.model_validate(done.facts("write_manifest", "holdout")[0])
+    return Holdout.model_validate(done.summary["holdout"])
 
 
 class Nights:
@@ -166,7 +110,7 @@ def nights(tmp_path, monkeypatch):
 
 
 def test_a_pair_is_held_out_whole_and_only_nodes_that_are_trained_are_tested(tmp_path):
-    done = embed(tmp_path, *tangle(), shards=4, until=EARLY, holdout_share=0.2, holdout_edges=100_000)
+    done = embed(tmp_path, *tangle(), shards=4, before="train", holdout_share=0.2, holdout_edges=100_000)
     edges, asked, trained = rows_of(tangle()), held_out_edges(done), trained_pairs(done)
     held = pairs_of(asked)
     assert 0.15 < len(held) / len(pairs_of(edges)) < 0.3
@@ -177,28 +121,27 @@ def test_a_pair_is_held_out_whole_and_only_nodes_that_are_trained_are_tested(tmp
 
 
 def test_the_degrees_that_training_sees_do_not_count_held_out_edges(tmp_path):
-    done = embed(tmp_path, *tangle(), until=EARLY, holdout_share=0.3)
-    held, name, nodes = pairs_of(held_out_edges(done)), names(done), done.output("number", 0, "nodes").handles
+    done = embed(tmp_path, *tangle(), before="train", holdout_share=0.3)
+    held = pairs_of(held_out_edges(done))
     degrees = Counter(end for e in rows_of(tangle()) if frozenset(e[::2]) not in held for end in e[::2])
-    seen = zip(handles.numbers(nodes).tolist(), handles.degrees(nodes).tolist(), strict=True)
-    assert all(degree <= max(degrees[name[number]], 1) for number, degree in seen)
+    assert all(degree <= max(degrees[node], 1) for node, degree in trained_degrees(done).items())
 
 
 def test_the_sample_depends_on_neither_the_order_the_files_the_shards_nor_the_seed(tmp_path, monkeypatch):
-    first = embed(tmp_path / "first", *tangle(), until=EARLY, holdout_share=0.2)
+    first = embed(tmp_path / "first", *tangle(), before="train", holdout_share=0.2)
     rows = pa.concat_tables(tangle())
     rows = rows.take(np.random.default_rng(0).permutation(len(rows)))
     monkeypatch.setattr("graphquilt.inputs.splits.split_rows", lambda _: 3000)
     files = [rows.slice(start, 2100) for start in range(0, len(rows), 2100)]
-    second = embed(tmp_path / "second", *files, shards=4, until=EARLY, holdout_share=0.2, seed=7)
+    second = embed(tmp_path / "second", *files, shards=4, before="train", holdout_share=0.2, seed=7)
     assert second.spec.snapshot.splits > 3
     assert scored_edges(first) == scored_edges(second)
 
 
 def test_the_sample_is_a_small_share_of_a_small_graph_and_a_fixed_number_of_a_large_one(tmp_path):
     edges = table(noise(edges=100_000))
-    assert len(scored_edges(embed(tmp_path / "a", edges, until=EARLY))) == pytest.approx(200, rel=0.25)
-    fewer = embed(tmp_path / "b", edges, until=EARLY, holdout_edges=100)
+    assert len(scored_edges(embed(tmp_path / "a", edges, before="train"))) == pytest.approx(200, rel=0.25)
+    fewer = embed(tmp_path / "b", edges, before="train", holdout_edges=100)
     assert len(scored_edges(fewer)) == pytest.approx(100, rel=0.3)
 
 
@@ -348,7 +291,7 @@ def test_scores_go_on_when_a_run_of_0_3_loses_its_record_of_unseen_pairs(nights,
     found = holdout(second).by_relation["chose"]
     assert found.edges > 100
     assert found.recall < found.popular_recall + 2 * found.standard_error
-    assert second.facts("write_manifest", "drift")[0] < 0.7
+    assert second.summary["drift"] < 0.7
 
 
 @pytest.mark.parametrize("version", ["0.3", "0.4"])

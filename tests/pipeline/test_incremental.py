@@ -51,7 +51,7 @@ def test_if_nothing_changes_every_node_keeps_its_vector_and_its_partition(nights
     tonight = nights.embed(edge_table(SOURCES, TARGETS), first)
     assert tonight.spec.is_incremental
     assert sum(tonight.facts("pack", "arcs")) < 0.2 * sum(first.facts("pack", "arcs"))
-    assert tonight.facts("write_manifest", "digest") == first.facts("write_manifest", "digest")
+    assert tonight.summary["digest"] == first.summary["digest"]
 
 
 def test_by_default_every_node_is_trained(first):
@@ -314,5 +314,5 @@ def test_after_a_night_without_checksums_every_node_is_trained_in_the_same_space
     old = manifest.model_copy(update={"shards": tuple(shards)}).write(blobs, "old")
     tonight = run(first.spec.model_copy(update={"previous": old}), blobs)
     assert tonight.spec.continuation == "full"
-    assert tonight.facts("write_manifest", "drift")[0] < 0.1
+    assert tonight.summary["drift"] < 0.1
     assert nights.embed(edge_table(SOURCES, TARGETS), tonight).spec.is_incremental

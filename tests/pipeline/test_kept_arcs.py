@@ -50,7 +50,7 @@ def test_giants_that_come_and_go_and_cuts_of_other_sizes_change_no_bit(tmp_path,
             assert patched.spec.cache
             reread = run(spec.model_copy(update={"cache": None}), blobs)
             assert patched.results["pack"] == reread.results["pack"]
-            assert patched.facts("write_manifest", "digest") == reread.facts("write_manifest", "digest")
+            assert patched.summary["digest"] == reread.summary["digest"]
         giants.append(patched.output("collect", 0, "nodes").tails.has(held.Mark.GIANT).any())
         previous, cache = patched.manifest, patched.leave_cache()
     assert set(np.diff(np.int8(giants))) == {-1, 0, 1}

@@ -8,11 +8,9 @@ import pytest
 import graphquilt
 from graphquilt.errors import HeldError
 from graphquilt.home import Home
-from graphquilt.method import tuning
 from graphquilt.runs.ledger import Ledger
-from support.inprocess import Run, prepare, run, whole_graph
-from support.shapes import communities, edge_table, pairs, write_graph
-from tests.pipeline.embedding import by_id
+from support.shapes import communities, edge_table, pairs
+from tests.pipeline.from_outside import Night, night, share_cut
 
 NODES = 12_000
 EDGES = communities(NODES)
@@ -20,13 +18,12 @@ EDGES = communities(NODES)
 
 class Nights:
     def __init__(self, folder):
-        self.folder, self.count = folder, 0
+        self.folder = folder
 
-    def after(self, last: Run | None, edges, partitions=8) -> Run:
-        self.count += 1
-        graph = write_graph(self.folder / f"graph-{self.count}", edge_table(*edges))
-        previous = last.manifest if last else None
-        return run(*prepare(graph, self.folder / "blobs", previous, partitions=partitions))
+    def after(self, last: Night | None, edges, partitions=8) -> Night:
+        done = night(self.folder, table := edge_table(*edges), after=last, partitions=partitions)
+        done.edges = table
+        return done
 
 
 @pytest.fixture(scope="module")
@@ -39,18 +36,17 @@ def first(nights):
     return nights.after(None, EDGES)
 
 
-def arcs_cut(done: Run) -> float:
+def arcs_cut(done: Night) -> float:
     """This also checks that the work is even."""
-    _, arcs, owners = whole_graph(done)
-    work = np.bincount(owners, arcs.counts() + tuning.WORK_OF_A_NODE)
-    assert 0.85 < work.min() / work.mean() < work.max() / work.mean() < 1.1
-    return (owners[arcs.tails()] != owners[arcs.heads]).mean()
+    work = done.shares_of_work()
+    assert 0.85 < work.min() < work.max() < 1.1
+    return share_cut(done, done.edges)
 
 
 def test_nodes_stay_unless_they_gain_by_moving(nights, first):
     second = nights.after(first, EDGES)
     assert second.spec.keeps_cut
-    assert 0.8 < (by_id(first)[1] == by_id(second)[1]).mean() < 1
+    assert 0.8 < (first.partitions == second.partitions).mean() < 1
     assert arcs_cut(second) < arcs_cut(first)
 
 
@@ -64,7 +60,7 @@ def test_the_cut_does_not_decay_while_most_nodes_are_replaced(nights, first):
 
 
 def test_partitions_that_lose_their_nodes_are_filled_at_once_and_the_cut_then_mends(nights, first):
-    rest = EDGES[:, (by_id(first)[1][EDGES] > 1).all(axis=0)]
+    rest = EDGES[:, (first.partitions[EDGES] > 1).all(axis=0)]
     done, cuts = first, []
     for _ in range(10):
         done = nights.after(done, rest)
@@ -77,7 +73,7 @@ def test_two_neighbours_do_not_swap_partitions_for_ever(nights, first):
     done = first
     for _ in range(8):
         done = nights.after(done, np.hstack([EDGES, new]))
-    ones, others = by_id(done)[1][new]
+    ones, others = done.partitions[new]
     assert (ones == others).mean() > 0.9
 
 
@@ -101,12 +97,12 @@ def test_another_number_of_partitions_is_cut_anew_and_then_kept(nights, first, p
 
 def test_a_graph_that_churns_every_night_is_not_started_twice_every_night(tmp_path):
     home, found = tmp_path / "home", []
-    for night, visits in enumerate([0, 1, 2, 2, 2]):
+    for number, visits in enumerate([0, 1, 2, 2, 2]):
         edges = edge_table(*communities(3000) + np.array([[3000 * visits], [0]]), src_type="visit")
         with suppress(HeldError):
-            graphquilt.embed(edges, home=home, run_id=f"n{night}", workers=1, progress=False).close()
+            graphquilt.embed(edges, home=home, run_id=f"n{number}", workers=1, progress=False).close()
         with closing(Home(home).catalog()) as catalog:
-            record = Ledger(catalog).run(f"n{night}")
+            record = Ledger(catalog).run(f"n{number}")
             Ledger(catalog).promote(record.id)
         found.append((record.spec.keeps_cut, record.restarts))
     assert found[1:] == [(False, 1), (False, 0), (False, 0), (True, 0)]

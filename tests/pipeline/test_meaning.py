@@ -7,10 +7,9 @@ import pytest
 
 from graphquilt.pipeline.train import alone
 from support.damages import after_training
-from support.inprocess import prepare, run
-from support.recommending import biases
-from support.shapes import communities, edge_table, write_graph
+from support.shapes import communities, edge_table
 from tests.pipeline.embedding import by_id, embed
+from tests.pipeline.from_outside import night
 
 
 def test_partitions_that_have_each_turned_their_own_way_come_into_one_space_only_by_the_rotation(tmp_path):
@@ -37,12 +36,12 @@ def pull(communities_of, count, **columns):
 
 
 def leaning_left(folder, left, right, **settings):
-    return leaning_of(embed(folder, edge_table(*communities(2000)), left, right, partitions=3, **settings))
+    return leaning_of(night(folder, edge_table(*communities(2000)), left, right, partitions=3, **settings))
 
 
 def leaning_of(done):
     """A difference of cosines. By the trainer's loss, odds of ten to one are worth 0.3 at the most."""
-    vectors, _ = by_id(done)
+    vectors = done.vectors
     centres = vectors[:2000].reshape(20, 100, -1).mean(axis=1)
     return (vectors[TORN] * (centres[LEFT] - centres[RIGHT])).sum(axis=1).mean()
 
@@ -67,10 +66,10 @@ def test_a_few_purchases_among_many_views_count_for_more_than_as_many_views_woul
     """
     views = pull(RIGHT, 12, relation="views")
     tables = edge_table(*communities(2000)), pull(LEFT, 3, relation="buys"), views
-    done = embed(tmp_path / "two", *tables, partitions=3, seed=seed)
+    done = night(tmp_path / "two", *tables, partitions=3, seed=seed)
     told_apart = leaning_of(done)
     alike = leaning_left(tmp_path / "one", pull(LEFT, 3, relation="views"), views, seed=seed)
-    assert told_apart > alike + max(done.published().manifest.training_temperature * np.log(4) / 4, 0.04)
+    assert told_apart > alike + max(done.manifest.training_temperature * np.log(4) / 4, 0.04)
     heavier = pull(LEFT, 3, relation="views", weight=4**0.25)
     as_promised = leaning_left(tmp_path / "heavier", heavier, views, weights="literal", seed=seed)
     assert as_promised < told_apart < as_promised + 0.02
@@ -79,16 +78,13 @@ def test_a_few_purchases_among_many_views_count_for_more_than_as_many_views_woul
 def test_a_node_follows_its_new_weights_on_the_next_night(tmp_path):
     """Its edges are last night's, so it must not be taken for one that has only wandered."""
     tables = edge_table(*communities(2000)), pull(RIGHT, 4)
-    last = embed(tmp_path, *tables, pull(LEFT, 4), partitions=3)
-    graph = write_graph(tmp_path / "tonight", *tables, pull(LEFT, 4, weight=10.0))
-    assert leaning_of(run(*prepare(graph, tmp_path / "blobs", last.manifest, partitions=3))) > 0.15
+    last = night(tmp_path, *tables, pull(LEFT, 4), partitions=3)
+    assert leaning_of(night(tmp_path, *tables, pull(LEFT, 4, weight=10.0), after=last, partitions=3)) > 0.15
 
 
 def test_of_equally_popular_nodes_those_in_a_crowd_have_the_lower_bias(tmp_path):
     crowd = np.stack([np.arange(2000).repeat(10), np.random.default_rng(0).integers(2000, 2020, 20_000)])
     apart = 3000 + communities(4000, size=50, degree=10, mixing=0)
-    done = embed(tmp_path, edge_table(*crowd), edge_table(*apart), partitions=2)
-    published = done.published()
-    ids = published.keys.words
-    found = biases(done.blobs, published)
+    done = night(tmp_path, edge_table(*crowd), edge_table(*apart), partitions=2)
+    ids, found = np.array([id for _, id in done.nodes]), done.biases
     assert np.median(found[ids < 2000]) < np.median(found[ids >= 3000]) - 0.1

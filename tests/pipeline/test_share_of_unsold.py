@@ -113,12 +113,12 @@ def test_with_times_and_in_a_small_refresh_that_reads_the_cache(tmp_path, monkey
     assert refresh.spec.cache.new_splits < refresh.spec.snapshot.splits / 4
     assert_fair(refresh, orders)
     reread = run(refresh.spec.model_copy(update={"cache": None}), refresh.blobs)
-    assert reread.facts("write_manifest", "digest") == refresh.facts("write_manifest", "digest")
+    assert reread.summary["digest"] == refresh.summary["digest"]
     borrower = embed(tmp_path, orders, unsold=400, last=refresh)
     assert borrower.spec.borrows_cache
     assert_fair(borrower, orders)
     reread = run(borrower.spec.model_copy(update={"cache": None}), borrower.blobs)
-    assert reread.facts("write_manifest", "digest") == borrower.facts("write_manifest", "digest")
+    assert reread.summary["digest"] == borrower.summary["digest"]
 
 
 def test_with_best_sellers_in_one_of_many_partitions(tmp_path):

@@ -38,7 +38,7 @@ def test_rows_that_are_handed_out_give_the_same_vectors_as_rows_that_are_gathere
     tables = edge_table(*EDGES), node_table(np.arange(4000))
     handed = embed(tmp_path, *tables, partitions=8, nodes_per_landmark=20, low_memory=True)
     assert "hand_out-4" in handed.results
-    assert handed.facts("write_manifest", "digest") == sound.facts("write_manifest", "digest")
+    assert handed.summary["digest"] == sound.summary["digest"]
 
 
 @pytest.fixture(scope="module")
@@ -66,4 +66,4 @@ def test_a_continued_night_gathers_every_neighbour_twice_and_between_only_those_
 def test_handing_rows_out_changes_no_bit_of_a_continued_night(continued):
     handed = continued.again("train", low_memory=True)
     assert "hand_out-4" in handed.results
-    assert handed.facts("write_manifest", "digest") == continued.facts("write_manifest", "digest")
+    assert handed.summary["digest"] == continued.summary["digest"]

@@ -8,15 +8,7 @@ import pytest
 from graphquilt.method import procrustes
 from support.shapes import chain, communities, edge_table, islands
 from tests.pipeline.embedding import by_id, embed, nearest
-
-
-def landmarks_of(done, kind):
-    """Their ids."""
-    found, types = [], list(done.output("list_labels", 0, "labels").types)
-    for shard, count in enumerate(done.facts("number", "landmarks")):
-        keys = done.output("number", shard, "keys").take(np.arange(count))
-        found += keys.words[keys.types == types.index(kind)].tolist()
-    return np.array(found)
+from tests.pipeline.probes import landmarks_of
 
 
 def test_regions_with_no_edge_between_them_stay_apart_and_every_rotation_is_determined(tmp_path):
@@ -55,5 +47,5 @@ def test_a_sparse_region_and_a_rare_type_beside_a_dense_region_have_landmarks_an
 @pytest.mark.parametrize("shards", [1, 4])
 def test_the_share_of_landmarks_can_be_forced_on_a_small_graph(tmp_path, shards):
     edges = edge_table(*communities(8000))
-    done = embed(tmp_path, edges, shards=shards, until="number", nodes_per_landmark=200)
-    assert 40 <= sum(done.facts("number", "landmarks")) < 40 + shards
+    done = embed(tmp_path, edges, shards=shards, before="train", nodes_per_landmark=200)
+    assert 40 <= len(landmarks_of(done, "node")) < 40 + shards

@@ -9,18 +9,8 @@ from graphquilt.published.directory import read_degrees
 from graphquilt.published.format import BiasFormula, Manifest
 from support.shapes import edge_table
 from tests.pipeline.embedding import embed, keys_of
-from tests.pipeline.test_holdout import (
-    Nights,
-    exam_edges,
-    holdout,
-    loose_nodes,
-    named,
-    names,
-    pairs_of,
-    rows_of,
-    table,
-    trained_pairs,
-)
+from tests.pipeline.probes import exam_edges, loose_nodes, named, names, trained_pairs
+from tests.pipeline.test_holdout import Nights, holdout, pairs_of, rows_of, table
 
 SHOPPERS, PRODUCTS = 2000, 1000
 
