@@ -46,8 +46,11 @@ SLOW_AMONG_THE_QUICK = {
     "pipeline/test_frame_in_pieces.py",
     "pipeline/test_hubs.py",
     "pipeline/test_incremental.py",
+    "pipeline/test_kept_cut.py",
     "pipeline/test_nights.py",
     "pipeline/test_odd_input.py",
+    "pipeline/test_rereading.py",
+    "pipeline/test_steps_of_a_night.py",
     "pipeline/test_wrecked_nights.py",
     "reading/test_old_runs.py",
 }
@@ -58,6 +61,9 @@ ABOUT_PROCESSES = ("cluster", "engines", "faults", "outside")
 
 def pytest_configure() -> None:
     close_what_python_drops()
+    if "PYTEST_XDIST_WORKER" in os.environ and os.getpgrp() != os.getpid():
+        # Linux shares the cores between sessions. In one, any other test would starve a night's nice tasks.
+        os.setsid()
 
 
 def pytest_itemcollected(item: pytest.Function) -> None:
