@@ -339,6 +339,25 @@ def test_rows_that_iceberg_deletes_by_position_are_left_out(iceberg, rows_of, mo
         rows_of(iceberg.metadata_location)
 
 
+def test_no_flipped_bit_of_icebergs_deletion_vector_brings_a_row_back(iceberg, rows_of):
+    [task] = [task for task in iceberg.scan().plan_files() if task.file.record_count == 2]
+    location, sound = f"{iceberg.location()}/data/deletes.puffin", puffin_file(task.file.file_path, [1])
+
+    def rows_with(content):
+        with iceberg.io.new_output(location).create(overwrite=True) as file:
+            file.write(bytes(content))
+        return rows_of(iceberg.metadata_location)
+
+    deletes = {"content": DataFileContent.POSITION_DELETES, "file_format": FileFormat.PUFFIN}
+    deletes |= {"file_path": location, "record_count": 1, "file_size_in_bytes": len(sound)}
+    with iceberg.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(DataFile.from_args(partition=Record("saw"), **deletes))
+    assert rows_with(sound) == ROWS[:2]
+    for at in 7, sound.index(b"PFA1", 4) - 6, sound.index(b".parquet"), sound.index(b"referenced"):
+        with pytest.raises(BadInputError, match=r"deletes\.puffin is damaged"):
+            rows_with(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :])
+
+
 def test_position_deletes_are_found_through_icebergs_manifests_and_add_up(iceberg, rows_of):
     [task] = [task for task in iceberg.scan().plan_files() if task.file.record_count == 2]
     for position in (1, 0):

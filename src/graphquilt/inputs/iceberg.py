@@ -8,33 +8,23 @@ import os
 import posixpath
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from datetime import date
-from functools import partial
 from pathlib import Path
 from typing import Any
 from uuid import UUID
 
-import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pyiceberg.catalog
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.io import FileIO, load_file_io
-from pyiceberg.manifest import DataFile, FileFormat
+from pyiceberg.manifest import DataFile
 from pyiceberg.schema import Schema
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import DataScan, FileScanTask, StaticTable, Table
-from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
-from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import EMPTY_DICT, Properties
 from pyiceberg.types import IntegerType, LongType, NestedField
-
-from graphquilt.inputs.deletions import Deleted
-from graphquilt.kernels.columns import I64
-from graphquilt.storage.bucket import in_parallel
 
 _CATALOG_SCHEME = "iceberg://"
 _METADATA_SUFFIX = ".metadata.json"
@@ -128,34 +118,6 @@ def planned_files(scan: DataScan) -> list[FileScanTask]:
             "it deletes rows by their values, with equality delete files. Rewrite its data files first, with "
             "rewrite_data_files and the options delete-file-threshold=1 and remove-dangling-deletes=true"
         ) from None
-
-
-def deleted_rows(table: Table, tasks: Sequence[FileScanTask]) -> dict[str, Deleted]:
-    """By the location of each data file that has any."""
-    files = {file.file_path: file for task in tasks for file in task.delete_files}
-    positions = dict(zip(files, in_parallel(partial(_positions, table.io), files.values()), strict=True))
-    deleted = {}
-    for task in filter(lambda task: task.delete_files, tasks):
-        is_deleted = np.zeros(task.file.record_count, bool)
-        for file in task.delete_files:
-            is_deleted[positions[file.file_path].get(task.file.file_path, [])] = True
-        deleted[task.file.file_path] = Deleted.of(is_deleted)
-    return deleted
-
-
-def _positions(io: FileIO, deletes: DataFile) -> dict[str, I64]:
-    """The rows that a delete file names, by their data file."""
-    with io.new_input(deletes.file_path).open() as file:
-        content = file.read()
-    if deletes.file_format == FileFormat.PUFFIN:
-        vectors = deletion_vectors_from_puffin_file(PuffinFile(content))
-        return {vector.referenced_data_file: vector.to_vector().to_numpy() for vector in vectors}
-    if deletes.file_format != FileFormat.PARQUET:
-        raise ValueError(f"{deletes.file_path} is {deletes.file_format.name}. Write the table as Parquet")
-    rows = pq.ParquetFile(pa.BufferReader(content)).read(["file_path", "pos"])
-    lists = rows.group_by("file_path").aggregate([("pos", "list")])
-    paths = lists["file_path"].to_pylist()
-    return {path: each.values.to_numpy() for path, each in zip(paths, lists["pos_list"], strict=True)}
 
 
 def _hinted(folder: str, io: FileIO, metadata: Iterable[str]) -> str:

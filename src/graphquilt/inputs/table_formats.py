@@ -153,7 +153,7 @@ def iceberg_files(
 ) -> list[SourceFile]:
     """`source` and `metadata` are as for `iceberg.load_table`."""
     with _our_errors(source, "Iceberg"):
-        from graphquilt.inputs import iceberg
+        from graphquilt.inputs import iceberg, iceberg_deletes
 
         table = iceberg.load_table(source, metadata)
         scan = table.scan(snapshot_id=snapshot_id)
@@ -164,7 +164,7 @@ def iceberg_files(
         _refuse_files_outside(folder, [manifest.manifest_path for manifest in snapshot.manifests(table.io)])
         tasks = iceberg.planned_files(scan)
         _refuse_files_outside(folder, {file.file_path for task in tasks for file in task.delete_files})
-        deleted = iceberg.deleted_rows(table, tasks)
+        deleted = iceberg_deletes.deleted_rows(table.io, snapshot, tasks)
         schema = scan.projection()
         by_id = {field.field_id: field.name for field in schema.fields}
         stored = {name: by_id[id_] for name, id_ in iceberg.ids_by_stored_name(table).items() if id_ in by_id}
