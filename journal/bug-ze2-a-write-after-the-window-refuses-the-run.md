@@ -1,4 +1,4 @@
-# ze2: a write after the window still refuses some runs (open)
+# ze2: a write after the window still refuses some runs
 
 **Who found it.** An outside test of the fixes to input.
 
@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_the_next_hours_unfinished_write_stops_no_run`, an expected failure.
+
+**Later.** [One rule](the-zone-of-an-unfinished-write.md) mended this and za4.

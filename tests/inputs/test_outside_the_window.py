@@ -305,11 +305,36 @@ def test_an_unfinished_write_that_has_long_expired_is_excused(graph, rows_of):
     assert len(rows_of(graph, since="2027-01-03")) == 4
 
 
+def at(*times):
+    return edges(len(times), time=pa.array(np.array(times, "datetime64[us]")))
+
+
+def test_a_table_that_may_lie_east_of_utc_excuses_no_write_of_the_next_day(graph, rows_of):
+    """In Athens, the missing parts may have the last two hours of the window."""
+    write(graph / "2027-01-03/whole.parquet", at("2027-01-03T06:00", "2027-01-03T19:00"))
+    write(graph / "2027-01-04/a-00001-of-00003.parquet", at("2027-01-04T09:00"))
+    with pytest.raises(BadInputError, match="one of 3 parts"):
+        rows_of(graph, **DAYS_2_AND_3)
+
+
+def test_the_next_days_unfinished_write_stops_no_run_in_new_york(graph, rows_of):
+    write(graph / "2027-01-03/whole.parquet", at("2027-01-03T06:00", "2027-01-04T04:30"))
+    write(graph / "2027-01-04/a-00001-of-00003.parquet", at("2027-01-04T15:00"))
+    assert len(rows_of(graph, until="2027-01-04T00:00-05:00")) == 2
+
+
+def test_the_next_hours_unfinished_write_stops_no_run(graph, rows_of):
+    write(graph / "day=2027-01-03/hour=06/a.parquet", rows_of_day(3)[1:2])
+    write(graph / "day=2027-01-03/hour=12/a-00001-of-00003.parquet", rows_of_day(3)[2:3])
+    assert len(rows_of(graph, until="2027-01-03T12:00Z")) == 1
+
+
 @pytest.mark.parametrize("day", [1, 4])
 def test_whole_days_show_the_zone_of_an_unfinished_one(graph, rows_of, day):
     write(graph / "2027-01-03/whole.parquet", rows_of_day(3))
+    write(graph / "2027-01-03/evening.parquet", at("2027-01-03T23:10"))
     write(graph / f"2027-01-0{day}/a-00001-of-00003.parquet", rows_of_day(day))
-    assert len(rows_of(graph, **DAYS_2_AND_3)) == 4
+    assert len(rows_of(graph, **DAYS_2_AND_3)) == 5
     write(graph / "2027-01-03/morning-in-tokyo.parquet", rows_of_day(2)[3:])
     with pytest.raises(BadInputError, match="one of 3 parts"):
         rows_of(graph, **DAYS_2_AND_3)

@@ -20,6 +20,7 @@ from graphquilt.inputs.files import (
     SourceFile,
     format_suffix,
 )
+from graphquilt.inputs.spans import Span
 
 _TABLE_FORMATS: Final = {
     "a Delta table": re.compile(r"(^|/)_delta_log/"),
@@ -59,6 +60,7 @@ _SERIAL: Final = re.compile(r"[a-f]*\d[\da-f]*")
 _COUNTED: Final = re.compile(r"(?<!\d)(\d{1,9})[-_]of[-_](\d{1,9})(?!\d)(?:-[\da-f]{16,})?(?=[^/]*$)")
 """Beam and TensorFlow count their parts so. Hugging Face adds a hash of each."""
 _YEAR: Final = re.compile(r"(19|20)\d\d")
+_HOUR: Final = re.compile(r"/(?:hour|hr)=([01]?\d|2[0-3])/")
 _DAY: Final = re.compile(r"(?<!\d)((?:19|20)\d\d)(?:[-_/]|/month=)?(\d\d)(?:[-_/]|/day=)?(\d\d)")
 _Write: TypeAlias = tuple[str, str]
 """What comes before and after the count in its parts' names."""
@@ -192,11 +194,14 @@ def _of_two_writes(parts: Sequence[re.Match[str]]) -> str | None:
     return None
 
 
-def day_in(name: str) -> datetime | None:
-    """The midnight of the last date in a path."""
-    for year, month, day in reversed(_DAY.findall(name)):
+def period_in(name: str) -> Span | None:
+    """The last date in a path, or its hour if a folder such as hour=09 follows, as if they were of UTC."""
+    for found in reversed(list(_DAY.finditer(name))):
         with suppress(ValueError):
-            return datetime(int(year), int(month), int(day), tzinfo=UTC)
+            hour = _HOUR.search(name, found.end())
+            year, month, day = map(int, found.groups())
+            start = datetime(year, month, day, int(hour[1]) if hour else 0, tzinfo=UTC).timestamp()
+            return Span(start, start + (3600 if hour else 86_400) - 1e-6)
     return None
 
 

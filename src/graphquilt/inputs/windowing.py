@@ -5,7 +5,6 @@ Its folder's name may tell, or else its blocks' spans, or else a `Survey` of its
 """
 
 from collections.abc import Sequence
-from datetime import datetime, timedelta
 from functools import partial
 
 import pyarrow as pa
@@ -14,11 +13,14 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs import parquet, schema, values
 from graphquilt.inputs.files import NO_ROWS
 from graphquilt.inputs.found import BoundFile
-from graphquilt.inputs.naming import day_in
+from graphquilt.inputs.naming import period_in
 from graphquilt.inputs.spans import Span, Survey, Window
 from graphquilt.settings import IGNORED, InputSettings
 
-_WIDEST_ZONE = 14 * 3600
+_ZONES = [*range(-12, 15), -9.5, -3.5, -2.5, 3.5, 4.5, 5.5, 5.75, 6.5, 8.75, 9.5, 10.5, 12.75, 13.75]
+"""In hours east of UTC."""
+_NEAR_SECONDS = 2 * 86_400
+"""Files that are further apart may lie on two sides of a change of the clocks."""
 
 
 class FolderTimes:
@@ -141,33 +143,36 @@ def is_outside(file: BoundFile) -> bool:
 
 
 def is_write_outside(parts: Sequence[BoundFile], whole: Sequence[BoundFile]) -> bool:
-    """Whether these parts of one day's write show that its missing ones are outside the window too.
+    """Whether these parts of one day's or hour's write show that its missing ones are outside the window too.
 
-    Those may have any time of that day. It is the day of UTC if the table's `whole` files keep to such days,
-    and otherwise may be that of any zone.
+    Those may have any time of that period, in any zone that the rows of the nearest `whole` files leave open.
     """
-    midnight = day_in(parts[0].source.name)
-    span = Span.around(list(map(_span_of, parts)))
-    if not (midnight and span and all(map(is_outside, parts))):
+    period = period_in(parts[0].source.name)
+    span = Span.around(map(_span_of, parts))
+    if not (period and span and all(map(is_outside, parts))):
         return False
-    dated = [(_span_of(file), day_in(file.source.name)) for file in whole]
-    evidence = [_is_within(times, _day(named)) for times, named in dated if times and named]
-    is_utc = evidence and all(evidence) and _is_within(span, _day(midnight))
-    day = _day(midnight, margin=0 if is_utc else _WIDEST_ZONE)
-    return _is_within(span, day) and day.is_outside(Window.of(parts[0].table.settings))
+    named = [
+        (own, times) for file in whole if (own := period_in(file.source.name)) and (times := _span_of(file))
+    ]
+    least = min([_NEAR_SECONDS, *(abs(own.earliest - period.earliest) for own, _ in named)])
+    nearest = [(own, times) for own, times in named if abs(own.earliest - period.earliest) <= least]
+    zones = [zone for zone in _ZONES if _is_within(span, _in_zone(period, zone))]
+    shown = [zone for zone in zones if all(_is_within(times, _in_zone(own, zone)) for own, times in nearest)]
+    possible = Span.around(_in_zone(period, zone) for zone in (shown if nearest and shown else _ZONES))
+    assert possible
+    return _is_within(span, possible) and possible.is_outside(Window.of(parts[0].table.settings))
 
 
 def _span_of(file: BoundFile) -> Span | None:
     return Span.around([*spans_of(file), file.metadata.survey.span])
 
 
-def _day(midnight: datetime, margin: float = 0) -> Span:
-    last = midnight + timedelta(days=1, microseconds=-1)
-    return Span(midnight.timestamp() - margin, last.timestamp() + margin)
+def _in_zone(period: Span, hours: float) -> Span:
+    return Span(period.earliest - 3600 * hours, period.latest - 3600 * hours)
 
 
-def _is_within(span: Span, day: Span) -> bool:
-    return Span.around([day, span]) == day
+def _is_within(span: Span, period: Span) -> bool:
+    return Span.around([period, span]) == period
 
 
 def _within_window(file: BoundFile, *, keeps_undated: bool) -> BoundFile:
