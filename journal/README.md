@@ -148,6 +148,9 @@ written, so the older ones describe code that has since changed, in words that h
 | [An export on two cores](an-export-on-two-cores.md) | Four guesses that gained nothing, and then processes |
 | [One search index](one-search-index.md) | Finer cells, when a search stops, an index of the centres, and stock lists |
 | [Exact unless asked](exact-unless-asked.md) | The limits of an exact search and table, and how an approximate answer measures its overlap |
+| [One rule for filters](one-rule-for-filters.md) | Bad rows, mixed relations, and a stock list that is cut short |
+| [The zone of an unfinished write](the-zone-of-an-unfinished-write.md) | When missing parts are known to be outside the window |
+| [A damaged deletion vector](bug-pu5-a-damaged-deletion-vector.md) | What is checked of Iceberg's delete files |
 | [Smaller exports](smaller-exports.md) | int8, a projection that stays from night to night, and the run's ID |
 | [Publishing from the partitions](publishing-from-the-partitions.md) | Vectors written once, a directory in the shards, and exports of changes |
 | [The first minutes](the-first-minutes.md) | Compiling on several cores, and the defaults of `embed` |

@@ -156,6 +156,7 @@ def serve(
     host: str = "127.0.0.1",
     workers: int = 1,
     only: "Mapping[str, str | os.PathLike[str]] | None" = None,
+    max_bad_rows: float = 0,
     preload: "Sequence[str]" = (),
     approximate: bool = False,
     token: str | None = None,
@@ -175,6 +176,7 @@ def serve(
         host: The address to bind. Any but loopback needs a token.
         workers: How many processes answer. Each can use about a core, and has its own copy of what it reads.
         only: For some types, a file of the ids that searches may offer. It is read again when it changes.
+        max_bad_rows: How many rows of such a file may be skipped as bad; below 1, what share of them.
         preload: Types to keep in memory, although they have more than 4 million nodes.
         approximate: What a request that does not say is taken to want. See `Run.recommend`.
         token: What clients must send as `Authorization: Bearer TOKEN`. By default, `$GRAPHQUILT_TOKEN`.
@@ -191,6 +193,7 @@ def serve(
         "port": port,
         "workers": workers,
         "only": only or {},
+        "max_bad_rows": max_bad_rows,
         "preload": preload,
         "approximate": approximate,
         "token": os.environ.get(TOKEN_VARIABLE) if token is None else token,

@@ -37,6 +37,7 @@ from graphquilt.published.export.options import (
     TableReport,
     place_named,
 )
+from graphquilt.published.filter_rule import Relations, listed_ids
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
 from graphquilt.published.ids import (
     Id,
@@ -327,7 +328,7 @@ class Run(Analyses):
         queries = self.queries(type, ids, relation)
         sources = plain_ids(self.kind(type), ids)
         lists = lists_for(self.kind(type), sources, exclude)
-        excluded = [set(plain_ids(self.kind(among), some)) for some in lists]
+        excluded = [set(listed_ids(self, self.kind(among), some).to_pylist()) for some in lists]
         if among == type:
             excluded = [some | {source} for some, source in zip(excluded, sources, strict=True)]
         exact = exactness(exact=exact, approximate=approximate)
@@ -343,6 +344,7 @@ class Run(Analyses):
         k: int = 10,
         *,
         exclude_edges: Graph | None = None,
+        exclude_relation: str | Sequence[str] = (),
         only: Source | Ids | None = None,
         relation: str | None = None,
         **how: Unpack["How"],
@@ -361,6 +363,8 @@ class Run(Analyses):
             out: A folder or a URL that is new or empty. `{run}` stands for the run's ID.
             k: How many targets to give for each source, if there are so many.
             exclude_edges: Edges from sources to the targets that they must not get, as `embed` takes them.
+            exclude_relation: Which of those count: one relation, several, or "any". By default all do, but
+                with a `relation`, edges of several relations are refused until this says what is meant.
             only: The targets that are allowed: a list of ids, a file with one on each line, or a table of
                 nodes in any form that `embed` takes.
             relation: The kind of edge to predict. By default, any.
@@ -370,7 +374,10 @@ class Run(Analyses):
         from graphquilt.tabulating import Wanted, tabulate
 
         self._formula(relation)
-        wanted = Wanted(self.kind(type), self.kind(among), k, True, relation, exclude_edges, only)
+        relations = Relations.of(relation, exclude_relation)
+        if relations.chosen and exclude_edges is None:
+            raise UsageError("exclude_relation chooses among the exclude_edges, and none are given")
+        wanted = Wanted(self.kind(type), self.kind(among), k, True, relations, exclude_edges, only)
         return tabulate(self._open_pin(), self, wanted, out, **how)
 
     def similar_all(
@@ -500,7 +507,7 @@ class Run(Analyses):
         >>> in_stock = run.stock("product", inventory["sku"])
         >>> run.recommend("shopper", [1], among="product", only=in_stock)
         """
-        return Stock(self.kind(type), ids)
+        return Stock(self.kind(type), listed_ids(self, self.kind(type), ids))
 
     def preload(self, among: str, relation: str | None = None, *, only: Stock | None = None) -> None:
         """Read all of a type's search index now, and keep it, at 165 bytes of memory a node.

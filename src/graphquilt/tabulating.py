@@ -38,6 +38,7 @@ from graphquilt.published.export.options import (
     place_named,
 )
 from graphquilt.published.export.tasks import Exported, PerformAll, write_export
+from graphquilt.published.filter_rule import Relations
 from graphquilt.published.filters import Given, given_edges, given_ids, rows_of_split
 from graphquilt.published.format import Manifest, NodeType
 from graphquilt.published.ids import Ids, check_counts
@@ -67,7 +68,7 @@ class Wanted(NamedTuple):
     target: NodeType
     k: int
     with_bias: bool
-    relation: str | None = None
+    relations: Relations = Relations()
     exclude_edges: Graph | None = None
     only: Source | Ids | None = None
     screen: Screen | None = None
@@ -115,7 +116,9 @@ def tabulate(
     reading = reading or home.config.input
     edges = only = None
     if wanted.exclude_edges is not None:
-        edges = given_edges(reader, wanted.exclude_edges, reading, wanted.source, wanted.target)
+        edges = given_edges(
+            reader, wanted.exclude_edges, reading, (wanted.source, wanted.target), wanted.relations
+        )
     if wanted.only is not None:
         only = given_ids(reader, wanted.only, reading, wanted.target)
 
@@ -148,12 +151,13 @@ def tabulate(
             k=wanted.k,
             with_bias=wanted.with_bias,
             excluded_edges=of_edges.content if of_edges else "",
+            excluded_relations=wanted.relations.chosen,
             only=of_stock.content if of_stock else "",
             screen=wanted.screen,
             exact=exact is not False,
             code_version=str(load_pipeline().CODE_VERSION),
         )
-        options = ExportOptions(place=place, relation=wanted.relation, table=table)
+        options = ExportOptions(place=place, relation=wanted.relations.predicted, table=table)
         places.prepare(options, run.id)
         if caller is None:
             return _told(ExportClient(ledger, blobs, say, has_fleet=True).tabulate(run, options, inputs))

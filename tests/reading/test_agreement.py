@@ -57,6 +57,7 @@ def test_every_way_of_asking_agrees_with_numpy_on_a_night_and_its_refresh(tmp_pa
             with graphquilt.embed(orders[:rows], home, incremental=rows == EDGES, **QUIETLY) as run:
                 run.export(export := tmp_path / f"export-{rows}", relation=relation)
                 filters = {"exclude_edges": edges, "only": stock, "relation": relation}
+                filters["exclude_relation"] = "any"
                 run.recommend_all(
                     "shopper", "product", table := tmp_path / str(rows), K, **filters, **QUIETLY
                 )

@@ -69,7 +69,7 @@ def test_no_weight_or_time_costs_an_exclusion(run, orders, tmp_path):
     [
         ("stock.txt", "a \r\n\tb\r\nc\N{NO-BREAK SPACE}\n\ufeffd".encode(), "abcd"),
         ("stock.csv", b'a,\n"b",\nc;;\nd\n', "abcd"),
-        ("stock.csv", b"id\na \n\\N\nb\n", "ab"),
+        ("stock.csv", b"id\na \n\nb\n", "ab"),
         ("stock", b"id\na\n", "a"),
         ("stock.gz", gzip.compress(b"a\nb\n", mtime=0), "ab"),
         ("stock.txt", b" e\nf,\n", [" e", "f,"]),

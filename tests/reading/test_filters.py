@@ -1,4 +1,4 @@
-"""A stock list or exclusions mean the same to the command, to a table and to the server."""
+"""A stock list or exclusions are obeyed or refused alike by the command, Python, a table and the server."""
 
 import gzip
 import json
@@ -8,11 +8,13 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
+import scipy.sparse
 
 import graphquilt
-from graphquilt import BadInputError, Table
+from graphquilt import BadInputError, Table, UsageError
 from graphquilt.errors import UnavailableError
 from graphquilt.serving.stock import StockWatcher
+from tests.local_cluster import eventually
 from tests.published_runs import publish, random_nodes
 from tests.serving.scenes import serving
 from tests.table.test_table import command
@@ -127,9 +129,12 @@ def test_one_tables_window_costs_another_no_exclusion(home, file, tmp_path):
     assert set(pd.read_parquet(tmp_path / "out").query("source == 1").id) == {4}
 
 
-def test_python_is_warned_of_skipped_rows_too(home, file, tmp_path, capsys):
+def test_python_refuses_bad_rows_too_and_warns_of_those_that_it_may_skip(home, file, tmp_path, capsys):
     edges = file("src,dst\n1,1\n1,\n")
     with graphquilt.open(home) as run:
+        with pytest.raises(BadInputError, match="max_bad_rows"):
+            run.recommend_all("shopper", "product", tmp_path / "out", exclude_edges=edges, **QUIETLY)
+        edges = Table(edges, max_bad_rows=1)
         run.recommend_all("shopper", "product", tmp_path / "out", exclude_edges=edges, **QUIETLY)
     assert "skipped 1 row" in capsys.readouterr().err
 
@@ -169,8 +174,10 @@ def test_padded_ids_in_parquet_are_refused_too(offered, tmp_path):
 
 
 @pytest.mark.parametrize("rows", ["id,count\n2,5\n3,5\nGIFT CARD,5\n", "2\nGC:50\n3\nNULL\n"])
-def test_the_server_ignores_a_word_among_integer_ids(home, file, rows):
-    with serving(home, only={"product": file(rows)}) as client:
+def test_the_server_skips_a_word_among_integer_ids_only_if_it_may(home, file, rows):
+    with pytest.raises(BadInputError, match="--max-bad-rows"):
+        graphquilt.serve(home, port=0, only={"product": file(rows)}).close()
+    with serving(home, only={"product": file(rows)}, max_bad_rows=2) as client:
         answer = client.post("/v1/similar", json={"type": "product", "ids": [1]}).json()
     assert {item["id"] for item in answer["results"][0]["items"]} == {"2", "3"}
 
@@ -186,49 +193,76 @@ def test_a_header_vouches_for_no_stock_list_in_an_outage(home, file, monkeypatch
         assert watcher.latest.value.to_pylist() == ["sku", "PAR17"]
 
 
-@pytest.mark.parametrize("ending", [b"ERROR: no connection\n3\n", b"Killed\n"])
-def test_the_server_takes_no_list_of_a_writer_that_failed(home, file, ending):
-    with graphquilt.open(home) as run, pytest.raises(BadInputError, match="are int64"):
-        StockWatcher("product", file(""), Mock())._read(b"1\n2\n" + ending, run)
+@pytest.fixture(params=["a list", "a table", "the server"])
+def in_stock(request, home, tmp_path):
+    """What is offered from a stock list with these bytes, if so many bad rows are allowed."""
+
+    def ask(content, name="stock.csv", among="product", allowed=0):
+        (path := tmp_path / name).write_bytes(gzip.compress(content) if name.endswith(".gz") else content)
+        words = "recommend", "shopper", f"--among={among}", f"--only={path}", f"--max-bad-rows={allowed}"
+        if request.param == "a list":
+            return {str(row["id"]) for row in json.loads(command(home, *words, "--json", 1).stdout)}
+        if request.param == "a table":
+            out = tmp_path / f"out-{len(list(tmp_path.glob('out-*')))}"
+            command(home, *words, "--all", f"--out={out}", "--workers=1")
+            return set(pd.read_parquet(out).id.astype(str))
+        with graphquilt.open(home) as run:
+            texts = StockWatcher(among, path, Mock(), allowed)._read(path.read_bytes(), run)
+        return set(map(str.strip, texts.to_pylist()))
+
+    return ask
 
 
-@pytest.mark.parametrize(
-    "content",
-    [b"id,qty\n1,5\nERROR: no connection\n", b"qty;id\r\n5;1\r\nKilled", b"id\nERROR: no connection\n1\n"],
-)
-def test_the_server_takes_no_table_of_a_writer_that_failed(home, file, content):
-    with graphquilt.open(home) as run, pytest.raises(BadInputError, match=r"found '(ERROR|Killed)"):
-        StockWatcher("product", file(""), Mock())._read(content, run)
-
-
-@pytest.mark.parametrize(
-    "content",
-    [
-        *(b"1\n2\n" + end for end in (b"\\N\n", b"null\n", b"NaN", b"(2 rows)\n")),
-        b"id|qty\n1|5\n2|5\n(2 rows)\n",
-        b"id,name\n1,caf\xe9\n2,tea\n \n\x1a",
-    ],
-)
-def test_a_null_or_a_count_at_the_end_of_a_list_is_no_failure(home, file, content):
-    with graphquilt.open(home) as run:
-        assert StockWatcher("product", file(""), Mock())._read(content, run).to_pylist()[:2] == ["1", "2"]
-
-
-@pytest.mark.parametrize(
-    "content",
-    [
-        b"id\tqty\n1\t5\nERROR 3024: interrupted, too slow\n",
+@pytest.mark.parametrize("name", ["a.csv", "a.csv.gz"])
+def test_no_list_is_taken_that_is_plainly_half_written(in_stock, name):
+    for content in [
+        b"1\n2\nERROR: no connection\n3\n",
+        b"1\n2\nKilled\n",
         b"ERROR: too slow\n1\n",
+        b"id\nERROR: no connection\n1\n",
+        b"id,qty\n1,5\nERROR: no connection\n",
+        b"qty;id\r\n5;1\r\nKilled",
+        b"id\tqty\n1\t5\nERROR 3024: interrupted, too slow\n",
+        b"id,qty\n1,5\nERROR 3024: interrupted, too slow\n",
         b"1\n2\n" + bytes(99),
         b"id,qty\n1,5\n2",
         b"id,qty\n1,5\n2,1" + bytes(99),
+        b"# 3 rows\n1\n2\n",
+        b"# 3 rows\nid,qty\n1,5\n2,5\n",
+        b"1\n2\n(3 rows)\n",
+        b"",
+    ]:
+        with pytest.raises(BadInputError, match=r"ERROR|Killed|zeros|'2'|has 3 rows, but has 2|is empty"):
+            in_stock(content, name)
+
+
+def test_a_failed_writer_shows_among_strings_and_is_never_skipped(in_stock):
+    for message in b"ERROR: the query took too long", b"Killed", b"the server has gone away", b"<html>":
+        for among, sound in ("lamp", b"PAR16\n"), ("product", b"1\n"):
+            with pytest.raises(BadInputError, match="as if its writer had failed"):
+                in_stock(sound + message, among=among, allowed=5)
+
+
+def test_a_null_or_a_rounded_id_is_a_bad_row(in_stock):
+    for bad in b"\\N", b"null", b"NaN", b"1.2E+11":
+        with pytest.raises(BadInputError, match=r"stock\.csv.*--max-bad-rows"):
+            in_stock(b"1\n2\n" + bad)
+    assert in_stock(b"1\n2\n\\N\nnull\n", allowed=2) == {"1", "2"}
+    with pytest.raises(BadInputError, match="allows 1"):
+        in_stock(b"1\n2\n\\N\nnull\n", allowed=0.3)
+
+
+@pytest.mark.parametrize(
+    ("content", "name"),
+    [
+        (b" sku \n-----\n   1\n   2\n(2 rows)\n\n", "a.txt"),
+        (b"\xef\xbb\xbf# 2 rows\r\nid,qty\r\n1,5\r\n2,5\r\n", "a.csv.gz"),
+        (b"id|qty\n1|5\n2|5\n(2 rows)\n", "a.csv"),
+        (b"id,name\n1,caf\xe9\n2,tea\n \n\x1a", "a.csv"),
     ],
-    ids=["a comma in the message", "the message first", "zeros", "half a row", "zeros in a row"],
 )
-@pytest.mark.parametrize(("name", "pack"), [("a.csv", bytes), ("a.csv.gz", gzip.compress)])
-def test_the_server_takes_no_list_that_is_plainly_half_written(home, file, content, name, pack):
-    with graphquilt.open(home) as run, pytest.raises(BadInputError, match=r"found '|ends in zeros"):
-        StockWatcher("product", file("", name), Mock())._read(pack(content), run)
+def test_a_header_a_rule_or_a_count_is_no_bad_row(in_stock, content, name):
+    assert in_stock(content, name) == {"1", "2"}
 
 
 def test_a_list_of_joined_gzip_parts_may_end_in_an_empty_one(home, file):
@@ -251,6 +285,109 @@ def test_a_failed_writer_shows_in_a_list_that_is_large_enough_to_be_read_as_a_ta
     monkeypatch.setattr("graphquilt.published.lines._MOST_BYTES_UNDER_A_HEADER", 0)
     with graphquilt.open(home) as run:
         watcher = StockWatcher("product", file(""), Mock())
-        assert watcher._read(b"id\n1\n2\n(2 rows)\n", run).to_pylist()[:2] == ["1", "2"]
+        assert watcher._read(b"id\n1\n2\n(2 rows)\n", run).to_pylist() == ["1", "2"]
         with pytest.raises(BadInputError, match="found 'ERROR"):
             watcher._read(b"id\n1\nERROR: no connection\n", run)
+
+
+def test_the_server_keeps_its_list_if_the_next_looks_cut_until_that_proves_its_end(tmp_path, file, caplog):
+    def size():
+        return client.get("/v1/run").json()["stock"]["product"]
+
+    def lines(ids):
+        return "".join(f"{id}\n" for id in ids)
+
+    publish(home := tmp_path / "home", random_nodes(product=range(200)))
+    with serving(home, only={"product": (stock := file(lines(range(200))))}) as client:
+        file(lines(range(0, 200, 3)), "new").replace(stock)
+        eventually(lambda: size() == 67)
+        file(lines(range(198, 120, -3)))
+        eventually(lambda: "has 26 rows, and looks like a longer list" in caplog.text)
+        file(lines(range(0, 150, 3)), "new").replace(stock)
+        eventually(lambda: "has 50 rows, and looks like a longer list" in caplog.text)
+        assert size() == 67
+        file("# 50 rows\n" + lines(range(0, 150, 3)))
+        eventually(lambda: size() == 50)
+
+
+def test_an_excluded_id_is_read_as_in_a_file_or_is_refused(home):
+    def served(among, *exclude):
+        asked = {"type": "shopper", "ids": [1], "among": among, "exclude": [exclude]}
+        answer = client.post("/v1/recommend", json=asked)
+        if answer.status_code == 400:
+            raise UsageError(answer.text)
+        return {item["id"] for item in answer.json()["results"][0]["items"]}
+
+    def printed(among, *exclude):
+        words = "recommend", "shopper", 1, f"--among={among}", *(f"--exclude={id}" for id in exclude)
+        return {str(row["id"]) for row in json.loads(command(home, *words, "--json").stdout)}
+
+    with serving(home) as client:
+        for ask in served, printed:
+            assert ask("product", "1.0", " 2", "003", "77", "") == {"4"}
+            for among, id in ("product", "1.2E+11"), ("product", "boots"), ("lamp", "PAR16 "):
+                with pytest.raises(UsageError, match=r"are int64|without the spaces"):
+                    ask(among, id)
+
+
+def test_a_matrix_is_not_taken_for_lists_of_ids(tmp_path):
+    publish(tmp_path, random_nodes(shopper=[1, 2], product=range(40)))
+    counts = np.eye(2, 40, 5, dtype=int)
+    sparse = scipy.sparse.csr_array(counts)
+    with graphquilt.open(tmp_path) as run:
+        for exclude in sparse, sparse.todok(), [sparse[0], sparse[1]], counts, counts.astype(float).tolist():
+            with pytest.raises(UsageError, match="matrix"):
+                run.recommend("shopper", [1, 2], "product", exclude=exclude)
+        with pytest.raises(UsageError, match="matrix"):
+            run.recommend("shopper", [1], "product", only=counts[0])
+
+
+MIXED = """src,dst,relation,dst_type
+1,1,bought,product
+1,2,viewed,product
+1,3,returned,product
+1,1,asked,seller
+"""
+
+
+def test_exclusions_of_mixed_relations_must_be_explained_if_one_is_predicted(offered, file):
+    edges = "--exclude-edges", file(MIXED)
+    with pytest.raises(BadInputError, match=r"bought, returned, viewed.*--exclude-relation"):
+        offered(*edges, "--relation=bought")
+    with pytest.raises(BadInputError, match="has the relation buoght"):
+        offered(*edges, "--exclude-relation=buoght", "--exclude-relation=viewed")
+    assert offered(*edges, "--relation=bought", "--exclude-relation=bought") == {2, 3, 4}
+    assert offered(*edges, "--exclude-relation=bought", "--exclude-relation=returned") == {2, 4}
+    assert offered(*edges, "--relation=bought", "--exclude-relation=any") == offered(*edges) == {4}
+
+
+def test_each_table_of_a_file_of_tables_has_its_relation(offered, file):
+    file("src,dst\n1,1\n", "bought.csv"), file("src,dst\n1,2\n", "viewed.csv")
+    tables = (f'[[table]]\nsource = "{name}.csv"\nrelation = "{name}"\n' for name in ("bought", "viewed"))
+    edges = "--relation=bought", "--exclude-edges", file("".join(tables), "graph.toml")
+    with pytest.raises(BadInputError, match="--exclude-relation"):
+        offered(*edges)
+    assert offered(*edges, "--exclude-relation=bought") == {2, 3, 4}
+
+
+@pytest.mark.parametrize(
+    ("row", "reason"),
+    [
+        ("1,1.2E+11,bought,product", "too many bad rows"),
+        (",1,bought,product", "null"),
+        ("1,2,viewed,product", "--exclude-relation"),
+        ("1,PAR17 ,bought,lamp", "without the spaces"),
+    ],
+)
+def test_the_fleet_refuses_what_the_client_has_not_read(home, file, tmp_path, monkeypatch, row, reason):
+    """Each table is a split, and the client is content with the first that it reads."""
+    monkeypatch.setattr("graphquilt.published.filters._MOST_EDGES_CHECKED", 0)
+    among, header = row.split(",")[-1], "src,dst,relation,dst_type\n"
+    sound = file(f"{header}1,1,bought,product\n1,PAR16,bought,lamp\n")
+    edges = [sound, file(f"{header}{row}\n", "bad.csv")]
+    edges = [edges[at] for at in np.random.default_rng(0).permutation(2)]
+    options = {"exclude_edges": edges, "relation": "bought", **QUIETLY}
+    with graphquilt.open(home) as run, pytest.raises(graphquilt.GraphquiltError, match=reason) as raised:
+        run.recommend_all("shopper", among, tmp_path / "out", **options)
+    assert raised.value.exit_code == 2
+    assert not [*tmp_path.glob("out/**/*.parquet"), *tmp_path.glob("out/**/_SUCCESS")]

@@ -172,7 +172,7 @@ def test_the_command_leaves_out_each_sources_own_edges(run, tmp_path, name):
     write(orders.convert_dtypes(), tmp_path / name)
     (tmp_path / "stock.txt").write_text("5\n6\n7\n", encoding="utf-8-sig")
     command = ["recommend", "term", "1", "2", "--among=product", f"--home={tmp_path}", "--json"]
-    command += [f"--exclude-edges={tmp_path / name}", f"--only={tmp_path}/stock.txt"]
+    command += [f"--exclude-edges={tmp_path / name}", f"--only={tmp_path}/stock.txt", "--max-bad-rows=2"]
 
     named = CliRunner().invoke(app, [*command, "--column=src=who", "--column=dst=sku"])
 

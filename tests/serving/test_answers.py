@@ -57,7 +57,7 @@ def test_the_server_answers_as_a_reader_does_and_an_unknown_id_fails_no_other(cl
         assert client.post(f"/v1/{path}", json=body).json() == expected_answer(run, path, body)
 
     impossible = ["boots", "1.0", "", "9" * 19, "9" * 5000]
-    body = RECOMMEND | {"ids": ["1", *impossible], "exclude": [impossible] * 6}
+    body = RECOMMEND | {"ids": ["1", *impossible]}
     results = client.post("/v1/recommend", json=body).json()["results"]
     assert [result["known"] for result in results] == [True] + [False] * 5
 

@@ -48,7 +48,7 @@ def command(home, *words):
 
 def test_every_shopper_gets_nearly_the_exact_list_and_the_report_says_how_nearly(run, home, orders, tmp_path):
     strangers = pd.DataFrame({"src": ["nobody", SHOPPERS[1], None], "dst": [1, 10**9, 2]})
-    edges = pd.concat([orders, orders, strangers])
+    edges = Table(pd.concat([orders, orders, strangers]), max_bad_rows=1)
     report = run.recommend_all(
         "shopper", "product", tmp_path / "{run}", 50, exclude_edges=edges, approximate=True, **QUIETLY
     )
@@ -233,7 +233,15 @@ def test_a_night_with_times_and_its_refresh_each_get_their_own_lists(tmp_path):
             edges = edges[(edges["src_type"] == "shopper") & (edges["dst_type"] == "product")]
             recent = Table(graph, since=since.to_pydatetime())
             place = tmp_path / run.id
-            run.recommend_all("shopper", "product", place, exclude_edges=recent, relation="bought", **QUIETLY)
+            run.recommend_all(
+                "shopper",
+                "product",
+                place,
+                exclude_edges=recent,
+                exclude_relation="any",
+                relation="bought",
+                **QUIETLY,
+            )
             run.recommend_all("term", "product", f"{place}-terms", **QUIETLY)
             check(run, f"{place}-terms", "term", "product", 10)
             excluded = edges[edges["time"] >= since]
@@ -321,16 +329,24 @@ def test_a_stock_list_that_was_saved_as_one_column_of_csv_loses_no_id(tmp_path, 
 
 @pytest.mark.parametrize("flag", ["--only", "--exclude-edges"])
 @pytest.mark.parametrize("spoilt", ["1.23457E+11", '"1,001"', "1,001"])
-def test_a_row_whose_id_a_spreadsheet_has_spoilt_is_not_dropped_in_silence(home, tmp_path, flag, spoilt):
+def test_a_row_whose_id_a_spreadsheet_has_spoilt_is_refused_unless_it_may_be_skipped(
+    home, tmp_path, flag, spoilt
+):
     header = "who,id" if flag == "--only" else "src,dst"
     (tmp_path / "rows.csv").write_text(f"{header}\n{SHOPPERS[1]},{PRODUCTS[1]}\n{SHOPPERS[1]},{spoilt}\n")
     words = "recommend", "shopper", "--among=product", f"{flag}={tmp_path}/rows.csv"
+    for whom in [SHOPPERS[1]], ["--all", f"--out={tmp_path}/out"]:
+        with pytest.raises(UsageError, match="--max-bad-rows"):
+            command(home, *words, *whom)
+    words = *words, "--max-bad-rows=1"
     warning = command(home, *words, SHOPPERS[1]).stderr
     assert "skipped 1 of the 2 rows" in warning and spoilt.strip('"') in warning
     assert "skipped 1 row" in command(home, *words, "--all", f"--out={tmp_path}/out").stderr
 
 
-def test_an_empty_stock_list_is_named_as_the_cause_of_empty_lists(home, tmp_path):
-    (tmp_path / "stock.txt").touch()
-    result = command(home, "similar", "shopper", SHOPPERS[1], f"--only={tmp_path}/stock.txt")
-    assert not result.stdout and "stock.txt is empty" in result.stderr
+def test_an_empty_file_is_no_stock_list_but_may_list_no_sources(home, tmp_path):
+    (tmp_path / "ids.txt").touch()
+    with pytest.raises(UsageError, match=r"ids\.txt is empty"):
+        command(home, "similar", "shopper", SHOPPERS[1], f"--only={tmp_path}/ids.txt")
+    result = command(home, "similar", "shopper", f"--ids={tmp_path}/ids.txt")
+    assert not result.stdout and "ids.txt is empty" in result.stderr

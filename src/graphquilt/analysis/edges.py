@@ -17,7 +17,8 @@ from graphquilt.inputs.snapshot import read_rows
 from graphquilt.inputs.table_formats import rereadable
 from graphquilt.inputs.tables import Graph
 from graphquilt.pin import connected
-from graphquilt.published.filters import as_ids_of, warn_of_skipped
+from graphquilt.published.filter_rule import as_ids_of
+from graphquilt.published.filters import warn_of_skipped
 from graphquilt.published.format import NodeType
 from graphquilt.settings import InputSettings
 

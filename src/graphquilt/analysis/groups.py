@@ -20,7 +20,7 @@ from graphquilt.kernels.columns import F32, F64
 from graphquilt.method import isolation
 from graphquilt.published.export import places
 from graphquilt.published.export.tasks import PerformAll, mark, write_file
-from graphquilt.published.filters import read_ids
+from graphquilt.published.filters import read_sources
 from graphquilt.published.format import NodeType
 from graphquilt.published.ids import Id
 from graphquilt.published.rankings import Neighbour
@@ -170,7 +170,7 @@ class Search(NamedTuple):
     exact: bool | None
 
     def read_seeds(self, given: object, settings: InputSettings) -> list[Id]:
-        return list(read_ids(self.run, given, settings, self.kind, self.say).unique().sort().tolist())
+        return list(read_sources(self.run, given, settings, self.kind, self.say).unique().sort().tolist())
 
     def among(self, suspects: Sequence[Id]) -> Groups:
         found = self._grow_each(suspects, lambda start: self._grow(start, _REACH, set()))

@@ -52,6 +52,7 @@ def groups(
         Option(metavar="PLACE", help="For a table of suspects: a new place that workers can reach."),
     ] = None,
     column: Columns = None,
+    max_bad_rows: MaxBadRows = None,
     approximate: ApproximateOption = False,
     exact: ExactOption = False,
     scheduler: SchedulerOption = None,
@@ -72,7 +73,7 @@ def groups(
             exact=exact or None,
             scheduler=scheduler,
             workers=workers,
-            reading=input_settings(home.config.input, column, None),
+            reading=input_settings(home.config.input, column, None, max_bad_rows=max_bad_rows),
         )
     if found.approximate:
         warn_of_overlap(found.overlap)

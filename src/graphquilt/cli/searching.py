@@ -15,6 +15,7 @@ from graphquilt.cli.options import (
     Defaults,
     HomeOption,
     JsonOption,
+    MaxBadRows,
     RunOption,
     SchedulerOption,
     WorkersOption,
@@ -74,11 +75,16 @@ def recommend(
     exclude_edges: Annotated[
         str | None, Option(metavar="GRAPH", help="Edges, such as orders, not to recommend again.")
     ] = None,
+    exclude_relation: Annotated[
+        list[str] | None,
+        Option(metavar="NAME", help="Exclude only edges of this relation, or of `any`. It may be repeated."),
+    ] = None,
     only: OnlyOption = None,
     column: Columns = None,
     default: Defaults = None,
     csv_header: CsvHeader = None,
     csv_delimiter: CsvDelimiter = None,
+    max_bad_rows: MaxBadRows = None,
     approximate: ApproximateOption = False,
     exact: ExactOption = False,
     scheduler: SchedulerOption = None,
@@ -92,8 +98,15 @@ def recommend(
         for_some={"an id": ids, "--ids": ids_file, "--exclude": exclude},
         for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
     )
+    if exclude_relation and exclude_edges is None:
+        raise UsageError("--exclude-relation needs --exclude-edges")
     reading = input_settings(
-        home.config.input, column, default, csv_header=csv_header, csv_delimiter=csv_delimiter
+        home.config.input,
+        column,
+        default,
+        max_bad_rows=max_bad_rows,
+        csv_header=csv_header,
+        csv_delimiter=csv_delimiter,
     )
     with graphquilt.open(home.location, run_id) as run:
         if out is not None:
@@ -103,6 +116,7 @@ def recommend(
                 out,
                 k,
                 exclude_edges=exclude_edges,
+                exclude_relation=exclude_relation or (),
                 only=only,
                 relation=relation,
                 approximate=approximate,
@@ -112,23 +126,24 @@ def recommend(
                 reading=reading,
             )
             return _print_report(report, place_named(out, run.id), as_json=as_json)
+        from graphquilt.published.filter_rule import Relations, ids_from_text
+        from graphquilt.published.filters import given_edges
+
         targets = run.kind(among)
         sources = _sources(run, type, ids, ids_file, reading)
-        excluded = {source: parsed_ids(targets, exclude or []) for source in sources}
-        if exclude_edges is not None:
-            from graphquilt.published.filters import given_edges
-
-            edges = list(
-                _edges_from(given_edges(run, exclude_edges, reading, run.kind(type), targets), sources, home)
-            )
-            if not edges:
-                echo(f"warning: no row of {exclude_edges} leads from one of these ids to a {among}", err=True)
-            for source, target in edges:
-                excluded[source].append(target)
         for name in exclude or []:
             is_file = os.path.isfile(name)  # noqa: PTH113  A Path would raise for a long id.
             if is_file and not run.find(among, parsed_ids(targets, [name])).known.any():
                 raise UsageError(f"--exclude takes an id; for a file, say --exclude-edges {name}")
+        excluded = {source: ids_from_text(targets, exclude or []) for source in sources}
+        if exclude_edges is not None:
+            relations = Relations.of(relation, exclude_relation or ())
+            given = given_edges(run, exclude_edges, reading, (run.kind(type), targets), relations)
+            edges = list(_edges_from(given, sources, home))
+            if not edges:
+                echo(f"warning: no row of {exclude_edges} leads from one of these ids to a {among}", err=True)
+            for source, target in edges:
+                excluded[source].append(target)
         rankings = run.recommend(
             type,
             sources,
@@ -154,6 +169,7 @@ def similar(
     k: CountOption = 10,
     only: OnlyOption = None,
     column: Columns = None,
+    max_bad_rows: MaxBadRows = None,
     approximate: ApproximateOption = False,
     exact: ExactOption = False,
     scheduler: SchedulerOption = None,
@@ -167,7 +183,7 @@ def similar(
         for_some={"an id": ids, "--ids": ids_file},
         for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
     )
-    reading = input_settings(home.config.input, column, None)
+    reading = input_settings(home.config.input, column, None, max_bad_rows=max_bad_rows)
     with graphquilt.open(home.location, run_id) as run:
         if out is not None:
             report = run.similar_all(
@@ -209,12 +225,13 @@ def _sources(
     run: "Run", type: str, ids: list[str] | None, file: str | None, reading: InputSettings
 ) -> "list[Id]":
     """One stranger in a file must not cost all the others their lists."""
+    from graphquilt.published.filters import read_sources
     from graphquilt.published.ids import id_from_text
 
     named = [id_from_text(run.kind(type), text) for text in ids or ()]
     if not file:
         return named
-    listed = _ids_in(run, type, file, reading)
+    listed = read_sources(run, file, reading, run.kind(type), _warn)
     known = run.find(type, listed).known
     if unknown := listed.filter(~known).to_pylist():
         echo(
@@ -225,9 +242,9 @@ def _sources(
 
 
 def _ids_in(run: "Run", type: str, file: str, reading: InputSettings) -> "pa.Array":
-    from graphquilt.published.filters import read_ids
+    from graphquilt.published.filters import given_ids, read_ids
 
-    return read_ids(run, file, reading, run.kind(type), _warn)
+    return read_ids(given_ids(run, file, reading, run.kind(type)), _warn)
 
 
 def _edges_from(edges: "Given", sources: "Sequence[Id]", home: Home) -> "Iterator[tuple[Id, Id]]":
@@ -240,7 +257,7 @@ def _edges_from(edges: "Given", sources: "Sequence[Id]", home: Home) -> "Iterato
     wanted = id_array(edges.kinds[0], list(sources))
     tallies = []
     with connected(Home(home.location, is_reader=True)) as (ledger, blobs):
-        for (starts, ends), tally in edges.read(blobs, ledger.catalog):
+        for (starts, ends), _, tally, _ in edges.read(blobs, ledger.catalog):
             tallies.append(tally)
             is_wanted = pc.is_in(starts, wanted)
             yield from zip(

@@ -9,7 +9,7 @@ from typer import Option, echo
 
 import graphquilt
 from graphquilt import logs
-from graphquilt.cli.options import HomeOption
+from graphquilt.cli.options import HomeOption, MaxBadRows
 from graphquilt.cli.searching import ApproximateOption
 from graphquilt.errors import UsageError
 
@@ -23,6 +23,7 @@ def serve(
         list[str] | None,
         Option(metavar="TYPE=FILE", help="Searches offer only these ids. It is read again when it changes."),
     ] = None,
+    max_bad_rows: MaxBadRows = None,
     # Spares searches their cold reads; the gain was not measured in the server. Off, because each worker then
     # holds the whole type, at 160 bytes a node. Turn it on if that fits. See journal/one-search-index.md.
     preload: Annotated[
@@ -46,6 +47,7 @@ def serve(
             host=host,
             workers=workers,
             only=_stock_files(only or []),
+            max_bad_rows=max_bad_rows or 0,
             preload=preload or (),
             approximate=approximate,
             token=token_file.read_text("utf-8-sig", errors="replace").strip() if token_file else None,

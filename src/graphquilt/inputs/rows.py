@@ -60,11 +60,11 @@ def read_split(
     """Read one split. Unusable or changed input raises a `BadInputError` that names its file and column."""
     [section] = blobs.read_sections([(snapshot.listing, index)])
     excerpts = Split.model_validate_json(bytes(section)).excerpts
-    return [checked_rows(each.file.reader(blobs), each, keeps_undated=keeps_undated) for each in excerpts]
+    return [read_excerpt(blobs, each, keeps_undated=keeps_undated) for each in excerpts]
 
 
-def read_excerpt(blobs: Blobs, excerpt: Excerpt) -> CheckedRows:
-    return checked_rows(excerpt.file.reader(blobs), excerpt)
+def read_excerpt(blobs: Blobs, excerpt: Excerpt, *, keeps_undated: bool = False) -> CheckedRows:
+    return checked_rows(excerpt.file.reader(blobs), excerpt, keeps_undated=keeps_undated)
 
 
 def checked_rows(read: ReadRange, excerpt: Excerpt, *, keeps_undated: bool = False) -> CheckedRows:

@@ -125,7 +125,7 @@ def take_snapshot(
         fingerprint=_fingerprint(files, originals, earlier),
         fingerprint_in_0_2=_fingerprint_in_0_2(files, originals),
         content=_content(files, originals),
-        edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, files, divided, splits),
+        edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, files, divided, splits, keeps_undated),
         node_rows=_rows(files, "nodes"),
         splits=len(splits),
         listing=blobs.put_sections(space, sections),
@@ -227,7 +227,11 @@ def _divide(files: Sequence[BoundFile]) -> list[list[RowRange]]:
 
 
 def _rows_outside_window(
-    blobs: Blobs, files: Sequence[BoundFile], divided: list[list[RowRange]], splits: Sequence[Split]
+    blobs: Blobs,
+    files: Sequence[BoundFile],
+    divided: list[list[RowRange]],
+    splits: Sequence[Split],
+    keeps_undated: bool,
 ) -> int:
     """The run's layout follows from its number of edges, so it must not count those that are left out."""
 
@@ -247,7 +251,9 @@ def _rows_outside_window(
     sample = windowed[:: math.ceil(len(windowed) / SAMPLED_SPLITS)]
     excerpts = [excerpt for some in sample for excerpt in some]
     sampled_rows = sum(excerpt.rows for excerpt in excerpts)
-    inside = in_parallel(lambda excerpt: read_excerpt(blobs, excerpt).tally.rows, excerpts)
+    inside = in_parallel(
+        lambda excerpt: read_excerpt(blobs, excerpt, keeps_undated=keeps_undated).tally.rows, excerpts
+    )
     outside = sum(int(excerpt.present_rows().sum()) for excerpt in excerpts) - sum(inside)
     if len(sample) < len(windowed):
         # Sorted rows may hide a window between two sampled splits, and too few partitions would not fit.

@@ -9,6 +9,8 @@ scan       all the nodes, as Arrow batches
 index      one type's cells, as a reader holds them
 router     which cells a query scans first
 cell_cache the cells that are in memory
+filters    the files and tables that give a search its exclusions or its stock, with `lines` for text
+filter_rule when those are obeyed, and when refused
 stock      a prepared list of allowed targets
 search     the rounds of a search
 rankings   its results

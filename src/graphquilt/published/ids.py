@@ -32,6 +32,8 @@ def listed(ids: Any) -> list[Any]:
         raise UsageError(f"expected a list of ids, found {ids!r}; for a single node, pass [{ids!r}]")
     if hasattr(ids, "columns"):  # Iterating over it would give the columns, or their names.
         raise UsageError("expected one column, found a table")
+    if hasattr(ids, "nnz"):  # Iterating over it would give its cells, which are counts.
+        raise UsageError("expected ids, found a sparse matrix; for each of its rows, pass the `indices`")
     if isinstance(ids, pa.ChunkedArray):
         ids = ids.combine_chunks()
     return list(ids.tolist() if hasattr(ids, "tolist") else map(_unwrapped, ids))
@@ -102,7 +104,7 @@ def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
         raise UsageError('exclude takes no table; pass a dict, or table.groupby("src")["dst"].agg(list)')
     if hasattr(lists, "iloc") and not (kind.textual and _counts_rows(lists.index)):
         lists = _by_index(kind, sources, lists)
-    if isinstance(lists, Mapping):
+    if isinstance(lists, Mapping) and not hasattr(lists, "nnz"):
         lists = _by_key(kind, sources, lists)
     in_order = [() if _is_missing(some) else some for some in listed(lists)]
     if len(in_order) != len(sources):

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -13,13 +13,14 @@ import pyarrow.compute as pc
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import text
-from graphquilt.inputs.files import SourceFile, format_suffix, open_file
+from graphquilt.inputs.files import CODECS, SourceFile, format_suffix, open_file
 from graphquilt.inputs.schema import as_bad_input
+from graphquilt.inputs.values import NULL_WORDS
 from graphquilt.kernels.columns import Mask
 from graphquilt.paths import refuse_secrets
+from graphquilt.published.filter_rule import SPACES
 from graphquilt.storage.object_stores import is_object_url
 
-SPACES: Final = " \t\N{NO-BREAK SPACE}\N{BYTE ORDER MARK}"
 _PARQUET: Final = re.compile(rb"PAR1[\x00-\x08\x0e-\x1c]")
 """An id may begin with those letters too, but only Parquet goes on with a byte that is no text."""
 _DELIMITERS: Final = re.compile(r'"?[,;\t|\x01]"?')
@@ -28,56 +29,90 @@ _NULL: Final = r"^\\\\?N$"
 _GZIP: Final = b"\x1f\x8b"
 _MOST_BYTES_UNDER_A_HEADER: Final = 1 << 26
 """A larger file of one column is read as a table, which needs less memory."""
+_COUNT: Final = rb"(?:\(|# ?)(\d+) rows?(?: affected)?\)? *"
+_FIRST_COUNT: Final = re.compile(rb"(?:\xef\xbb\xbf)?%b(?:[\r\n]+|\Z)" % _COUNT)
+_ENDING: Final = re.compile(rb"(?<=[\r\n])(?:%b)?[\s\x1a]*\Z" % _COUNT)
+_NO_ROW: Final = r"^\s*#|^[\s\x1a]*$|^[\s=+-]{3,}$"
+"""A comment, a blank line or a rule."""
+_HEADER: Final = re.compile(r"[^\W\d]\w*([ .]\w+){0,2}")
+_ALARM: Final = r"(Error|Exception|(?i:\b(error|exception|fatal|failed|timed? ?out|denied|refused|killed)))\b"
+_MESSAGE: Final = (
+    rf"{_ALARM}.*: |: .*{_ALARM}|^ORA-\d+: |^(Killed|Terminated|Aborted|Segmentation fault)( \(.*)?$"
+    r"|^Traceback \(|(?i:^<(html|!doctype|\?xml))"
+)
+_SENTENCE: Final = re.compile(r"\S+( +\S+){2}")
 
 
-def lines_of(given: str | SourceFile, column: str) -> pa.Array | None:
-    """The lines of a file of text, without any header, unless it is a table that has this column."""
+class Text(NamedTuple):
+    """A list in one file of text, which its writer may not have finished."""
+
+    source: str | SourceFile
+    """What to read as a table, if there are no `lines`."""
+    lines: pa.Array | None
+    """Without the header, unless that is not the column's name."""
+    rows: int | None
+    """How many rows its first or its last line says that it has."""
+
+
+def text_of(given: str | SourceFile, column: str) -> Text | None:
     location = given if isinstance(given, str) else given.name
-    if column.isdigit() or format_suffix(location) in (".toml", ".json"):
+    if format_suffix(location) in (".toml", ".json"):
         return None
-    file = _file_at(given) if isinstance(given, str) else given
-    if not (file and (file := _as_text(file))):
+    stored = _file_at(given) if isinstance(given, str) else given
+    if not stored or _PARQUET.match(_top(stored)):
         return None
-    header = _header(file)
+    file = text.decompressed(replace(stored, is_declared_text=True))
+    # A sound gzip may end so, but that has a checksum.
+    if any(_tail(each).endswith(bytes(8)) and not _top(each).startswith(_GZIP) for each in (stored, file)):
+        raise BadInputError(f"{location} ends in zeros, as if it were only half written")
+    first, last = _FIRST_COUNT.match(_top(file)), _ENDING.search(_tail(file))
+    counts = [int(found[1]) for found in (first, last) if found and found[1]]
+    if first or (last and last[0].strip(b"\r\n")):
+        content = file.read(first.end() if first else 0, file.size - (len(last[0]) if last else 0))
+        name = location.rpartition(".")[0] if Path(location).suffix.lower() in CODECS else location
+        given = file = replace(SourceFile.of_bytes(name, "nodes", memoryview(content)), is_declared_text=True)
+    return Text(given, None if column.isdigit() else _lines_of(file, column), max(counts, default=None))
+
+
+def _lines_of(file: SourceFile, column: str) -> pa.Array | None:
+    """Unless it is a table that has this column."""
+    first_line = re.split(rb"[\r\n]", _top(file), maxsplit=1)[0].decode("utf-8-sig", "replace")
+    header = _DELIMITERS.split(first_line.strip('"'))
     if column in header and (len(header) > 1 or file.size > _MOST_BYTES_UNDER_A_HEADER):
         return None
-    with as_bad_input(location):
+    with as_bad_input(file.name):
         content = bytes(file.read(0, file.size)).decode("utf-8-sig")
     lines = pa.array(re.findall(r"[^\r\n]+", content), pa.large_string())
     if column in header and len(lines) == 1:  # A table without a row is a mistake, unlike an empty list.
         return None
-    return pc.if_else(pc.match_substring_regex(lines, _NULL), None, lines)[1:] if column in header else lines
+    return lines[1:] if column in header else lines
 
 
-def header_of(file: SourceFile) -> list[str]:
-    """The fields of the first line, if the file is text."""
-    return _header(plain) if (plain := _as_text(file)) else [""]
+def rows_among(
+    lines: pa.Array, are_known: Callable[[pa.Array], Mask], *, textual: bool, count: int | None
+) -> pa.Array:
+    """The ids, or nulls. Among strings only a count can tell a header from a node that the run lacks."""
+    ids = as_meant(lines, are_known)
+    is_no_row = np.array(pc.match_substring_regex(ids, _NO_ROW), np.bool_)
+    is_no_row[is_no_row] = ~are_known(ids.filter(is_no_row))
+    ids = ids.filter(~is_no_row)
+    may_have_a_header = len(ids) > 1 and (not textual or count == len(ids) - 1)
+    if may_have_a_header and _is_a_name(ids[0].as_py()) and not are_known(ids[:1])[0]:
+        ids = ids[1:]
+    return pc.if_else(pc.match_substring_regex(ids, _NULL), None, ids)
 
 
-def _header(plain: SourceFile) -> list[str]:
-    first_line = re.split(rb"[\r\n]", _top(plain), maxsplit=1)[0].decode("utf-8-sig", "replace")
-    return _DELIMITERS.split(first_line.strip('"'))
+def _is_a_name(line: str) -> bool:
+    return bool(_HEADER.fullmatch(line)) and line not in NULL_WORDS and not re.search(_MESSAGE, line)
 
 
-def lines_without_fields(file: SourceFile) -> list[str]:
-    """Those of a table of text with several columns that cannot be its rows."""
-    if not (plain := _as_text(file)) or len(_header(plain)) < 2:
-        return []
-    content = bytes(plain.read(0, plain.size))
-    header = re.split(rb"[\r\n]", _top(plain), maxsplit=1)[0]
-    delimiters = bytes(set(header).intersection(b",;\t|\x01"))
-    lone = re.findall(rb"[\r\n]([^%b\r\n]+)(?=[\r\n]|\Z)" % delimiters, content)
-    return [line.decode(errors="replace") for line in lone]
-
-
-def ends_in_zeros(file: SourceFile) -> bool:
-    """Whether it does, or its text. A sound gzip may, but that has a checksum."""
-    forms = [_as_text(file), None if _top(file).startswith(_GZIP) else file]
-    return any(each and bytes(each.read(max(each.size - 8, 0), each.size)) == bytes(8) for each in forms)
-
-
-def _as_text(file: SourceFile) -> SourceFile | None:
-    return None if _PARQUET.match(_top(file)) else text.decompressed(replace(file, is_declared_text=True))
+def message_among(ids: pa.Array, are_known: Callable[[pa.Array], Mask]) -> str | None:
+    """What a writer that failed may have left: words of alarm, or a sentence after ids that have no space."""
+    is_odd = np.array(pc.match_substring_regex(ids, _MESSAGE), np.bool_)
+    if len(ids) > 1 and _SENTENCE.match(ids[-1].as_py()):
+        is_odd[-1] |= not pc.match_substring(ids[:-1], " ").true_count
+    odd = ids.filter(is_odd)
+    return next(iter(odd.filter(~are_known(odd)).to_pylist()), None)
 
 
 def as_meant(lines: pa.Array, are_known: Callable[[pa.Array], Mask]) -> pa.Array:
@@ -107,6 +142,10 @@ def _unquoted(lines: pa.Array) -> pa.Array:
 
 def _top(file: SourceFile) -> bytes:
     return bytes(file.read(0, min(file.size, text.LONGEST_LINE)))
+
+
+def _tail(file: SourceFile) -> bytes:
+    return bytes(file.read(max(file.size - 256, 0), file.size))
 
 
 def _file_at(location: str) -> SourceFile | None:

@@ -11,6 +11,8 @@ import pyarrow as pa
 
 from graphquilt.errors import UnknownNodeError
 from graphquilt.kernels.columns import F32
+from graphquilt.published.filter_rule import as_ids_of, ids_from_text
+from graphquilt.published.format import NodeType
 from graphquilt.published.ids import Id, id_from_text
 from graphquilt.published.index import some_ids
 from graphquilt.published.rankings import Neighbour, Rankings
@@ -18,7 +20,6 @@ from graphquilt.published.search import MEASURED_LISTS
 from graphquilt.published.stock import Stock
 from graphquilt.reader import Run
 from graphquilt.serving import api
-from graphquilt.serving.stock import as_ids
 from graphquilt.settings import DIMENSION
 
 _ALWAYS_PRELOADED: Final = 4_000_000
@@ -83,7 +84,7 @@ class Answers:
         tried = alike.searched.copy() if alike else set()
         self._warmed = {each for each in tried if not (each.in_stock and each.among in changed)}
         self._stock: dict[str, Stock] = {
-            type: kept[type] if type in kept else run.stock(type, as_ids(run.kind(type), ids))
+            type: kept[type] if type in kept else _stock_of(run.kind(type), ids)
             for type, ids in stock.items()
             if type in run.types
         }
@@ -166,7 +167,7 @@ class Answers:
         """Each source is an id, and those to exclude for it."""
         among, relation, _ = searched
         only = self._only(*searched)
-        excluded = [self._possible(among, ids) for _, ids in sources]
+        excluded = [ids_from_text(self.run.kind(among), ids) for _, ids in sources]
 
         def search(ids: list[Id], known: Sequence[bool]) -> Iterable[list[Neighbour]]:
             exclude = list(compress(excluded, known))
@@ -235,10 +236,10 @@ class Answers:
         kind = self.run.kind(type)
         return [id_from_text(kind, text) for text in texts]
 
-    def _possible(self, type: str, texts: Iterable[str]) -> list[Id]:
-        """Without those that no node of the type could have."""
-        is_textual = self.run.kind(type).textual
-        return [id for id in self._parsed(type, texts) if is_textual or isinstance(id, int)]
+
+def _stock_of(kind: NodeType, texts: pa.Array) -> Stock:
+    """A list is kept as text, since the next run may have another kind of id."""
+    return Stock(kind, as_ids_of(kind, pa.chunked_array([texts])))
 
 
 def _items(found: Iterable[Neighbour]) -> list[api.Item]:

@@ -48,6 +48,7 @@ class ServerOptions(Frozen):
     port: int = Field(ge=0, le=65_535)
     workers: int = Field(ge=1)
     only: dict[str, _File]
+    max_bad_rows: float = Field(ge=0)
     preload: tuple[str, ...]
     approximate: bool
     token: SecretStr | None

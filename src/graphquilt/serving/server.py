@@ -52,7 +52,7 @@ class Server:
             self._tls = {name: stack.enter_context(_in_memory(path)).fileno() for name, path in files.items()}
             self._runs = stack.enter_context(closing(RunWatcher(options.home)))
             self._stock = {
-                type: stack.enter_context(closing(StockWatcher(type, path, self._runs)))
+                type: stack.enter_context(closing(StockWatcher(type, path, self._runs, options.max_bad_rows)))
                 for type, path in options.only.items()
             }
             self._watchers: list[Watcher[Any]] = [self._runs, *self._stock.values()]

@@ -8,15 +8,14 @@ from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO, Final, NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from graphquilt.errors import BadInputError, BlobLostError, UnavailableError, UnknownNodeError
 from graphquilt.inputs.files import SourceFile
-from graphquilt.inputs.values import NULL_WORDS, integers_in
-from graphquilt.published.filters import read_ids
-from graphquilt.published.format import NodeType
-from graphquilt.published.lines import ends_in_zeros, header_of, lines_of, lines_without_fields
+from graphquilt.published.filter_rule import as_ids_of
+from graphquilt.published.filters import given_ids, read_ids
 from graphquilt.reader import Run
 from graphquilt.serving.watcher import RunWatcher, Version, Watcher
 from graphquilt.settings import InputSettings
@@ -26,8 +25,8 @@ log = logging.getLogger(__name__)
 _SETTLING_SECONDS: Final = 2
 _MOST_CHANGES: Final = 30
 """A file that has been written to between so many looks in a row will hardly settle."""
-_NO_COMPLAINT: Final = r"^\s*(#|\(?\d+ rows?\b|\\+N$)|^[\s\x1a=+-]*$"
-"""A comment, the count with which a query ends, a null, a rule, or a blank line."""
+_FEWEST_LOST: Final = 10
+_BY_CHANCE: Final = 1e-4
 
 
 class _Stamp(NamedTuple):
@@ -54,14 +53,17 @@ class _Settling(NamedTuple):
 class StockWatcher(Watcher[pa.Array]):
     """Its `latest` is the last list that was sound for the served run."""
 
-    def __init__(self, type: str, path: Path, runs: RunWatcher) -> None:
+    def __init__(self, type: str, path: Path, runs: RunWatcher, max_bad_rows: float = 0) -> None:
         super().__init__(f"the stock list {path}")
         self._type = type
         self._path = path
         self._runs = runs
+        self._reading = InputSettings.model_construct(max_bad_rows=max_bad_rows)
+        self._is_rewritten = False
+        """Whether the file that is being judged was written over the last, and not renamed over it."""
         self._settling: _Settling | None = None
         self._changes = 0
-        self._judged: tuple[object, ...] = ()
+        self._judged: tuple[_Stamp, str] | tuple[()] = ()
         self._mistake: str | None = None
         self._judged_ahead = ""
         """The digest of the coming run, as it was at the last judgement."""
@@ -138,6 +140,8 @@ class StockWatcher(Watcher[pa.Array]):
         finally:
             self.close()
         self._changes = 0
+        if self._judged and self._judged[0] != settled.stamp:
+            self._is_rewritten = self._judged[0].inode == settled.stamp.inode
         if (settled.stamp, run.digest) != self._judged:
             self._take(content, run, settled.current_at)
         self._judged, self._judged_ahead = (settled.stamp, run.digest), run.digest
@@ -182,24 +186,21 @@ class StockWatcher(Watcher[pa.Array]):
         return self.latest.value[1:] if len(self.latest.value) > 1 else self.latest.value
 
     def _read(self, content: bytes, run: Run, presumed: pa.Array | None = None) -> pa.Array:
-        kind = run.kind(self._type)
         file = SourceFile.of_bytes(self._path.name, "nodes", memoryview(content))
-        as_text = kind.model_copy(update={"textual": True})
         try:
-            texts = read_ids(run, file, InputSettings.model_construct(), as_text, log.warning, presumed)
+            given = given_ids(run, file, self._reading, run.kind(self._type), presumed)
+            texts = read_ids(given, log.warning, as_written=True)
         except BadInputError as error:
-            advice = f"The server takes no options for its stock lists, so change {self._path} itself"
+            advice = f"The server takes no option for it but --max-bad-rows, so change {self._path} itself"
             raise BadInputError(f"{error}. {advice}") from error
-        texts = texts.filter(pc.not_equal(texts, ""))
-        if not len(texts):
-            raise BadInputError(f"{self.name} is empty")
-        if ends_in_zeros(file):
-            raise BadInputError(f"{self._path} ends in zeros, as if it were only half written")
-        if header_of(file) != ["id"] and lines_of(file, "id") is None:
-            if len(odd := _complaints(pa.array(lines_without_fields(file), pa.large_string()))):
-                raise BadInputError(f"{self._path}: expected a row of the table, found {odd[0].as_py()!r}")
-        elif len(odd := _of_a_failed_writer(kind, _without_header(file, texts))):
-            raise BadInputError(f"{self._path}: the ids of {self._type} are int64, found {odd[0].as_py()!r}")
+        old = self.latest.value if self.latest else texts
+        new, old = (as_ids_of(given.kinds[0], pa.chunked_array([each])) for each in (texts, old))
+        if given.may_be_cut and _looks_cut(new, old, self._is_rewritten):
+            raise BadInputError(
+                f"{self._path} has {len(texts):,} rows, and looks like a longer list that was cut short: the "
+                f"last had {len(old):,}. If it is whole, give it the first line "
+                f"'# {len(texts)} rows', or write it as Parquet"
+            )
         return texts
 
     def close(self) -> None:
@@ -208,30 +209,20 @@ class StockWatcher(Watcher[pa.Array]):
             settling.file.close()
 
 
-def as_ids(kind: NodeType, texts: pa.Array) -> pa.Array:
-    """A list is kept as text, since the next run may have another kind of id. What is no id becomes null."""
-    return texts if kind.textual else integers_in(texts, padded=True)
+def _looks_cut(new: pa.ChunkedArray, old: pa.ChunkedArray, is_rewritten: bool) -> bool:
+    """Whether it lacks the end of the old one, which what sells out here and there would not explain.
 
-
-def _without_header(file: SourceFile, lines: pa.Array) -> pa.Array:
-    """One that is called `id` has gone already. No column's name is like `ERROR: why`."""
-    header = header_of(file)
-    return lines if "id" in header or ": " in header[0] else lines[1:]
-
-
-def _of_a_failed_writer(kind: NodeType, lines: pa.Array) -> pa.Array:
-    """Among integers, a sentence or markup anywhere, or a word at the end."""
-    is_odd = as_ids(kind, lines).is_null()
-    if len(last := _complaints(lines[-1:].filter(is_odd[-1:]))):
-        return last
-    odd = _complaints(lines.filter(is_odd))
-    return odd.filter(pc.match_substring_regex(odd, r"[\s<>{}]"))
-
-
-def _complaints(lines: pa.Array) -> pa.Array:
-    """Of lines that are no rows, those which a writer that succeeds does not leave."""
-    is_null = pc.is_in(lines, pa.array(NULL_WORDS, lines.type))
-    return lines.filter(pc.invert(pc.or_(is_null, pc.match_substring_regex(lines, _NO_COMPLAINT))))
+    A query may give another order each time. So a file that halves where it lies counts too.
+    """
+    if len(old) - len(new) < _FEWEST_LOST:
+        return False
+    kept = np.flatnonzero(pc.is_in(old, new.combine_chunks()).to_numpy())
+    if not len(kept):  # These are other ids, as for a coming run.
+        return False
+    lost_end = len(old) - 1 - kept[-1]
+    lacks_the_end = lost_end >= max(_FEWEST_LOST, len(old) / 100)
+    by_chance = min((1 - lost_end / len(old)) ** len(kept), (1 - len(kept) / len(old)) ** lost_end)
+    return bool(lacks_the_end and by_chance < _BY_CHANCE) or (is_rewritten and 2 * len(new) < len(old))
 
 
 def _is_open_for_writing(file: BinaryIO) -> bool:

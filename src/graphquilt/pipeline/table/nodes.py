@@ -4,12 +4,16 @@ Only names travel between the later steps, and the ids are fetched for those tha
 """
 
 import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cache
 from typing import Annotated, Final
 
 import numpy as np
 import pyarrow as pa
 
 from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
+from graphquilt.inputs.rows import Tally, by_table
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Width
 from graphquilt.kernels.grouping import bounds_of, paired, ranges
 from graphquilt.kernels.keys import Keys
@@ -17,8 +21,11 @@ from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.top_k import Targets
 from graphquilt.published.directory import read_biases, read_shard
 from graphquilt.published.export.table import TableJob
-from graphquilt.published.filters import ids_in, rows_of_split
-from graphquilt.published.format import NodeType, gather_codes, read_shards, read_vector_tables
+from graphquilt.published.filter_rule import Relations, are_known, ids_in, refuse_bad_rows
+from graphquilt.published.filters import rows_of_split
+from graphquilt.published.format import Manifest, NodeType, gather_codes, read_shards, read_vector_tables
+from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import Blobs
 
 HEAD = 8192
 """Every source scans the *head*, which is about so many targets with the highest biases."""
@@ -47,11 +54,26 @@ class Pairs(Columns):
     targets: I32
 
 
+class Seen(Frozen):
+    tallies: list[Tally]
+    relations: list[str]
+
+
+@dataclass
+class _Run:
+    blobs: Blobs
+    manifest: Manifest
+
+
+def _relations(job: TableJob) -> Relations:
+    return Relations(job.claim.relation, job.options.excluded_relations)
+
+
 class Filters(Outputs):
     ends: Shuffle[Keys]
     pairs: Pairs
     stock: Shuffle[Keys]
-    counts: Counts
+    seen: Seen
 
 
 @step("index", per="split")
@@ -60,14 +82,18 @@ def read_filters(task: Task, job: TableJob) -> Filters:
     snapshot = task.spec.snapshot
     files = rows_of_split(task.blobs, snapshot, task.index) if snapshot.splits else []
     has_edges = task.index < job.inputs.edge_splits
-    found = [ids_in(rows, [job.source, job.target] if has_edges else [job.target]) for rows in files]
+    kinds, relations = (
+        ([job.source, job.target], _relations(job)) if has_edges else ([job.target], Relations())
+    )
+    run = cache(lambda: _Run(task.blobs, Manifest.read(task.blobs, job.inputs.manifest)))
+    found = [ids_in(rows, kinds, relations, lambda kind, ids: are_known(run(), kind, ids)) for rows in files]
 
     def by_shard(*kinds: NodeType) -> tuple[Shuffle[Keys], I32]:
         keys = Keys.joined(
             [
                 Keys.of(np.full(len(ids[end]), job.types.index(kind), np.int32), ids[end])
                 for end, kind in enumerate(kinds)
-                for ids, _ in found
+                for ids, *_ in found
             ]
         )
         distinct, bounds, positions = keys.distinct_by(
@@ -77,8 +103,19 @@ def read_filters(task: Task, job: TableJob) -> Filters:
 
     ends, positions = by_shard(job.source, job.target) if has_edges else by_shard()
     stock, _ = by_shard() if has_edges else by_shard(job.target)
-    counts = Counts(skipped=sum(tally.skipped for _, tally in found))
-    return Filters(ends, Pairs(*np.split(positions, 2)), stock, counts)
+    named = sorted({name for each in found for name in each.relations})
+    seen = Seen(tallies=by_table(each.tally for each in found), relations=named)
+    return Filters(ends, Pairs(*np.split(positions, 2)), stock, seen)
+
+
+@step("index", per="run")
+def judge_filters(task: Task, job: TableJob, seen: Sequence[Seen]) -> Counts:
+    """The client has judged the stock list, but perhaps only the first of the exclusions."""
+    of_edges = seen[: job.inputs.edge_splits]
+    relations = {name for each in of_edges for name in each.relations}
+    _relations(job).check(relations, Manifest.read(task.blobs, job.inputs.manifest).relations)
+    refuse_bad_rows(tally for each in of_edges for tally in each.tallies)
+    return Counts(skipped=sum(tally.skipped for each in seen for tally in each.tallies))
 
 
 class Answers(Columns):
@@ -135,8 +172,11 @@ class Named(Outputs):
 
 
 @step("index", per="shard")
-def name_nodes(task: Task, job: TableJob, ends: Shuffle[Keys], stock: Shuffle[Keys]) -> Named:
-    """A shard is a random share of the nodes, so the best of each shard make up the head."""
+def name_nodes(task: Task, job: TableJob, ends: Shuffle[Keys], stock: Shuffle[Keys], judged: Counts) -> Named:
+    """A shard is a random share of the nodes, so the best of each shard make up the head.
+
+    `judged` only makes it wait, so that a table with a bad filter ends before anything is written.
+    """
     [shard] = read_shards(task.blobs, job.inputs.manifest, [task.index])
     entries = read_shard(task.blobs, shard, task.index)
     keys = entries.keys

@@ -8,7 +8,7 @@ from graphquilt.dataflow import build, every, joined, total
 from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
 from graphquilt.pipeline.table.cells import deal_sources, draft_cells, fill_cells, find_cells
 from graphquilt.pipeline.table.lists import report_table, search_exactly, try_searches, write_lists
-from graphquilt.pipeline.table.nodes import name_exclusions, name_nodes, read_filters
+from graphquilt.pipeline.table.nodes import judge_filters, name_exclusions, name_nodes, read_filters
 from graphquilt.published.export.options import TableReport
 from graphquilt.published.export.table import TableJob
 from graphquilt.storage.blobs import Blobs
@@ -19,7 +19,8 @@ def plan_table(spec: RunSpec) -> list[Step]:
 
     # Give each source and each target a name, and bring it to its partition.
     given = read_filters(job)
-    nodes = name_nodes(job, ends=given.ends, stock=given.stock)
+    judged = judge_filters(job, every(given.seen))
+    nodes = name_nodes(job, ends=given.ends, stock=given.stock, judged=judged)
     excluded = name_exclusions(job, pairs=given.pairs, answers=nodes.answers)
 
     # Make cells in each partition. Then move each target, and each source, to the nearest of any partition.
@@ -49,7 +50,7 @@ def plan_table(spec: RunSpec) -> list[Step]:
         ids=nodes.ids,
         text=nodes.text,
     )
-    report = report_table(job, total(given.counts), total(nodes.counts), total(written))
+    report = report_table(job, judged, total(nodes.counts), total(written))
     return build(
         report,
         {

@@ -48,6 +48,7 @@ class TableOptions(Frozen):
     excluded_edges: str = ""
     only: str = ""
     """These two are the `Snapshot.content` of what was given."""
+    excluded_relations: tuple[str, ...] = Field(default=(), exclude_if=lambda names: not names)
     screen: Screen | None = None
     exact: bool = Field(default=False, exclude_if=lambda exact: not exact)
     code_version: str
@@ -72,7 +73,7 @@ class TableReport(Facts):
         rows: How many rows those lists have.
         targets: How many nodes could be offered.
         excluded: How many pairs of a source and a target were left out.
-        skipped: How many rows of the exclusions and the stock list could not be read.
+        skipped: How many rows of the exclusions and the stock list were bad, as `max_bad_rows` allowed.
         approximate: Whether some of the best targets may have been missed.
         overlap: The share of their exact best targets that some random sources' lists have.
         sample: How many sources that was measured on.
