@@ -243,6 +243,12 @@ def test_a_failed_writer_shows_among_strings_and_is_never_skipped(in_stock):
                 in_stock(sound + message, among=among, allowed=5)
 
 
+def test_a_failed_writer_shows_in_exclusions_though_its_message_has_two_fields(offered, file):
+    edges = file("src,dst\n1,PAR16\nERROR 3024: interrupted, too slow\n")
+    with pytest.raises(BadInputError, match="as if its writer had failed"):
+        offered("--exclude-edges", edges, "--max-bad-rows=5", among="lamp")
+
+
 def test_a_null_or_a_rounded_id_is_a_bad_row(in_stock):
     for bad in b"\\N", b"null", b"NaN", b"1.2E+11":
         with pytest.raises(BadInputError, match=r"stock\.csv.*--max-bad-rows"):

@@ -4,6 +4,7 @@ An id that the run lacks is ignored. A row that cannot be read is bad, and is re
 So is whatever has two readings.
 """
 
+import re
 from collections.abc import Callable, Iterable, Sequence, Set
 from functools import partial
 from typing import Final, NamedTuple, TypeAlias
@@ -30,6 +31,12 @@ ANY: Final = "any"
 """The relation of a table that names none. To choose it is to choose them all."""
 SPACES: Final = " \t\N{NO-BREAK SPACE}\N{BYTE ORDER MARK}"
 _FEWEST_CELLS: Final = 16
+_ALARM: Final = r"(Error|Exception|(?i:\b(error|exception|fatal|failed|timed? ?out|denied|refused|killed)))\b"
+MESSAGE: Final = (
+    rf"{_ALARM}.*: |: .*{_ALARM}|^ORA-\d+: |^(Killed|Terminated|Aborted|Segmentation fault)( \(.*)?$"
+    r"|^Traceback \(|(?i:^<(html|!doctype|\?xml))"
+)
+_SENTENCE: Final = re.compile(r"\S+( +\S+){2}")
 
 
 class Relations(NamedTuple):
@@ -81,6 +88,10 @@ def ids_in(rows: CheckedRows, kinds: Sequence[NodeType], relations: Relations, k
     ends = ENDS[rows.excerpt.file.holds]
     if len(ends) != len(kinds):
         return UsableIds([id_array(kind, []) for kind in kinds], id_array(kinds[-1], []), rows.tally)
+    if rows.excerpt.delimiter and "src" in rows.columns:  # Edges are too many to search them all.
+        refuse_messages(
+            rows.excerpt.file.name, kinds[0], rows.columns["src"][-1:].cast(pa.large_string()), knows
+        )
     table = pa.table(rows.columns)
     for label, kind in zip(ends.values(), kinds, strict=True):
         table = _labelled(table, label, [kind.name])
@@ -105,6 +116,18 @@ def ids_in(rows: CheckedRows, kinds: Sequence[NodeType], relations: Relations, k
 def _labelled(table: pa.Table, label: str, names: Sequence[str]) -> pa.Table:
     labels = table[label].combine_chunks()
     return table.filter(pc.is_in(labels.dictionary, pa.array(names)).take(labels.indices))
+
+
+def refuse_messages(name: str, kind: NodeType, ids: pa.Array, knows: Knows) -> None:
+    """A writer that failed may have left words of alarm, or a sentence after ids that have no space.
+
+    That is never skipped as a bad row, since it stands for all the rows that did not come.
+    """
+    is_odd = np.array(pc.match_substring_regex(ids, MESSAGE), np.bool_)
+    if len(ids) > 1 and _SENTENCE.match(ids[-1].as_py()):
+        is_odd[-1] |= not pc.match_substring(ids[:-1], " ").true_count
+    if len(odd := ids.filter(is_odd)) and len(messages := odd.filter(~knows(kind, odd))):
+        raise BadInputError(f"{name}: found {messages[0].as_py()[:80]!r}, as if its writer had failed")
 
 
 def refuse_bad_rows(tallies: Iterable[Tally]) -> None:

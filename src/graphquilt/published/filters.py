@@ -34,10 +34,11 @@ from graphquilt.published.filter_rule import (
     ids_in,
     listed_ids,
     refuse_bad_rows,
+    refuse_messages,
 )
 from graphquilt.published.format import NodeType
 from graphquilt.published.ids import id_array
-from graphquilt.published.lines import Text, message_among, row_among, rows_among, text_of
+from graphquilt.published.lines import Text, row_among, rows_among, text_of
 from graphquilt.published.lookup import Published
 from graphquilt.published.stock import Stock
 from graphquilt.settings import IGNORED, InputSettings
@@ -123,10 +124,9 @@ class Given(NamedTuple):
     def _checked(self, rows: CheckedRows) -> UsableIds:
         if len(self.kinds) == 1 and rows.excerpt.file.holds == "nodes":
             self._refuse_doubtful_types(rows)
-            is_unvouched = self.may_be_cut if self.text else rows.excerpt.delimiter
-            ids = rows.columns["id"].cast(pa.large_string())
-            if is_unvouched and (message := message_among(ids, partial(self.knows, self.kinds[0]))):
-                raise BadInputError(f"{self.name}: found {message[:80]!r}, as if its writer had failed")
+            if self.may_be_cut if self.text else rows.excerpt.delimiter:
+                ids = rows.columns["id"].cast(pa.large_string())
+                refuse_messages(self.name, self.kinds[0], ids, self.knows)
         if self.text:
             rows = rows._replace(tally=rows.tally.model_copy(update={"table": self.name}))
         return ids_in(rows, self.kinds, self.relations, self.knows)

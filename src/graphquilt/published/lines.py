@@ -18,7 +18,7 @@ from graphquilt.inputs.schema import as_bad_input
 from graphquilt.inputs.values import NULL_WORDS
 from graphquilt.kernels.columns import Mask
 from graphquilt.paths import refuse_secrets
-from graphquilt.published.filter_rule import SPACES
+from graphquilt.published.filter_rule import MESSAGE, SPACES
 from graphquilt.storage.object_stores import is_object_url
 
 _PARQUET: Final = re.compile(rb"PAR1[\x00-\x08\x0e-\x1c]")
@@ -35,12 +35,6 @@ _ENDING: Final = re.compile(rb"(?<=[\r\n])(?:%b)?[\s\x1a]*\Z" % _COUNT)
 _NO_ROW: Final = r"^\s*#|^[\s\x1a]*$|^[\s=+-]{3,}$"
 """A comment, a blank line or a rule."""
 _HEADER: Final = re.compile(r"[^\W\d]\w*([ .]\w+){0,2}")
-_ALARM: Final = r"(Error|Exception|(?i:\b(error|exception|fatal|failed|timed? ?out|denied|refused|killed)))\b"
-_MESSAGE: Final = (
-    rf"{_ALARM}.*: |: .*{_ALARM}|^ORA-\d+: |^(Killed|Terminated|Aborted|Segmentation fault)( \(.*)?$"
-    r"|^Traceback \(|(?i:^<(html|!doctype|\?xml))"
-)
-_SENTENCE: Final = re.compile(r"\S+( +\S+){2}")
 
 
 class Text(NamedTuple):
@@ -68,7 +62,8 @@ def text_of(given: str | SourceFile, column: str) -> Text | None:
     first, last = _FIRST_COUNT.match(_top(file)), _ENDING.search(_tail(file))
     counts = [int(found[1]) for found in (first, last) if found and found[1]]
     if first or (last and last[0].strip(b"\r\n")):
-        content = file.read(first.end() if first else 0, file.size - (len(last[0]) if last else 0))
+        start = first.end() if first else 0
+        content = file.read(start, max(start, file.size - (len(last[0]) if last else 0)))
         name = location.rpartition(".")[0] if Path(location).suffix.lower() in CODECS else location
         given = file = replace(SourceFile.of_bytes(name, "nodes", memoryview(content)), is_declared_text=True)
     return Text(given, None if column.isdigit() else _lines_of(file, column), max(counts, default=None))
@@ -103,16 +98,7 @@ def rows_among(
 
 
 def _is_a_name(line: str) -> bool:
-    return bool(_HEADER.fullmatch(line)) and line not in NULL_WORDS and not re.search(_MESSAGE, line)
-
-
-def message_among(ids: pa.Array, are_known: Callable[[pa.Array], Mask]) -> str | None:
-    """What a writer that failed may have left: words of alarm, or a sentence after ids that have no space."""
-    is_odd = np.array(pc.match_substring_regex(ids, _MESSAGE), np.bool_)
-    if len(ids) > 1 and _SENTENCE.match(ids[-1].as_py()):
-        is_odd[-1] |= not pc.match_substring(ids[:-1], " ").true_count
-    odd = ids.filter(is_odd)
-    return next(iter(odd.filter(~are_known(odd)).to_pylist()), None)
+    return bool(_HEADER.fullmatch(line)) and line not in NULL_WORDS and not re.search(MESSAGE, line)
 
 
 def as_meant(lines: pa.Array, are_known: Callable[[pa.Array], Mask]) -> pa.Array:
