@@ -115,8 +115,8 @@ def write_lists(
     sources = _in_order(askers.rows)
     queries = sources.queries(task, job)
     index = Index(task.blobs, head.targets, cells, contents)
-    effort = len(index.widths(job.k)) - 1 if job.options.exact else trials.least_effort
-    names, scores = index.search(sources, queries, job.k, effort)
+    search = index.search_all if job.options.exact else partial(index.search, effort=trials.least_effort)
+    names, scores = search(sources, queries, job.k)
     sampled = sources.is_sampled
     _, best = _exact_lists(sources.where(sampled), queries[sampled], job.k, head.targets, exact.rows)
     overlaps = _overlaps(scores[sampled], best)

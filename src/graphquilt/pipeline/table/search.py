@@ -5,7 +5,7 @@ much, a *wide* search lets each source choose more cells, among all that there a
 """
 
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -58,11 +58,25 @@ class Index(NamedTuple):
         if not effort:
             return self.search_shared(askers, queries, k, self.shared_probes(askers, queries, k))
         widths = self.widths(k)
-        width = widths[effort] if effort < len(widths) - 1 else None
+        if effort == len(widths) - 1:
+            return self.search_all(askers, queries, k)
+        width = widths[effort]
         names, scores = np.empty((len(queries), k), np.int64), np.empty((len(queries), k), np.float32)
-        for rows in _blocks(np.arange(len(queries)), _PROBES_AT_ONCE // max(width or 0, k)):
+        for rows in _blocks(np.arange(len(queries)), _PROBES_AT_ONCE // max(width, k)):
             names[rows], scores[rows] = self._search_widely(askers.take(rows), queries[rows], k, width)
         return names, scores
+
+    def search_all(self, askers: Askers, queries: F32, k: int) -> tuple[I64, F32]:
+        blocks = _blocks(np.arange(len(queries)), routing.QUERIES_AT_ONCE)
+        all_lists = [new_lists(askers.take(rows), queries[rows], k) for rows in blocks]
+        filled = _blocks(np.flatnonzero(self.cells.sizes), _CELLS_AT_ONCE)
+        for targets in chain(
+            [self.head], (self.cells.read(self.blobs, self.contents, some) for some in filled)
+        ):
+            for lists in all_lists:
+                lists.scan(targets)
+        names, scores = zip(*(lists.ranked() for lists in all_lists), strict=True)
+        return np.concatenate(names), np.concatenate(scores)
 
     def shared_probes(self, askers: Askers, queries: F32, k: int) -> I64:
         """The cells of each of a file's sources. One that is not worth fetching is `NOBODY`."""
@@ -89,15 +103,11 @@ class Index(NamedTuple):
             names[rows], scores[rows] = lists.ranked()
         return self._filled(askers, queries, names, scores, np.append(sizes[fetched], 0)[spans].sum(axis=1))
 
-    def _search_widely(self, askers: Askers, queries: F32, k: int, width: int | None) -> tuple[I64, F32]:
-        """Each source scans so many of its most promising cells, or else all."""
+    def _search_widely(self, askers: Askers, queries: F32, k: int, width: int) -> tuple[I64, F32]:
+        """Each source scans so many of its most promising cells."""
         sizes = self.cells.sizes
         lists = new_lists(askers, queries, k)
         lists.scan(self.head)
-        if width is None:
-            for some in _blocks(np.flatnonzero(sizes), _CELLS_AT_ONCE):
-                lists.scan(self.cells.read(self.blobs, self.contents, some))
-            return lists.ranked()
         probed, _ = routing.best(queries, self.cells.targets, width)
         order = np.argsort(probed, axis=None)
         wanted = probed.ravel()[order]
