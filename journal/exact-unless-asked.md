@@ -20,8 +20,9 @@
 | One approximate query | 4 to 62 ms |
 
 A reader keeps 4 M nodes, so beyond that every call would read the type again. That is the limit of a search.
-A table's is 10^13 pairs, or 1.4 to 2.6 CPU hours. The graph of 20 M edges has 2 × 10^11, and that of 300 M has 4 × 10^13.
-`exact=True` lifts both, so a program that passed it gets what it got. So does one that passed `exact=False`.
+A table's is 10^13 pairs, or about three CPU hours. The graph of 20 M edges has 2 × 10^11, and that of 300 M has 4 × 10^13.
+The top 50 of 200,000 sources among 378,000 targets took 85 CPU s exactly, which is 1.1 ns a pair for the whole command, and 30 s approximately. It took 160 s until the sources were scanned in blocks of 2,048.
+`exact=True` lifts both limits, so a program that passed it gets what it got. So does one that passed `exact=False`.
 
 **The overlap.** A table measured its own already. For a search:
 

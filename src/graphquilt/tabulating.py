@@ -59,7 +59,7 @@ from graphquilt.storage.blobs import Blobs
 SOURCES_PER_WORKER: Final = 5_000
 """With fewer than this for each, starting another task process costs more time than it saves."""
 MOST_PAIRS: Final = 10**13
-"""Of a source and a target, in a table that is exact by default. They take over an hour of CPU."""
+"""Of a source and a target, in a table that is exact by default. They take three hours of CPU."""
 _SPLITS_BETWEEN_NEWS: Final = 64
 
 
