@@ -112,6 +112,8 @@ written, so the older ones describe code that has since changed, in words that h
 | [A quorum of marks](a-quorum-of-marks.md) | Four members, a chained head and the model. It replaces the rules for bringing a member back |
 | [Epochs](epochs.md) | One way to back up and restore a cluster's catalog, in place of telling moves from copies |
 | [The list of disks](the-list-of-disks.md) | A late volume is not a new store |
+| [Three copies](three-copies.md) | Two lost disks lose nothing, and extra copies give way |
+| [Losses by name](losses-by-name.md) | Only an operator gives a blob up, and `cancel` says what it left |
 | [Zones](zones.md) | Where the second copy goes, which catalogs outlast a zone, and when a loss is sure |
 | [Keeping older releases out](keeping-older-releases-out.md) | A home's format, and what stops the releases that ignore it |
 | [Sealing backups](sealing-backups.md) | Why a copy needs a seal or the user's word, one check for a cut, and a bucket that was copied back |

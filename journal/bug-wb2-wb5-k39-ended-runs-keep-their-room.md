@@ -1,6 +1,6 @@
 # wb2, wb5 and k39: runs that came to nothing keep their room
 
-All three are open. An outside test of the fixes to restores found the first two, and a reading of the records the third. Each has an expected failure. The designs below were reasoned through, and none was built.
+k39 is open. For the other two, `cancel` now [exits 1 and says what it kept](losses-by-name.md#cancel). An outside test of the fixes to restores found the first two, and a reading of the records the third. Each has an expected failure. The designs below were reasoned through, and none was built.
 
 A run's work may go only if it was never published. The catalog cannot prove that, since it may have gone back. So the driver writes a *completion* to the stores just before it commits.
 

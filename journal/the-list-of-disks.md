@@ -1,5 +1,7 @@
 # The catalog lists the disks
 
+Only the record of each store's mount is left of this design: see [losses by name](losses-by-name.md).
+
 **The problem.** Two stores that started before their volumes were mounted said "missing", like two new machines. Their blobs were then surely lost,
 and a night did without part of the last one. [The earlier fixes](bug-s5b-vanished-volume.md) gathered evidence on the store's own machine, and failed where it had none.
 

@@ -23,7 +23,6 @@ from cryptography.x509.oid import NameOID
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.catalog import given_up
-from graphquilt.storage.catalog.disk_list import listed_disks
 from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.transport.connections import Timing
 from graphquilt.storage.transport.multiplexed import make_entrance
@@ -196,7 +195,7 @@ class Stores:
     def __init__(self, folder: Path, authority: Authority, count: int, *, cores: int = 8) -> None:
         self.authority = authority
         self.catalog = FolderCatalog(folder)
-        """It holds only the list of disks."""
+        """It holds only the list of disks, and the blobs that are given up."""
         self.catalog.prepare()
         self.nodes = [Store(folder / f"store{n}", authority, cores) for n in range(count)]
         self.urls = {node.folder.name: node.url for node in self.nodes}
@@ -227,7 +226,6 @@ class Stores:
                 workers=self.workers,
                 here=disk,
                 multiplexer=self._way_in,
-                listed_disks=lambda: listed_disks(self.catalog),
                 given_up=lambda: given_up.blobs(self.catalog),
             )
         )

@@ -120,13 +120,13 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: Neither copy of some blobs can be found. See `graphquilt verify`.
+          summary: No copy of some blobs can be found. See `graphquilt cluster lost`.
       - alert: GraphquiltBlobsLackACopy
         expr: max by (job) (graphquilt_blobs_short) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Some blobs cannot be given a second copy. Bring a store back, or add room.
+          summary: Some blobs cannot be given all their copies. Bring a store back, or add room.
       - alert: GraphquiltRoleKeepsDying
         expr: increase(graphquilt_starts_total[10m]) > 5
         labels: {severity: warning}

@@ -23,6 +23,7 @@ import re
 from collections.abc import Iterable
 from typing import Final
 
+LOST_ADVICE: Final = "bring a disk back, or see `graphquilt cluster lost`"
 LONGEST_MESSAGE: Final = 2000
 _LONGEST_USAGE_MESSAGE: Final = 1000
 _GAP: Final = " [...] "

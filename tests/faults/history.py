@@ -9,7 +9,7 @@ await       run                           its state, once it can be opened by it
 runs        -                             the IDs of the runs
 lookup      run, probe, opened, has_hold  answer
 export      run (None: the current one)   run, rows, nodes, vectors, unit
-cancel      run                           exit
+cancel      run                           exit, and whether it took effect but left blobs
 promote     run                           exit
 rollback    run (None: a plain one)       exit, and the run that it went to
 verify      run                           sound

@@ -18,7 +18,9 @@ def cancelled_for_good(history: History) -> Findings:
         for event in seen:
             if not any(cancel.start < event.end for cancel in cancels):
                 yield event, f"{run} is cancelled, and nobody asked for that"
-        if proofs := seen + [cancel for cancel in cancels if cancel.got.get("exit") == 0]:
+        if proofs := seen + [
+            cancel for cancel in cancels if cancel.got.get("exit") == 0 or cancel.got.get("left")
+        ]:
             yield from _signs_of_life(history, run, min(proofs, key=lambda event: event.end))
 
 
@@ -154,12 +156,17 @@ def rollbacks_avoid_rejected_runs(history: History) -> Findings:
 
 
 def commands_are_obeyed(history: History) -> Findings:
-    """The recorder asks only for what is allowed, so a command may be refused only for coming too late."""
+    """The recorder asks only for what is allowed, so a command may be refused only for coming too late.
+
+    While a fault lasts, a cancel may also say that it took effect and could not delete everything.
+    """
     faults = history.all("outage") + [f for f in history.all("fault") if f.sent["role"] == "catalog"]
     for event in history.all("cancel", "promote", "rollback"):
         run, code = event.sent["run"], event.got.get("exit")
         unanswered = any(event.overlaps(fault) for fault in faults)
-        if not (code == 0 or (code == 2 and _came_too_late(history, event)) or (code == 1 and unanswered)):
+        is_hindered = event.got.get("left") and any(map(event.overlaps, history.all("fault")))
+        may_fail = unanswered or is_hindered
+        if not (code == 0 or (code == 2 and _came_too_late(history, event)) or (code == 1 and may_fail)):
             yield event, f"{event.op} of {run} ended with {code}: {event.got}"
 
 

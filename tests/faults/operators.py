@@ -74,6 +74,8 @@ class Operators(Clients):
             with self._recording.call(verb, run=run) as got:
                 code, output, errors = commands.attempt(verb, *([run] if run else []))
                 got.update(exit=code, said=(output + errors)[-300:].strip())
+                if "is cancelled, but not all of it is deleted" in errors:
+                    got["left"] = True
                 if current := re.match(r"run (\S+) is current", output):
                     got["run"] = current[1]
             if got.get("exit") != 1:

@@ -1,4 +1,4 @@
-"""Waiting, without helping, until every run that can be read or resumed has two sound copies again."""
+"""Waiting, without helping, until every run that can be read or resumed has all its copies again."""
 
 import time
 

@@ -117,6 +117,16 @@ def test_a_sound_history_with_operators_passes(events: list[Event]) -> None:
         ("rollbacks_avoid_rejected_runs", [*ROLLING_BACK, plain_rollback(340, "b")]),
         ("commands_are_obeyed", [*HOLDING, command(320, "promote", "c", 2)]),
         ("commands_are_obeyed", [*SOUND, command(300, "rollback", "a", 1)]),
+        ("commands_are_obeyed", [*SOUND, command(300, "cancel", "c", 1, left=True)]),
+        (
+            "cancelled_for_good",
+            [
+                *SOUND,
+                *night(300, "c"),
+                fault(295, "store", "kill"),
+                command(299, "cancel", "c", 1, left=True),
+            ],
+        ),
         ("commands_are_obeyed", [*SOUND, *night(300, "c"), command(299, "cancel", "c", 2)]),
         ("retention", [*CROWDED, listing(360, "b", "c", "d", "e")]),
         ("retention", [*CROWDED, listing(360, "a", "b", "d", "e")]),

@@ -49,6 +49,17 @@ def test_every_kept_run_takes_at_least_two_copies_of_its_vectors():
     assert added * ORDINARY.machines > 2 * 128 * NODES / 1e9
 
 
+@pytest.mark.parametrize(("machines", "copies"), [(3, 2), (4, 3)])
+def test_the_third_copy_of_every_kept_run_is_counted(machines, copies):
+    def taken_by_a_run(fleet):
+        return fleet.machines * (
+            production(fleet, kept_runs=2).disk_gb - production(fleet, kept_runs=1).disk_gb
+        )
+
+    one_copy = taken_by_a_run(ORDINARY._replace(machines=1))
+    assert taken_by_a_run(ORDINARY._replace(machines=machines)) == pytest.approx(copies * one_copy)
+
+
 def test_the_cache_saves_time_and_takes_disk():
     usual, frugal = production(), production(low_disk=True)
     assert usual.refresh_seconds < usual.continued_seconds < usual.seconds == frugal.continued_seconds
@@ -58,7 +69,9 @@ def test_the_cache_saves_time_and_takes_disk():
 @pytest.mark.parametrize(("machines", "low_disk", "disk_gb"), [(8, False, 24.7), (40, True, 20.5)])
 def test_it_asks_for_a_little_more_disk_than_continued_nights_took(machines, low_disk, disk_gb):
     edges = machines * 160_000_000
-    found = estimate(edges // 19, edges, Fleet(machines, 4, 16, 1), RunSettings(low_disk=low_disk), 1)
+    found = estimate(
+        edges // 19, edges, Fleet(machines, 4, 16, 1, copies=2), RunSettings(low_disk=low_disk), 1
+    )
     assert disk_gb < found.disk_gb < 1.25 * disk_gb
 
 

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -227,24 +228,32 @@ def test_without_the_manifest_the_run_starts_from_nothing_and_is_held(tmp_path, 
     assert command(tmp_path, "verify", "--run=two").exit_code == 0
 
 
-def test_a_cluster_whose_stores_all_answer_does_not_wait_for_what_none_of_them_has(tmp_path, graph):
-    cluster = LocalCluster(tmp_path / "home")
+def test_a_cluster_goes_on_without_damaged_blobs_once_they_are_named(tmp_path, graph):
+    cluster = LocalCluster(home := tmp_path / "home")
     try:
         cluster.up()
-        manifest, _ = first_night(tmp_path / "home", graph)
-        damage(tmp_path / "home", [shard.signatures for shard in manifest.shards], "zeroed")
-        exit_code, status = second_night(tmp_path / "home", graph)
+        manifest, _ = first_night(home, graph)
+        damage(home, refs := [shard.signatures for shard in manifest.shards], "zeroed")
+        with ThreadPoolExecutor() as pool:
+            night = pool.submit(graphquilt.embed, graph, home=home, run_id="two", deadline="5m")
+            eventually(lambda: "graphquilt cluster lost" in command(home, "status", "--run=two").output)
+            names = command(home, "cluster", "lost").stdout.split()
+            assert set(names) == {f"{ref.space}/{ref.digest}" for ref in refs}
+            assert not night.done()
+            assert command(home, "cluster", "accept-loss", *names).exit_code == 0
+            night.result()
+        exit_code, status = second_night(home, graph)
     finally:
         cluster.down()
     assert (exit_code, status["state"]) == (0, "published")
     assert status["drift"] < 0.1
 
 
-@pytest.mark.parametrize("end", ["they return", "they are written off"])
+@pytest.mark.parametrize("end", ["they return", "their loss is accepted"])
 def test_a_night_waits_for_two_disks_that_went_together(tmp_path, graph, end):
     def is_warned():
         warnings = cluster_status(cluster.home).warnings
-        return any("an earlier disk of store-0, store-1 may hold" in each for each in warnings)
+        return any("have no sound copy" in each for each in warnings)
 
     def swap_disks(*, out, into):
         cluster.kill(*stores)
@@ -271,7 +280,10 @@ def test_a_night_waits_for_two_disks_that_went_together(tmp_path, graph, end):
         else:
             assert "not a store" in str(command(home, "cluster", "write-off", "store-9").exception)
             assert command(home, "cluster", "write-off", *stores).exit_code == 0
+            assert is_warned() and (names := command(home, "cluster", "lost").stdout.split())
+            assert command(home, "cluster", "accept-loss", *names).exit_code == 0
         exit_code = command(home, "run", graph, "--run-id=three").exit_code
+        eventually(lambda: not is_warned())
     finally:
         cluster.down()
     assert exit_code == (0 if end == "they return" else 3), "a night that starts from nothing is held"

@@ -21,6 +21,11 @@ from tests import earlier_homes
 from tests.runs.commands import Commands
 
 
+@pytest.fixture(autouse=True)
+def _no_tasks_to_wait_for(monkeypatch):
+    monkeypatch.setattr("graphquilt.runs.cancelling.SETTLING_SECONDS", 0)
+
+
 def write(nights, run, step="publish"):
     return nights.blobs.put_sections(run.space_of(step), [run.id.encode()])
 
@@ -95,7 +100,7 @@ def test_cancel_spares_a_run_that_was_published_after_a_backup_from_its_middle(n
         nights.complete(run)
     put_back(nights)
     begin_an_epoch(nights)
-    assert nights.command("cancel", "monday").exit_code == 0
+    assert nights.command("cancel", "monday").exit_code == was_published
     nights.publish("tuesday")
     assert nights.clean_up(keep=1) == ["tuesday"]
     assert is_there(nights, vectors) == was_published
@@ -119,7 +124,7 @@ def test_the_real_pipelines_manifest_shows_that_a_run_went_on(nights):
     vectors = write(nights, run := nights.submit("monday"))
     write(nights, run, step=plan(run.spec)[-1].name)
     begin_an_epoch(nights)
-    assert nights.command("cancel", "monday").exit_code == 0
+    assert nights.command("cancel", "monday").exit_code == 1
     assert is_there(nights, vectors)
 
 
@@ -137,7 +142,7 @@ def revived(nights):
 def give_up_on(nights, run_id, how):
     writer = nights.writer(run := nights.ledger.run(run_id))
     if how == "cancelled":
-        assert nights.command("cancel", run_id).exit_code == 0
+        assert f"run {run_id} is cancelled" in nights.command("cancel", run_id).stdout
     elif how == "started again":
         nights.complete(writer.restart(run.spec, "next", "for a test"))
     else:
@@ -203,7 +208,7 @@ def test_cancel_tells_a_published_run_from_one_that_died_just_before(tmp_path, w
         cli.run("monday")
     shutil.rmtree(catalog)
     shutil.copytree(tmp_path / "backup", catalog)
-    cli.call("cancel", "monday")
+    cli.call("cancel", "monday", expect=int(was_published))
     assert any(cli.home.path.glob("blobs/run-*/*")) == was_published
 
 

@@ -58,11 +58,8 @@ def main(path: Path) -> None:
     cluster.start(*stores)
     cluster.wait_until_ready(*stores)
     with closing(cluster.home.blobs()) as blobs:
-        # No run keeps that blob, so the leader drops the first disks by itself.
-        eventually(lambda: blobs.surely_lost([ref], overdue=False, were_stored=False) == [ref])
+        eventually(lambda: blobs.on_no_disk([ref], overdue=False) == [ref])
         assert blobs.surely_lost([ref], overdue=True) == [], "disks that never had it prove nothing"
-        blobs.write_off(stores, [ref])
-        assert blobs.surely_lost([ref], overdue=False) == [ref]
         blobs.put_sections("run", [b"the new disks take this"])
 
 

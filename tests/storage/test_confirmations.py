@@ -9,9 +9,8 @@ import pytest
 from graphquilt.home import Home
 from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.stored import Part, StoredGraphs, _confirmation, _local_confirmation
-from graphquilt.runs.copies import Inventory, short_of_copies
+from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import Ledger
-from graphquilt.storage.catalog import disk_list
 from graphquilt.storage.catalog.holds import BEGUN
 from support.services import Stores, eventually
 from tests.storage.test_failing_disks import PATIENT
@@ -41,9 +40,6 @@ def test_a_graph_is_spared_while_the_stores_that_may_confirm_it_are_away(stores,
     assert confirmation.space in graphs.confirmed_later(set(notes), notes)
     for node in away:
         node.restart()
-    assert graphs.confirmed_later(set(notes), notes) == set(notes), "they may have started from snapshots"
-    blobs = stores.client(timing=PATIENT)
-    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [confirmation]))
     eventually(lambda: graphs.confirmed_later(set(notes), notes) == {confirmation.space})
 
 
@@ -93,7 +89,6 @@ def test_an_upload_is_spared_though_all_but_one_of_its_stores_went_back_with_the
     files = [SourceFile.of_bytes(f"{n}.csv", "edges", memoryview(b"src,dst\n1,%d\n" % n)) for n in range(40)]
     graphs.add_part("store://g", Part(), lambda copy: [each for file in files for each in copy([file])])
     [ref] = graphs.confirmations()
-    disk_list.reconcile(stores.catalog, blobs.disks, lambda: True)
     for node in stores.nodes:
         if node.folder.name in blobs._ring.likely_holders(ref)[:2]:
             shutil.rmtree(node.file(ref).parent)

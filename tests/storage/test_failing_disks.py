@@ -11,10 +11,10 @@ from pathlib import Path
 import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
-from graphquilt.runs.copies import short_of_copies
+from graphquilt.runs import losses
 from graphquilt.storage.blobs import BlobRef, disk
 from graphquilt.storage.blobs.folder import FolderBlobs
-from graphquilt.storage.catalog import disk_list
+from graphquilt.storage.catalog import given_up
 from graphquilt.storage.transport.connections import RequestGroup, Timing
 from graphquilt.storage.transport.placement import Ring
 from graphquilt.storage.transport.replicated import ReplicatedBlobs
@@ -142,18 +142,14 @@ def test_a_store_that_cannot_open_a_file_does_not_say_that_it_is_lost(stores: St
     for node in stores.holders(ref):
         afflict(node, ["open"], raising(error))
     blobs = stores.client()
-    # Or their restart alone would keep the blob from being lost.
-    for store, present in blobs.disks().items():
-        disk_list.write_off(stores.catalog, store, present=present)
     with pytest.raises(BlobLostError) as caught:
         read_back(blobs, [ref])
     assert len(caught.value.unreached) == (2 if error == "EMFILE" else 0)
-    for lost in blobs.surely_lost, blobs.on_no_disk:
-        assert lost([ref], overdue=False) == []
-        assert lost([ref], overdue=True) == ([ref] if error == "EIO" else [])
+    assert blobs.on_no_disk([ref], overdue=False) == blobs.surely_lost([ref], overdue=True) == []
+    assert blobs.on_no_disk([ref], overdue=True) == ([ref] if error == "EIO" else [])
 
 
-def test_a_blob_is_surely_lost_only_if_every_store_says_so(stores: Stores) -> None:
+def test_a_blob_is_on_no_disk_only_if_every_store_says_so(stores: Stores) -> None:
     blobs = stores.client(timing=Timing(0.5, 1, 1))
     (ref,) = put_some(blobs, count=1)
     rotten, away = stores.holders(ref)
@@ -162,7 +158,7 @@ def test_a_blob_is_surely_lost_only_if_every_store_says_so(stores: Stores) -> No
     assert blobs.surely_lost([ref], overdue=True) == blobs.on_no_disk([ref], overdue=True) == []
     away.file(ref).unlink()
     away.resume()
-    assert stores.client().surely_lost([ref], overdue=False) == [ref]
+    assert stores.client().surely_lost([ref], overdue=True) == []
     assert stores.client().on_no_disk([ref], overdue=False) == [ref]
 
 
@@ -229,26 +225,23 @@ def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores
             shutil.rmtree(node.folder / ref.space if fate == "is emptied" else node.folder)
     blobs.sweep("other")  # Any write stamps the bare mount point.
     assert blobs.examine([ref]) == [(0, 0)]
-    for lost in blobs.surely_lost, blobs.on_no_disk:
-        assert lost([ref], overdue=True) == ([ref] if fate == "is emptied" else [])
+    assert blobs.on_no_disk([ref], overdue=True) == ([ref] if fate == "is emptied" else [])
+    assert blobs.surely_lost([ref], overdue=True) == []
 
     for node in holders:
         node.restart()
     blobs = stores.client(timing=PATIENT)
     assert blobs.surely_lost([ref], overdue=True) == [], "a snapshot from before the blob looks the same"
-    for store, present in blobs.disks().items():
-        disk_list.write_off(stores.catalog, store, present=present)
-        blobs.write_off([store], [ref])
+    given_up.add(stores.catalog, [ref])
     assert blobs.surely_lost([ref], overdue=False) == [ref]
 
 
 def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(
     stores: Stores, monkeypatch
 ) -> None:
-    """That holds however long they run and whatever they take, and for as long as one volume is missing."""
+    """That holds however long they run and whatever they take."""
     (ref,) = put_some(stores.client(timing=PATIENT), count=1)
-    first, second = holders = stores.holders(ref)
-    real_disks = disk_list.listed_disks(stores.catalog)
+    holders = stores.holders(ref)
     for node in holders:
         node.kill()
         node.folder.rename(node.folder.with_suffix(".away"))
@@ -258,23 +251,18 @@ def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(
     assert blobs.surely_lost([ref], overdue=False) == []
 
     later = [blobs.put_sections("later", [b"%d" % place], place) for place in range(3)]
-    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref, *later]))
+    losses.forget_void(stores.catalog, blobs, lambda: [ref, *later])
     for node in holders:
         node.folder.with_suffix(".aged").touch()
     for clock in (time.time, time.monotonic):
         monkeypatch.setattr(time, clock.__name__, lambda now=clock: now() + YEAR)
     blobs = stores.client(timing=PATIENT)
-    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref, *later]))
+    losses.forget_void(stores.catalog, blobs, lambda: [ref, *later])
     assert blobs.surely_lost([ref], overdue=True) == []
     for node in holders:
         node.restart()
     assert blobs.surely_lost([ref], overdue=True) == []
-    assert real_disks <= disk_list.listed_disks(stores.catalog), "or only the restart keeps the blob"
-    disk_list.write_off(stores.catalog, first.folder.name, present=blobs.disks()[first.folder.name])
-    blobs.write_off([first.folder.name], [ref])
-    assert blobs.surely_lost([ref], overdue=True) == []
-    disk_list.write_off(stores.catalog, second.folder.name, present=blobs.disks()[second.folder.name])
-    blobs.write_off([second.folder.name], [ref])
+    given_up.add(stores.catalog, [ref])
     assert blobs.surely_lost([ref], overdue=True) == [ref]
 
     for node in holders:
@@ -291,7 +279,7 @@ def test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing(store
     for node in stores.nodes:
         shutil.copytree(node.folder, node.folder.with_suffix(".snapshot"))
     ref = blobs.put_sections("later", [b"confirmed"])
-    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
+    losses.forget_void(stores.catalog, blobs, lambda: [ref])
     for node in stores.holders(ref):
         node.kill()
         node.folder.rename(node.folder.with_suffix(".away"))
@@ -299,7 +287,7 @@ def test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing(store
         node.restart()
     blobs = stores.client(timing=PATIENT)
     assert blobs.surely_lost([ref], overdue=True) == []
-    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
+    losses.forget_void(stores.catalog, blobs, lambda: [ref])
     assert blobs.surely_lost([ref], overdue=True) == []
 
 
@@ -327,11 +315,9 @@ def test_a_disk_that_goes_back_under_its_running_store_proves_no_loss(stores: St
         flip_byte(second.file(ref), 30)
     else:
         second.file(ref).unlink()
-    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
+    losses.forget_void(stores.catalog, blobs, lambda: [ref])
     assert blobs.surely_lost([ref], overdue=True) == []
-    blobs.write_off([first.folder.name], [ref])
-    assert blobs.surely_lost([ref], overdue=True) == ([] if the_other == "goes back too" else [ref])
-    blobs.write_off([second.folder.name], [ref])
+    given_up.add(stores.catalog, [ref])
     assert blobs.surely_lost([ref], overdue=True) == [ref]
 
 
@@ -345,7 +331,6 @@ def test_a_disk_that_goes_back_to_before_a_repair_proves_no_loss(stores: Stores,
         blobs.trim([ref], lambda: True)
         assert not third.file(ref).exists()
         shutil.rmtree(first.folder / ref.space)
-        (first.folder / ".holders").unlink(missing_ok=True)
     else:
         take_snapshots(stores)
         first.file(ref).unlink()
@@ -353,58 +338,9 @@ def test_a_disk_that_goes_back_to_before_a_repair_proves_no_loss(stores: Stores,
         blobs.repair([ref], deep=False)
         assert third.file(ref).exists()
         roll_back(third)
-    disk_list.reconcile(stores.catalog, blobs.disks, lambda: True)
+    losses.forget_void(stores.catalog, blobs, lambda: [ref])
     flip_byte(second.file(ref), 100)
     assert blobs.surely_lost([ref], overdue=True) == []
-
-
-def test_a_store_remembers_the_blobs_that_an_earlier_version_gave_it(stores: Stores) -> None:
-    (ref,) = put_some(stores.client(timing=PATIENT), count=1)
-    for node in stores.holders(ref):
-        (node.folder / ".holders").unlink()
-        node.restart()
-    blobs = stores.client(timing=PATIENT)
-    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
-    blobs.sweep(ref.space)
-    assert blobs.surely_lost([ref], overdue=False) == [ref]
-
-
-def test_stores_that_have_restarted_can_tell_of_a_loss_once_they_have_caught_up(stores: Stores) -> None:
-    (ref,) = put_some(stores.client(timing=PATIENT), count=1)
-    for node in stores.nodes:
-        node.restart()
-    blobs = stores.client(timing=PATIENT)
-    disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
-    for node in stores.holders(ref):
-        node.file(ref).unlink()
-    assert blobs.surely_lost([ref], overdue=False) == [ref]
-
-
-def test_a_missing_disk_is_dropped_once_no_blob_needs_it_and_listed_again_if_it_returns(
-    stores: Stores,
-) -> None:
-    def reconcile() -> set[str]:
-        disk_list.reconcile(stores.catalog, blobs.disks, lambda: not short_of_copies(blobs, [ref]))
-        return {disk.id for disk in disk_list.listed_disks(stores.catalog) if disk.store == name}
-
-    blobs = stores.client(timing=PATIENT)
-    (ref,) = put_some(blobs, count=1)
-    node = stores.holders(ref)[0]
-    name = node.folder.name
-    old = blobs.disks()[name]
-    node.kill()
-    node.folder.rename(node.folder.with_suffix(".away"))
-    node.restart()
-    eventually(lambda: blobs.disks()[name])
-    new = blobs.disks()[name]
-    assert reconcile() == {old, new}
-    assert blobs.repair([ref], deep=False) == []
-    assert reconcile() == {new}
-
-    shutil.rmtree(node.folder)
-    node.folder.with_suffix(".away").rename(node.folder)
-    (returned,) = reconcile()
-    assert returned.split("-")[0] == old.split("-")[0] != new.split("-")[0]
 
 
 def test_a_store_that_was_taken_out_before_its_blobs_were_copied_has_lost_nothing(stores: Stores) -> None:

@@ -16,14 +16,12 @@ REST_OF_AN_ITEM = {
     "/blobs": [[]],
     "/audit": [[1]],
     "/scrub": [[1]],
-    "/losses": [[1]],
     "/delete": [[]],
     "/trim": [["warrant"]],
     "/sweep": [[]],
     "/contents": [[]],
-    "/holders": [["store"]],
 }
-WITHOUT_NAMES = {"/disk", "/spaces", "/warrant", "/leaving", "/release", "/adopt"}
+WITHOUT_NAMES = {"/disk", "/room", "/spaces", "/warrant", "/leaving", "/release", "/adopt"}
 OF_A_CACHE = {"/fill", "/refill"}
 
 

@@ -4,7 +4,6 @@ import json
 import subprocess
 import sys
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
@@ -76,7 +75,7 @@ def test_a_store_that_has_moved_awaits_nothing(machine, tmp_path, change):
     if change == "another machine":
         volume.MACHINE_ID.write_text("new")
     elif change == "written off":
-        disk_list.write_off(machine.catalog, "store", present="")
+        disk_list.write_off(machine.catalog, "store")
     folder = tmp_path / "elsewhere" if change == "another folder" else machine.folder
     assert machine.start(folder) is None
 
@@ -192,15 +191,3 @@ def test_stores_that_start_before_their_volumes_are_mounted_have_lost_nothing(tm
         text=True,
     )
     assert done.returncode == 0, done.stderr[-3000:]
-
-
-def test_a_fleet_that_restarts_at_once_costs_the_catalog_a_few_commits(machine, monkeypatch) -> None:
-    def start(number: int) -> None:
-        disks = {f"store{store}": f"{store}-{number}" for store in range(600)}
-        disk_list.reconcile(machine.catalog, lambda: disks, lambda: True)
-        assert disk_list.listed_disks(machine.catalog) == set(disks.items())
-
-    start(1)
-    monkeypatch.setattr(machine.catalog, "commit", commit := Mock(wraps=machine.catalog.commit))
-    start(2)
-    assert commit.call_count == 12

@@ -11,7 +11,7 @@ from typer import Argument, Option, Typer, echo
 
 from graphquilt import logs
 from graphquilt.cli.options import JsonOption
-from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.errors import UsageError
 from graphquilt.home import ClusterDescription, Home
 from graphquilt.home.description import DEFAULT_PORT, expand
 from graphquilt.paths import local_path
@@ -40,7 +40,9 @@ def init(
     zone: Annotated[
         list[str] | None, Option(help="A zone and its hosts, such as 'a=m[0-19]'. Repeat it for each zone.")
     ] = None,
-    copies: Annotated[int | None, Option(help="How many a published run has; 2 by default.")] = None,
+    copies: Annotated[
+        int | None, Option(help="Of each run; by default 3, or 2 on under four stores.")
+    ] = None,
     accept_risk: Annotated[
         bool,
         Option(
@@ -139,36 +141,68 @@ def restore(
 
 @app.command()
 def write_off(
-    stores: Annotated[list[str], Argument(help="The nodes whose earlier disks will never return.")],
+    nodes: Annotated[list[str], Argument(help="The stores or members whose volumes have gone for good.")],
     home: FolderOption,
 ) -> None:
-    """Stop waiting for these nodes' earlier disks. Runs then do without whatever only those held."""
-    from graphquilt.runs import write_offs
-    from graphquilt.runs.copies import LONG_PING_SECONDS, Inventory
-    from graphquilt.runs.ledger import Ledger
+    """Have these nodes go on in their own folders, without the volumes that they wait for."""
     from graphquilt.storage.catalog import disk_list
 
+    cluster = home.require_cluster()
+    with closing(home.catalog()) as catalog:
+        stores = disk_list.known_stores(catalog).union(node.name for node in cluster.having("store"))
+        if strange := set(nodes) - stores - cluster.member_addresses.keys():
+            raise UsageError(f"{min(strange)} is not a store of this cluster, nor a catalog member")
+        for store in stores.intersection(nodes):
+            disk_list.write_off(catalog, store)
+        catalog.commit(expect={}, delete=list(map(disk_list.member_mount_key, set(nodes))))
+    echo(f"Nothing waits for an earlier volume of {', '.join(nodes)}.")
+    echo("No blob is given up. `graphquilt cluster lost` names any that runs still wait for.")
+
+
+@app.command()
+def lost(home: FolderOption) -> None:
+    """Name the blobs that have no sound copy, one a line. Runs that need them wait for `accept-loss`."""
+    from graphquilt.progress import say
+    from graphquilt.runs import losses
+    from graphquilt.runs.copies import absent_stores, name_of
+    from graphquilt.runs.ledger import Ledger
+
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
-        silent = blobs.unreachable(LONG_PING_SECONDS)
-        present = blobs.disks()
-        known = present.keys() | disk_list.known_stores(catalog)
-        members = [name for name in stores if name in home.require_cluster().member_addresses]
-        named, stores = stores, [name for name in stores if name in known or name not in members]
-        for store in stores:
-            if store not in known:
-                raise UsageError(f"{store} is not a store of this cluster, nor a catalog member")
-            if store in silent:
-                raise UnavailableError(f"{store} does not answer: start it, or take it out of cluster.toml")
-        disks = {store: present.get(store, "") for store in stores}
-        awaited = write_offs.write_off(catalog, blobs, disks, Inventory(Ledger(catalog), blobs).all_kept())
-        catalog.commit(expect={}, delete=list(map(disk_list.member_mount_key, members)))
-    echo(f"Nothing waits for an earlier disk of {', '.join(named)}.")
-    if awaited:
-        echo(
-            f"Runs still wait for {awaited:,} blob(s) that another store may have had. Bring that one back, "
-            "or write off every store that has lost a disk or gone back, and any that `cluster status` names "
-            "now. It also names those that have restarted, since they may have started from a snapshot."
-        )
+        absent = absent_stores(blobs, say)
+        refs = losses.awaited(ledger := Ledger(catalog), blobs, absent)
+        runs = ledger.runs()
+        away = [store for store, disk in blobs.disks().items() if not disk]
+    for name in dict.fromkeys(map(name_of, refs)):
+        echo(name)
+    for run in runs:
+        if own := [ref for ref in refs if run.owns(ref.space)]:
+            echo(
+                f"{len(own):,} of them, {sum(r.size for r in own) / 1e6:,.1f} MB, are run {run.id}'s",
+                err=True,
+            )
+    if not refs:
+        echo("No blob waits to be given up.", err=True)
+        return
+    if away:
+        echo(f"warning: they may be on {', '.join(away)}, whose disks did not answer", err=True)
+    echo("If no disk with them will return, give these names to `graphquilt cluster accept-loss`.", err=True)
+
+
+@app.command()
+def accept_loss(
+    names: Annotated[list[str], Argument(help="The blobs, as `cluster lost` names them.")], home: FolderOption
+) -> None:
+    """Let runs do without these blobs. Nothing is deleted, and a copy that returns is used."""
+    from graphquilt.progress import say
+    from graphquilt.runs import losses
+    from graphquilt.runs.copies import absent_stores
+    from graphquilt.runs.ledger import Ledger
+
+    with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
+        accepted = losses.accept(Ledger(catalog), blobs, names, absent_stores(blobs, say))
+    for name in sorted(set(names) - accepted):
+        echo(f"{name} has a sound copy, and is not given up")
+    echo(f"Runs do without {len(accepted):,} blob(s), unless a copy returns.")
 
 
 @app.command()

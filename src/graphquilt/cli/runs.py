@@ -204,21 +204,16 @@ def metrics(home: HomeOption) -> None:
 
 
 def cancel(run_id: RunArgument, home: HomeOption) -> None:
-    """End a run that is queued, under way or failed. Its tasks stop, and all its blobs are freed."""
+    """End a run that is queued, under way or failed. Exits 0 only once all its blobs are deleted."""
+    from graphquilt.runs import cancelling
     from graphquilt.runs.noted_end import require_noted_end
     from graphquilt.runs.patience import until_answered
-    from graphquilt.runs.retention import free_cancelled
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
         record = until_answered(lambda: None if ledger.cancel_submission(run_id) else ledger.cancel(run_id))
         echo(f"run {run_id} is cancelled")
-        try:
-            if record:  # Otherwise its client stops at its next check, and retention frees its copies.
-                free_cancelled(ledger, blobs, record)
-        except UnavailableError as error:
-            echo(f"a coordinator will free the rest of its blobs later: {error}", err=True)
+        cancelling.free(ledger, blobs, run_id, record)
     require_noted_end(home)
-    blobs.require_swept()
 
 
 def promote(run_id: RunArgument, home: HomeOption) -> None:

@@ -92,10 +92,11 @@ def plan(
     config = home.config if home else Config()
     edge_count, listed_nodes = _rows(graph, home) if graph else (int(edges or 0), 0)
     node_count = int(nodes or listed_nodes or edge_count // EDGES_PER_NODE + 1)
+    copies = home.cluster.stated_copies if home and home.cluster else None
     found = estimate(
         nodes=node_count,
         edges=edge_count,
-        fleet=Fleet(machines=machines, cores=cores, memory_gib=memory_gib, gbit=gbit, slowness=slowness),
+        fleet=Fleet(machines, cores, memory_gib, gbit, slowness, copies),
         settings=config.run_settings({} if partitions is None else {"partitions": partitions}),
         kept_runs=config.keep_runs,
     )

@@ -36,6 +36,7 @@ from graphquilt.home import Home, Node, Port
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.formats import fewest_copies
 
 if TYPE_CHECKING:
     from graphquilt.engines.dask import DaskEngine
@@ -149,7 +150,7 @@ def _ping_stores(blobs: Blobs, state: RoleState) -> None:
     unreachable = blobs.unreachable(PING_SECONDS)
     state.note_unreachable(unreachable)
     reached = len(blobs.nodes) - len(unreachable)
-    state.is_cut_off = bool(unreachable) and reached < max(blobs.copies, len(unreachable))
+    state.is_cut_off = bool(unreachable) and reached < max(fewest_copies(blobs.copies), len(unreachable))
     UNREACHABLE.clear()
     for store, seconds in state.seconds_unreachable().items():
         UNREACHABLE.labels(store).set(seconds)

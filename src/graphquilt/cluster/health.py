@@ -1,7 +1,7 @@
 """`graphquilt cluster status`: the state of every node, reported promptly however broken the cluster is."""
 
 import threading
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
@@ -13,12 +13,11 @@ from graphquilt.cluster.local import LOOPBACK
 from graphquilt.cluster.membership.panel import Panel, risk_of
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
-from graphquilt.errors import UnavailableError
+from graphquilt.errors import LOST_ADVICE, UnavailableError
 from graphquilt.home import Home, Node, Port, Role
-from graphquilt.runs.ledger import COUNTED, RELIEVED, SHORT, Ledger
+from graphquilt.runs.ledger import AWAITED, COUNTED, RELIEVED, SHORT, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import value_of
-from graphquilt.storage.catalog.disk_list import ListedDisk, listed_disks
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 
 _LEADER_SECONDS = 2.0
@@ -73,8 +72,8 @@ class _CatalogView:
     failing: dict[str, str] = field(default_factory=dict)
     relieved: str = ""
     short_of_copies: int = 0
-    missing_disks: list[str] = field(default_factory=list)
-    """The stores that have had a disk which is still listed beside their newest."""
+    awaited: int = 0
+    """How many blobs have no sound copy, and are not given up."""
     counted: list[str] = field(default_factory=list)
     """The stores' starts since which the leader has counted all copies, and made those that it could."""
     unreadable_runs: list[str] = field(default_factory=list)
@@ -94,13 +93,12 @@ def cluster_status(home: Home) -> ClusterStatus:
     warnings = list(concerns(home, heard, known.identity))
     if known.short_of_copies:
         warnings.append(
-            f"{known.short_of_copies:,} blob(s) lack a copy that cannot be made: "
-            "take no store out, and see `graphquilt verify`"
+            f"{known.short_of_copies:,} blob(s) lack a copy that cannot be made, so fewer lost disks would "
+            "destroy them: bring stores back or add room, take none out, and see `graphquilt verify`"
         )
-    if known.short_of_copies and known.missing_disks:
+    if known.awaited:
         warnings.append(
-            f"an earlier disk of {_some(known.missing_disks)} may hold the only copies of some blobs, so "
-            "runs that need those wait: mount it, or give it up with `graphquilt cluster write-off`"
+            f"{known.awaited:,} blob(s) have no sound copy, so runs that need them wait: {LOST_ADVICE}"
         )
     warnings += _doubts_of_copies(home, answers, known)
     if known.unreadable_runs:
@@ -161,11 +159,7 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
             counted = value_of(catalog, COUNTED).decode().split()
             view.short_of_copies = int(value_of(catalog, SHORT, b"0"))
             view.counted = counted
-            disks = listed_disks(catalog)
-            stores = {node.name for node in home.require_cluster().having("store")}
-            # After a power cut, the few that have lost a disk must not be hidden among all that restarted.
-            replaced = _with_missing_disks({disk.at_any_start() for disk in disks}, stores)
-            view.missing_disks = replaced or _with_missing_disks(disks, stores)
+            view.awaited = int(value_of(catalog, AWAITED, b"0"))
             _, unreadable = ledger.records()
             view.unreadable_runs = list(unreadable)
             view.kept_versions = {
@@ -176,11 +170,6 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
     reader.start()
     reader.join(_LEADER_SECONDS)
     return view
-
-
-def _with_missing_disks(listed: set[ListedDisk], stores: set[str]) -> list[str]:
-    disks = Counter(disk.store for disk in listed)
-    return sorted(name for name in disks if disks[name] > 1 or name not in stores)
 
 
 def _doubts_of_copies(home: Home, answers: Mapping[str, NodeReport], known: _CatalogView) -> Iterator[str]:

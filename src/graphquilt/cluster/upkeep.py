@@ -1,10 +1,10 @@
-"""The leader's care of the stores: it counts, repairs, scrubs and trims the copies, and lists the disks."""
+"""The leader's care of the stores: it counts, repairs, scrubs and trims the copies."""
 
 import logging
 import time
 from collections.abc import Callable
 from contextlib import closing
-from typing import TYPE_CHECKING, Final
+from typing import Final
 
 from prometheus_client import Gauge
 
@@ -15,15 +15,12 @@ from graphquilt.driver.loop import Jobs
 from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.home import Home, Port
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
-from graphquilt.runs import write_offs
+from graphquilt.runs import losses
 from graphquilt.runs.copies import Inventory
-from graphquilt.runs.ledger import COUNTED, LEADER, SCRUB, SHORT
+from graphquilt.runs.ledger import AWAITED, COUNTED, LEADER, SCRUB, SHORT
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.transport.surplus import WARRANT_SECONDS
-
-if TYPE_CHECKING:
-    pass
 
 log = logging.getLogger(__name__)
 
@@ -55,6 +52,7 @@ class Upkeep:
         )
         self._copies: dict[str, bytes] | None = None
         """What the catalog was last told about the copies of blobs."""
+        self._given_up: set[BlobRef] = set()
         self._uses_former_stores = False
         self._short_key = OrderedKey(SHORT)
         self._elected_at = time.monotonic()
@@ -64,7 +62,7 @@ class Upkeep:
         jobs.repeat(self._repairer.repair, REPAIR_SECONDS, share=0.5)
         jobs.repeat(self._note_store_starts, REPAIR_SECONDS, share=0.1)
         jobs.repeat(self._replace_stores_taken_out, REPAIR_SECONDS, share=0.2)
-        jobs.repeat(self._reconcile_disks, RECONCILE_SECONDS, share=0.1)
+        jobs.repeat(self._review_losses, RECONCILE_SECONDS, share=0.1)
         jobs.repeat(self._scrub, SCRUB_SECONDS)
         jobs.repeat(self._confirm_graphs, SCRUB_SECONDS, share=0.02)
         jobs.repeat(self._report, REPORT_SECONDS)
@@ -75,7 +73,8 @@ class Upkeep:
         counted = self._repairer.counted  # It is read first, so that `short` is no older.
         BLOBS_SHORT.set(short := self._repairer.short)
         marks = [*counted.values(), *[reports.FORMER_STORES] * self._uses_former_stores]
-        copies = {SHORT: b"%d" % short, COUNTED: " ".join(marks).encode()}
+        awaited = len(self._repairer.missing - self._given_up)
+        copies = {SHORT: b"%d" % short, AWAITED: b"%d" % awaited, COUNTED: " ".join(marks).encode()}
         if copies != self._copies:
             term = self._fleet.term
             self._short_key.commit(self._ledger, term.fence, copies, lease=term.lease.id)
@@ -104,8 +103,8 @@ class Upkeep:
             with closing(Home(self._home.location).blobs()) as blobs:
                 blobs.repair(precious, deep=False)
 
-    def _reconcile_disks(self) -> None:
-        write_offs.reconcile(self._ledger.catalog, self._fleet.blobs, self._repairer.wanted)
+    def _review_losses(self) -> None:
+        self._given_up = losses.forget_void(self._ledger.catalog, self._fleet.blobs, self._repairer.wanted)
 
     def _confirm_graphs(self) -> None:
         StoredGraphs(self._ledger.catalog, self._fleet.blobs).confirm()
@@ -119,15 +118,17 @@ class Upkeep:
         counted = float(value_of(self._ledger.catalog, SCRUB, b"0"))
         unscrubbed = counted + time.monotonic() - self._scrub_counted_until
         self._note_unscrubbed(unscrubbed)
+        blobs = self._fleet.blobs
         if unscrubbed < SCRUB_OVERDUE_SECONDS and self._is_busy():
-            if self._is_waiting():
+            if self._is_waiting() or blobs.is_cramped():
                 self._trim(self._repairer.wanted())
             return
-        blobs = self._fleet.blobs
         wanted = self._repairer.wanted()
         size = sum(ref.size for ref in wanted)
         seconds_to_rest = size and size * blobs.copies / max(len(blobs.nodes), 1) / SCRUB_BYTES_PER_SECOND
         if unscrubbed < min(seconds_to_rest, SCRUB_OVERDUE_SECONDS):
+            if blobs.is_cramped():
+                self._trim(wanted)
             return
         lost = set(blobs.repair(wanted, deep=True))
         self._note_unscrubbed(0)

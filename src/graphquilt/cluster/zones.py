@@ -49,8 +49,8 @@ def _harms_of_losing(cluster: ClusterDescription, zone: str) -> Iterator[str]:
         )
     if not count("store"):
         yield "destroy every copy of every run: put stores in three zones"
-    elif count("store") < cluster.copies:
-        yield f"leave too few stores for {cluster.copies} copies, so runs would wait: add stores elsewhere"
+    elif count("store") < 2:
+        yield "leave too few stores for 2 copies, so runs would wait: add stores elsewhere"
     if not count("coordinator"):
         yield "leave no coordinator: add one in another zone"
     if not count("worker"):

@@ -81,9 +81,13 @@ def repair(
     return lost and fleet.blobs.repair(lost, deep=False, without=without)
 
 
+def _is_cheap(ref: BlobRef, is_cached: Callable[[BlobRef], bool]) -> bool:
+    return ref.space.endswith((SCRATCH, FOR_NEXT_RUN)) or is_cached(ref)
+
+
 def _rounds(refs: list[BlobRef], is_cached: Callable[[BlobRef], bool]) -> Iterator[list[BlobRef]]:
     """What cannot be made again goes first, and shares no round with what can."""
-    kinds = grouped((ref.space.endswith((SCRATCH, FOR_NEXT_RUN)) or is_cached(ref), ref) for ref in refs)
+    kinds = grouped((_is_cheap(ref, is_cached), ref) for ref in refs)
     for _, some in sorted(kinds.items()):
         ends = itertools.accumulate(ref.size for ref in some)
         yield from grouped(
@@ -168,6 +172,8 @@ class Repairer:
         self._full_check_due = 0.0
         self.lost = 0
         """How many blobs had no copy at the last full check."""
+        self.missing: set[BlobRef] = set()
+        """Those of them that are neither scratch nor cached."""
         self.short = 0
         """How many precious blobs that check could not bring back to all their copies."""
         self.store_starts: dict[str, str] = {}
@@ -198,14 +204,17 @@ class Repairer:
         self._full_check_due = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE
         wanted = self.wanted() if lost or short else ()
         self.lost = len(lost.intersection(wanted))
+        self.missing = {ref for ref in lost.intersection(wanted) if not _is_cheap(ref, self._is_cached)}
         self.short = len(short.union(ref for ref in lost if not is_scratch(ref.space)).intersection(wanted))
         self.counted = starts
 
     def _passes_spot_check(self) -> bool:
-        """A lost store shows even in a small sample."""
+        """A lost store shows even in a small sample. An extra copy that could not be made is no news."""
         refs = self._lasting + self._passing()
         sample = random.sample(refs, min(len(refs), SPOT_CHECK_BLOBS))
-        return not self._still_wanted(short_of_copies(self._fleet.blobs, sample))
+        short = set(short_of_copies(self._fleet.blobs, sample))
+        known = list(short & self._left)
+        return not self._still_wanted([*(short - self._left), *(known and self._fleet.blobs.unsaved(known))])
 
     def _still_wanted(self, refs: list[BlobRef]) -> list[BlobRef]:
         """Most blobs that seem to lack copies were simply freed while we looked."""

@@ -158,7 +158,7 @@ class Driver:
             shared = sharing.published_again(blobs, self._run.changed(manifest=manifest))
             copies = blobs.audit(shared, deep=False, quick=True) if shared else []
             unfound = [ref for ref, count in zip(shared, copies, strict=True) if not count]
-            if unfound and (lost := blobs.surely_lost(unfound, overdue=False)):
+            if unfound and (lost := blobs.on_no_disk(unfound, overdue=False)):
                 raise GraphquiltError(
                     f"it shares {len(lost)} lost blob(s) of an earlier run, among them {lost[0].digest}. "
                     "Put them back and repeat the command, or else use a new run ID"

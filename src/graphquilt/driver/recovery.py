@@ -14,7 +14,7 @@ from graphquilt.driver.dispatcher import Dispatcher
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.requests import TaskFailure
-from graphquilt.errors import GraphquiltError
+from graphquilt.errors import LOST_ADVICE, GraphquiltError
 from graphquilt.runs import caches
 from graphquilt.runs.copies import (
     SHORT_PING_SECONDS,
@@ -31,7 +31,8 @@ from graphquilt.storage.blobs import BlobRef
 OVERDUE_SECONDS: Final = 900.0
 """How long to wait for a blob that we cannot recompute, or do not want to.
 
-Beyond that, a saved partition is waited for while a store is away, and the previous run while a disk is.
+Beyond that, a saved partition is waited for while a store is away, and on a cluster the previous run until
+an operator gives it up.
 """
 LOOK_AGAIN_SECONDS: Final = 3.0
 """How often to look for the blobs that are being made again."""
@@ -68,6 +69,7 @@ class Recovery:
         self.short_of_copies: str | None = None
         """What publishing waits for, until a loss gives the run work again."""
         self._overdue_seconds = OVERDUE_SECONDS
+        self._of_previous_run: set[str] = set()
         self._absences: dict[str, _Absence] = {}
         self._missed_by_task: defaultdict[TaskId, set[str]] = defaultdict(set)
         self._is_auditing = False
@@ -78,6 +80,12 @@ class Recovery:
         """The blobs that the run needs, and that only our machines' disks have. Any thread may ask."""
         refs = self._backlog.stored() + self._dealer.index_pages()
         return [ref for ref in refs if not self._fleet.blobs.is_in_home(ref.space)]
+
+    @property
+    def advice(self) -> str:
+        """What to add to the reason why tasks wait."""
+        is_awaited = self._fleet.blobs.nodes and not self._of_previous_run.isdisjoint(self._absences)
+        return f"part of the previous run is missing ({LOST_ADVICE}); " if is_awaited else ""
 
     def on_success(self, task: TaskId) -> None:
         self._found(self._missed_by_task.pop(task, ()))
@@ -139,6 +147,7 @@ class Recovery:
             if replan := caches.plan_without_lost_cache(self._run, fleet.blobs, digests):
                 return replan
             if is_of_previous_run(self._run, fleet.ledger, fleet.blobs, digests):
+                self._of_previous_run = set(digests)
                 return plan_without_lost_blobs(self._run, fleet.ledger, fleet.blobs, digests, overdue=overdue)
             if overdue or (confirmed and is_snapshot_lost(self._run, fleet.blobs, digests)):
                 raise GraphquiltError(f"{reason}. {SNAPSHOT_LOST}")

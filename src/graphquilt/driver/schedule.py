@@ -191,6 +191,7 @@ class Schedule:
     def _note_waiting(self) -> None:
         now = self._loop.now()
         for_tasks = None if self.backlog.is_empty() else self.dispatcher.obstacle()
+        for_tasks = for_tasks and self.recovery.advice + for_tasks
         unsaved = sum(self._uncounted.values())
         for_copies = f"waiting for storage nodes: {unsaved} partition(s) lack a copy" if unsaved else None
         obstacle = self._loop.waiting_for or self.recovery.short_of_copies or for_copies or for_tasks

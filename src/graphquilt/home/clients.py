@@ -10,7 +10,6 @@ from graphquilt.errors import UsageError
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port
 from graphquilt.storage.catalog import versions
-from graphquilt.storage.catalog.disk_list import ListedDisk, listed_disks
 from graphquilt.storage.catalog.etcd import EtcdCatalog
 
 if TYPE_CHECKING:  # These would bring NumPy into every supervisor.
@@ -75,7 +74,6 @@ class Clients(NamedTuple):
             copies=copies,
             latest=lambda: _topology(self.latest_cluster()),
             here=here,
-            listed_disks=self._listed_disks,
             given_up=self._given_up,
             multiplexer=multiplexer,
             is_reader=self.is_reader,
@@ -85,11 +83,7 @@ class Clients(NamedTuple):
         with closing(self.catalog()) as catalog:
             return versions.cluster_format(catalog)
 
-    def _listed_disks(self) -> set[ListedDisk]:
-        with closing(self.catalog()) as catalog:
-            return listed_disks(catalog)
-
-    def _given_up(self) -> dict["BlobRef", list[str]]:
+    def _given_up(self) -> set["BlobRef"]:
         from graphquilt.storage.catalog import given_up
 
         with closing(self.catalog()) as catalog:

@@ -108,10 +108,15 @@ def quorum_of(members: int) -> int:
     return 2 if members == 3 else (members + 3) // 2
 
 
+def default_copies(stores: int) -> int:
+    """Three outlast two lost disks, and a fourth store gives a lost one's copies somewhere to go."""
+    return 3 if stores > 3 else min(stores, 2)
+
+
 class ClusterDescription(Frozen):
     nodes: Annotated[tuple[Node, ...], BeforeValidator(_expand_entries)]
     etcd: ExternalEtcd | None = None
-    copies: int = Field(default=2, ge=2, description="Of published runs, saved partitions and uploads.")
+    stated_copies: int | None = Field(default=None, ge=2, alias="copies")
 
     @model_validator(mode="after")
     def _can_keep_the_promises(self) -> Self:
@@ -123,11 +128,16 @@ class ClusterDescription(Frozen):
             raise ValueError("expected either catalog nodes or an etcd of your own, found both")
         if not self.etcd and not 3 <= members <= 6:
             raise ValueError(f"expected 3 to 6 catalog nodes, found {members}")
-        if (stores := len(self.having("store"))) < self.copies:
-            raise ValueError(f"{self.copies} copies need at least {self.copies} store nodes, found {stores}")
+        if (stores := len(self.having("store"))) < (copies := self.stated_copies or 2):
+            raise ValueError(f"{copies} copies need at least {copies} store nodes, found {stores}")
         if not (self.having("coordinator") and self.having("worker")):
             raise ValueError("expected at least one coordinator and one worker")
         return self
+
+    @property
+    def copies(self) -> int:
+        """Of published runs, saved partitions and uploads."""
+        return self.stated_copies or default_copies(len(self.having("store")))
 
     def node(self, name: str) -> Node:
         for node in self.nodes:

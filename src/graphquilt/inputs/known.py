@@ -18,6 +18,7 @@ from graphquilt.inputs.files import Extent, InputFile, Metadata, SourceFile
 from graphquilt.inputs.spans import Window
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.formats import fewest_copies
 
 
 class KnownFile(NamedTuple):
@@ -100,7 +101,8 @@ class KnownFiles:
         same = list(chosen.values())
         refs = list({extent.blob for file in same for extent in file.extents})
         examined = zip(refs, blobs.examine(refs, deep=False, quick=True), strict=True)
-        sound = {ref for ref, copies in examined if copies.sound >= blobs.copies and not copies.corrupt}
+        fewest = fewest_copies(blobs.copies)
+        sound = {ref for ref, copies in examined if copies.sound >= fewest and not copies.corrupt}
         same = [file for file in same if all(extent.blob in sound for extent in file.extents)]
         used = defaultdict[BlobRef, set[int]](set)
         for extent in (extent for file in same for extent in file.extents):

@@ -269,7 +269,7 @@ class StoredGraphs:
         refs = [ref._replace(space=space) for space in begun for ref in _CONFIRMATIONS]
         found = self._blobs.examine(refs, deep=False)
         unfound = [ref for ref, copies in zip(refs, found, strict=True) if not any(copies)]
-        absent = self._blobs.surely_lost(unfound, overdue=False, were_stored=False)
+        absent = self._blobs.on_no_disk(unfound, overdue=False)
         return {ref.space for ref in set(refs).difference(absent)}
 
     def confirmations(self) -> list[BlobRef]:

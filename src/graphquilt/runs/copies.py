@@ -30,6 +30,10 @@ class Verdict(NamedTuple):
     problems: list[str]
 
 
+def name_of(ref: BlobRef) -> str:
+    return f"{ref.space}/{ref.digest}"
+
+
 def absent_stores(blobs: Blobs, say: Callable[[str], None]) -> list[str]:
     """The storage nodes that do not answer. If any is slow, `say` is told before we wait for it."""
     if not (slow := blobs.unreachable(SHORT_PING_SECONDS)):
@@ -151,7 +155,7 @@ def _problems(blobs: Blobs, refs: list[BlobRef], absent: Collection[str]) -> lis
     crowded = blobs.crowded_zones(short, absent)
     problems = []
     for ref, (sound, corrupt) in examined.items():
-        name = f"{ref.space}/{ref.digest}"
+        name = name_of(ref)
         if ref in crowded:
             problems.append((ref, f"{name} has several copies in the zone {crowded[ref]}"))
         elif sound < (wanted := copies_wanted(ref.space, blobs.copies)):
@@ -224,7 +228,7 @@ def plan_without_lost_blobs(
 ) -> Replan | None:
     """A replan if some of the `missed` digests are of the previous run, and have no sound copy left.
 
-    Doing without them changes the vectors, so we wait while any disk may still have a copy. What is lost
+    Doing without them changes the vectors, so we wait until they are `surely_lost`. What is lost
     is written into the new spec, so that the run's tasks stay pure even if a lost blob turns up later.
     """
     kept = _of_previous_run(run, ledger, blobs)

@@ -19,6 +19,7 @@ unsaved                        the partitions that may be trained now
 failing                        the workers that the leader has rested, and why
 scrub                          the seconds that leaders have counted since the last scrub
 short                          how many precious blobs the leader could not bring back to all their copies
+awaited                        how many of those have no copy, and are not given up; see `losses`
 rosters                        which of someone else's workers keep each space; see `storage.guest_blobs`
 callers/ID/TOKEN               a command that waits for the run, with no cluster; see `driver.turns`
 replaced/SPACE                 when the run last stopped being current, by the wall clock
@@ -86,6 +87,7 @@ UNSAVED: Final = "unsaved"
 FAILING: Final = "failing"
 SCRUB: Final = "scrub"
 SHORT: Final = "short"
+AWAITED: Final = "awaited"
 COUNTED: Final = "counted"
 SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
@@ -592,6 +594,17 @@ class Ledger:
     def _past_run_entry(self, run: RunRecord) -> dict[str, bytes]:
         past = PastRun.of(run, id_is_free=self.failed_on_bad_input(run))
         return {past_key(run.id): past.model_dump_json().encode()}
+
+    def note_snapshot(self, run_id: str, space: str) -> None:
+        """Tell whoever cancels the run before it is queued where its copies are."""
+        key = past_key(run_id)
+        while entry := self.catalog.get(key):
+            past = PastRun.model_validate_json(entry.value)
+            if space in past.spaces or not past.id_is_free:
+                return
+            value = past.model_copy(update={"spaces": (*past.spaces, space)}).model_dump_json()
+            if self.catalog.commit(expect={key: entry.revision}, put={key: value.encode()}):
+                return
 
     def cancel_submission(self, run_id: str) -> bool:
         """Cancel a run that has been submitted and not yet queued. Returns False if there is no such run."""

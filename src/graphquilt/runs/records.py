@@ -138,6 +138,8 @@ class PastRun(Frozen):
     published: bool = False
     cancelled: bool = False
     """Whether it was cancelled before it could be queued."""
+    spaces: tuple[str, ...] = ()
+    """Those in which its snapshot was begun, until it is queued."""
 
     @classmethod
     def begun(cls, order: int, source: str) -> Self:

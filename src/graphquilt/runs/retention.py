@@ -219,6 +219,11 @@ def free_cancelled(ledger: Ledger, blobs: Blobs, record: RunRecord) -> None:
         _drop_scratch(ledger, blobs, sweep, stored, spaces, fence={})
 
 
+def free_snapshots(ledger: Ledger, blobs: Blobs, spaces: Collection[str]) -> None:
+    """Likewise for a run that was cancelled before it was queued."""
+    _empty(sweeper(ledger, blobs), set(spaces))
+
+
 def free_old_directions(ledger: Ledger, blobs: Blobs, fence: int) -> None:
     """Delete what killed drivers left for their workers. A driver calls this before it writes its own."""
     spaces = [space for space in blobs.spaces() if space.startswith(DIRECTIONS)]

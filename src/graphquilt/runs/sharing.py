@@ -43,7 +43,7 @@ def cached(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
     try:
         return cache.all_blobs(blobs, run.cache)
     except BlobLostError:
-        if blobs.surely_lost([run.cache], overdue=True):
+        if blobs.on_no_disk([run.cache], overdue=True):
             return [run.cache]
         raise
 

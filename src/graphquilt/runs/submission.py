@@ -16,6 +16,7 @@ from typing import Final, TypeVar
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Continuation, RunSpec
 from graphquilt.errors import (
+    LOST_ADVICE,
     BlobLostError,
     GraphquiltError,
     UnavailableError,
@@ -270,6 +271,7 @@ class Submitter:
 
     def _draft(self, request: Submission, settings: RunSettings, order: int, space: str) -> RunRecord:
         """Take the snapshot, and describe a run of it that continues none."""
+        self._ledger.note_snapshot(request.run_id, space)
         self._refuse_spent_id(request.run_id)
         self._ledger.holds.note_begun(space)
         make_room(self._ledger, self._blobs)
@@ -334,8 +336,9 @@ class Submitter:
             is_overdue = now - self._manifest_missed > _UNREADABLE_SECONDS
             if self._blobs.surely_lost([current.manifest], overdue=is_overdue):
                 return set()
+            advice = f" ({LOST_ADVICE})" if self._blobs.nodes else ""
             raise UnavailableError(
-                f"waiting to learn which ids of run {current.id} are strings: {error}"
+                f"waiting to learn which ids of run {current.id} are strings{advice}: {error}"
             ) from error
 
     def _snapshot(

@@ -25,7 +25,7 @@ from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, value_of
 from graphquilt.storage.catalog.holds import FREED
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
-from graphquilt.storage.formats import FOR_NEXT_RUN, HEADER, SCRATCH
+from graphquilt.storage.formats import FOR_NEXT_RUN, HEADER, SCRATCH, fewest_copies
 
 _KEY: Final = "preserved"
 _OF_A_STEP: Final = re.compile(rf"{SPACE_PREFIX}[^-]+-")
@@ -93,7 +93,7 @@ def preserve(ledger: Ledger, blobs: Blobs) -> Preserved:
     unknown |= {space for space in work if space.endswith(_OF_THE_LAST_STEP) and _is_under(space, unfinished)}
     now = Preserved(
         runs=tuple(sorted({*was.runs, *unknown, *(in_doubt or known)})) if unknown else was.runs,
-        in_doubt=tuple(sorted(in_doubt)) if len(unheard) >= blobs.copies else (),
+        in_doubt=tuple(sorted(in_doubt)) if len(unheard) >= fewest_copies(blobs.copies) else (),
         epoch=str(epoch) if is_restored else was.epoch,
         revived=_revived(blobs, runs, work, known, was),
     )
@@ -117,9 +117,13 @@ def _revived(
     for run in runs:
         if run.manifest:
             revived.pop(completion.of(run).ref.space, None)
-    if revived.keys() - work and sum(not disk for disk in blobs.disks().values()) >= blobs.copies:
+    if revived.keys() - work and _may_hide_a_blob(blobs):
         return revived  # The silent stores may have every copy.
     return {space: kept for space, kept in revived.items() if space in work}
+
+
+def _may_hide_a_blob(blobs: Blobs) -> bool:
+    return sum(not disk for disk in blobs.disks().values()) >= fewest_copies(blobs.copies)
 
 
 def stray_completions(spaces: Collection[str], runs: Sequence[RunRecord]) -> dict[str, RunRecord]:
@@ -138,7 +142,7 @@ def held_work(blobs: Blobs, spaces: Collection[str], held: Collection[str]) -> s
     own = {space for space in work if _is_under(space, held)}
     if not own:
         return own
-    if sum(not disk for disk in blobs.disks().values()) >= blobs.copies:
+    if _may_hide_a_blob(blobs):
         return work
     try:
         for listed in blobs.contents({space for space in own if space.endswith(_OF_THE_LAST_STEP)}):

@@ -45,6 +45,11 @@ def copies_wanted(space: str, usual: int) -> int:
     return min(usual, 2) if space.endswith((SCRATCH, FOR_NEXT_RUN)) else usual
 
 
+def fewest_copies(wanted: int) -> int:
+    """So many make a blob saved. Any further ones are *extra*, and nothing waits for them."""
+    return min(wanted, 2)
+
+
 def step_space(space: str) -> str:
     """The name that a step's precious, cached and scratch spaces have in common."""
     for suffix in (CACHED, STASHED, CHECKPOINT, SCRATCH, FOR_NEXT_RUN):

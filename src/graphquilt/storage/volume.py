@@ -1,8 +1,7 @@
 """Says which disk a store's folder is on, and whether it lies on the bare mount point of a late volume.
 
-A disk bears a *label*, with the ID under which the catalog lists it (see `disk_list`). The label holds only
-on the mount where it was written, since an old copy of the folder may lie beneath that mount. A snapshot of
-the disk has the same label, so the ID also names the start of the store: each start counts as another disk.
+A disk bears a *label*, with a random ID, once the catalog lists it (see `disk_list`). The label holds only
+on the mount where it was written, since an old copy of the folder may lie beneath that mount.
 """
 
 import errno
@@ -42,17 +41,14 @@ class Volume:
         self._start = secrets.token_hex(4)
 
     def disk(self) -> str:
-        """The ID of the disk that is there now, which is empty unless it has once been listed."""
+        """The ID of the disk that is there now, and of the store's start. It is empty until it is listed."""
         with suppress(OSError):
             if (label := self._label()) and label.is_listed:
-                return self.id_of(label)
+                return f"{label.id}-{self._start}"
         return ""
 
-    def id_of(self, label: Label) -> str:
-        return f"{label.id}-{self._start}"
-
     def draft_label(self) -> Label:
-        """It is written before it is listed, or a disk that takes no writes would list an ID at each try."""
+        """It is written before it is listed, so that a disk that takes no writes is never listed."""
         label = self._label() or Label(secrets.token_hex(8), self.mount(), is_listed=False)
         write_checked(self._label_file, json.dumps(label))
         return label

@@ -7,9 +7,10 @@ for fleets like those in benchmarks/runs.csv.
 
 from typing import Final, NamedTuple
 
+from graphquilt.home.description import default_copies
 from graphquilt.pipeline.layout import layout_for
 from graphquilt.settings import RunSettings
-from graphquilt.storage.transport.placement import COPIES
+from graphquilt.storage.formats import fewest_copies
 
 EDGES_PER_NODE: Final = 19
 """The shape of the reference graph."""
@@ -56,6 +57,8 @@ class Fleet(NamedTuple):
     gbit: float
     slowness: float = 1.0
     """The CPU time that a task takes here, divided by what it takes on the reference machines."""
+    copies: int | None = None
+    """As in cluster.toml."""
 
 
 class Estimate(NamedTuple):
@@ -86,8 +89,11 @@ def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_r
     task_gib = max(size * _PARTITION_BYTES / layout.partitions, of_all_shards / layout.shards) / 2**30
     memory_gib = min(fleet.cores, layout.partitions) * (_IDLE_PROCESS_GIB + task_gib)
     passing = _LOW_PEAK_BYTES if settings.low_disk else _CACHE_BYTES + _PEAK_BYTES
-    one_copy = size * (_STORED_INPUTS * _INPUT_BYTES + kept_runs * _KEPT_BYTES + passing)
-    disk_gb = one_copy * min(COPIES, fleet.machines) / fleet.machines / 1e9
+    kept = _STORED_INPUTS * _INPUT_BYTES + kept_runs * _KEPT_BYTES
+    copies = min(fleet.copies or default_copies(fleet.machines), fleet.machines)
+    fewest = fewest_copies(copies)
+    extra = (copies - fewest) * (kept + _KEPT_BYTES)  # Of all that passes, only tonight's run has those.
+    disk_gb = size * (fewest * (kept + passing) + extra) / fleet.machines / 1e9
 
     warnings = _beyond_the_measured(size, fleet)
     if memory_gib > fleet.memory_gib:

@@ -35,9 +35,10 @@ DIRECTIONS = "directions-"
 class Blobs(Protocol):
     """Safe to share between threads.
 
-    A put returns once the blob has all its copies, which are durable unless it is scratch, and raises
-    `UnavailableError` if they cannot be made. A read returns sound bytes, or raises `BlobLostError` or
-    `UnavailableError`. Reads take lists so that thousands of small parts cost one request for each node.
+    A put returns once the blob has all the copies that can be made, which are durable unless it is scratch.
+    It raises `UnavailableError` if those are under `formats.fewest_copies`.
+    A read returns sound bytes, or raises `BlobLostError` or `UnavailableError`.
+    Reads take lists so that thousands of small parts cost one request for each node.
 
     The bodies that are given here suit a store that has no nodes.
     """
@@ -100,6 +101,10 @@ class Blobs(Protocol):
 
     def spaces(self) -> set[str]: ...
 
+    def all_spaces(self) -> tuple[set[str], set[str]]:
+        """The `spaces`, and the nodes that may have others, since they or their disks did not answer."""
+        return self.spaces(), set()
+
     def contents(self, spaces: Collection[str]) -> list[BlobRef]:
         """The blobs in these precious spaces, on the nodes that answer. See `BlobRef.listed`."""
 
@@ -144,7 +149,8 @@ class Blobs(Protocol):
     def unsaved(self, refs: Sequence[BlobRef]) -> list[BlobRef]:
         """The blobs that have less than a put insists on. A put passes over a zone that takes no copy."""
         counts = zip(refs, self.audit(refs, deep=False), strict=True)
-        return [ref for ref, sound in counts if sound < formats.copies_wanted(ref.space, self.copies)]
+        fewest = formats.fewest_copies(self.copies)
+        return [ref for ref, sound in counts if sound < formats.copies_wanted(ref.space, fewest)]
 
     def crowded_zones(self, refs: Sequence[BlobRef], without: Collection[str] = ()) -> dict[BlobRef, str]:
         """The blobs whose copies needlessly share a zone, each with that zone."""
@@ -160,46 +166,34 @@ class Blobs(Protocol):
         """
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
 
-    def surely_lost(
-        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
-    ) -> list[BlobRef]:
-        """The blobs of which every disk that could hold a copy has said that it has none, or a corrupt one.
+    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        """The blobs that have no sound copy, and that a run may do without.
 
-        A disk that is missing, does not answer, cannot tell, or has gone back to before the blob, may have a
-        sound one. So may one that fails to read that very file, until the blob is `overdue`.
-        Unless the blobs surely `were_stored`, no disk need remember them.
+        Storage nodes cannot tell, since a disk that has gone may return. There an operator must give them up.
+        A home that keeps its own blobs can, but a file that fails to read counts only once it is `overdue`.
         """
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=True), strict=True) if not sound]
 
     def on_no_disk(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
-        """Like `surely_lost`, but it believes the disks that the storage nodes have now.
+        """Like `surely_lost`, but if all the storage nodes answer, it believes the disks that they have now.
 
         An earlier disk may yet return. So this is only for what can be made again with the same bytes.
         """
         return self.surely_lost(refs, overdue=overdue)
-
-    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> dict[BlobRef, set[str] | None]:
-        """Of these blobs, those that have no copy now will never come back from these storage nodes.
-
-        Returns those, each with the nodes whose copy is unreadable, or None if a missing disk may have one.
-        """
-        return {}
 
     def disks(self) -> dict[str, str]:
         """The ID of each storage node's disk. It is empty if the node is silent or the disk unlisted."""
         return {}
 
     def secure(self, refs: Sequence[BlobRef], *, deep: bool = False) -> list[BlobRef]:
-        """Like `repair`, but it raises `UnavailableError` unless all the others end up with all their copies.
+        """Like `repair`, but it raises `UnavailableError` unless all the others end up saved.
 
         Nobody repairs a blob until the catalog names it. So a writer calls this just before that commit.
         """
         lost = set(self.repair(refs, deep=deep))
-        others = [ref for ref in refs if ref not in lost]
-        for ref, sound in zip(others, self.audit(others, deep=False), strict=True):
+        for ref in self.unsaved([ref for ref in refs if ref not in lost]):
             try:
-                if sound < formats.copies_wanted(ref.space, self.copies):
-                    self.put(self.read_whole(ref))
+                self.put(self.read_whole(ref))
             except BlobLostError:
                 lost.add(ref)
         return [ref for ref in refs if ref in lost]
@@ -217,11 +211,15 @@ class Blobs(Protocol):
         return
 
     def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
-        """Remove one copy of each blob that has too many.
+        """Remove one copy of each blob that has too many, and extra copies from disks that are nearly full.
 
         `may_trim` must be True only if no other call has been told so within `surplus.WARRANT_SECONDS`.
         """
         return
+
+    def is_cramped(self) -> bool:
+        """Whether a disk is so full that `trim` would take its extra copies."""
+        return False
 
     def is_in_home(self, space: str) -> bool:
         """Whether a bucket or a shared folder keeps this space, so that our machines only cache it."""
@@ -254,7 +252,7 @@ class Blobs(Protocol):
 
     @property
     def copies(self) -> int:
-        """How many copies a put makes."""
+        """How many copies a blob should have."""
         return 1
 
     def close(self) -> None:

@@ -2,7 +2,6 @@
 
 import errno
 import hashlib
-import math
 import mmap
 import os
 import re
@@ -24,7 +23,6 @@ from graphquilt.hangs import lock_within
 from graphquilt.paths import close_to_others
 from graphquilt.storage.blobs import removal
 from graphquilt.storage.blobs.failed_copies import FailedCopies
-from graphquilt.storage.blobs.holders import Holders
 from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.parts import PartReader
 from graphquilt.storage.catalog.ownership import OF_A_HOME, Stamp
@@ -114,7 +112,6 @@ class Disk:
         self.root = root.absolute()
         self.name = name
         self.stamp = Stamp(self.root, name, is_private=self._is_private)
-        self.holders = Holders(self.root, name)
         self.notice = Notice(self.root)
         self._volume = volume
         self._incoming = self.root / ".incoming"
@@ -170,9 +167,6 @@ class Disk:
             if is_new and os.path.samestat(written, target.stat()):
                 target.unlink()
             raise
-        if durable and self.name != OF_A_HOME:
-            with suppress(OSError):
-                self.holders.note([(space, digest, self.name)])
 
     def _make_folders(self) -> None:
         if not self._incoming.is_dir():
@@ -214,10 +208,10 @@ class Disk:
         return Condition.SOUND
 
     def id(self) -> str:
-        """That under which the catalog lists it, if it does."""
+        """It is empty until the catalog lists the disk."""
         return self._volume.disk() if self._volume else ""
 
-    def precious(self, written_before: float = math.inf) -> list[tuple[str, str]]:
+    def precious(self, written_before: float) -> list[tuple[str, str]]:
         """The space and the digest of each such copy."""
         found = []
         for space in filterfalse(is_scratch, self.spaces()):
@@ -290,9 +284,14 @@ class Disk:
             return min(time.time(), os.fstat(probe.fileno()).st_mtime)
         return time.time()
 
+    def room(self) -> tuple[int, int]:
+        """How many more bytes of blobs it would take, and the size of its file system."""
+        usage = shutil.disk_usage(self.root)
+        return usage.free - min(_RESERVE_BYTES, usage.total // 5), usage.total
+
     def _check_room(self, size: int) -> None:
-        usage = shutil.disk_usage(self._incoming)
-        if usage.total and usage.free - size < min(_RESERVE_BYTES, usage.total // 5):
+        free, total = self.room()
+        if total and free < size:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def _path(self, space: str, digest: str) -> str:

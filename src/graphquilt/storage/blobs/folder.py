@@ -154,9 +154,7 @@ class FolderBlobs(Blobs):
     ) -> list[Copies]:
         return [found.copies for found in self._inspect(refs, deep=deep)]
 
-    def surely_lost(
-        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
-    ) -> list[BlobRef]:
+    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
         inspected = zip(refs, self._inspect(refs, deep=True), strict=True)
         return [ref for ref, found in inspected if found.is_hopeless(overdue=overdue)]
 

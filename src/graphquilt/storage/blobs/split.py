@@ -142,15 +142,9 @@ class SplitBlobs(Blobs):
         lost = (store.repair(share, deep=deep, without=without, patient=patient) for store, share in shares)
         return [ref for some in lost for ref in some]
 
-    def surely_lost(
-        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
-    ) -> list[BlobRef]:
+    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
         shares = self._shares(refs).items()
-        return [
-            ref
-            for store, share in shares
-            for ref in store.surely_lost(share, overdue=overdue, were_stored=were_stored)
-        ]
+        return [ref for store, share in shares for ref in store.surely_lost(share, overdue=overdue)]
 
     def close(self) -> None:
         self._scratch.close()

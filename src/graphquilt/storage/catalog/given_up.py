@@ -1,7 +1,7 @@
-"""The catalog's list of the blobs that had no sound copy when an operator wrote their disks off."""
+"""The catalog's list of the blobs whose loss an operator has accepted."""
 
 import json
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Final
 
 from graphquilt.storage.catalog import Catalog
@@ -11,17 +11,15 @@ _PREFIX: Final = "given-up/"
 _BLOBS_PER_COMMIT: Final = 100
 
 
-def blobs(catalog: Catalog) -> dict[BlobRef, list[str]]:
-    """Each has the stores whose copy was only unreadable. Those copies are not given up."""
-    return {
-        BlobRef(*json.loads(key.removeprefix(_PREFIX))): entry.value.decode().split()
-        for key, entry in catalog.scan(_PREFIX).items()
-    }
+def blobs(catalog: Catalog) -> set[BlobRef]:
+    """Version 0.5 put in the value the stores whose copy was only unreadable, and was not given up."""
+    entries = catalog.scan(_PREFIX).items()
+    return {BlobRef(*json.loads(key.removeprefix(_PREFIX))) for key, entry in entries if not entry.value}
 
 
-def add(catalog: Catalog, unreadable: Mapping[BlobRef, Collection[str]]) -> None:
-    for refs in _shares(list(unreadable)):
-        catalog.commit(expect={}, put={_key(ref): " ".join(sorted(unreadable[ref])).encode() for ref in refs})
+def add(catalog: Catalog, refs: Sequence[BlobRef]) -> None:
+    for some in _shares(refs):
+        catalog.commit(expect={}, put={_key(ref): b"" for ref in some})
 
 
 def remove(catalog: Catalog, refs: Sequence[BlobRef]) -> None:

@@ -56,7 +56,6 @@ def serve(
     store = Store(disk, fill, own_catalog, own_disk, own_format)
     with suppress(OSError):  # A disk too full for a stamp can still be read.
         store.disk.stamp.claim()
-        disk.holders.renew(disk.precious())
     store.disk.drop_drafts(older_than=0)
     REGISTRY.register(store)  # So that the node's supervisor serves the metrics too.
     store.process = _fork_together(min(cores or MAX_PROCESSES, MAX_PROCESSES, usable_cores()))

@@ -18,26 +18,18 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, check_space
-from graphquilt.storage.blobs.holders import WRITTEN_OFF, are_all_accounted_for, written_off
 from graphquilt.storage.blobs.readings import Reading, Whole
 from graphquilt.storage.catalog.decisions import Decision
-from graphquilt.storage.catalog.disk_list import ListedDisk
 from graphquilt.storage.catalog.ownership import WrongOwnerError
-from graphquilt.storage.formats import copies_wanted
-from graphquilt.storage.transport import surplus, wire
+from graphquilt.storage.formats import copies_wanted, fewest_copies
+from graphquilt.storage.grouping import grouped
+from graphquilt.storage.transport import room, surplus, wire
 from graphquilt.storage.transport.connections import Calls, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.transport.fetch import fetch
 from graphquilt.storage.transport.links import HttpRequest
 from graphquilt.storage.transport.multiplexed import Entrance
 from graphquilt.storage.transport.placement import COPIES, Ring
-from graphquilt.storage.transport.survey import (
-    Findings,
-    holders_of_lost,
-    read_back,
-    report,
-    survey,
-    tell_of_holders,
-)
+from graphquilt.storage.transport.survey import Findings, read_back, report, survey
 
 log = logging.getLogger(__name__)
 
@@ -77,15 +69,14 @@ class ReplicatedBlobs(Blobs):
         here: Disk | None = None,
         uses_relays: bool = False,
         latest: Callable[[], Topology] | None = None,
-        listed_disks: Callable[[], set[ListedDisk]] = set,
-        given_up: Callable[[], Mapping[BlobRef, Collection[str]]] = dict,
+        given_up: Callable[[], Collection[BlobRef]] = set,
         is_reader: bool = False,
         multiplexer: socket.socket | None = None,
     ) -> None:
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker.
 
         A worker always uses relays where its own link to a store is dead. `latest` gives the topology
-        as it is now, if it can change. `listed_disks` and `given_up` read those lists from the catalog.
+        as it is now, if it can change. `given_up` reads that list from the catalog.
         A task's process is given the way to its machine's `multiplexer`.
         """
         workers = workers or {}
@@ -94,7 +85,6 @@ class ReplicatedBlobs(Blobs):
         self._entrance = Entrance(multiplexer, self._stores)
         self._here = here
         self._latest = latest
-        self._listed_disks = listed_disks
         self._given_up = given_up
         self._is_reader = is_reader
         self._uses_relays = uses_relays or here is not None
@@ -151,12 +141,17 @@ class ReplicatedBlobs(Blobs):
 
     def put(self, blob: Sealed) -> BlobRef:
         check_space(blob.ref.space)
-        # With no third machine to turn to, scratch does not wait for the second, since it can be made again.
         copies = copies_wanted(blob.ref.space, self.copies)
-        least = 1 if is_scratch(blob.ref.space) and len(self._ring.everyone) <= COPIES else copies
+        least = fewest_copies(copies)
         nodes = list(self._ring.order(blob.ref))
-        if least < copies and len(silent := self._stores.silent() & set(self._ring.everyone)) == 1:
-            nodes = [node for node in nodes if node not in silent]
+        silent = self._stores.silent().intersection(self._ring.everyone)
+        if copies > least:  # An extra copy waits for no silent node.
+            copies = min(copies, max(least, len(set(nodes) - silent)))
+        elif is_scratch(blob.ref.space) and len(self._ring.everyone) <= COPIES:
+            # With no third machine to turn to, it does not wait for the second, since it can be made again.
+            least = 1
+            if least < copies and len(silent) == 1:
+                nodes = [node for node in nodes if node not in silent]
         self._store(blob, nodes, copies, least=least)
         crash_point("put-before-return")
         return blob.ref
@@ -266,11 +261,20 @@ class ReplicatedBlobs(Blobs):
 
     def spaces(self) -> set[str]:
         found: set[str] = set()
+        self._tell(self._asking_for_spaces(found))
+        return found
+
+    def all_spaces(self) -> tuple[set[str], set[str]]:
+        unmounted = {node for node, disk in self.disks().items() if not disk}
+        found: set[str] = set()
+        unheard = self._stores.broadcast(self._asking_for_spaces(found))
+        return found, unheard | unmounted
+
+    def _asking_for_spaces(self, found: set[str]) -> Iterator[tuple[str, HttpRequest]]:
         request = HttpRequest(
             "POST", "/spaces", wire.request_body([]), lambda name: found.add(str(name, "ascii"))
         )
-        self._tell((node, request) for node in self._ring.everyone)
-        return found
+        return ((node, request) for node in self._ring.everyone)
 
     def contents(self, spaces: Collection[str]) -> list[BlobRef]:
         sizes = defaultdict[tuple[str, str], list[int]](list)
@@ -360,70 +364,18 @@ class ReplicatedBlobs(Blobs):
         self.refresh()
         return [blob for blob in survey(self._stores, self._ring, refs, deep=True) if not blob.sound]
 
-    def _hopeless(self, blobs: Iterable[Findings], *, overdue: bool) -> list[BlobRef]:
-        def is_lost(blob: Findings) -> bool:
+    def on_no_disk(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        def is_hopeless(blob: Findings) -> bool:
             answers = (blob.others.get(node, Condition.UNKNOWN) for node in self._ring.order(blob.ref))
             return all(found.is_hopeless(overdue=overdue) for found in answers)
 
-        return [blob.ref for blob in blobs if is_lost(blob)]
-
-    def _holders_of_lost(
-        self, blobs: Iterable[Findings], *, overdue: bool
-    ) -> dict[BlobRef, dict[str, list[str]]]:
-        if not (lost := self._hopeless(blobs, overdue=overdue)):
-            return {}
-        return holders_of_lost(self._stores, self._ring, lost, self._listed_disks(), overdue=overdue)
-
-    def on_no_disk(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
         if not (refs and all(self.disks().values())):
-            return []
-        return self._hopeless(self._without_a_copy(refs), overdue=overdue)
+            return self.surely_lost(refs, overdue=overdue)
+        return [blob.ref for blob in self._without_a_copy(refs) if is_hopeless(blob)]
 
-    def surely_lost(
-        self, refs: Sequence[BlobRef], *, overdue: bool, were_stored: bool = True
-    ) -> list[BlobRef]:
-        gone = self._without_a_copy(refs)
-        copies = self.copies if were_stored else 0
-        lost = {
-            ref
-            for ref, records in self._holders_of_lost(gone, overdue=overdue).items()
-            if are_all_accounted_for(records, copies_wanted(ref.space, copies))
-        }
-        if were_stored and len(lost) < len(gone):
-            given_up = self._given_up()
-            lost |= {
-                blob.ref
-                for blob in gone
-                # A copy that was unreadable is awaited again if its disk is taken away, as to be mended.
-                if blob.ref in given_up
-                and blob.corrupt.issuperset(given_up[blob.ref])
-                and (overdue or not blob.unreadable)
-            }
-        return [blob.ref for blob in gone if blob.ref in lost]
-
-    def write_off(self, stores: Collection[str], refs: Sequence[BlobRef]) -> dict[BlobRef, set[str] | None]:
-        short = [
-            blob.ref
-            for blob in survey(self._stores, self._ring, refs, deep=False)
-            if len(blob.sound) < self.copies
-        ]
-        gone = self._without_a_copy(short)
-        notes = (
-            (node, blob.ref, WRITTEN_OFF + store)
-            for blob in gone
-            for node in self._ring.likely_holders(blob.ref)
-            for store in stores
-        )
-        if deaf := tell_of_holders(self._stores, notes, self._catalog_identity()):
-            raise UnavailableError(f"{', '.join(sorted(deaf))} could not record the write-off, so repeat it")
-        lost = {
-            ref
-            for ref, records in self._holders_of_lost(gone, overdue=True).items()
-            # It may never have had more than two copies, and a holder on record may have been replaced since.
-            if len(written_off(records)) >= COPIES
-            or are_all_accounted_for(records, copies_wanted(ref.space, self.copies))
-        }
-        return {blob.ref: blob.unreadable if blob.ref in lost else None for blob in gone}
+    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        given_up = self._given_up() if refs else ()
+        return [blob.ref for blob in self._without_a_copy([ref for ref in refs if ref in given_up])]
 
     def disks(self) -> dict[str, str]:
         self.refresh()
@@ -439,7 +391,13 @@ class ReplicatedBlobs(Blobs):
         return found
 
     def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
-        surplus.trim(self._stores, self._ring, refs, self._catalog_identity(), may_trim)
+        in_the_way = room.in_the_way(self._stores, self._ring, refs)
+        for node, share in grouped((node, ref) for ref, node in in_the_way.items()).items():
+            self.repair(share, deep=False, without=[node], patient=False)  # Another disk may have room.
+        surplus.trim(self._stores, self._ring, refs, in_the_way, self._catalog_identity(), may_trim)
+
+    def is_cramped(self) -> bool:
+        return bool(room.shortages(self._stores, self._ring))
 
     def reconnect(self) -> None:
         self._stores.reconnect()
@@ -514,7 +472,7 @@ class ReplicatedBlobs(Blobs):
             reasons = "".join(f"; {call.node}: {call.error}" for call in calls[:5] if call.error)
             where = ", in two zones," if ring.zones and fewest_zones > 1 else ""
             raise UnavailableError(
-                f"waiting for {copies} storage nodes{where} that can take a copy, "
+                f"waiting for {least or copies} storage nodes{where} that can take a copy, "
                 f"and {len(holders)} of {len(self.nodes)} can{reasons}"
             )
         return holders
@@ -528,14 +486,18 @@ class ReplicatedBlobs(Blobs):
 
     def _repair(self, surveyed: Sequence[Findings], leaving: Collection[str]) -> list[BlobRef]:
         damaged = [findings for findings in surveyed if findings.lacking(self._ring) > 0 or findings.corrupt]
+        wants_extras = any(blob.lacking(self._ring) > 0 and blob.is_saved(self._ring) for blob in damaged)
+        allowances = room.allowances(self._stores, self._ring) if wants_extras else {}
+        mend = functools.partial(self._repair_one, leaving=leaving, allowances=allowances)
         with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
-            alive = list(pool.map(functools.partial(self._repair_one, leaving=leaving), damaged))
+            alive = list(pool.map(mend, damaged))
         return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
 
-    def _repair_one(self, findings: Findings, leaving: Collection[str]) -> bool:
+    def _repair_one(self, findings: Findings, leaving: Collection[str], allowances: dict[str, int]) -> bool:
         """Replace a blob's missing and corrupt copies. Returns False if no sound one can be read.
 
         A copy that has failed once may be readable again, so one is tried even if there is no other.
+        An extra copy is taken out of its store's allowance.
         """
         ref, sound, others = findings
         if not (sound or findings.corrupt or leaving):
@@ -546,6 +508,8 @@ class ReplicatedBlobs(Blobs):
         spares = [node for node in ring.order(ref) if node not in unfit]
         if len(sound) >= copies_wanted(ref.space, ring.copies):
             spares = [node for node in spares if ring.zone_of(node) not in ring.zones_of(sound)]
+        if findings.is_saved(ring):
+            spares = [node for node in spares if allowances.get(node, ref.size) >= ref.size]
         is_short = findings.lacking(ring) > 0
         # A store that has just refused to replace a copy is left alone for a while, unless it is needed.
         corrupt = findings.corrupt - (set() if is_short and not spares else self._stores.suspects())
@@ -557,10 +521,8 @@ class ReplicatedBlobs(Blobs):
             blob = Sealed(ref, whole.data)
             mended = findings._replace(sound=sound | self._overwrite(blob, corrupt))
             if (lacking := mended.lacking(ring)) > 0:
-                added = self._store(blob, spares, lacking, besides=mended.sound)
-                if not is_scratch(ref.space):
-                    notes = ((node, ref, other) for node in sound | findings.corrupt for other in added)
-                    tell_of_holders(self._stores, notes, self._catalog_identity())
+                for node in self._store(blob, spares, lacking, besides=mended.sound) & allowances.keys():
+                    allowances[node] -= ref.size
         except BlobLostError:
             return False
         except UnavailableError as error:

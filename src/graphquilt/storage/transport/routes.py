@@ -51,8 +51,8 @@ _READING_ROUTES = (
     "/blobs",
     "/audit",
     "/scrub",
-    "/losses",
     "/disk",
+    "/room",
     "/spaces",
     "/contents",
 )
@@ -252,10 +252,10 @@ class _Answer:
                     yield self._read(self._parts.whole, space, digest)
             case "/audit" | "/scrub":
                 yield from self._inspect(listing, deep=route == "/scrub")
-            case "/losses":
-                yield from self._losses(listing)
             case "/disk":
                 yield self._disk.id().encode()
+            case "/room":
+                yield b"%d %d" % self._disk.room()
             case "/spaces":
                 for space in self._disk.spaces():
                     yield space.encode()
@@ -278,8 +278,6 @@ class _Answer:
             case "/sweep":
                 space, *keep = _NAMES.validate_json(listing) or [""]
                 self._disk.sweep(space, set(keep), self._check_deletion)
-            case "/holders":
-                self._disk.holders.note(_TRIPLES.validate_json(listing))
             case "/leaving":
                 yield b"leaving" if self._disk.notice.renew() else NOTHING
             case "/release":
@@ -335,16 +333,6 @@ class _Answer:
             if deep and not is_scratch(space) and found not in (Condition.SOUND, Condition.MISSING):
                 self._store.doubts.doubt_the_others()
             yield found.value
-
-    def _losses(self, listing: bytes) -> Parts:
-        """A disk may be swapped or rolled back at any moment, so it must be the same before and after."""
-        items = _NUMBERED.validate_json(listing)
-        blobs = [(space, digest) for space, digest, _ in items]
-        disk, holders = self._disk.id(), self._disk.holders.of(blobs)
-        for space, digest, size in items:
-            yield self._look_for(space, digest, size, deep=True).value
-        is_same = (disk, holders) == (self._disk.id(), self._disk.holders.of(blobs))
-        yield to_json([disk if is_same else "", holders])
 
 
 def _with_one_checksum(stored: memoryview, count: int) -> memoryview:

@@ -1,4 +1,5 @@
-"""Removes the further copies that a late put, a store's absence or a move to another zone leaves behind.
+"""Removes the further copies that a late put, a store's absence or a move to another zone leaves behind,
+and the extra ones that must make `room`.
 
 A request to delete may arrive long after it was decided, when that copy has become one of the last. So the
 store gives a *warrant* first, and deletes only within `WARRANT_SECONDS` of that, by its own clock. With the
@@ -9,7 +10,7 @@ whenever a copy goes, two others were there moments before, and nobody else was 
 import secrets
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Final
 
 from graphquilt.errors import UnavailableError
@@ -19,7 +20,7 @@ from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
 from graphquilt.storage.transport.placement import Ring
-from graphquilt.storage.transport.survey import Findings, find_strays, survey, tell_of_holders
+from graphquilt.storage.transport.survey import Findings, find_strays, survey
 
 WARRANT_SECONDS: Final = 10.0
 _BLOBS_PER_WARRANT: Final = 500
@@ -42,33 +43,36 @@ class Warrants:
 
 
 def trim(
-    stores: StoreConnections, ring: Ring, refs: Sequence[BlobRef], catalog: str, may_trim: Callable[[], bool]
+    stores: StoreConnections,
+    ring: Ring,
+    refs: Sequence[BlobRef],
+    in_the_way: Mapping[BlobRef, str],
+    catalog: str,
+    may_trim: Callable[[], bool],
 ) -> None:
-    """Remove one copy of each precious blob that has too many."""
-    refs = [ref for ref in dict.fromkeys(refs) if not is_scratch(ref.space)]
+    """Remove the copies that are `in_the_way`, and one of each other precious blob that has too many."""
+    refs = [ref for ref in dict.fromkeys(refs) if not (is_scratch(ref.space) or ref in in_the_way)]
     listed = survey(stores, ring, refs, deep=False, quick=True)
     find_strays(stores, ring, listed, deep=False, skipping=stores.silent())
     plentiful = [blob.ref for blob in listed if blob.lacking(ring) < 0]
     surplus = [
-        (_least_needed(ring, blob), blob.ref)
-        for blob in survey(stores, ring, plentiful, deep=True, patient=False)
-        if blob.lacking(ring) < 0
+        (in_the_way.get(blob.ref) or _least_needed(ring, blob), blob.ref)
+        for blob in survey(stores, ring, [*in_the_way, *plentiful], deep=True, patient=False)
+        if blob.ref in in_the_way or blob.lacking(ring) < 0
     ]
+
+    def can_spare(blob: Findings, node: str) -> bool:
+        if blob.ref in in_the_way:
+            return blob.is_saved(ring)
+        return blob._replace(others=blob.others | {node: Condition.MISSING}).lacking(ring) <= 0
+
     for node, share in wire.shares(surplus, _BLOBS_PER_WARRANT):
         if not (warrant := _take_warrant(stores, node, catalog)):
             continue
         if not may_trim():
             return
         elsewhere = survey(stores, ring, share, deep=False, patient=False, without=[node])
-        spare = [
-            blob
-            for blob in elsewhere
-            if blob._replace(others=blob.others | {node: Condition.MISSING}).lacking(ring) <= 0
-        ]
-        if tell_of_holders(
-            stores, ((node, ref, other) for ref, sound, _ in spare for other in sound), catalog
-        ):
-            continue
+        spare = [blob for blob in elsewhere if can_spare(blob, node)]
         items = [(blob.ref.space, blob.ref.digest, warrant) for blob in spare]
         stores.broadcast([(node, HttpRequest("POST", "/trim", wire.request_body(items), catalog=catalog))])
 

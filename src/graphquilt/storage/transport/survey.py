@@ -1,6 +1,5 @@
 """Finds out which storage nodes hold each of many blobs."""
 
-import json
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import filterfalse, islice, pairwise
@@ -9,8 +8,7 @@ from typing import NamedTuple
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies
-from graphquilt.storage.catalog.disk_list import ListedDisk
-from graphquilt.storage.formats import copies_wanted
+from graphquilt.storage.formats import copies_wanted, fewest_copies
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
@@ -48,7 +46,7 @@ class Findings(NamedTuple):
         return max(lacking, zones_wanted - len(held)) if len(held) < zones_wanted else lacking
 
     def is_saved(self, ring: Ring) -> bool:
-        wanted = copies_wanted(self.ref.space, ring.copies)
+        wanted = copies_wanted(self.ref.space, fewest_copies(ring.copies))
         zones = min(wanted, ring.fewest_zones(self.ref))
         return len(self.sound) >= wanted and len(ring.zones_of(self.sound)) >= zones
 
@@ -84,7 +82,7 @@ def survey(
     if not quick:
         reaches.append(len(ring.everyone))
     for asked, reach in pairwise(reaches):
-        # A precious blob may have a third copy, to be mended if it is corrupt, and otherwise removed.
+        # A precious blob may have a surplus copy, to be mended if it is corrupt, and otherwise removed.
         seeks_spares = asked < ring.reach
         short = (b for b in blobs if b.lacking(ring) > 0 or (seeks_spares and not is_scratch(b.ref.space)))
         pairs = ((node, blob) for blob in short for node in islice(order(blob.ref), asked, reach))
@@ -132,53 +130,6 @@ def find_strays(
         ]
         nodes -= stores.broadcast(requests, least_progress=_TRICKLE_BYTES)
     stores.broadcast(_requests(strays, deep=deep), deep=deep)
-
-
-def holders_of_lost(
-    stores: StoreConnections,
-    ring: Ring,
-    refs: Sequence[BlobRef],
-    disks: set[ListedDisk],
-    *,
-    overdue: bool,
-) -> dict[BlobRef, dict[str, list[str]]]:
-    """The blobs of which none of these disks will ever give a sound copy, with each store's known holders.
-
-    A disk never answers for its store's earlier starts, since it may be a snapshot.
-    """
-    nodes = {disk.store for disk in disks}.intersection(ring.everyone)
-    shares = list(wire.shares((node, ref) for node in nodes for ref in refs))
-    replies: list[list[memoryview]] = [[] for _ in shares]
-    requests = []
-    for (node, share), parts in zip(shares, replies, strict=True):
-        body = wire.request_body([(ref.space, ref.digest, ref.size) for ref in share])
-        requests.append((node, HttpRequest("POST", "/losses", body, parts.append)))
-    if stores.broadcast(requests, deep=True):
-        return {}
-
-    hopeless: dict[BlobRef, dict[ListedDisk, list[str]]] = {ref: {} for ref in refs}
-    for (node, share), (*conditions, last) in zip(shares, replies, strict=True):
-        disk, holders = json.loads(bytes(last))
-        for ref, condition, names in zip(share, conditions, holders, strict=True):
-            if (found := _CONDITIONS[bytes(condition)]).is_hopeless(overdue=overdue):
-                hopeless[ref][ListedDisk(node, disk)] = [*names, node] if found.copies.corrupt else names
-
-    return {
-        ref: {disk.store: names for disk, names in records.items()}
-        for ref, records in hopeless.items()
-        if records.keys() >= disks
-    }
-
-
-def tell_of_holders(
-    stores: StoreConnections, notes: Iterable[tuple[str, BlobRef, str]], catalog: str
-) -> set[str]:
-    """Each note is a node to tell, a blob, and a holder of it. Returns the nodes that did not listen."""
-    pairs = ((node, (ref.space, ref.digest, holder)) for node, ref, holder in notes)
-    return stores.broadcast(
-        (node, HttpRequest("POST", "/holders", wire.request_body(share), catalog=catalog))
-        for node, share in wire.shares(pairs)
-    )
 
 
 def report(stores: StoreConnections, failed: Collection[tuple[str, BlobRef]]) -> None:

@@ -1,0 +1,48 @@
+# Only an operator gives a blob up, and by name
+
+**The problem.** A night did without a blob once the stores' histories proved it lost: a list of every start of every disk, a file of holders on each, and write-offs by store. Each proof was patched in turn (kn13, op3, we1, ta3).
+It still gave up what a resumed store had had (sw1), and waited for stores that had only restarted (op4). Those two pull in opposite directions, on disks that look the same.
+
+| Option | Verdict |
+|---|---|
+| The catalog has the holders of each blob | Sound, but a commit for every repair and trim |
+| Go on by itself if all the copies are there and damaged | A repair may have put a further one on a disk that is late. That is sw1 again, with one more fault |
+| Go on without, and hold the night | The same ID would have other vectors than if the disk had come a minute sooner |
+| **`cluster lost` names the blobs, and `cluster accept-loss` takes the names** | Taken |
+
+A blob is surely lost if it is named and has no sound copy now. So a copy that returns is used at once, and the leader then drops the name. The keys are those of 0.5's write-offs, which therefore hold.
+One with an unreadable copy was conditional there, and now counts as not given up. `cluster write-off` only ends the wait for a volume.
+
+**What went:** the holders' files and their two routes, the list of starts with the leader's pass over it, and the write-off's verdicts.
+
+**kn29.** What can be made again with the same bytes waits for no operator: scratch, the cache, a snapshot and a run's own partitions. The cache's index used to, and no longer does.
+The previous run's vectors cannot be, since they depend on every night before. Two replaced stores of four now lose none of them. With two copies the night waits, which the limits say.
+
+**Two other uses of the old proof** now believe the disks that are there, once all of them answer.
+
+- A refresh fails if a blob that it shares is on none. It used to be published while the loss was unproved.
+- An abandoned upload is deleted if no disk has either of its confirmations. The list only put that off until the leader's next pass, 5 s later, and a disk that returns brings its own confirmation with its copies.
+
+## Cancel
+
+`cancel` exited 0 though two silent stores (wb2) or a completion (wb5) had made it keep everything. It now lists the spaces on every node after its sweep, for up to 5 s, and exits 1 unless all answer and none is the run's.
+That also showed that a run which was cancelled during its snapshot kept the copy of its input, since nothing tied that space to its ID. The submission now notes it.
+
+It still cannot see the scratch on Dask's or Ray's workers, for which it has no address.
+
+## The fault tests that were replaced
+
+| Was | Is |
+|---|---|
+| `test_write_offs.py`: outlasts the other stores; turns up again; no run keeps it; inputs of a table | The same scenes in `test_accepted_losses.py` |
+| ... after a power cut; stores taken out, repeated; `copies` raised; an earlier holder replaced; op4 | `test_one_acceptance_frees_the_night_and_can_be_repeated`. The verdict no longer reads `copies` or holders |
+| ... a third store that went back; started from a snapshot; sw1 | `test_writing_stores_off_spares_what_another_had_before_it_went_back` |
+| ... waited for until both disks are written off | `test_only_the_named_blobs_that_have_no_copy_are_given_up` |
+| ... three of an unreadable copy | `test_an_unreadable_copy_is_waited_for_until_its_blob_is_named`, `test_nothing_is_deleted_and_a_copy_that_returns_is_used` |
+| kn29 | `test_two_disks_that_are_lost_together_lose_nothing_and_stop_no_night` |
+| `test_a_cluster_whose_stores_all_answer_does_not_wait_for_what_none_of_them_has` | `test_a_cluster_goes_on_without_damaged_blobs_once_they_are_named`. The night now waits first |
+| `test_failing_disks.py`, `late_volumes.py`, `test_a_night_waits_for_two_disks_that_went_together` | The same scenes. Every "not lost" stands, and "lost" now takes the name, or is asked of `on_no_disk` |
+| A store remembers an earlier version's blobs; restarted stores can tell of a loss; a missing disk is dropped; a fleet's restart costs few commits | None: they tested the holders and the list of starts |
+| `test_a_graph_is_spared_while_the_stores_that_may_confirm_it_are_away` | The same, less the assertion that a dead upload also stays until the leader's pass |
+| wb2, wb5, and exit 0 in `test_unknown_runs.py` | `test_cancelling.py`, and exit 1 wherever work is kept |
+| Both checkers: a cancel exits 1 only without a catalog | Also during any fault, if it says that it took effect. It then counts as proof that the run is cancelled |

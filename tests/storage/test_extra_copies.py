@@ -1,0 +1,114 @@
+"""A third copy is made wherever it can be, and nothing waits for it."""
+
+from contextlib import closing
+from unittest.mock import Mock
+
+import pytest
+
+from graphquilt.driver.schedule import Schedule
+from graphquilt.errors import UnavailableError
+from graphquilt.runs import unknown
+from support.services import NODE, Stores, eventually
+from tests.storage.test_zones import FULL, client, put_some
+
+SMALL_DISK = """
+import pathlib, shutil, sys, types
+def usage(_, folder=pathlib.Path(sys.argv[2])):
+    others = folder.with_suffix(".taken")
+    taken = int(others.read_text()) if others.exists() else 0
+    taken += sum(file.stat().st_size for file in folder.glob("run/*"))
+    return types.SimpleNamespace(total=1_000_000, free=1_000_000 - taken)
+shutil.disk_usage = usage
+"""
+"""It takes 800 kB of blobs, less the bytes that a file beside its folder names."""
+
+
+@pytest.fixture
+def four(tmp_path, authority):
+    with closing(Stores(tmp_path, authority, 4, cores=1)) as stores:
+        yield stores
+
+
+def restart(nodes, prelude=""):
+    for node in nodes:
+        node.command[2] = prelude + NODE
+        node.restart()
+
+
+def counts(stores, refs):
+    return {len(stores.holders(ref)) for ref in refs}
+
+
+@pytest.mark.parametrize("fault", ["down", "full"])
+def test_two_copies_save_a_blob_and_the_third_is_made_later(four, fault):
+    unfit = four.nodes[:2]
+    if fault == "full":
+        restart(unfit, FULL)
+    else:
+        for node in unfit:
+            node.kill()
+    refs = put_some(blobs := client(four, "", 3))
+    assert counts(four, refs) == {2}
+    assert blobs.secure(refs) == []
+    assert Schedule._secure(Mock(_fleet=Mock(blobs=blobs, engine=Mock(machines=dict))), refs) == ([], [])
+    restart(unfit)
+    assert client(four, "", 3).repair(refs, deep=False) == []
+    assert counts(four, refs) == {3}
+
+
+def test_no_put_waits_for_the_stores_that_are_known_to_be_silent(four):
+    hasty = four.client()
+    hasty.include(four.urls, {}, {}, 3)
+    for node in four.nodes[:2]:
+        node.pause()
+    eventually(lambda: hasty.put_sections("run", [b"first"]) and len(hasty._stores.silent()) == 2)
+    hasty._stores.timing = client(four, "")._stores.timing
+    assert counts(four, put_some(hasty)) == {2}
+
+
+def test_one_copy_never_does_where_three_are_wanted(four):
+    for node in four.nodes[:3]:
+        node.kill()
+    with pytest.raises(UnavailableError, match="waiting for 2 storage nodes"):
+        client(four, "", 3).put_sections("run", [b"precious"])
+
+
+def test_two_silent_stores_may_hide_a_blob_that_should_have_three_copies(four):
+    for node in four.nodes[:2]:
+        node.kill()
+    spaces = {"run-1-publish", "run-2-publish"}
+    assert unknown.held_work(client(four, "", 3), spaces, held={"run-1"}) == spaces
+
+
+def take(nodes, size):
+    for node in nodes:
+        node.folder.with_suffix(".taken").write_text(str(size))
+
+
+def test_third_copies_leave_a_margin_and_give_way_when_it_is_used_up(four):
+    restart(four.nodes, SMALL_DISK)
+    refs = [client(four, "").put_sections("run", [bytes([n]) * 25_000], n) for n in range(48)]
+    blobs = client(four, "", 3)
+    assert blobs.repair(refs, deep=False) == []
+    assert counts(four, refs) == {2, 3} and not blobs.is_cramped()
+
+    take(four.nodes, 70_000)
+    assert blobs.is_cramped()
+    blobs.trim(refs, lambda: True)
+    blobs.repair(refs, deep=False)
+    assert not blobs.is_cramped()
+
+    take(four.nodes, 700_000)
+    for _ in range(3):
+        blobs.trim(refs, lambda: True)
+    assert counts(four, refs) == {2}, "however full the disks are"
+
+
+def test_a_full_disks_copies_are_moved_if_another_has_room(four):
+    restart(four.nodes[:1], SMALL_DISK)
+    blobs = client(four, "", 3)
+    refs = [blobs.put_sections("run", [bytes([n]) * 25_000], n) for n in range(24)]
+    take(four.nodes[:1], 500_000)
+    assert blobs.is_cramped()
+    eventually(lambda: blobs.trim(refs, lambda: True) or not blobs.is_cramped())
+    assert counts(four, refs) == {3}
