@@ -409,7 +409,7 @@ def test_a_leader_confirms_a_stored_graph_whose_confirmation_it_does_not_find(le
 def test_a_run_that_waits_has_leftovers_and_surplus_copies_freed(ledger, elect, monkeypatch, waiting_for):
     monkeypatch.setattr(retention, "clean_up", clean_up := Mock())
     monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(all_kept=list))
-    run, term, blobs = queue(ledger, 1), elect(), Mock()
+    run, term, blobs = queue(ledger, 1), elect(), Mock(is_cramped=lambda: False)
     Recorder(ledger, run, term.fence).write([], [], Progress(waiting_for=waiting_for))
     leader = leader_duties(ledger, blobs, term)
     leader._driver = Mock()
