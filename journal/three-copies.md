@@ -23,7 +23,16 @@ Accepting two when the third put fails is not enough. A cluster that fitted with
 
 Such a copy is first moved, if another disk has room. It goes under a warrant, as a surplus one does, after two others have been read.
 
-MEASURED
+## On real processes
+
+Each was run once, on one busy machine.
+
+| Scene | Result |
+|---|---|
+| Twelve stores in three zones, with `copies` unset. Two vanish with their disks 2 s apart, during a night | 10 of 101 published blobs were on both. None was lost, all were whole after 6 s, and `verify` passed |
+| A cluster of 0.5 with four stores is started by this version | Its blobs got their third copies unasked |
+| Four disks of 60 MB, with 24 uploads in three copies, are filled to the brim by another file | The next night was published. 35 blobs had given up a copy, `cluster status` warned, and all had three again 13 s after that file went |
+| The same with one upload, in one blob of 14 MB | The night waited until its deadline. Every blob was down to two copies, and three disks were still full, so two copies did not fit either |
 
 **What is left.** A put makes its third copy whatever the margin, so an upload that fits only twice waits for room. A night needs over ten times its input, so none would have fitted either.
 The round that makes the third copies after an upgrade does not hurry a blob that loses a disk meanwhile.

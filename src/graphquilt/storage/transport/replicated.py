@@ -374,8 +374,9 @@ class ReplicatedBlobs(Blobs):
         return [blob.ref for blob in self._without_a_copy(refs) if is_hopeless(blob)]
 
     def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
-        given_up = self._given_up() if refs else ()
-        return [blob.ref for blob in self._without_a_copy([ref for ref in refs if ref in given_up])]
+        gone = [blob.ref for blob in self._without_a_copy(refs)]
+        given_up = self._given_up() if gone else ()
+        return [ref for ref in gone if ref in given_up]
 
     def disks(self) -> dict[str, str]:
         self.refresh()
