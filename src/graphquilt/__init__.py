@@ -59,8 +59,9 @@ def embed(
     date: "str | datetime.date | None" = None,
     window: "str | datetime.timedelta | None" = None,
     backfill: bool = False,
-    # `Submission` says what these three gain, why they are off and when to turn them on.
+    # `Submission` says what these four gain, why they are off and when to turn them on.
     fresh: bool = False,
+    forget: bool = False,
     incremental: bool = False,
     reread: bool = False,
     promote: bool = True,
@@ -87,6 +88,7 @@ def embed(
         window: Keep only the edges of so long up to the date, such as "90d". A day is included whole.
         backfill: Use nothing that is later than the date, and leave the current run alone.
         fresh: Ignore the previous run.
+        forget: Train from nothing, in the previous run's space, so as to leave no trace of erased rows.
         incremental: Train only the nodes that are new or changed, as a quick refresh between nights.
         reread: Read every file, and use no graph kept from the last run. The vectors are the same.
         promote: If false, the run is held, and readers do not get it until `graphquilt promote`.
@@ -119,7 +121,8 @@ def embed(
         source=Table(edges) if is_plain_path else rereadable(edges),
         run_id=new_run_id() if run_id is None else run_id,
         overrides=settings,
-        fresh=fresh or not (named or incremental or backfill),
+        fresh=fresh or not (named or forget or incremental or backfill),
+        forget=forget,
         incremental=incremental,
         reread=reread,
         promote=promote,

@@ -22,6 +22,7 @@ from graphquilt.errors import (
 from graphquilt.home import Config, Home
 from graphquilt.progress import say, showing_progress
 from graphquilt.published.export.options import ExportOptions
+from graphquilt.runs import forgetting
 from graphquilt.runs.copies import SNAPSHOT_LOST
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportStatus
@@ -116,6 +117,8 @@ def carried_out(
         if record.facts and record.facts.census:
             for line in record.facts.census.skipped:
                 say(line)
+        for line in forgetting.news(record.id, forgot=record.forgot, due=forgetting.due_date(record)):
+            say(line)
         if scheduler:  # This machine may have begun a run alone, and retention now sees only the workers.
             sweep_local_scratch(ledger, blobs)
         current = submitter.current()

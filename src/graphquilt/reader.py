@@ -108,6 +108,8 @@ class Run(Analyses):
         self.chosen = Chosen(record, self._pin.home.generation)
         self.id = record.id
         self.digest = record.facts.digest
+        self.forgot = record.forgot
+        """Whether it was trained from nothing to forget erased rows, so that every vector has moved."""
         self.manifest = Manifest.read(self.blobs, record.manifest)
         self._manifest_ref = record.manifest
         self.types = {kind.name: kind for kind in self.manifest.types}

@@ -33,8 +33,11 @@ def night(folder, name, edges, *previous, secret=0, partitions=4):
 
 
 def leaning(done, kept):
+    return leaning_of(by_id(done)[0], kept)
+
+
+def leaning_of(vectors, kept):
     """How much nearer the people are to their secret communities than what they have kept explains."""
-    vectors, _ = by_id(done)
     means = vectors[:NODES].reshape(COMMUNITIES, 100, -1).mean(axis=1)
     people, items = np.hstack(kept)
     explained = np.zeros((COUNT, vectors.shape[1]))

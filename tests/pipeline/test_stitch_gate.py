@@ -77,7 +77,11 @@ def two_thirds_noise(vectors):
     return np.where(np.arange(len(vectors))[:, None] % 3, SPOILS["noise"](vectors), vectors)
 
 
-@pytest.mark.parametrize("spoil", [SPOILS["noise"], two_thirds_noise])
+def one_reversed(vectors):
+    return np.vstack([vectors[:-1], -vectors[-1:]])
+
+
+@pytest.mark.parametrize("spoil", [SPOILS["noise"], two_thirds_noise, one_reversed])
 def test_a_fault_that_passes_leaves_no_trace(sound, spoil):
     with while_smoothing(spoil, times=1):
         assert sound.perform("last_stitch", 1) == sound.results["last_stitch"][1]
@@ -102,6 +106,26 @@ def test_a_partition_is_refused_if_only_some_of_its_nodes_are_wrecked(sound, wre
 
     with (while_smoothing if step == "last_stitch" else while_training)(spoil):
         assert sound.perform(step, 1).refusal
+
+
+def test_a_last_round_with_a_fourteenth_of_its_vectors_replaced_by_noise_is_refused(sound):
+    def spoil(vectors):
+        vectors[::14] = SPOILS["noise"](np.ascontiguousarray(vectors[::14]))
+        return vectors
+
+    with while_smoothing(spoil):
+        assert sound.again("last_stitch").refusal
+
+
+@pytest.mark.parametrize("during", [while_smoothing, while_training])
+@pytest.mark.parametrize("wreck", ["noise", "rotated"])
+def test_one_wrecked_node_is_enough_to_refuse_the_last_round(sound, wreck, during):
+    def spoil(vectors):
+        vectors[-2:-1] = SPOILS[wreck](vectors[-2:-1])
+        return vectors
+
+    with during(spoil):
+        assert "left 1 node(s) far from their places" in sound.perform("last_stitch", 1).refusal
 
 
 @pytest.mark.parametrize("attempt", stitch.ATTEMPTS[2:], ids=lambda attempt: attempt.name)

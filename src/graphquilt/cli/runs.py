@@ -55,8 +55,12 @@ def run(
     seed: Annotated[int | None, Option(help="Seeds every random choice.")] = None,
     max_alignment_error: Annotated[float | None, Option(help="The gate's threshold.")] = None,
     as_of: Annotated[str | None, Option(help="Reckon the ages of edges from this date.")] = None,
-    # `Submission` says what these three gain, why they are off and when to turn them on.
+    # `Submission` says what these four gain, why they are off and when to turn them on.
     fresh: Annotated[bool, Option("--fresh", help="Ignore the previous run.")] = False,
+    forget: Annotated[
+        bool,
+        Option("--forget", help="Train from nothing, in the same space, to leave no trace of erased rows."),
+    ] = False,
     incremental: Annotated[
         bool, Option("--incremental", help="Train only new and changed nodes, as a quick refresh.")
     ] = False,
@@ -114,6 +118,7 @@ def run(
         run_id=new_run_id() if run_id is None else run_id,
         overrides={name: value for name, value in flags.items() if value is not None},
         fresh=fresh,
+        forget=forget,
         incremental=incremental,
         reread=reread,
         promote=not no_promote,
@@ -180,6 +185,7 @@ def runs(home: HomeOption, as_json: JsonOption = False) -> None:
             "seconds": round(seconds[record.id], 1),
             "nodes": record.facts.nodes if record.facts else None,
             "continues": record.builds_on,
+            "forgot": record.forgot,
         }
         for record in records
     ]

@@ -11,6 +11,7 @@ from typer import echo
 from graphquilt.pipeline.facts import Recall
 from graphquilt.progress import warning
 from graphquilt.runs.exporting.records import ExportStatus
+from graphquilt.runs.forgetting import news
 from graphquilt.runs.status import RunStatus
 
 
@@ -24,6 +25,8 @@ def print_status(status: RunStatus) -> None:
         echo(f"its date is {status.date}")
     if status.newest_edge:
         echo(f"its newest edge is of {status.newest_edge}")
+    for line in news(status.run_id, forgot=status.forgot, due=status.forget_due):
+        echo(line)
     if status.state == "running":
         for concern in status.concerns:
             echo(warning(concern))

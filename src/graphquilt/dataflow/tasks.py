@@ -11,12 +11,13 @@ from typing import Annotated, Any, Final, Literal, NamedTuple, TypeAlias
 
 from pydantic import BeforeValidator, Field
 
+from graphquilt.dataflow.debt import Debt
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.settings import Frozen, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 Stage: TypeAlias = Literal["snapshot", "index", "frame", "cut", "pack", "train", "align", "stitch", "publish"]
-Continuation: TypeAlias = Literal["incremental", "full", "space", "none"]
+Continuation: TypeAlias = Literal["incremental", "full", "forget", "space", "none"]
 
 PARTITION_STEP: Final = "train"
 """The name of the saved step, by which its receipts are found where no plan is at hand."""
@@ -53,8 +54,10 @@ class RunSpec(Frozen):
     continuation: Annotated[Continuation, BeforeValidator(_as_named_today)] = "full"
     """How the previous run is built on. A step revises this if the graph has changed much, or is another.
 
-    With "space" the run is trained from nothing, and takes over only the previous run's orientation.
+    With "space" the run is trained from nothing, and takes over only the previous run's orientation. So it
+    is with "forget", which is checked against that run and takes its place like any night.
     """
+    debt: Debt = Debt()
     previous_end: int | None = None
     """The time of the previous run's newest edge. A graph that ends well before it does not continue it."""
     previous_is_later: bool = False
@@ -77,6 +80,15 @@ class RunSpec(Frozen):
         return self.previous is not None and self.continuation in ("incremental", "full")
 
     @property
+    def forgets(self) -> bool:
+        return self.previous is not None and self.continuation == "forget"
+
+    @property
+    def follows(self) -> bool:
+        """Whether its input must carry on from the previous run's."""
+        return self.continues or self.forgets
+
+    @property
     def keeps_cut(self) -> bool:
         """Whether each node starts in its partition of the previous run."""
         return self.continues and not self.recut
@@ -94,7 +106,7 @@ class RunSpec(Frozen):
     @property
     def is_turned(self) -> bool:
         """Whether the trained vectors are rotated onto the previous run's."""
-        return self.previous is not None and self.continuation in ("full", "space")
+        return self.previous is not None and self.continuation in ("full", "forget", "space")
 
     @property
     def splits_to_read(self) -> int:

@@ -116,7 +116,7 @@ class Recorder:
             if not (start := promotion.new_start(self._ledger, run)):
                 return run
             expect = {LEADER: self._fence, run_key(start.run.record.id): start.run.revision}
-            if not self._ledger.change(stored, expect=expect, **continuing(run, start)):
+            if not self._ledger.change(stored, expect=expect, **continuing(self._ledger, run, start)):
                 self._check_leading()
 
     def write(

@@ -3,6 +3,8 @@
 A *witness* is a sampled node, with its vector and the mean of its neighbours' from before a round of
 training. Afterwards it should be nearer to one of those than the other witnesses are. Noise, a shuffle, a
 rotation and a collapse all score about 1, whatever the graph's shape and however small the partition is.
+
+Nothing mends what the last round spoils, so there every node is also followed by itself: see `wrecked`.
 """
 
 from typing import NamedTuple, Self
@@ -10,8 +12,8 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
-from graphquilt.kernels.linalg import multiply, row_dots, unit
+from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
+from graphquilt.kernels.linalg import lengths, multiply, row_dots, unit
 from graphquilt.kernels.top_k import Targets
 from graphquilt.method import handles, routing, tuning
 from graphquilt.method.arcs import Arcs
@@ -68,6 +70,17 @@ class Witnesses(NamedTuple):
         if codes.shape[1] == quantization.WIDTH_8:
             return unit(quantization.decode(theirs))
         return unit(fixed_point.as_floats(fixed_point.from_coarse(theirs)))
+
+
+def wrecked(before: I8, after: I8, model: Model, nodes: I64, arcs: Arcs, among: I32) -> I32:
+    """Those of these rows that are now near neither their own vectors nor their neighbours in the model.
+
+    A sound node stays, or moves towards its neighbours. A random vector is so near to either once in 10^9.
+    """
+    has_stayed = row_dots(before, after) > tuning.NEAR_ENOUGH * lengths(before) * lengths(after)
+    moved = among[~has_stayed[among]]
+    around = unit(arcs.of_nodes(moved).normalised(handles.damping(nodes)).sums(model.table))
+    return moved[~(row_dots(unit(fixed_point.as_floats(after[moved])), around) > tuning.NEAR_ENOUGH)]
 
 
 def distance(vectors: F32, before: F32) -> float:

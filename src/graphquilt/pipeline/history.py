@@ -10,12 +10,14 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from graphquilt.dataflow import Facts, Task
+from graphquilt.dataflow.transport import unpack_sections
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures, tuning
 from graphquilt.method.arcs import MOST_ARCS
 from graphquilt.method.degrees import Degrees
+from graphquilt.method.row_counts import Recount, RowCounts
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
@@ -109,6 +111,8 @@ class Changes(Frozen):
     """In the signatures of those that had edges."""
     without_checksums: int
     """The nodes that last night had, if it was made by a version up to 0.3."""
+    lost_rows: int
+    """Those that have lost a row other than by expiry. Any may have, after a run of 0.5 or earlier."""
 
     @property
     def are_few(self) -> bool:
@@ -119,6 +123,9 @@ class Changes(Frozen):
         """Whether most of last night's graph is still there, however much has joined it."""
         is_there = 2 * (self.nodes - self.new) >= nodes_last_night
         return is_there and 2 * self.agreeing_lanes > signatures.LANES * self.had_edges > 0
+
+    def show_the_same_graph(self, last: Outline) -> bool:
+        return self.are_few or self.have_only_added(sum(kind.nodes for kind in last.types))
 
 
 class _Before(NamedTuple):
@@ -134,6 +141,7 @@ class _Before(NamedTuple):
     baselines: I64
     lacks_checksum: Mask
     was_idle: Mask
+    lost_rows: Mask
 
     @classmethod
     def of_new_nodes(cls, count: int) -> "_Before":
@@ -150,6 +158,7 @@ class _Before(NamedTuple):
             baselines=np.zeros(count, np.int64),
             lacks_checksum=np.zeros(count, np.bool_),
             was_idle=np.zeros(count, np.bool_),
+            lost_rows=np.zeros(count, np.bool_),
         )
 
 
@@ -184,11 +193,17 @@ class Night(Facts):
 
 
 def compare_with_last_run(
-    task: Task, keys: Keys, types: dict[str, bool], by_relation: Degrees, signed: Signed, survey: Survey
+    task: Task,
+    keys: Keys,
+    types: dict[str, bool],
+    by_relation: Degrees,
+    signed: Signed,
+    survey: Survey,
+    recount: Recount,
 ) -> tuple[History, Changes]:
     """For the nodes of one shard, which have these degrees and signatures tonight."""
     degrees = by_relation.of()
-    before = _find(task, keys, types, survey)
+    before = _find(task, keys, types, survey, recount)
     new = before.rows == NEW
     rewired = new | (degrees != before.degrees)
     rewired |= signatures.have_other_edges(before.checksums, signed.checksums)
@@ -226,6 +241,7 @@ def compare_with_last_run(
         lost_all_edges=(with_edges & (degrees == 0)).sum(),
         agreeing_lanes=agreeing[with_edges].sum(),
         without_checksums=before.lacks_checksum.sum(),
+        lost_rows=before.lost_rows.sum(),
     )
     history = History(
         tables=before.tables,
@@ -259,13 +275,14 @@ def _controls(task: Task, unchanged: I64) -> I64:
     return unchanged[np.arange(count) * len(unchanged) // max(count, 1)]
 
 
-def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Before:
+def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey, recount: Recount) -> _Before:
     """Look the keys up in the last run. Only its shards that cover the same hashes as this one are read."""
     found = _Before.of_new_nodes(len(keys))
     if task.spec.previous is None:
         return found
     manifest = last_run(task)
-    survey.compare_with(manifest.types, read_relations(task.blobs, task.spec.previous))
+    relations = read_relations(task.blobs, task.spec.previous)
+    survey.compare_with(manifest.types, relations)
     shards = layout(task.spec).shards
     old_code_of = {(kind.name, kind.textual): code for code, kind in enumerate(manifest.types)}
     old_codes = np.array([old_code_of.get(kind, len(old_code_of)) for kind in types.items()], np.int32)
@@ -300,6 +317,9 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Be
                 found.baselines[known] = np.frombuffer(summed[2], np.int64)[rows]
             if summed[3:]:
                 found.timings[known] = np.frombuffer(summed[3], np.int32)[rows]
+            found.lost_rows[known] = not summed[4:] or recount.have_lost_rows(
+                known, unpack_sections(RowCounts, summed[4:5]).rows, rows, relations, manifest.reach
+            )
             is_first = number * shards // count == task.index
             survey.add(entries.keys.types, degrees, known=known, rows=rows, is_first=is_first)
             if is_first:

@@ -16,6 +16,7 @@ from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.quantization import Codes8, decode
 from graphquilt.method.bias import TEMPERATURE, Ranking
 from graphquilt.method.degrees import Degrees
+from graphquilt.method.expiry import Reach
 from graphquilt.method.recency import UNDATED
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -93,6 +94,7 @@ class Outline(Frozen):
     unseen: BlobRef | None = None
     spare_unseen: tuple[int, ...] = ()
     latest: int = UNDATED
+    reach: Reach = Reach()
     ranking: Ranking = Ranking(temperature=TEMPERATURE)
     has_axes: bool = False
     """Whether the manifest's last section but one has them: see `published.axes`."""
@@ -131,6 +133,8 @@ class Manifest(Frozen):
     """Only version 0.4 wrote this. Its last number is no higher than that threshold."""
     latest: int = UNDATED
     """The edges after this time will be the next night's newest: see `holdout.Period`."""
+    reach: Reach = Reach()
+    """By which the next night tells which rows have expired."""
     statistics: dict[str, JsonValue] = Field(default_factory=dict)
     """Figures about the graph and the run, which no reader needs."""
 

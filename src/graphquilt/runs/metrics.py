@@ -46,6 +46,7 @@ class RunMetrics(Collector):
         yield _gauge("current_run_edges", "Rows of edges of the current run.", run.facts.edges)
         if run.newest_edge is not None:
             yield _gauge("current_run_newest_edge_timestamp_seconds", "Its newest edge.", run.newest_edge)
+        yield _gauge("current_run_forgot", "1 if it forgot, which moves every vector.", run.forgot)
         if run.facts.drift is not None:
             yield _gauge("current_run_drift", "Its drift from the run that it continues.", run.facts.drift)
         if run.facts.holdout is not None:

@@ -239,6 +239,10 @@ def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks
     if unrelated and run.state == "running" and not run.facts and new_start(ledger, run):
         unrelated = None
     ours = replace(_figures(ledger, run), unrelated=unrelated)
+    if run.forgot:
+        ours = replace(
+            ours, drift=None if run.has_jumped_in_place else ours.drift, drift_by_type={}, moved={}
+        )
     theirs = _figures(ledger, other)
     if theirs.census and other.last_foreseen:
         theirs = replace(theirs, census=theirs.census.model_copy(update={"foreseen": _last_foreseen(other)}))

@@ -97,6 +97,8 @@ class RunOptions(Frozen):
 
     fresh: bool = False
     """Whether the run neither continues the current one nor is compared with it."""
+    forget: bool = False
+    """Whether it was asked to forget, due or not."""
     reread: bool = False
     """Whether it does without the last run's cache."""
     promote: bool = True
@@ -303,6 +305,16 @@ class RunRecord(Frozen):
         return f"started fresh, so as to know nothing after its end, and was turned onto run {self.continues}"
 
     @property
+    def forgot(self) -> bool:
+        """Whether it was trained from nothing, so as to leave no trace of erased rows."""
+        return self.spec.forgets and self.facts is not None
+
+    @property
+    def has_jumped_in_place(self) -> bool:
+        """Whether it forgot, on what is surely the graph of the run before. Its drift then says nothing."""
+        return self.forgot and not (self.census and self.census.may_be_another_graph)
+
+    @property
     def is_resumable(self) -> bool:
         return self.state in ("running", "failed")
 
@@ -342,7 +354,7 @@ class RunRecord(Frozen):
     def lineage(self) -> str:
         """A name that runs share if their vectors are comparable, because each followed on from another."""
         drift = self.facts.drift if self.facts and self.builds_on else None
-        followed_on = drift is not None and drift <= self.terms.checks.max_drift
+        followed_on = drift is not None and (self.has_jumped_in_place or drift <= self.terms.checks.max_drift)
         return self.continued_lineage if followed_on and self.continued_lineage else self.space
 
     def shares_lineage_with(self, other: "RunRecord") -> bool:

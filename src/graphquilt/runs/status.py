@@ -7,7 +7,7 @@ from typing import get_args
 from graphquilt.dataflow.tasks import PARTITION_STEP, Stage
 from graphquilt.errors import UsageError
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, StitchFacts
-from graphquilt.runs import promotion
+from graphquilt.runs import forgetting, promotion
 from graphquilt.runs.dates import moment
 from graphquilt.runs.exporting.records import Exports, ExportStatus
 from graphquilt.runs.ledger import LEADER, Ledger, progress_key
@@ -67,6 +67,9 @@ class RunStatus(Frozen):
     holdout: Holdout | None
     source: str
     continues: str | None
+    forgot: bool
+    forget_due: str | None
+    """The date from which a night that follows on from it will forget."""
     splits: int
     splits_read: int
     """The cache had the others."""
@@ -123,6 +126,8 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         holdout=facts.holdout if facts else None,
         source=run.spec.snapshot.source,
         continues=run.builds_on,
+        forgot=run.forgot,
+        forget_due=forgetting.due_date(run),
         splits=run.spec.snapshot.splits,
         splits_read=run.spec.splits_to_read,
         settings=run.spec.settings,

@@ -29,7 +29,7 @@ from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
 from graphquilt.inputs.tables import Graph, canonical, name_of
 from graphquilt.published.export.options import ExportOptions
-from graphquilt.runs import promotion, undated
+from graphquilt.runs import forgetting, promotion, undated
 from graphquilt.runs.copies import are_readable
 from graphquilt.runs.dates import Date, date_of_id
 from graphquilt.runs.exporting.records import ExportRecord, require_relation
@@ -75,6 +75,10 @@ class Submission:
     # continued ones had 1.1% more recall, at 4d30587. Off, because its vectors cannot be compared with last
     # night's. Turn it on for an unrelated graph. See journal/every-node-every-night.md.
     fresh: bool = False
+    # Trains from nothing and is turned onto the last run, which leaves no trace of erased rows. Off, because
+    # it moves every vector, and comes by itself within `forget_days` of an erasure. Turn it on if that is too
+    # late. See journal/a-night-that-forgets.md.
+    forget: bool = False
     # Trains an hour's rows in a third of a night's CPU time for training. Off, because it never moves a node
     # whose own edges are as they were. Turn it on for a quick refresh between nights.
     # See journal/a-refresh-is-a-night.md.
@@ -95,6 +99,8 @@ class Submission:
             raise UsageError(f"a run ID must match {_RUN_ID.pattern}, and {self.run_id!r} does not")
         if self.fresh and self.incremental:
             raise UsageError("a run cannot be both fresh and incremental")
+        if self.forget and (self.fresh or self.incremental):
+            raise UsageError(f"a run cannot both forget and be {'fresh' if self.fresh else 'incremental'}")
 
 
 _ECONOMIES = {"low_memory", "low_disk"}
@@ -305,6 +311,7 @@ class Submitter:
     def _terms(self, request: Submission, settings: RunSettings) -> RunOptions:
         terms = RunOptions(
             fresh=request.fresh,
+            forget=request.forget,
             reread=request.reread,
             promote=request.promote and not request.backfill,
             date=str(request.date) if request.date else None,
@@ -377,7 +384,7 @@ class Submitter:
             changes = RecordChanges()
             if start := promotion.start_of(self._ledger, draft):
                 expect[run_key(start.run.record.id)] = start.run.revision
-                changes = continuing(draft, start)
+                changes = continuing(self._ledger, draft, start)
             if draft.borrows_from:
                 if not ((lender := self._ledger.stored(draft.borrows_from)) and lender.record.cache):
                     raise _CacheGoneError
@@ -469,10 +476,13 @@ class Submitter:
         return record.changed(spec=record.spec.model_copy(update={"snapshot": snapshot}), borrows_from=None)
 
 
-def continuing(run: RunRecord, start: promotion.Start) -> RecordChanges:
+def continuing(ledger: Ledger, run: RunRecord, start: promotion.Start) -> RecordChanges:
     """The fields to change in a run's record, so that it sets out from there."""
     previous = start.run.record
-    asked = "full" if run.spec.previous_is_later else run.spec.continuation
+    asked = "full" if run.spec.previous_is_later or run.spec.forgets else run.spec.continuation
+    debt = forgetting.debt_of(run, previous, ledger.runs())
+    if run.terms.forget or (asked == "full" and forgetting.is_due(run, debt)):
+        asked = "forget"
     rows = previous.spec.planned_rows or previous.spec.snapshot.edge_rows
     changes = {
         "planned_rows": rows if abs(run.spec.snapshot.edge_rows - rows) <= _LAYOUT_SLACK * rows else None,
@@ -482,6 +492,7 @@ def continuing(run: RunRecord, start: promotion.Start) -> RecordChanges:
         "nodes": previous.spec.nodes,
         "previous_end": previous.newest_edge,
         "recut": asked == "full" and bool(previous.census and previous.census.has_churned),
+        "debt": debt,
         "previous_is_later": start.is_later,
         "continuation": "space" if start.is_later else asked,
     }
@@ -562,5 +573,9 @@ def _check_settings(request: Submission, settings: RunSettings, in_file: set[str
             raise UsageError(f"run {record.id} has {name} = {recorded[name]}, not {value}: use a new run ID")
     if record.spec.is_incremental and not request.incremental:
         raise UsageError(f"run {record.id} is incremental: repeat it as such, or use a new run ID")
+    if request.forget and record.spec.continues:
+        raise UsageError(
+            f"run {record.id} continues run {record.continues}, and does not forget: use a new run ID"
+        )
     if request.fresh and record.continues:
         raise UsageError(f"run {record.id} continues run {record.continues}, so it cannot be fresh")

@@ -91,6 +91,7 @@ class Answers:
         self.description = api.Description(
             run=run.id,
             digest=run.digest,
+            forgot=run.forgot,
             nodes={type: kind.nodes for type, kind in run.types.items()},
             relations=list(run.relations),
             stock={type: len(ids) for type, ids in stock.items()},

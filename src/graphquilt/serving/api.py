@@ -174,6 +174,7 @@ class Description(TypedDict):
 
     run: str
     digest: str
+    forgot: bool
     nodes: dict[str, int]
     relations: list[str]
     stock: dict[str, int]

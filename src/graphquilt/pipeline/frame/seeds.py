@@ -52,8 +52,7 @@ def fit_planes(
 def _is_same_graph(task: Task, changes: Changes, agreement: Agreement) -> bool:
     """Equal ids do not prove that it is last night's. Its edges must, or else the fit of the vectors."""
     return (
-        changes.are_few
-        or changes.have_only_added(sum(kind.nodes for kind in last_run(task).types))
+        changes.show_the_same_graph(last_run(task))
         or agreement.score / layout(task.spec).pieces > _LEAST_AGREEMENT
     )
 

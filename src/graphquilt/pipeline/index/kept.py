@@ -58,7 +58,8 @@ def survey_kept(task: Task, identities: Shuffle[Identities], labels: Labels) -> 
         fingerprints.append(Fingerprints.of(shares, *some.hashes_of_ends, some.relations, names))
 
     found = Summaries.concatenated(summed_up)
-    found.relations[:] = take(labels.kept_relations, found.relations)
+    for codes in found.relations, found.stamp_relations:
+        codes[:] = take(labels.kept_relations, codes)
     shards, ranks = locate(handles.numbers(nodes.own), layout(task.spec).shards)
     with_arcs = np.flatnonzero(found.relation_counts)
     order, bounds = group(shards[with_arcs], layout(task.spec).shards)

@@ -9,8 +9,11 @@ import numpy as np
 from graphquilt.dataflow import Cached, Outputs, Task, cache, step
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.rows import Tally, by_table, check_tallies
+from graphquilt.inputs.splits import Snapshot
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, RaggedBy
 from graphquilt.kernels.grouping import take
+from graphquilt.method.expiry import Beginning, Reach
+from graphquilt.method.recency import UNDATED
 from graphquilt.method.weights import Moments
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.holdout import Period
@@ -50,6 +53,8 @@ class SplitFacts(Frozen):
     leads_to: list[tuple[str, str]]
     sum_of_rows: int
     marks: Marks
+    first_times: dict[str, int]
+    """By relation, that of its earliest dated edge."""
 
 
 class SplitLabels(SplitFacts):
@@ -78,6 +83,7 @@ class Labels(Frozen):
     """Each relation, with each type to which it leads from another."""
     reserve: Reserve
     period: Period
+    reach: Reach
     table_of_origin: list[int]
     """It is -1 for a split that tonight has dropped."""
     last_types: list[str]
@@ -151,6 +157,18 @@ def _undated_relations(split: SplitFacts) -> list[str]:
     return [name for name in counts if is_mixed or name not in split.dated_relations]
 
 
+def _reach(snapshot: Snapshot, splits: Sequence[SplitFacts], end: int) -> Reach:
+    tables: dict[str, Beginning] = {}
+    for split in splits:
+        declared = split.tally.declared
+        for relation, time in split.first_times.items():
+            empty = Beginning(name=declared.name, is_state=declared.is_state, by_relation={})
+            firsts = tables.setdefault(split.tally.table, empty).by_relation
+            firsts[relation] = min(time, firsts.get(relation, time))
+    since = UNDATED if snapshot.since is None else snapshot.since
+    return Reach(tables=list(tables.values()), since=since, later_starts=snapshot.later_starts, end=end)
+
+
 @step("index", per="run")
 def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
     """Merge the facts of the new splits with those of the splits that the cache has."""
@@ -176,6 +194,12 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
     check_count("relations", len(edges), MOST_RELATIONS)
     in_logs = {name for split in splits if not split.tally.declared.is_state for name in split.relations}
     reserve = Reserve.of(task)
+    period = Period.of(
+        task,
+        marks=[split.marks for split in splits],
+        sampled_times=[time for split in new for time in split.sampled_times],
+        reserve=reserve,
+    )
     labels = Labels(
         types={use.name: use.textual for use in reconcile(use for split in splits for use in split.types)},
         relations=dict(sorted(edges.items())),
@@ -187,12 +211,8 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         last_time=max((time for split in splits for time in split.marks.times), default=None),
         leads_to=sorted({pair for split in splits for pair in split.leads_to}),
         reserve=reserve,
-        period=Period.of(
-            task,
-            marks=[split.marks for split in splits],
-            sampled_times=[time for split in new for time in split.sampled_times],
-            reserve=reserve,
-        ),
+        period=period,
+        reach=_reach(task.spec.snapshot, splits, period.end),
         table_of_origin=[table_of.get(origin, -1) for origin in origins],
         last_types=list(last.types),
         last_relations=list(last.relations),

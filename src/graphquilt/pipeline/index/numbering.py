@@ -10,12 +10,14 @@ import numpy as np
 from pydantic import Field
 
 from graphquilt.dataflow import Cached, Outputs, Replan, Shuffle, Task, step
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import I32, Mask
 from graphquilt.kernels.grouping import inverse, take
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.degrees import Degrees
-from graphquilt.method.recency import UNDATED, ages_of
+from graphquilt.method.recency import DAY, UNDATED, ages_of
+from graphquilt.method.row_counts import Recount, RowCounts
 from graphquilt.pipeline.common import Nodes, Rows, ShardSize, Signed
 from graphquilt.pipeline.facts import SAME_END, Census, Hub, Survivors, largest_that_fit, short_name
 from graphquilt.pipeline.held import Mark, Marked, are_giants
@@ -54,11 +56,12 @@ class NodeCounts(Frozen):
 
 class Numbered(Outputs):
     keys: Cached[Keys]
-    """The shard's nodes in order of rank, as are `nodes`, `degrees`, `signed` and `history`."""
+    """The shard's nodes in order of rank, as are the next five outputs."""
     nodes: Nodes
     degrees: Degrees
     signed: Signed
     history: History
+    row_counts: RowCounts
     imprints: Sample
     last_imprints: Imprints
     for_turning: Returning
@@ -111,8 +114,9 @@ def number(
     is_trained = degrees[order] > 0
     signed.signatures[~is_trained] = signatures.NO_EDGES
     survey = Survey(by_relation, labels.relations_with_edges, _surveyed(labels))
+    recount = Recount(merged.row_counts.take(order), labels.relations_with_edges, labels.reach)
     history, changes = compare_with_last_run(
-        task, keys, labels.types, by_relation, signed=signed, survey=survey
+        task, keys, labels.types, by_relation, signed=signed, survey=survey, recount=recount
     )
 
     established = np.zeros(len(keys), np.bool_)
@@ -144,6 +148,7 @@ def number(
         degrees=by_relation,
         signed=signed,
         history=history,
+        row_counts=recount.counts,
         imprints=sampled_imprints,
         last_imprints=Imprints.from_bytes(survey.last_imprints),
         for_turning=sample_of_all(task, history, is_trained),
@@ -219,7 +224,7 @@ def census(
         tasks = f"{needed.shards:,} shard(s) and {needed.partitions:,} partition(s)"
         tasks += f", and a frame in {needed.pieces:,} piece(s)," if needed.pieces > 1 else ""
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
-    if task.spec.continues and _ends_earlier(labels, task.spec.previous_end):
+    if task.spec.follows and _ends_earlier(labels, task.spec.previous_end):
         afresh = task.spec.model_copy(update={"continuation": "space", "previous_is_later": True})
         return Replan(afresh, "the previous run has later edges")
     if task.spec.continues and unseen_last_night(task) is None:
@@ -227,6 +232,11 @@ def census(
         return Replan(afresh, "the record of what last night's vectors were trained on is lost")
     if task.spec.is_incremental and (reason := _reason_for_a_full_night(counts.changes)):
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
+    has_lost_rows = bool(counts.changes.lost_rows or task.spec.lost)
+    if _must_forget(task.spec, labels, has_lost_rows):
+        return Replan(
+            task.spec.model_copy(update={"continuation": "forget"}), "it is time to forget erased rows"
+        )
     if task.spec.keeps_cut and (reason := _reason_to_recut(task, labels, counts)):
         return Replan(task.spec.model_copy(update={"continuation": "full", "recut": True}), reason)
     hubs = {short_name(name): sorted(each.values()) for name, each in counts.hubs.items()}
@@ -254,12 +264,23 @@ def census(
         survivors=counts.survivors,
         renamed=tonight.compare(last_night, labels.relations_with_edges, list(labels.types)),
         has_churned=task.spec.previous is not None and _has_churned(labels, counts),
+        has_lost_rows=has_lost_rows,
+        may_be_another_graph=task.spec.forgets and not counts.changes.show_the_same_graph(last_run(task)),
         other_kind_of_id=_types_with_other_ids(task, labels),
     ).fitting()
 
 
+def _must_forget(spec: RunSpec, labels: Labels, has_lost_rows: bool) -> bool:
+    """Its client could not tell, if that depends on the newest edge or on tonight's own rows."""
+    debt = spec.debt
+    if not spec.continues or spec.is_incremental or not (debt.is_owed or has_lost_rows):
+        return False
+    today = labels.period.end // DAY if debt.today is None else debt.today
+    return debt.is_due(today, spec.settings)
+
+
 def _types_with_other_ids(task: Task, labels: Labels) -> list[str]:
-    before = last_run(task).types if task.spec.continues else ()
+    before = last_run(task).types if task.spec.follows else ()
     return [kind.name for kind in before if labels.types.get(kind.name, kind.textual) != kind.textual]
 
 

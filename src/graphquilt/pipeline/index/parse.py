@@ -135,11 +135,18 @@ def _read(task: Task, index: int, origin: int) -> _Read:
         ],
         sum_of_rows=sum_of_rows,
         marks=Marks.of(times),
+        first_times=_first_times(relation_names, relations, times),
     )
     edges = SplitEdges(
         sources, targets, relations, logarithms(weights, lifts), times, keys.hashes(type_names), keys.types
     )
     return _Read(facts, Shuffle(keys.without_hashes(), bounds), edges)
+
+
+def _first_times(names: list[str], relations: I32, times: I64) -> dict[str, int]:
+    firsts = np.full(len(names), -UNDATED)
+    np.minimum.at(firsts, relations[: len(times)], np.where(times == UNDATED, -UNDATED, times))
+    return {name: first for name, first in zip(names, firsts.tolist(), strict=True) if first != -UNDATED}
 
 
 def _leads(relations: I32, source_types: I32, target_types: I32) -> list[tuple[int, int]]:

@@ -18,6 +18,7 @@ from graphquilt.kernels.simd import keep_if_low, prefetch, prefetch_item
 from graphquilt.method import signatures
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED
+from graphquilt.method.row_counts import RowCounts
 from graphquilt.pipeline import imprints
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.imprints import NEIGHBOURS, NO_NEIGHBOUR
@@ -50,7 +51,7 @@ class ArcsByTail(NamedTuple):
     """The row of node 0, as the heads count them."""
 
 
-class Summaries(Columns):
+class _Sums(Columns):
     """A row for each node. The first three columns are those of its `Degrees`."""
 
     relation_counts: I32
@@ -68,9 +69,11 @@ class Summaries(Columns):
     checksums: I64
     timings: I32
 
+
+class Summaries(RowCounts, _Sums):
     def take(self, rows: I32 | I64) -> Self:
         places: dict[str | None, I32] = {None: rows.astype(np.int32)}
-        for name in ("relation_counts", "lowest_counts"):
+        for name in ("relation_counts", "lowest_counts", "stamp_counts"):
             counts = getattr(self, name).astype(np.int64)
             places[name] = ranges(bounds_of(counts)[rows], counts[rows])
         return type(self)(
@@ -91,15 +94,20 @@ def summarize(
     nodes = len(arcs.bounds) - 1
     most_lowest = np.minimum(arcs.repeats, NEIGHBOURS).sum() if len(arcs.repeats) else len(arcs.heads)
     sizes = {None: nodes, "relation_counts": len(arcs.heads), "lowest_counts": most_lowest + NEIGHBOURS}
-    found = Summaries(*(np.empty(sizes[column.ragged_by], column.dtype) for column in schema(Summaries)))
+    found = _Sums(*(np.empty(sizes[column.ragged_by], column.dtype) for column in schema(_Sums)))
     limits = np.array([max(reserve.sampled, reserve.unseen), reserve.sampled, reserve.last_time])
     entries, lowest = _summarize(*arcs, key_hashes, seeds, limits, *vars(found).values())
-    return replace(
+    found = replace(
         found,
         relations=found.relations[:entries],
         edge_counts=found.edge_counts[:entries],
         lowest=found.lowest[:lowest],
     )
+    of_tails = key_hashes[arcs.first_tail :]
+    counts = RowCounts.of_arcs(
+        arcs.bounds, arcs.heads, arcs.kinds, arcs.times, arcs.repeats, of_tails, key_hashes, relations
+    )
+    return Summaries(**vars(found), **vars(counts))
 
 
 @kernel("void(i8[:, ::1], i4[::1], i4[::1], i8[:, ::1])")
@@ -157,7 +165,7 @@ def _summarize(
     checksums: I64,
     timings: I32,
 ) -> tuple[int, int]:
-    """Fill in the columns of `Summaries`, and return the lengths of the ragged ones."""
+    """Fill in the columns of `_Sums`, and return the lengths of the ragged ones."""
     reserved_below, sampled_below, last_time = limits
     given = np.empty((4, _BLOCK), np.int64)
     hashed = np.empty((4, _BLOCK), np.int64)
@@ -254,12 +262,13 @@ class Merged(NamedTuple):
     flags: U8
     first_times: I64
     signed: Signed
+    row_counts: RowCounts
 
 
 def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
     """The rows are those of the parts, end to end. All use the same codes for the relations."""
-    columns = ([getattr(part, column.name) for part in parts] for column in schema(Summaries))
-    sent = Summaries(*(np.concatenate(each) if len(each) > 1 else each[0] for each in columns))
+    columns = ([getattr(part, column.name) for part in parts] for column in schema(_Sums))
+    sent = _Sums(*(np.concatenate(each) if len(each) > 1 else each[0] for each in columns))
     node_of_entry = node_of_row.repeat(sent.relation_counts)
     degrees = Degrees.count(node_of_entry, sent.relations, sent.edge_counts, nodes)
     reserved, flags, first_times, signed, checksums, timings = _merge(
@@ -283,6 +292,7 @@ def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
             checksums,
             timings.astype(np.int32) & signatures.TIMING_BITS,
         ),
+        row_counts=RowCounts.merged(parts, node_of_row, nodes),
     )
 
 

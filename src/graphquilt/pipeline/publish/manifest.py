@@ -107,6 +107,7 @@ def write_manifest(
         training_temperature=agreed_temperature(night, proposals),
         unseen_below=labels.reserve.unseen,
         latest=labels.period.latest,
+        reach=labels.reach,
         statistics={
             "cut": statistics.model_dump(mode="json"),
             "holdout": holdout.model_dump(mode="json"),

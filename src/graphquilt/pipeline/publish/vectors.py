@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Shuffle, Task, step
+from graphquilt.dataflow.transport import pack_sections
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels.columns import F32, I32, I64, U8
 from graphquilt.kernels.grouping import inverse, spread
@@ -13,6 +14,7 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE
+from graphquilt.method.row_counts import RowCounts
 from graphquilt.pipeline.common import (
     Addresses,
     CoarseVectors,
@@ -188,6 +190,7 @@ def write_directory(
     degrees: Degrees,
     signed: Signed,
     imprints: Sample,
+    row_counts: RowCounts,
     history: History,
     labels: Labels,
 ) -> Listed:
@@ -206,10 +209,13 @@ def write_directory(
         popularity = buckets.of_degrees(np.zeros_like(base_bias), counts)
     signed = signed.take(buckets.order)
     baselines = history.baselines[buckets.order] if task.spec.is_incremental else b""
+    [counted] = pack_sections(Shuffle(row_counts.take(buckets.order), np.array([0, len(keys)])))
     put = partial(task.blobs.put_sections, task.space, affinity=task.index)
     return Listed(
         keys=put(buckets.of_entries(entries)),
         degrees=put(buckets.of_degrees(base_bias, degrees)),
         popularity=put(popularity) if popularity else None,
-        signatures=put([signed.signatures, signed.checksums, imprints.to_bytes(), baselines, signed.timings]),
+        signatures=put(
+            [signed.signatures, signed.checksums, imprints.to_bytes(), baselines, signed.timings, counted]
+        ),
     )

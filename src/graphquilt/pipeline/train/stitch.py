@@ -12,12 +12,12 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import I32, I64, U8, Mask
+from graphquilt.kernels.columns import I8, I32, I64, U8, Mask
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import echoes, gate, steadying, stitching, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
-from graphquilt.method.witnesses import Witnesses
+from graphquilt.method.witnesses import Witnesses, wrecked
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph, Vectors
 from graphquilt.pipeline.cut.assignment import News, Rewired
 from graphquilt.pipeline.facts import StitchFacts
@@ -49,6 +49,8 @@ ATTEMPTS = (
 _ASTRAY_EARLIER = 0.25
 _ASTRAY_AT_THE_END = 0.1
 """With this share of its nodes astray, a round scores 1. Later rounds bring back the few of an early one."""
+_OF_A_WRECKED_NODE = 1.0
+"""The least error of a last round that has one."""
 _WORST_ERROR = 100.0
 """Stands for one that is not finite, which no receipt could hold."""
 
@@ -195,6 +197,7 @@ def _train_until_passed(
     judged = np.arange(arcs.nodes, dtype=np.int32)
     if flags and task.spec.is_incremental:
         judged = judged[flags.touched]
+    astray = 0
     for attempt in ATTEMPTS[len(errors) :]:
         model = gather()
         if flags and around and flags.forgetting.any():
@@ -205,13 +208,16 @@ def _train_until_passed(
                 model, graph.handles, arcs, around.lengths, flags.forgetting, flags.uprooted, seed
             )
         witnesses = Witnesses.of(model, graph.handles, arcs, among=judged)
+        before = model.table[: arcs.nodes].copy() if turn == tuning.STITCHES else None
         _train(task, this_round, attempt, model, objective)
         codes = finish(model)
         error = witnesses.error(codes)
-        if turn == tuning.STITCHES:
+        if before is not None:
             if task.spec.is_incremental:
                 error *= 2  # Its witnesses are few, and could pass by luck.
             error = max(error, gate.probed_error(model, graph.handles, arcs, codes) or 0)
+            if astray := _count_wrecked(before, model, codes, graph, judged):
+                error = max(error, _OF_A_WRECKED_NODE)
         error = max(
             error,
             witnesses.share_astray(codes)
@@ -226,7 +232,18 @@ def _train_until_passed(
         f"partition {task.index} does not align after round {turn} of the stitch: its error was "
         f"{tried}, and the threshold is {threshold}"
     )
+    if astray:
+        reason += (
+            f". The last attempt left {astray:,} node(s) far from their places and from their neighbours"
+        )
     return Refused(StitchFacts(stitch_errors=tuple(errors)), reason)
+
+
+def _count_wrecked(before: I8, model: Model, codes: U8, graph: Graph, judged: I32) -> int:
+    """By the training or by what follows it. Smoothing would hide part of what training did."""
+    trained = model.table[: len(before)]
+    stages = (before, trained), (trained, fixed_point.from_codes(codes))
+    return len(np.union1d(*(wrecked(*stage, model, graph.handles, graph.arcs, judged) for stage in stages)))
 
 
 def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objective: Objective) -> None:
