@@ -63,6 +63,10 @@ def log(first, last, without=()):
     return edge_table(*EDGES[:, kept], time=times[kept])
 
 
+LENIENT = "[run]\npartitions = 4\n[checks]\nmax_shrink = 1\nmax_drift = 2\nmax_hub_gain = 2"
+"""The erasures below take nearly all of a relation."""
+
+
 def after_the_night_that_is_due(folder, kept, secret, incremental=False):
     """The vectors from before the erasure, and from then."""
 
@@ -74,7 +78,7 @@ def after_the_night_that_is_due(folder, kept, secret, incremental=False):
         return *known, edge_table(*np.hstack([*bought, [[0], [1]]]), relation="bought")
 
     shop, count = (
-        Shop(folder, "[run]\npartitions = 4\n[checks]\nmax_shrink = 1\nmax_drift = 2\nmax_hub_gain = 2"),
+        Shop(folder, LENIENT),
         scene.NODES + scene.COUNT,
     )
     shop.night(0, *tables(scene.purchases(secret, 0)))

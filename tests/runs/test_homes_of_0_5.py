@@ -76,6 +76,8 @@ def assert_continued(home: str, beside: Path) -> None:
         assert run.id == "night-3"
         # Vectors in two unrelated spaces would have cosines near zero.
         assert (run.vectors("product", ids[:20]) * vectors[:20]).sum(1).mean() > 0.7
+    # Nobody knows what 0.5 has left of erased rows.
+    assert json.loads(command(home, "status", "--json"))["forget_due"] == "2026-04-11"
     command(home, "rollback")
     with graphquilt.open(home) as run:
         assert run.id == RUNS[-1]
