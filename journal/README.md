@@ -18,6 +18,8 @@ written, so the older ones describe code that has since changed, in words that h
 | Entry | What it decides |
 |---|---|
 | [The contrastive trainer](the-contrastive-trainer.md) | Today's loss, negatives, stitch and weights |
+| [A night that forgets](a-night-that-forgets.md) | How erasure is told from expiry, and when a night trains from nothing |
+| [A gate on every node](a-gate-on-every-node.md) | The smallest damage that the last round catches, and how near sound graphs come to it |
 | [A cheaper trainer](a-cheaper-trainer.md) | Its 8-bit state, its schedules, and two bits in the early stitches |
 | [Resampled negatives](resampled-negatives.md) | Why only some negatives push, why a cold run keeps more, and the pull in bytes |
 | [Larger tasks](larger-tasks.md) | Why a graph of 300 M rows has 128 partitions, and not 512 |

@@ -1,4 +1,4 @@
-# ni13: the rest of the graph hands a trace of erased edges back (open)
+# ni13: the rest of the graph hands a trace of erased edges back
 
 **Found by** a stronger test of the fix of [ni1](bug-ni1-a-refresh-kept-erased-purchases.md).
 
@@ -37,3 +37,5 @@ E was put together from two runs' published vectors, and its cosine is of a mark
 This is no proof that nothing can work. A rule that holds by construction may use no old vector, so it needs a fresh run that hardly moves when its graph does. Ours is far from that.
 
 **Test.** `test_a_night_leaves_no_more_of_erased_purchases_than_a_fresh_run`, which is expected to fail.
+
+**Since mended** by [a night that forgets](a-night-that-forgets.md).

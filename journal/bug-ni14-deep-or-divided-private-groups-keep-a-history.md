@@ -1,4 +1,4 @@
-# ni14: deep or divided private groups keep an erased history (open)
+# ni14: deep or divided private groups keep an erased history
 
 **Found by** trying other shapes on the fixes of [wd1](bug-wd1-a-devices-sessions-handed-a-history-back.md) and [wd7](bug-wd7-a-refresh-missed-private-nodes-two-hops-away.md).
 
@@ -16,3 +16,5 @@ The second needs components across partitions. Neither was built.
 [Five designs](bug-ni13-the-graph-hands-a-trace-back.md) that need not know the shape were measured. Four leave a trace, and the fifth breaks the floors of steadiness.
 
 **Test.** `test_no_private_group_hands_the_old_vector_back`, which is expected to fail.
+
+**Since mended** by [a night that forgets](a-night-that-forgets.md).

@@ -37,6 +37,7 @@ groups:
         expr: |
           max by (job) (graphquilt_current_run_drift)
             > max by (job) (graphquilt_current_run_drift offset 7d) + 0.1
+          unless max by (job) (graphquilt_current_run_forgot) == 1
         labels: {severity: warning}
         annotations:
           summary: The vectors move much further in a night than they did a week ago.

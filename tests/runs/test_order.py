@@ -248,7 +248,7 @@ def test_metrics_describe_the_current_run(nights):
     found = {family.name.removeprefix("graphquilt_"): family.samples[0].value for family in metrics.collect()}
     assert found.pop("current_run_timestamp_seconds") == nights.ledger.current().snapshot_cost.started
     sizes = {"current_run_nodes": 100, "current_run_edges": 1000, "current_run_drift": 0.01}
-    assert found == {"runs_queued": 0, "runs_held": 1, **sizes}
+    assert found == {"runs_queued": 0, "runs_held": 1, "current_run_forgot": 0, **sizes}
 
 
 def scored(recall):

@@ -54,7 +54,7 @@ class RowCounts(Columns):
         seeds = np.array([derive("stamp", name, side) for name in relations for side in range(2)], np.int64)
         stamps = _stamps(bounds, take(of_heads, heads), kinds, times, of_tails, seeds)
         rows = repeats.copy() if len(repeats) else np.ones_like(kinds)
-        return _tidied(np.diff(bounds).astype(np.int32), kinds >> 1, stamps, rows)
+        return _tidied(np.diff(bounds).astype(np.int32), kinds >> 1, stamps, rows, is_final=False)
 
     @staticmethod
     def merged(parts: Sequence["RowCounts"], node_of_row: I32, nodes: int) -> "RowCounts":
@@ -62,11 +62,17 @@ class RowCounts(Columns):
         lengths = np.concatenate([part.stamp_counts for part in parts]).astype(np.int64)
         order, bounds = group(node_of_row, nodes)
         entries = ranges(bounds_of(lengths)[order], lengths[order])
-        columns = (
+        relations, stamps, rows = (
             take(np.concatenate([getattr(part, name) for part in parts]), entries)
             for name in ("stamp_relations", "stamps", "stamp_rows")
         )
-        return _tidied(np.diff(bounds_of(lengths[order])[bounds]).astype(np.int32), *columns)
+        return _tidied(
+            np.diff(bounds_of(lengths[order])[bounds]).astype(np.int32),
+            relations,
+            stamps,
+            rows,
+            is_final=True,
+        )
 
     def take(self, rows: I32 | I64) -> Self:
         lengths = self.stamp_counts[rows]
@@ -104,8 +110,8 @@ def _plain(counts: RowCounts, codes: list[int]) -> tuple[I64, I32, I64, I32, I64
     return bounds, counts.stamp_relations, counts.stamps, counts.stamp_rows, np.array(codes, np.int64)
 
 
-def _tidied(lengths: I32, relations: I32, stamps: I64, rows: I32) -> RowCounts:
-    entries = _tidy(lengths, relations, stamps, rows)
+def _tidied(lengths: I32, relations: I32, stamps: I64, rows: I32, *, is_final: bool) -> RowCounts:
+    entries = _tidy(lengths, relations, stamps, rows, is_final)
     return RowCounts(lengths, relations[:entries], stamps[:entries], rows[:entries])
 
 
@@ -133,9 +139,12 @@ def _is_busy(rows: I32, first: int, stop: int) -> bool:
     return total > _MOST_ROWS
 
 
-@kernel("i8(i4[::1], i4[::1], i8[::1], i4[::1])")
-def _tidy(lengths: I32, relations: I32, stamps: I64, rows: I32) -> int:
-    """Sort each node's entries in place, join the equal ones and drop the empty. Returns how many remain."""
+@kernel("i8(i4[::1], i4[::1], i8[::1], i4[::1], b1)")
+def _tidy(lengths: I32, relations: I32, stamps: I64, rows: I32, is_final: bool) -> int:
+    """Sort each node's entries in place, join the equal ones and drop the empty. Returns how many remain.
+
+    Only a busy node's are worth sorting before they are final.
+    """
     keys = np.empty(lengths.max() if len(lengths) else 0, np.int64)
     counts = np.empty(len(keys), np.int32)
     first = done = 0
@@ -147,10 +156,11 @@ def _tidy(lengths: I32, relations: I32, stamps: I64, rows: I32) -> int:
             keys[found] = _key(relations[entry], stamps[entry], kept_bits)
             counts[found] = rows[entry]
             found += rows[entry] > 0
-        if found > _FEW:
+        to_sort = found if is_final or kept_bits == _WHOLE_DAYS else 0
+        if to_sort > _FEW:
             order = np.argsort(keys[:found])
             keys[:found], counts[:found] = keys[order], counts[order]
-        for at in range(1, found):
+        for at in range(1, to_sort):
             key, count, place = keys[at], counts[at], at
             while place and keys[place - 1] > key:
                 keys[place], counts[place] = keys[place - 1], counts[place - 1]

@@ -1,0 +1,37 @@
+# A gate on every node
+
+**The problem.** With 7% of the last round's vectors replaced by noise, three graphs of three were published. [The test](bug-k14-a-partly-wrecked-partition-was-published.md) sampled 1,024 nodes, and allowed 8.5% of them to be astray.
+
+**What a sound node does.** We recorded the least cosine of any node in the last round, on a fresh night, a continued one and a refresh of each graph: the 15 shapes of `support/shapes.py` in 8 partitions, and Yelp, BlogCatalog and Gowalla in 16.
+
+| A node's cosine | The shapes | The real graphs |
+|---|---|---|
+| After training, with its own vector from before | .10 | .53 |
+| ... or with the mean of its neighbours', whichever is more | .92 | .87 |
+| As published, with its trained vector | .88 | .86 |
+
+The second row takes the neighbours from before or after the round. A node's own vector alone will not do: in a chain or a tree, a few sound nodes go far to follow their neighbours.
+
+| Option | |
+|---|---|
+| The sample's test on every node, with a lower share | Sound rounds have up to 2% astray by that test, so 2% of noise would still pass. It compares each node with 1,024 others |
+| One test, from before the round to the published vector | Smoothing draws a wrecked node of few edges to its neighbours, and hides it |
+| **Training and smoothing apart, each with a bar of 0.5, and no node excused** | Chosen |
+
+The neighbours are summed only for the nodes that have left their own vectors. If a sound node of a huge graph should fall under the bar, the later attempts take a quarter and a thirty-second of the step, so it would cost a retraining before a refusal.
+The sampled tests stay: a whole partition that turns keeps each node near its neighbours.
+
+**The smallest damage that is caught is one node.** Of ten trials on each of five graphs (the three of `test_stitch_gate.py`, a tree and Yelp):
+
+| Damage to one partition | Caught |
+|---|---|
+| One vector replaced by noise, in training or in smoothing | 100 of 100 |
+| One vector moved to a cosine of .4 | 50 of 50 |
+| One vector moved to a cosine of .6 | 0 of 50 |
+| Two vectors swapped | 38 of 40, and 0 of 10 on the graph in which every node has 400 arcs |
+
+So what passes is a vector that keeps a cosine of over 0.5 with its own or its neighbours'. What befalls the vectors after the round, as they are turned and written, is still judged by a sample.
+
+**Sound graphs.** None of those 54 runs had a second attempt in its last round, nor did two continued nights of a lake of 4 M rows have a wrecked node.
+
+**Cost.** .055 of 29 CPU s, on a continued night of a lake of 4 M rows, and up to 256 bytes for each of a partition's own nodes. The digests are the same.
