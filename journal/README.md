@@ -142,6 +142,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Holding wrecked nights](holding-wrecked-nights.md) | Broken joins, permuted ids and repeated rows; the night after; what a failed run keeps |
 | [Export](export.md), [two exports to one place](two-exports-to-one-place.md) | The files, and when they are complete |
 | [The fleet exports](the-fleet-exports.md) | Export as a job beside the run. It replaces the layout and the markers of the two entries above |
+| [Outputs that the catalog vouches for](outputs-that-the-catalog-vouches-for.md) | Why each writer is recorded, and why hidden copies stay |
 | [A table for everyone](a-table-for-everyone.md) | Moving targets and sources to their nearest cells, and an export that has a plan |
 | [An export replaces nothing](an-export-replaces-nothing.md) | One claim and repeatable writes, in place of the drafts of the entry above; loading an export in other tools |
 | [Lookups, search and new nodes](lookups-and-search.md) | A paused storage node, and the index that readers once built |

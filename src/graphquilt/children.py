@@ -1,4 +1,4 @@
-"""How we start a module of ours as a child process, and how that knows when its parent has gone."""
+"""How we start a module of ours as a child process, and how one process knows that another has gone."""
 
 import ctypes
 import os
@@ -9,6 +9,7 @@ import sys
 import threading
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from pathlib import Path
 from typing import Final
 
 from graphquilt.paths import PYTHON
@@ -93,3 +94,41 @@ def end_after(waiting: Callable[[], object]) -> None:
             os._exit(1)
 
     threading.Thread(target=watch, daemon=True).start()
+
+
+def pid_namespace() -> str:
+    """A name for the machine or the container in which our process ID means something.
+
+    Two machines may have one host name, and the root namespace has the same number on all of them.
+    """
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    namespace = Path("/proc/self/ns/pid").stat().st_ino
+    return f"{socket.gethostname()}:{boot}:{namespace}"
+
+
+def start_of(pid: int) -> str | None:
+    """When the process started, which tells it from others that had its ID, or None if it has ended.
+
+    Raises `PermissionError` if it is there, but this machine hides other users' processes.
+    """
+    with suppress(ProcessLookupError):
+        try:
+            stat = Path(f"/proc/{pid}/stat").read_text(errors="replace")
+        except FileNotFoundError as error:
+            os.kill(pid, 0)
+            raise PermissionError from error
+        state, *fields = stat.rpartition(")")[2].split()
+        return None if state == "Z" else fields[18]
+    return None
+
+
+def own_name() -> str:
+    return f"{os.getpid()}@{pid_namespace()}"
+
+
+def has_ended(name: str) -> bool:
+    """Whether the process that had this `own_name` is surely gone. That shows only on its own machine."""
+    pid, _, namespace = name.partition("@")
+    with suppress(PermissionError):
+        return namespace == pid_namespace() and start_of(int(pid)) is None
+    return False

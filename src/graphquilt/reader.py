@@ -230,7 +230,7 @@ class Run(Analyses):
         }
         options = validated(ExportOptions, asked)
         if changed_since is None:
-            return self._export(options, None, here=here, say=say)
+            return self._export(options, here=here, say=say)
         if format != "parquet":
             raise UsageError(
                 f"an export of changes must be Parquet, since {format} cannot list removed nodes"
@@ -248,7 +248,7 @@ class Run(Analyses):
             assert record.manifest
             since = Baseline(run_id=record.id, space=record.space, manifest=record.manifest)
             options = options.model_copy(update={"changed_since": since})
-            return self._export(options, other.manifest, here=here, say=say)
+            return self._export(options, here=here, say=say)
 
     def projection(self, dimensions: int) -> F32:
         """The matrix of shape (128, dimensions) by which an export in so many dimensions multiplies vectors.
@@ -262,12 +262,11 @@ class Run(Analyses):
             return np.eye(DIMENSION, dtype=np.float32)
         return Axes.read(self.blobs, self._manifest_ref).directions[:dimensions].T
 
-    def _export(
-        self, options: ExportOptions, baseline: Manifest | None, *, here: bool, say: Callable[[str], None]
-    ) -> int:
-        from graphquilt.published.export import places, tasks
-        from graphquilt.runs.exporting import writers
+    def _export(self, options: ExportOptions, *, here: bool, say: Callable[[str], None]) -> int:
+        from graphquilt.published.export import places
+        from graphquilt.runs.exporting import processes
         from graphquilt.runs.exporting.client import ExportClient
+        from graphquilt.runs.exporting.readers import ReadersWriter
 
         pin = self._open_pin()
         if pin.home.cluster and options.format == "parquet" and not here:
@@ -276,16 +275,12 @@ class Run(Analyses):
             say(f"this machine is writing {options.place} alone, because a reader cannot give the fleet work")
         places.prepare(options, self.id)
         nodes = sum(self.kind(name).nodes for name in options.types or self.types)
-        perform_all = functools.partial(writers.perform_all, pin.home, pin.blobs, nodes)
-        return tasks.write_export(
-            self.manifest,
-            options,
-            perform_all,
-            run_id=self.id,
-            digest=self.digest,
-            manifest=self._manifest_ref,
-            baseline=baseline,
-        ).vectors
+        perform_all = functools.partial(processes.perform_all, pin.home, pin.blobs, nodes)
+        writer = ReadersWriter(pin.home, pin.ledger, pin.blobs, pin.record, options, perform_all)
+        vectors = writer.write().vectors
+        if not writer.is_recorded:
+            say(f"`graphquilt outputs` will not list {options.place}: we cannot change the catalog")
+        return vectors
 
     def recommend(
         self,

@@ -37,7 +37,6 @@ from graphquilt.published.export.options import (
     TableReport,
     place_named,
 )
-from graphquilt.published.export.tasks import Exported, PerformAll, write_export
 from graphquilt.published.filter_rule import Relations
 from graphquilt.published.filters import Given, given_edges, given_ids, rows_of_split
 from graphquilt.published.format import Manifest, NodeType
@@ -46,8 +45,9 @@ from graphquilt.published.lookup import Published
 from graphquilt.published.search import HOW_TO_CHOOSE, exactness
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.exporter import in_this_process
+from graphquilt.runs.exporting.readers import ReadersWriter
 from graphquilt.runs.exporting.records import Exports
-from graphquilt.runs.exporting.unrecorded import until_rolled_back
+from graphquilt.runs.exporting.writer import Exported
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.local_scratch import sweep_local_scratch
 from graphquilt.runs.patience import patiently
@@ -161,29 +161,17 @@ def tabulate(
         places.prepare(options, run.id)
         if caller is None:
             return _told(ExportClient(ledger, blobs, say, has_fleet=True).tabulate(run, options, inputs))
-        write = partial(
-            write_export,
-            contents,
-            options,
-            run_id=run.id,
-            digest=run.facts.digest,
-            manifest=inputs.manifest,
-            inputs=inputs,
-        )
-
-        def guarded(perform_all: PerformAll) -> PerformAll:
-            """A table of suspects is only a step on the way to groups, which nobody loads."""
-            return perform_all if wanted.screen else until_rolled_back(pin.home, ledger, run, perform_all)
+        writer = partial(ReadersWriter, pin.home, ledger, blobs, run, options, inputs=inputs)
 
         def lead(fleet: Fleet) -> Exported:
             on_workers = partial(exports.perform_all, fleet, lambda _, news: say(news))
-            return write(guarded(on_workers), stamp=stamps.give(place))
+            return writer(on_workers).write(stamp=stamps.give(place))
 
         try:
             report = caller.with_fleet(lead).report
         except places.OutOfReachError as error:
             say(f"this machine is writing {place} alone, because the fleet cannot write there: {error}")
-            report = write(guarded(in_this_process(blobs))).report
+            report = writer(in_this_process(blobs)).write().report
         assert report
         return _told(report)
 

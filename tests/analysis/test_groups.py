@@ -118,11 +118,12 @@ def test_no_place_is_marked_that_was_emptied_meanwhile(tmp_path, monkeypatch):
     place = tmp_path / "rings"
 
     def write_and_lose(*arguments):
-        write_file(*arguments)
+        size = write_file(*arguments)
         for file in place.iterdir():
             file.unlink()
+        return size
 
-    monkeypatch.setattr("graphquilt.analysis.groups.write_file", write_and_lose)
+    monkeypatch.setattr("graphquilt.published.export.tasks.write_file", write_and_lose)
     with graphquilt.open(tmp_path / "home") as run, pytest.raises(UsageError, match="_EXPORT"):
         run.groups("shopper", out=place)
     assert not list(place.iterdir())

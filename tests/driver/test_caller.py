@@ -7,21 +7,22 @@ from pathlib import Path
 
 import pytest
 
-from graphquilt.driver import caller
+from graphquilt import children
 from graphquilt.driver.election import Leader
 
 
 def test_a_leader_on_another_machine_with_our_host_name_is_not_taken_for_dead(monkeypatch):
     with subprocess.Popen(["true"]) as process:
-        leader = Leader(f"{process.pid}@{caller.pid_namespace()}", "", 1)
-    assert caller._has_exited(leader)
+        leader = Leader(f"{process.pid}@{children.pid_namespace()}", "", 1)
+    assert children.has_ended(leader.name)
     monkeypatch.setattr(Path, "read_text", lambda _: "another boot")
-    assert not caller._has_exited(leader)
+    assert not children.has_ended(leader.name)
 
 
 JUDGE = """
 import os, subprocess
-from graphquilt.driver import caller, turns
+from graphquilt import children
+from graphquilt.driver import turns
 from graphquilt.driver.election import Leader
 
 other = subprocess.Popen(["sleep", "600"])
@@ -29,11 +30,11 @@ stat = open(f"/proc/{other.pid}/stat").read().split()
 command = turns._Command(namespace=turns.pid_namespace(), pid=other.pid, started=stat[21], began=0)
 leader = Leader(f"{other.pid}@{command.namespace}", "", 1)
 os.setgroups([]), os.setegid(65534), os.seteuid(65534)
-print(caller._has_exited(leader), command.lives())
+print(children.has_ended(leader.name), command.lives())
 os.seteuid(0)
 other.kill(), other.wait()
 os.seteuid(65534)
-print(caller._has_exited(leader), command.lives())
+print(children.has_ended(leader.name), command.lives())
 """
 
 

@@ -113,7 +113,7 @@ def test_retention_spares_both_runs_while_it_is_due(tmp_path):
     since = Baseline(run_id=one.id, space=one.space, manifest=one.manifest)
     with connected(Home(tmp_path)) as (ledger, _):
         export = ExportRecord.of(two, ExportOptions(place="/out", changed_since=since), with_run=False)
-        Exports(ledger).put(export, two)
+        Exports(ledger).put(export)
         assert Exports(ledger).spaces_in_use() == {one.space, two.space}
 
 

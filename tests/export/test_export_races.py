@@ -16,6 +16,7 @@ from graphquilt.errors import UsageError
 from graphquilt.published import scan
 from graphquilt.published.export import tasks
 from graphquilt.published.export.places import Bucket, Folder
+from graphquilt.runs.exporting.outputs import Outputs
 from tests.export.looking import contents, exported_run
 from tests.published_runs import publish, random_nodes
 
@@ -66,7 +67,9 @@ def exporters(tmp_path, monkeypatch):
 class Interleaver:
     """Runs something else just before the n-th request or file operation of an export."""
 
-    def __init__(self, monkeypatch):
+    def __init__(self, monkeypatch, home):
+        """Not in the `home`, where the catalog's client holds a lock."""
+        self.home = home
         self.countdown = -1
         self.meanwhile = None
         operations = {Bucket: ["_our_errors"], Path: ["hardlink_to", "unlink", "rglob", "exists", "open"]}
@@ -76,7 +79,9 @@ class Interleaver:
 
     def _wrapped(self, operation):
         def wrapped(*arguments, **options):
-            if threading.current_thread() is threading.main_thread():  # Another renews the runs' holds.
+            is_of_catalog = isinstance(arguments[0], Path) and arguments[0].is_relative_to(self.home)
+            is_ours = threading.current_thread() is threading.main_thread()  # Another renews the runs' holds.
+            if is_ours and not is_of_catalog:
                 self.countdown -= 1
                 if self.countdown == -1:
                     self.meanwhile()
@@ -87,7 +92,7 @@ class Interleaver:
 
 @pytest.mark.parametrize(("other", "apart"), [("a", False), ("a", True), ("b", False)])
 def test_an_export_may_be_overtaken_at_any_step(exporters, place, monkeypatch, other, apart):
-    interleaver = Interleaver(monkeypatch)
+    interleaver = Interleaver(monkeypatch, exporters.home)
     for step in itertools.count():
         out = f"{place}/{step}"
         outcomes = []
@@ -127,6 +132,7 @@ def test_a_paused_writer_adds_nothing_to_a_folder_that_was_emptied_and_used_agai
     def paused(*arguments):
         monkeypatch.setattr(scan, "batches", batches)
         shutil.rmtree(out)
+        Outputs(exporters.runs["a"]._pin.ledger).abandon(str(out))
         exporters.runs["b"].export(out)
         return batches(*arguments)
 

@@ -23,9 +23,10 @@ from graphquilt.published.export import places, tasks
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs import retention
-from graphquilt.runs.exporting import client
+from graphquilt.runs.exporting import client, writer
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.exporter import end_due, in_this_process
+from graphquilt.runs.exporting.outputs import Outputs
 from graphquilt.runs.exporting.records import Exports, NotDueError
 from graphquilt.runs.ledger import LEADER, Ledger
 from tests.driver.test_chores import Workers
@@ -55,6 +56,9 @@ class Fleet:
 
     def perform_all(self, some):
         return [tasks.perform(self.blobs, self.before(task)) for task in some]
+
+    def unfinished(self):
+        return [each.output.place for each in Outputs(self.ledger).listed() if each.output.is_unfinished]
 
     def elect(self):
         return self.ledger.catalog.commit(expect={}, put={LEADER: b"leader"})
@@ -397,7 +401,7 @@ def test_no_mark_appears_after_a_rollback_wherever_its_writer_is_paused(fleet, p
 
     for name in vars(kind).keys() & {"read", "has", "sizes", "write", "mark", "tidy"}:
         monkeypatch.setattr(kind, name, pausing(getattr(kind, name)))
-    monkeypatch.setattr(tasks, "crash_point", mark_point)
+    monkeypatch.setattr(writer, "crash_point", mark_point)
     for step in itertools.count():
         out = f"{place}/{step}"
         places.open_place(out).create()
@@ -461,7 +465,7 @@ def test_a_rollback_that_comes_before_the_delivery_need_not_reach_the_place(flee
     fleet.request("tue", tmp_path / "place")
     fleet.before = before
     fleet.end_due()
-    assert fleet.ledger.current().id == "mon" and not capsys.readouterr().err
+    assert fleet.ledger.current().id == "mon" and "will not be finished" in capsys.readouterr().err
     assert "_SUCCESS" not in contents(tmp_path / "place")
 
 
@@ -512,7 +516,7 @@ def test_no_mark_appears_after_a_rollback_has_succeeded_though_it_cannot_reach_t
     for name in ("read", "has", "sizes", "write", "mark", "tidy"):
         monkeypatch.setattr(places.Folder, name, pausing(getattr(places.Folder, name)))
     monkeypatch.setattr(fleet.ledger.catalog, "commit", pausing(fleet.ledger.catalog.commit))
-    monkeypatch.setattr(tasks, "crash_point", mark_point)
+    monkeypatch.setattr(writer, "crash_point", mark_point)
     for step in itertools.count():
         (out := tmp_path / str(step)).mkdir()
         export = fleet.request(f"tue-{step}", out)
@@ -584,10 +588,10 @@ def test_a_repeated_rollback_stops_a_mark_though_its_run_has_been_deleted(fleet,
     with pytest.raises(LeaderDied):
         fleet.end_due(fence)
     assert "_SUCCESS" not in contents(tmp_path / "place")
-    assert not fleet.exports.deliveries()
+    assert not fleet.unfinished()
 
 
-def test_any_later_rollback_stops_the_mark_of_a_deleted_run_and_does_not_fail_for_it(fleet, tmp_path, capsys):
+def test_every_later_rollback_fails_until_it_has_stopped_the_mark_of_a_deleted_run(fleet, tmp_path):
     def before(task):
         if isinstance(task.action, tasks.Mark):
             with out_of_reach(tmp_path / "place"):
@@ -598,7 +602,10 @@ def test_any_later_rollback_stops_the_mark_of_a_deleted_run_and_does_not_fail_fo
                     retention.clean_up(fleet.ledger, fleet.blobs, fence, keep_runs=1)
                 assert fleet.ledger.stored("tue") is None
                 fleet.publish("thu")
-                rollback(Home(fleet.home))
+                for message in "may yet be marked as the export of run tue", "nothing was changed":
+                    with pytest.raises(GraphquiltError, match=message):
+                        rollback(Home(fleet.home))
+                assert fleet.ledger.current().id == "wed"
             fleet.publish("fri")
             rollback(Home(fleet.home))
             tasks.perform(fleet.blobs, task)
@@ -611,8 +618,7 @@ def test_any_later_rollback_stops_the_mark_of_a_deleted_run_and_does_not_fail_fo
     with pytest.raises(LeaderDied):
         fleet.end_due(fence)
     assert "_SUCCESS" not in contents(tmp_path / "place")
-    assert not fleet.exports.deliveries()
-    assert capsys.readouterr().err.count("may yet be marked as the export of run tue") == 1
+    assert not fleet.unfinished()
 
 
 def test_the_fleet_stops_trying_to_mark_an_export_once_its_run_is_rolled_back(fleet, tmp_path, monkeypatch):

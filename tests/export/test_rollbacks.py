@@ -1,7 +1,9 @@
-"""A rollback stops tables and groups too. But `export` is a read, which stays on its run."""
+"""A rollback stops a run's unfinished exports, tables and groups, or else it fails."""
 
 # ruff: noqa: F811
 
+import shutil
+from contextlib import suppress
 from unittest.mock import Mock
 
 import pytest
@@ -11,14 +13,15 @@ from graphquilt.cli.runs import rollback
 from graphquilt.driver.caller import Caller
 from graphquilt.errors import AccessDeniedError, GraphquiltError, RefusedError, UnavailableError
 from graphquilt.home import Home
-from graphquilt.published.export import places
+from graphquilt.published.export import places, tasks
 from graphquilt.published.export.options import ExportOptions, Screen, TableOptions
 from graphquilt.runs import backups
 from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.client import ExportClient
-from graphquilt.runs.exporting.records import ExportRecord, Exports
+from graphquilt.runs.exporting.outputs import Outputs
+from graphquilt.runs.exporting.records import ExportRecord
 from tests.export.looking import contents, exported_run
-from tests.export.test_exporter import fleet, out_of_reach  # noqa: F401
+from tests.export.test_exporter import LeaderDied, fleet, out_of_reach, raising  # noqa: F401
 
 
 @pytest.fixture
@@ -49,13 +52,28 @@ def test_a_rollback_stops_a_mark_that_is_on_its_way(fleet, run, place, monkeypat
 
 
 @pytest.mark.parametrize("by_fleet", [False, True])
-def test_an_open_readers_export_outlasts_a_rollback(fleet, run, place, monkeypatch, by_fleet):
+def test_a_rollback_stops_an_export_which_its_open_reader_can_then_repeat(
+    fleet, run, place, monkeypatch, by_fleet
+):
+    opened = fleet.ledger.current()
+
+    def export():
+        return fleet.client.export(opened, ExportOptions(place=place)) if by_fleet else run.export(place)
+
     before_the_mark(monkeypatch, place, lambda: rollback(Home(fleet.home)))
     with fleet.leading():
-        if by_fleet:
-            fleet.client.export(fleet.ledger.current(), ExportOptions(place=place))
-        else:
-            run.export(place)
+        with pytest.raises(RefusedError, match="rolled back"):
+            export()
+        assert "_SUCCESS" not in contents(place)
+        export()
+    assert exported_run(place) == "tue"
+    assert [each.is_live for each in Outputs(fleet.ledger).listed()] == [False]
+
+
+def test_the_export_of_a_client_that_may_only_read_outlasts_a_rollback(fleet, run, place, monkeypatch):
+    monkeypatch.setattr(Outputs, "put", Mock(side_effect=AccessDeniedError("a reader may only read")))
+    before_the_mark(monkeypatch, place, lambda: rollback(Home(fleet.home)))
+    run.export(place)
     assert exported_run(place) == "tue"
 
 
@@ -79,7 +97,7 @@ def test_a_writer_that_may_only_read_the_catalog_takes_its_late_mark_back(fleet,
     def deny(*_):
         raise AccessDeniedError("a reader may only read")
 
-    monkeypatch.setattr(Exports, "deliver", deny)
+    monkeypatch.setattr(Outputs, "put", deny)
     run.groups("product", seeds=[1], out=f"{place}/calm")
     before_the_mark(monkeypatch, place, lambda: rollback(Home(fleet.home)))
     for name in "late", "calm":
@@ -90,7 +108,7 @@ def test_a_writer_that_may_only_read_the_catalog_takes_its_late_mark_back(fleet,
 
 
 def test_a_mark_that_cannot_be_taken_back_is_reported(fleet, run, place, monkeypatch):
-    monkeypatch.setattr(Exports, "deliver", Mock(side_effect=AccessDeniedError("a reader may only read")))
+    monkeypatch.setattr(Outputs, "put", Mock(side_effect=AccessDeniedError("a reader may only read")))
     refuse = Mock(side_effect=places.OutOfReachError("no right to delete"))
 
     def roll_back():
@@ -107,7 +125,7 @@ def test_groups_that_are_denied_the_look_after_their_mark_are_not_confirmed(flee
         rollback(Home(fleet.home))
         monkeypatch.setattr(type(fleet.ledger), "find_again", Mock(side_effect=AccessDeniedError("expired")))
 
-    monkeypatch.setattr(Exports, "deliver", Mock(side_effect=AccessDeniedError("a reader may only read")))
+    monkeypatch.setattr(Outputs, "put", Mock(side_effect=AccessDeniedError("a reader may only read")))
     before_the_mark(monkeypatch, place, roll_back)
     with pytest.raises(AccessDeniedError, match="expired"):
         run.groups("product", seeds=[1], out=place)
@@ -119,7 +137,7 @@ def test_a_rollback_need_not_reach_exports_that_are_complete(fleet, run, tmp_pat
         fleet.client.export(fleet.ledger.current(), ExportOptions(place=f"{tmp_path}/place/by-fleet"))
     with out_of_reach(tmp_path / "place"):
         rollback(Home(fleet.home))
-    assert not fleet.exports.deliveries()
+    assert not fleet.unfinished()
 
 
 def test_a_script_that_repeats_a_failed_rollback_does_not_go_back_twice(fleet, run, tmp_path, monkeypatch):
@@ -171,9 +189,11 @@ def test_the_leader_passes_over_an_export_that_ended_while_it_wrote_another(flee
 def test_a_new_leader_writes_vectors_before_it_begins_a_table_again(fleet, tmp_path, monkeypatch):
     run, order = fleet.publish("mon"), []
     table = TableOptions(type="product", among="product", k=1, with_bias=False, code_version="1")
-    fleet.exports.put(ExportRecord.of(run, ExportOptions(place="/lists", table=table), with_run=False), run)
+    fleet.exports.put(ExportRecord.of(run, ExportOptions(place="/lists", table=table), with_run=False))
     fleet.request("tue", tmp_path / "place")
-    monkeypatch.setattr(exporter, "write", lambda _, export, *__, **___: order.append(export.run_id) or {})
+    monkeypatch.setattr(
+        exporter, "write", lambda _, _blobs, export, *__, **___: order.append(export.run_id) or {}
+    )
     fleet.end_due()
     assert order == ["tue", "mon"]
 
@@ -190,22 +210,24 @@ def test_a_rollback_need_not_reach_an_export_that_a_repeat_has_finished(
     with monkeypatch.context() as killed:
         killed.setattr(places.Folder, "mark", die)
         killed.setattr(places.Folder, "remove", lambda *_: None)
-        killed.setattr(Exports, "forget", lambda *_: None)
         for name in "place", "unfinished":
             with pytest.raises(SystemExit):
                 run.groups("product", seeds=[1], out=tmp_path / name)
     run.groups("product", seeds=[1], out=tmp_path / "place")
-    assert [each.place for each in fleet.exports.deliveries()] == [f"{tmp_path}/unfinished"]
+    assert fleet.unfinished() == [f"{tmp_path}/unfinished"]
     with out_of_reach(tmp_path / "place"):
         rollback(Home(fleet.home))
 
 
 def test_a_repeated_rollback_of_an_older_runs_promotion_does_not_go_back_twice(fleet, tmp_path):
     fleet.publish("mon")
-    export = fleet.request("tue", tmp_path / "place", state="held")
+    fleet.request("tue", tmp_path / "place", state="held")
     fleet.publish("wed")
     fleet.ledger.promote("tue")
-    fleet.exports.require_due(export, to_mark=True)
+    fleet.before = lambda task: raising(LeaderDied)(task) if isinstance(task.action, tasks.Mark) else task
+    with pytest.raises(LeaderDied):
+        fleet.end_due()
+    shutil.rmtree(tmp_path / "place")
     for named in None, "wed":
         with pytest.raises(GraphquiltError, match="may yet be marked"):
             rollback(Home(fleet.home), named)
@@ -221,10 +243,9 @@ def test_a_rollback_does_not_concern_a_table_of_suspects(fleet, run):
     )
     record = fleet.ledger.current()
     export = ExportRecord.of(record, ExportOptions(place="/suspects", table=table), with_run=False)
-    fleet.exports.put(export, record)
-    fleet.exports.require_due(export, to_mark=True)
+    fleet.exports.put(export)
     rollback(Home(fleet.home))
-    fleet.exports.require_due(export, to_mark=True)
+    assert not Outputs(fleet.ledger).listed()
     assert [each for each, _ in fleet.exports.due()] == [export]
 
 
@@ -243,7 +264,7 @@ def test_a_late_mark_is_taken_back_or_reported_though_its_claim_fails_to_read(
         rollback(Home(fleet.home))
         errors.extend([UnavailableError("no answer")] * failures)
 
-    monkeypatch.setattr(Exports, "deliver", Mock(side_effect=AccessDeniedError("a reader may only read")))
+    monkeypatch.setattr(Outputs, "put", Mock(side_effect=AccessDeniedError("a reader may only read")))
     monkeypatch.setattr(places, "read_claim", read_claim)
     before_the_mark(monkeypatch, tmp_path, roll_back)
     with pytest.raises(RefusedError, match="rolled back") as raised:
@@ -299,3 +320,54 @@ def test_a_writer_from_before_a_restore_spares_the_mark_of_its_repeat(
     with pytest.raises(RefusedError, match="restored"):
         run.groups("product", seeds=[1], out=place)
     assert "_SUCCESS" in contents(place)
+
+
+@pytest.mark.parametrize("may_reach", [False, True])
+def test_a_rollback_knows_of_a_paused_writer_whose_path_was_used_on_another_disk(
+    fleet, run, tmp_path, monkeypatch, may_reach
+):
+    place = tmp_path / "place"
+
+    def on_another_machine():
+        ours = place.rename(tmp_path / "our-disk")
+        run.groups("product", seeds=[1], out=place)
+        with pytest.raises(GraphquiltError, match="may yet be marked"):
+            rollback(Home(fleet.home))
+        place.rename(tmp_path / "their-disk")
+        ours.rename(place)
+        if may_reach:
+            rollback(Home(fleet.home), "mon")
+
+    before_the_mark(monkeypatch, place, on_another_machine)
+    with pytest.raises(RefusedError, match="rolled back"):
+        run.groups("product", seeds=[1], out=place)
+    assert not (place / "_SUCCESS").exists()
+    assert not any(each.is_live for each in Outputs(fleet.ledger).listed())
+
+
+@pytest.mark.parametrize("known_to", ["the backup", "the replaced catalog"])
+def test_a_rollback_after_a_restore_stops_the_paused_export_of_a_night(fleet, place, tmp_path, known_to):
+    def restore_and_roll_back():
+        home = Home(fleet.home if known_to == "the replaced catalog" else tmp_path / "new")
+        backups.restore(Home(tmp_path / "backup"), home)
+        rollback(Home(home.location))
+        done.append(home)
+
+    fleet.publish("sun")
+    night, done = fleet.publish("mon"), []
+    if known_to == "the backup":
+        fleet.client.request_with(night, ExportOptions(place=place))
+    backups.back_up(Home(fleet.home), Home(tmp_path / "backup"))
+    fleet.client.request_with(night, ExportOptions(place=place))
+
+    def mark_and_die(task):
+        if isinstance(task.action, tasks.Mark):
+            restore_and_roll_back()
+            tasks.perform(fleet.blobs, task)
+            raise LeaderDied
+        return task
+
+    fleet.before = mark_and_die
+    with suppress(LeaderDied):
+        fleet.end_due()
+    assert done and "_SUCCESS" not in contents(place)

@@ -7,7 +7,7 @@ from graphquilt import children
 from graphquilt.errors import UsageError
 from graphquilt.published.export import tasks
 from graphquilt.published.export.formats import File
-from graphquilt.runs.exporting import writers
+from graphquilt.runs.exporting import processes
 from tests.published_runs import publish, random_nodes
 
 
@@ -20,8 +20,8 @@ def run(tmp_path, monkeypatch):
     publish(tmp_path / "home", random_nodes(product=list(range(500)), term=list("abcdefgh")))
     with graphquilt.open(tmp_path / "home") as run:
         run.export(tmp_path / "threads")
-        monkeypatch.setattr(writers, "NODES_PER_WRITER", 100)
-        monkeypatch.setattr(writers, "usable_cores", lambda: 4)
+        monkeypatch.setattr(processes, "NODES_PER_WRITER", 100)
+        monkeypatch.setattr(processes, "usable_cores", lambda: 4)
         yield run
 
 

@@ -3,19 +3,16 @@
 # ruff: noqa: F811
 
 import time
-from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.cli.runs import rollback
 from graphquilt.driver import guest, turns
-from graphquilt.errors import GraphquiltError, UnavailableError
-from graphquilt.home import ClusterDescription, Home
+from graphquilt.errors import UnavailableError
+from graphquilt.home import ClusterDescription
 from graphquilt.pipeline.frame import vectors as frame_steps
-from graphquilt.published.export import tasks
-from graphquilt.runs import records, retention
+from graphquilt.runs import records
 from graphquilt.runs.dates import DAY
 from graphquilt.runs.patience import patiently
 from graphquilt.settings import RunSettings
@@ -109,35 +106,6 @@ def test_plan_is_within_25_percent_of_the_night_of_4_b_edges_or_warns():
     found = estimate(211_000_000, 4_010_000_000, Fleet(60, 4, 16, 10, 1), RunSettings(partitions=1024), 3)
     with where_it_shows():
         assert found.warnings or found.seconds == pytest.approx(255.7, rel=0.25)
-
-
-@open_bug("au9")
-def test_no_mark_of_a_deleted_run_appears_after_a_later_rollback_has_succeeded(fleet, tmp_path):
-    home, place = Home(fleet.home), tmp_path / "place"
-
-    def before(task):
-        if not isinstance(task.action, tasks.Mark):
-            return task
-        with out_of_reach(place):
-            with pytest.raises(GraphquiltError, match="may yet be marked"):
-                rollback(home, "mon")
-            fleet.publish("wed")
-            for _ in range(2):
-                retention.clean_up(fleet.ledger, fleet.blobs, fence, keep_runs=1)
-            assert fleet.ledger.stored("tue") is None
-            fleet.publish("thu")
-            rollback(home)
-        with suppress(GraphquiltError):
-            tasks.perform(fleet.blobs, task)
-        raise LeaderDied
-
-    fleet.publish("mon")
-    fleet.request("tue", place)
-    fleet.before, fence = before, fleet.elect()
-    with pytest.raises(LeaderDied):
-        fleet.end_due(fence)
-    with where_it_shows():
-        assert not (place / "_SUCCESS").exists()
 
 
 @open_bug("au10")

@@ -9,7 +9,7 @@ def test_only_its_own_export_ends_a_backfills_protection(nights):
     def record(run_id, state, *, with_run=False, table=None):
         run = nights.ledger.run(run_id)
         export = ExportRecord.of(run, ExportOptions(place="/out", table=table), with_run=with_run)
-        Exports(nights.ledger).put(export.model_copy(update={"state": state}), run)
+        Exports(nights.ledger).put(export.model_copy(update={"state": state}))
 
     night(nights, "current", date=10)
     for day, run_id in enumerate(["failed", "tabulated", "exported", "last"]):

@@ -522,5 +522,5 @@ def test_a_backfill_that_was_exported_only_in_part_still_waits(nights, option):
     for run_id, options in ("b0", {option: part}), ("b1", {}):
         run = nights.ledger.run(run_id)
         export = ExportRecord.of(run, ExportOptions(place=f"/{run_id}", **options), with_run=False)
-        Exports(nights.ledger).put(export.model_copy(update={"state": "complete"}), run)
+        Exports(nights.ledger).put(export.model_copy(update={"state": "complete"}))
     assert nights.clean_up(keep=1) == ["n10", "b0", "b2"]

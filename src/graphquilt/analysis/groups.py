@@ -15,11 +15,10 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from graphquilt.analysis.reading import Reader, degrees_or_zero
-from graphquilt.errors import UsageError
 from graphquilt.kernels.columns import F32, F64
 from graphquilt.method import isolation
 from graphquilt.published.export import places
-from graphquilt.published.export.tasks import PerformAll, mark, write_file
+from graphquilt.published.export.tasks import Given
 from graphquilt.published.filters import read_sources
 from graphquilt.published.format import NodeType
 from graphquilt.published.ids import Id
@@ -125,20 +124,10 @@ class Groups(list[Group]):
     def to_pandas(self) -> Any:
         return self.to_arrow().to_pandas()
 
-    def write(self, place: places.Place, claim: places.Claim, perform_all: PerformAll) -> None:
+    def as_file(self) -> Given:
         sink = pa.BufferOutputStream()
         pq.write_table(self.to_arrow(), sink)
-        places.take(place, claim)
-        was_complete = place.has(places.SUCCESS)
-        size = write_file(
-            place, claim, name := "groups.parquet", partial(iter, [sink.getvalue().to_pybytes()])
-        )
-        try:
-            mark(place.name, claim, {name: size}, perform_all)
-        except UsageError:  # Once they are complete, other files may be put beside them.
-            if not (was_complete and place.has(places.SUCCESS)):
-                raise
-        places.require_claim(place, claim)  # The mark that we saw may be a later export's.
+        return Given(name="groups.parquet", data=sink.getvalue().to_pybytes())
 
 
 def _group(cut: isolation.Cut, near: Sequence[Member | Neighbour]) -> Group:

@@ -68,7 +68,7 @@ class Analyses(Reader):
         from graphquilt.analysis import groups
         from graphquilt.published.export import places
         from graphquilt.published.export.tasks import in_threads
-        from graphquilt.runs.exporting.unrecorded import until_rolled_back
+        from graphquilt.runs.exporting.readers import ReadersWriter
         from graphquilt.tabulating import Wanted, tabulate
 
         if min_score is None:
@@ -95,9 +95,10 @@ class Analyses(Reader):
             found = search.among(suspects)
             found.approximate, found.overlap = report.approximate, report.overlap
         if options:
-            claim = places.Claim.of(options, run_id=self.id, digest=self.digest)
-            perform_all = until_rolled_back(pin.home, pin.ledger, pin.record, in_threads(pin.blobs))
-            found.write(places.open_place(options.place), claim, perform_all)
+            writer = ReadersWriter(
+                pin.home, pin.ledger, pin.blobs, pin.record, options, in_threads(pin.blobs)
+            )
+            writer.write(given=found.as_file())
         return found
 
     def explain(

@@ -1,11 +1,23 @@
-"""The command `export`."""
+"""The commands `export` and `outputs`."""
 
+import json
+import time
 from typing import Annotated
 
 from typer import Argument, Option, echo
 
 import graphquilt
-from graphquilt.cli.options import DimensionsOption, HomeOption, PrecisionOption, RelationOption, RunOption
+from graphquilt.cli.options import (
+    DimensionsOption,
+    HomeOption,
+    JsonOption,
+    PrecisionOption,
+    RelationOption,
+    RunOption,
+    open_ledger,
+)
+from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.home import Home
 from graphquilt.published.export.options import Format, place_named
 from graphquilt.settings import DIMENSION
 
@@ -46,3 +58,68 @@ def export(
             say=say,
         )
     echo(f"exported {written:,} vectors of run {run.id} to {place_named(out, run.id)}")
+
+
+def outputs(
+    home: HomeOption,
+    latest: Annotated[
+        str | None,
+        Option(metavar="NAME", help="Print only the place of this output of the current run, or exit 1."),
+    ] = None,
+    abandon: Annotated[
+        str | None,
+        Option(metavar="PLACE", help="Give your word that every unfinished writer to this place is dead."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List the exports, tables and groups that the catalog knows of, oldest first, and say which are live."""
+    from graphquilt.cli.status import print_table
+    from graphquilt.runs.exporting.outputs import Outputs, latest_of
+
+    if abandon is not None:
+        if latest is not None or as_json:
+            raise UsageError("--abandon goes with neither --latest nor --json")
+        _abandon(home, place_named(abandon, "{run}"))
+        return
+    with open_ledger(Home(home.location, is_reader=True)) as ledger:
+        listed = Outputs(ledger).listed()
+        current = ledger.current()
+    if latest is not None:
+        found = current and latest_of(listed, latest, current)
+        if not found:
+            whose = f"run {current.id} has" if current else "no run is current, so there is"
+            raise GraphquiltError(f"{whose} no complete output named {latest!r}")
+        listed = [found]
+    rows = [
+        {
+            "name": each.output.name,
+            "kind": each.output.kind,
+            "run_id": each.output.run_id,
+            "state": "unfinished" if each.output.is_unfinished else each.output.state,
+            "live": each.is_live,
+            "current": current is not None and each.output.space == current.space,
+            "rolled_back": each.output.is_left(each.run),
+            "changed": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(each.output.changed)),
+            "place": each.output.place,
+        }
+        for each in listed
+    ]
+    if as_json:
+        echo(json.dumps({"outputs": rows}, indent=2))
+    elif latest is not None:
+        echo(rows[0]["place"])
+    elif rows:
+        print_table(rows)
+    else:
+        echo("there is no output yet")
+
+
+def _abandon(home: Home, place: str) -> None:
+    from graphquilt.runs.exporting.outputs import Outputs
+    from graphquilt.runs.noted_end import require_noted_end
+
+    with open_ledger(home) as ledger:
+        if not (count := Outputs(ledger).abandon(place)):
+            raise UsageError(f"no writer to {place} is unfinished; `graphquilt outputs` lists the places")
+    echo(f"gave up {count} writer(s) to {place}")
+    require_noted_end(home)

@@ -248,21 +248,22 @@ def rollback(
     home: HomeOption,
     run_id: Annotated[str | None, Argument(help="By default, the one that was current before.")] = None,
 ) -> None:
-    """Make an earlier run the current one, atomically."""
+    """Make an earlier run the current one, atomically. Name the outputs of those that it leaves."""
     from graphquilt.progress import say
-    from graphquilt.runs.exporting.client import refuse_unfinished_rollback, stop_rolled_back
+    from graphquilt.runs.exporting.rollbacks import refuse_unfinished_rollback, stop_rolled_back
     from graphquilt.runs.noted_end import require_noted_end
 
     with open_ledger(home) as ledger:
         if run_id is None:
             refuse_unfinished_rollback(ledger)
         is_repeat = [run_id] == ledger.succession()[-1:]
+        kept = {run.id for run in ledger.runs() if is_repeat or not run.rolled_back}
         current = ledger.roll_back(run_id)
         echo(f"run {current} is current")
         with suppress(UnavailableError):  # It has taken effect, and must not be taken for one to repeat.
             for under_way in ledger.queue():
                 echo(f"run {under_way.id} goes on, and will be held; `graphquilt cancel` would end it")
-        stop_rolled_back(ledger, current, say, is_repeat=is_repeat)
+        stop_rolled_back(ledger, current, kept, say)
     require_noted_end(home, f"rollback {current}")
 
 
@@ -405,18 +406,21 @@ def _export_options(
     except UnavailableError as error:
         echo(f"warning: {error}. The run goes ahead, and its export will be tried after it", err=True)
         return options
-    if claim:  # Another home may have a run of the same ID.
-        record = once_reached(lambda: _record_of(home, request.run_id), request.deadline)
-        if not (record and record.is_resumable):  # It may have ended before a restore. Its export will tell.
-            digest = record.facts.digest if record and record.facts else None
-            places.require_digest(places.open_place(options.place), claim, digest)
+    record = once_reached(lambda: _record_if_free(home, request.run_id, options), request.deadline)
+    # Another home may have a run of the same ID. A resumable one may have ended before a restore.
+    if claim and not (record and record.is_resumable):
+        digest = record.facts.digest if record and record.facts else None
+        places.require_digest(places.open_place(options.place), claim, digest)
     return options
 
 
-def _record_of(home: Home, run_id: str) -> "RunRecord | None":
+def _record_if_free(home: Home, run_id: str, options: ExportOptions) -> "RunRecord | None":
+    from graphquilt.runs.exporting.outputs import Outputs
+
     if not home.exists():
         return None
     with open_ledger(home) as ledger:
+        Outputs(ledger).require_free(options, run_id)
         stored = ledger.stored(run_id)
     return stored.record if stored else None
 

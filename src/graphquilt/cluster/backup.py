@@ -163,8 +163,12 @@ class Backup(Frozen):
         return tuple(key for key in self.keys if not key.lease)
 
     def with_holds_of(self, latest: "Backup") -> Self:
-        """Readers may have opened runs since the backup was made."""
-        keys = {key.name: key for key in self.keys} | {key.name: key for key in latest.keys if key.is_a_hold}
+        """Readers may have opened runs since the backup was made, and writers may have begun outputs."""
+        from graphquilt.runs.exporting.outputs import OF_WRITERS  # A supervisor must stay light.
+
+        writers = latest.values(*OF_WRITERS)
+        later = (key for key in latest.keys if key.is_a_hold or b64decode(key.name) in writers)
+        keys = {key.name: key for key in (*self.keys, *later)}
         return self.model_copy(update={"keys": tuple(sorted(keys.values()))})
 
     def with_readers_of(self, folders: Iterable["Backup"]) -> Self:
@@ -189,15 +193,13 @@ class Backup(Frozen):
 
     def with_exports_left_to_clients(self) -> Self:
         """A client that is waiting writes its export. Otherwise that takes a repeat of its command."""
-        from graphquilt.runs.exporting.records import OPEN, ExportRecord  # A supervisor must stay light.
+        from graphquilt.runs.exporting.outputs import OF_WRITERS, in_a_copy  # A supervisor must stay light.
 
-        left = {"state": "left to the client", "reason": _ELSEWHERE}
-        changed = {}
-        for name, value in self.values("exports/").items():
-            with suppress(ValidationError):
-                if (export := ExportRecord.model_validate_json(b64decode(value))).state in OPEN:
-                    changed[name] = _text(export.model_copy(update=left).model_dump_json())
-        keys = [key._replace(value=changed.get(b64decode(key.name), key.value)) for key in self.keys]
+        found = self.values("exports/", *OF_WRITERS).items()
+        put = in_a_copy({name.decode(): b64decode(value) for name, value in found}, _ELSEWHERE)
+        changed = {_text(name): _text(value.decode()) for name, value in put.items()}
+        keys = [key._replace(value=changed.pop(key.name, key.value)) for key in self.keys]
+        keys[:0] = (Key(0, name, value, 0) for name, value in changed.items())
         if not self.get(_ELSEWHERE_KEY):
             keys.insert(0, Key(0, _text(_ELSEWHERE_KEY), _text(_ELSEWHERE), 0))
         return self.model_copy(update={"keys": tuple(keys)})

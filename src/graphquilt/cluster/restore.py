@@ -57,11 +57,10 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         epoch = _next_epoch(
             answers, [each.epoch for each in (chosen, *folders.values())], chosen.epoch.catalog
         )
-        if may_be_a_copy(disks, best, chosen):
-            chosen = chosen.with_exports_left_to_clients()
+        is_a_copy = may_be_a_copy(disks, best, chosen)
         if best:
             chosen = chosen.with_holds_of(best.with_readers_of(folders.values()))
-        steps.enter(epoch, chosen)
+        steps.enter(epoch, chosen.with_exports_left_to_clients() if is_a_copy else chosen)
     _await_forming(home, present, epoch)
     _fence(home, epoch)
     return epoch

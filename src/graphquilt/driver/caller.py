@@ -1,13 +1,13 @@
 """Drives a run from the calling process: on this machine alone, or on someone else's Dask or Ray cluster."""
 
 import math
-import os
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import cache, partial
 from typing import Final, TypeVar
 
+from graphquilt import children
 from graphquilt.cores import usable_cores
 from graphquilt.driver import election
 from graphquilt.driver.driver import WATCH_SECONDS, Driver
@@ -20,7 +20,7 @@ from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.recorder import deadline_reason
-from graphquilt.driver.turns import Turns, pid_namespace, start_of
+from graphquilt.driver.turns import Turns
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
@@ -263,11 +263,13 @@ class Caller:
         if self._giving_way.stands_back:
             return None
         catalog = self._ledger.catalog
-        name = f"{os.getpid()}@{pid_namespace()}"
+        name = children.own_name()
         seconds = self._lease_seconds()
         if seconds > LEASE_SECONDS:  # One slow answer is not a slow home.
             seconds = min(seconds, self._lease_seconds())
-        return election.campaign(catalog, name, "", seconds=seconds, is_dead=_has_exited)
+        return election.campaign(
+            catalog, name, "", seconds=seconds, is_dead=lambda leader: children.has_ended(leader.name)
+        )
 
     def _lease_seconds(self) -> int:
         began = time.monotonic()
@@ -368,10 +370,3 @@ def check_scheduler(home: Home, scheduler: "Scheduler | None") -> None:
         raise UsageError("the scheduler's address is empty")
     if scheduler and home.cluster:
         raise UsageError(f"{home.location} is a cluster with a scheduler of its own, so it takes no other")
-
-
-def _has_exited(leader: election.Leader) -> bool:
-    pid, _, namespace = leader.name.partition("@")
-    with suppress(PermissionError):
-        return namespace == pid_namespace() and start_of(int(pid)) is None
-    return False

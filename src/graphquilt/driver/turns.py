@@ -8,13 +8,12 @@ in* and drive its run before ours. That needs only the snapshot, and gives the s
 
 import os
 import secrets
-import socket
 import time
 from collections import defaultdict
 from contextlib import suppress
-from pathlib import Path
 from typing import Final, Self
 
+from graphquilt.children import pid_namespace, start_of
 from graphquilt.driver.recorder import deadline_reason
 from graphquilt.errors import UnavailableError, UnreadableRecordError
 from graphquilt.runs import retention
@@ -28,32 +27,6 @@ GRACE_SECONDS: Final = 30.0
 MOST_STAND_INS: Final = 2
 """A run may be what kills its drivers, and must not kill every later night's."""
 _PREFIX: Final = "callers/"
-
-
-def pid_namespace() -> str:
-    """A name for the machine or the container in which our process ID means something.
-
-    Two machines may have one host name, and the root namespace has the same number on all of them.
-    """
-    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    namespace = Path("/proc/self/ns/pid").stat().st_ino
-    return f"{socket.gethostname()}:{boot}:{namespace}"
-
-
-def start_of(pid: int) -> str | None:
-    """When the process started, which tells it from others that had its ID, or None if it has ended.
-
-    Raises `PermissionError` if it is there, but this machine hides other users' processes.
-    """
-    with suppress(ProcessLookupError):
-        try:
-            stat = Path(f"/proc/{pid}/stat").read_text(errors="replace")
-        except FileNotFoundError as error:
-            os.kill(pid, 0)
-            raise PermissionError from error
-        state, *fields = stat.rpartition(")")[2].split()
-        return None if state == "Z" else fields[18]
-    return None
 
 
 class _Command(Frozen):

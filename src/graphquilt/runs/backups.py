@@ -15,14 +15,12 @@ from functools import partial
 from itertools import compress
 from typing import Final, NamedTuple, TypeAlias, cast
 
-from pydantic import ValidationError
-
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import SETTINGS_FILE, Home
 from graphquilt.runs import seals, sharing
 from graphquilt.runs.copies import Inventory
-from graphquilt.runs.exporting.records import OPEN, ExportRecord
+from graphquilt.runs.exporting.outputs import OF_WRITERS, in_a_copy
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed, bucket_blobs, is_scratch
 from graphquilt.storage.blobs.disk import DAMAGED
@@ -147,7 +145,7 @@ def _copy_and_switch(
     for _ in range(TRIES):
         new = Home(target.location, generation=generations.new_name())
         with suppress(_OvertakenError):
-            copied = _copy(source, new, excused, allow_missing=allow_missing)
+            copied = _copy(source, new, last, excused, allow_missing=allow_missing)
             break
     else:
         raise GraphquiltError(
@@ -175,7 +173,7 @@ def _require_no_cluster(*homes: Home) -> None:
             raise UsageError(f"{home.location} is a cluster's: see `graphquilt cluster backup` and `restore`")
 
 
-def _copy(source: Home, target: Home, excused: Excused, *, allow_missing: bool) -> Copied:
+def _copy(source: Home, target: Home, replaced: Home, excused: Excused, *, allow_missing: bool) -> Copied:
     state = _fresh_start(moment := _read_catalog(source))
     identity = state.entries[IDENTITY_KEY].value.decode()
     ledger = Ledger(cast(Catalog, _Moment(state)))
@@ -216,6 +214,7 @@ def _copy(source: Home, target: Home, excused: Excused, *, allow_missing: bool) 
     state.entries.pop(_LACKED_KEY, None)
     if lacked := sorted(missing - needed):
         state.entries[_LACKED_KEY] = Entry(" ".join(lacked).encode(), state.revision)
+    _hand_over_writers(state, replaced)
     log.begin_with(state)
     current = ledger.current()
     return Copied(current.id if current else None, len(sound), len(missing), target.generation, state)
@@ -276,20 +275,20 @@ def _fresh_start(state: State) -> State:
     revision = state.revision + 1
     entries = {key: entry for key, entry in state.entries.items() if key not in state.lease_of}
     entries[IDENTITY_KEY] = Entry(secrets.token_hex(8).encode(), revision)
-    entries |= {key: Entry(value, revision) for key, value in _exports_left_to_clients(state).items()}
     nonce = secrets.token_hex(8)
     return State(revision=revision, nonce=nonce, log=nonce, entries=entries, changed=state.changed)
 
 
-def _exports_left_to_clients(state: State) -> dict[str, bytes]:
-    """Their places are the original's, which may have rolled their runs back since."""
-    left = {"state": "left to the client", "reason": "the home was copied by a backup or a restore"}
-    changed = {}
-    for key, entry in _Moment(state).scan("exports/").items():
-        with suppress(ValidationError):
-            if (export := ExportRecord.model_validate_json(entry.value)).state in OPEN:
-                changed[key] = export.model_copy(update=left).model_dump_json().encode()
-    return changed
+def _hand_over_writers(state: State, replaced: Home) -> None:
+    """The writers of outputs outlast a catalog, so the copy gets their records from the one it replaces."""
+    with suppress(GraphquiltError):
+        earlier = _read_catalog(replaced).entries.items()
+        state.entries |= {
+            key: Entry(each.value, state.revision) for key, each in earlier if key.startswith(OF_WRITERS)
+        }
+    values = {key: entry.value for key, entry in state.entries.items()}
+    put = in_a_copy(values, "the home was copied by a backup or a restore")
+    state.entries |= {key: Entry(value, state.revision) for key, value in put.items()}
 
 
 def _precious_files(files: Bucket, blobs: Blobs) -> dict[str, tuple[str, BlobRef]]:

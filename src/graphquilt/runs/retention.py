@@ -19,6 +19,7 @@ from graphquilt.errors import BlobLostError, UnavailableError, tells_of_a_full_d
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs import completion, sharing
+from graphquilt.runs.exporting.outputs import Outputs
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, run_key
 from graphquilt.runs.receipt_batches import scratch_prefix
@@ -100,6 +101,7 @@ def clean_up(
         spaces -= own
         if record.id in doomed:
             _empty(sweep, own)
+            Outputs(ledger).outlast(record)
             Exports(ledger).erase(record, fence)
             ledger.erase(stored, fence)
         elif record.has_vectors and (record.retired or not (thorough or record.id in unswept)):

@@ -6,7 +6,7 @@ import re
 import time
 from contextlib import suppress
 from datetime import timedelta
-from typing import TYPE_CHECKING, Any, Final, cast
+from typing import TYPE_CHECKING, Final, cast
 
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.forks import first_user_of_obstore
@@ -17,7 +17,6 @@ if TYPE_CHECKING:
 _SCHEMES: Final = ("s3://", "s3a://", "gs://", "az://", "abfs://", "abfss://")
 _VARIABLES: Final = ("AWS_", "GOOGLE_", "AZURE_")
 _NEVER: Final = timedelta(days=7)
-_SIGNED_FOR: Final = timedelta(minutes=15)
 _SLOWEST_BYTES_PER_SECOND: Final = 4 << 10
 _LONGEST_TIMEOUT: Final = 900
 _PROBE_SECONDS: Final = 5
@@ -75,29 +74,6 @@ def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
 
         return LocalStore(url, mkdir=True), key
     return _connect(root, timeout, frozenset(environment().items())), key
-
-
-def signed_url(url: str, method: str, target: str) -> str | None:
-    """For a request to S3 that the library lacks. `target` has a key in the URL's bucket, and a query.
-
-    The library signs no query of ours, but it signs all of an endpoint. The key that it adds to that falls
-    into the fragment. Returns None for another kind of store, or one that is used without credentials.
-    """
-    is_unsigned = os.environ.get("AWS_SKIP_SIGNATURE", "").lower() in ("1", "true", "on", "yes", "y")
-    if not url.startswith("s3") or is_unsigned:
-        return None
-    store: Any = locate(url)[0]
-    if is_relayed():
-        return cast(str | None, store.signed_url(method, target))
-    from obstore import sign
-    from obstore.store import S3Store
-
-    wanted = sign(store, "GET", "-", _SIGNED_FOR).partition("?")[0].removesuffix("-") + target
-    config = store.config | {"endpoint": f"{wanted}#", "virtual_hosted_style_request": True}
-    if "AWS_ENDPOINT_URL_S3" in os.environ:  # It outranks the endpoint.
-        config["aws_endpoint_url_s3"] = config["endpoint"]
-    signed = sign(S3Store(config=config), cast(Any, method), "-", _SIGNED_FOR).partition("#")[0]
-    return signed if signed.startswith(f"{wanted}&") else None
 
 
 def create_object(

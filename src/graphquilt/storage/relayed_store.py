@@ -131,10 +131,7 @@ def _answer(line: Connection, opening: "threading.Lock") -> None:
                     del os.environ[name]
                 os.environ.update(call.environment)
                 store, _ = object_stores.locate(call.url, timeout=call.timeout)
-            ours = {"signed_url": functools.partial(object_stores.signed_url, call.url)}
-            answer: Any = (ours.get(call.method) or getattr(store, call.method))(
-                *call.arguments, **call.options
-            )
+            answer: Any = getattr(store, call.method)(*call.arguments, **call.options)
             if call.method == "get":
                 attributes = answer.attributes  # Reading uses the answer up.
                 answer = bytes(answer.bytes()), attributes

@@ -171,23 +171,15 @@ def exports_held_runs(records):
     records.ExportRecord.is_due = lambda self, run: run.state == "held" or is_due(self, run)
 
 
-def drops_a_shard(exporter):
-    write = exporter.write
+def drops_a_shard(writer):
+    write_files = writer.Writer._write_files
 
-    def without_the_first(blobs, export, run, perform_all):
-        def perform_the_rest(tasks):
-            if export.with_run and len(tasks) > 1:
-                dropped.append(tasks[0].action.name)
-                return perform_all(tasks[1:])
-            if dropped:
-                names = tuple(name for name in tasks[0].action.names if name not in dropped)
-                tasks = [tasks[0].model_copy(update={"action": type(tasks[0].action)(names=names)})]
-            return perform_all(tasks)
+    def without_the_first(self, files):
+        if self._export.with_run:
+            del files[0]
+        return write_files(self, files)
 
-        dropped = []
-        return write(blobs, export, run, perform_the_rest)
-
-    exporter.write = without_the_first
+    writer.Writer._write_files = without_the_first
 
 
 def replaces_exports(places):
@@ -255,7 +247,7 @@ BUGS = {
     "one-version": {"driver.driver": fails_other_versions},
     "wall-clock": {"driver.schedule": trusts_workers_clocks},
     "exports-held": {"runs.exporting.records": exports_held_runs},
-    "short-export": {"runs.exporting.exporter": drops_a_shard},
+    "short-export": {"runs.exporting.writer": drops_a_shard},
     "export-unawaited": {
         "runs.exporting.client": never_waits_for_the_export,
         "published.export.tasks": marks_slowly,

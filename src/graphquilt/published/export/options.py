@@ -15,6 +15,7 @@ from graphquilt.storage.object_stores import is_object_url, tidy_url
 
 Format: TypeAlias = Literal["parquet", "npy", "word2vec"]
 Precision: TypeAlias = Literal["float32", "float16", "int8"]
+Kind: TypeAlias = Literal["vectors", "recommend", "similar", "groups"]
 Dimensions: TypeAlias = Annotated[int, Field(ge=1, le=DIMENSION, exclude_if=lambda count: count == DIMENSION)]
 
 
@@ -108,6 +109,17 @@ class ExportOptions(Frozen):
     table: OfATable[TableOptions] = None
     groups: OfATable[str] = None
     """A hash of what was asked, if the place is for groups."""
+
+    @property
+    def kind(self) -> Kind:
+        if self.table:
+            return "recommend" if self.table.with_bias else "similar"
+        return "groups" if self.groups else "vectors"
+
+    @property
+    def is_for_suspects(self) -> bool:
+        """Such a table is only a step on the way to groups. Nobody loads it, so it is no output."""
+        return self.table is not None and self.table.screen is not None
 
 
 def place_named(given: str | os.PathLike[str], run_id: str) -> str:

@@ -7,8 +7,8 @@ whole or not at all, and has the same contents whoever writes it, so any write m
 A writer may be paused for days, and someone may meanwhile empty the place and use it again. So a file is
 written under a hidden name, the claim is checked, and it gets its own name in one step that fails if the
 hidden file is gone. Whoever claims a place first deletes the hidden files that are left there.
-A file that is too large to copy is uploaded in parts instead, and only to a place that is named for its run.
-Nobody claims a place in which they see such an upload.
+A file that is too large to copy is uploaded in parts instead, which nothing can stop. That takes a place that
+is named for its run, and a record in the catalog which keeps every other export from it.
 
 `_SUCCESS` must not appear after a rollback either. Its hidden file is a *draft*, which a rollback deletes.
 """
@@ -42,7 +42,6 @@ from graphquilt.published.export.options import (
     TableOptions,
 )
 from graphquilt.settings import DIMENSION, Frozen
-from graphquilt.storage import open_uploads
 from graphquilt.storage.durable import make_folder, sync_folder
 from graphquilt.storage.object_stores import (
     create_object,
@@ -75,18 +74,11 @@ _LASTING_ERRORS: Final = {
 }
 _NO_LINKS: Final = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, errno.EMLINK}
 """How s3fs, gcsfuse and many SMB shares refuse a hard link."""
-_OUR_NAMES: Final = re.compile(
-    r"vectors\.txt|biases\.tsv|groups\.parquet"
-    r"|[^/]+/(vectors|queries|vector_scales|query_scales|ids|biases|degrees)\.npy"
-    r"|((int|string)(-removed)?-\d{5,}|part-\d{5,}|0-schema)-[0-9a-f]{12}\.parquet"
-)
 _TAG: Final = "graphquilt"
 """A file that is not copied has its claim's tag in this attribute."""
 _PART_BYTES: Final = 16 << 20
 _MOST_PARTS: Final = 10_000
 """S3 takes no more for one object."""
-_LARGEST_COPY: Final = 5 << 30
-"""Nor does it copy more in one request."""
 _LARGEST_CREATE: Final = 1 << 29
 """An upload on the condition that it replaces nothing must be held in memory."""
 _UPLOAD_SECONDS: Final = 60
@@ -105,6 +97,10 @@ class OutOfReachError(UsageError):
 
 class _UploadLostError(UnavailableError):
     """The store no longer knows our upload in parts. It may have completed it, and lost its answer."""
+
+
+class TooLargeError(UsageError):
+    """The store will not copy a file, and only an upload in parts can write it."""
 
 
 class _TakenError(UsageError):
@@ -146,6 +142,8 @@ class Content:
     most_bytes: int = 0
     run_id: str = ""
     tag: str = ""
+    may_upload: bool = False
+    """Whether the file has proved too large to copy, and the catalog has recorded that."""
 
     def __iter__(self) -> Iterator[bytes]:
         yield from self.chunks()
@@ -172,8 +170,10 @@ class Folder:
         with self._our_errors():
             return [path.name for path in self._path.glob(f"{_PARTIAL}*")]
 
-    def uploads(self) -> list[open_uploads.OpenUpload]:
-        return []
+    def time_of(self, name: str) -> int:
+        with self._our_errors(), suppress(FileNotFoundError):
+            return max((self._path / name).stat().st_mtime_ns, 1)
+        return 0
 
     def tag_of(self, name: str) -> str | None:
         return None
@@ -316,12 +316,11 @@ class Bucket:
         names = (item["path"].removeprefix(self._prefix) for item in found)
         return [name for name in names if name.startswith(_PARTIAL)]
 
-    def uploads(self) -> list[open_uploads.OpenUpload]:
-        """The unfinished ones that would become one of an export's files."""
-        with self._our_errors():
-            found = open_uploads.under(self.name, self._prefix)
-        inside = (each for each in found if each.key.startswith(self._prefix))
-        return [each for each in inside if _OUR_NAMES.fullmatch(each.key.removeprefix(self._prefix))]
+    def time_of(self, name: str) -> int:
+        """When the file was written, in nanoseconds, or 0 if it is not there."""
+        with self._our_errors(), suppress(FileNotFoundError):
+            return max(round(self._store.head(self._prefix + name)["last_modified"].timestamp()) * 10**9, 1)
+        return 0
 
     def remove(self, name: str) -> None:
         with self._our_errors(), suppress(FileNotFoundError):
@@ -385,29 +384,20 @@ class Bucket:
             create_object(self._store, self._prefix + name, content)
 
     def add(self, name: str, content: Content) -> None:
-        partial, size = f"{_PARTIAL}{uuid.uuid4().hex}", 0
-        is_like_s3: bool | None = None
-        """Whether the store shows unfinished uploads as S3 does, and so has its limit for a copy."""
-
-        def while_it_can_be_copied() -> Iterator[bytes]:
-            nonlocal size, is_like_s3
-            size = 0
-            for chunk in content.chunks():
-                size += len(chunk)
-                yield chunk
-                if size > _LARGEST_CREATE and is_like_s3 is None:
-                    shown = open_uploads.under(self.name, self._prefix)
-                    is_like_s3 = any(each.key == self._prefix + partial for each in shown)
-                if size > _LARGEST_COPY and is_like_s3:
-                    return
-
-        self.write(partial, Content(while_it_can_be_copied), content.most_bytes)
-        is_in_use = False
+        if content.may_upload:
+            self._add_directly(name, content, None)
+            return
+        partial, is_in_use = f"{_PARTIAL}{uuid.uuid4().hex}", False
+        self.write(partial, Content(content.chunks), content.most_bytes)
         try:
+            size = self._size_now(partial) or 0
             content.check()
-            if (size > _LARGEST_COPY and is_like_s3) or not self._copy(partial, name, size):
+            if not self._copy(partial, name, size):
                 if size > _LARGEST_CREATE:
                     self._require_own_place(name, content.run_id)
+                    raise TooLargeError(
+                        f"cannot export to {self.name}: it will not copy a file as large as {name}"
+                    )
                 self._add_directly(name, content, size)
             is_in_use = True  # A copy that is under way fails without its source.
             self.size_of(name)
@@ -418,7 +408,7 @@ class Bucket:
                     self.remove(partial)
 
     def _require_own_place(self, name: str, run_id: str) -> None:
-        """A late upload could spoil the next export there, whose keys may not let it see that one."""
+        """A late upload could spoil the next export there, if that is another home's."""
         if not re.search(rf"(?<![^\W_]){re.escape(run_id)}(?![^\W_])", self._prefix):
             raise OutOfReachError(
                 f"cannot export to {self.name}: the store will not copy a file as large as {name}, so a "
@@ -445,9 +435,9 @@ class Bucket:
             return False
         return True
 
-    def _add_directly(self, name: str, content: Content, size: int) -> None:
-        """If this is late, and no abort has stopped it, it is taken back."""
-        if size <= _LARGEST_CREATE:
+    def _add_directly(self, name: str, content: Content, size: int | None) -> None:
+        """If this is late, it is taken back. A file with no `size` is too large to hold in memory."""
+        if size is not None:
             store, _ = locate(self.name, timeout=_UPLOAD_SECONDS << (size // _PART_BYTES).bit_length())
             whole = b"".join(content)
             with self._our_errors():
@@ -599,14 +589,7 @@ def take(place: Place, claim: Claim) -> None:
 def _stop_earlier_writers(place: Place) -> None:
     """`rm place/*` spares hidden files. If there is still no claim, those that we saw are no rival's."""
     left = [name for name in place.partials() if not name.startswith(_PARTIAL_CLAIM)]
-    uploads = place.uploads()
-    if (left or uploads) and find_claim(place) is None:
-        if uploads:  # A listing does not show whose they are, so we may not abort them.
-            raise UsageError(
-                f"{place.name} has an unfinished upload of {uploads[0].key}, with the ID {uploads[0].id}. "
-                "If an earlier export left it, abort it, as with `aws s3api abort-multipart-upload`. "
-                "Otherwise choose another place"
-            )
+    if left and find_claim(place) is None:
         for name in left:
             try:
                 place.remove(name)
@@ -621,13 +604,8 @@ def draft_mark(place: Place) -> str:
     return name
 
 
-def stop_marking(place: Place, run_id: str) -> bool:
-    """Returns whether the run's `_SUCCESS` is there already. If it is not, it now needs a new draft."""
-    claim = read_claim(place)
-    if claim is None:
-        raise OutOfReachError(f"this machine does not see the file {CLAIM} there")
-    if claim.run_id != run_id:
-        return False
+def stop_marking(place: Place) -> bool:
+    """Returns whether `_SUCCESS` is there already. If it is not, it now needs a new draft."""
     if not place.has(SUCCESS):
         place.tidy(_DRAFT)
     if place.has(SUCCESS):

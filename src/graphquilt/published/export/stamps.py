@@ -77,12 +77,13 @@ def bears(place: str, stamp: Stamp) -> bool:
     return False
 
 
-def may_be_meant(url: str, stamp: Stamp) -> bool:
-    """For a client, whose user has chosen its endpoint: whether the stamp says nothing against its bucket."""
-    return is_object_url(url) and (_WAS_DOWN in stamp.signs or _address() in stamp.signs)
+def is_in_sight(place: str, stamp: Stamp) -> bool:
+    """For a client, whose user has chosen its endpoint: whether it sees that place, or where that was."""
+    may_be_meant = is_object_url(place) and (_WAS_DOWN in stamp.signs or _address() in stamp.signs)
+    return may_be_meant or bears(place, stamp) or _was_removed(place, stamp)
 
 
-def was_removed(place: str, stamp: Stamp) -> bool:
+def _was_removed(place: str, stamp: Stamp) -> bool:
     """Whether we see the folder that the stamped one was in, so that no mount is missing."""
     with suppress(OSError):
         around = [] if is_object_url(place) else _folders_around(Path(place))

@@ -8,24 +8,21 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from typing import Final, Literal, NamedTuple, TypeAlias
+from typing import Literal, TypeAlias
 
 import xxhash
 
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.published.export import formats, places, stamps
 from graphquilt.published.export.formats import File
-from graphquilt.published.export.options import ExportOptions, TableInputs, TableReport
+from graphquilt.published.export.options import TableReport
 from graphquilt.published.export.places import CLAIM, SUCCESS, Claim, OutOfReachError, Place
 from graphquilt.published.export.stamps import Stamp
 from graphquilt.published.export.table import TableJob
-from graphquilt.published.format import Manifest
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import BlobRef, Blobs
-
-_DRAFTS: Final = 3
+from graphquilt.storage.blobs import Blobs
 
 Chunks: TypeAlias = Callable[[], Iterator[bytes]]
 
@@ -38,17 +35,22 @@ class Mark(Frozen):
     draft: str
 
 
+class Given(Frozen):
+    """A small file that the client has made, and writes itself."""
+
+    name: str
+    data: bytes
+
+
+Action: TypeAlias = Literal["claim", "draft"] | File | Given | TableJob | Mark
+
+
 class ExportTask(Frozen):
     place: str
     claim: Claim
-    action: Literal["claim", "draft"] | File | TableJob | Mark
-    stamp: int | None = None
-    signs: tuple[str, ...] = ()
-    """These two are the stamp of the client's place, unless the client performs the task itself."""
-
-    @property
-    def marks(self) -> bool:
-        return isinstance(self.action, Mark)
+    action: Action
+    stamp: Stamp | None = None
+    may_upload: bool = False
 
 
 class Written(Frozen):
@@ -56,6 +58,9 @@ class Written(Frozen):
     """The size of the file, or that of the whole export from the task that marks it."""
     changed: int = 0
     """The vectors in a file of an export of changes."""
+    is_too_large: bool = False
+    claimed: int = 0
+    """When the claim was made."""
     draft: str = ""
     is_marked: bool = False
     report: TableReport | None = None
@@ -63,58 +68,6 @@ class Written(Frozen):
 
 PerformAll: TypeAlias = Callable[[Sequence[ExportTask]], list[Written]]
 """Has every task performed, somewhere, and returns their results in order."""
-
-
-class Exported(NamedTuple):
-    vectors: int
-    bytes: int
-    report: TableReport | None
-
-
-def write_export(
-    contents: Manifest,
-    options: ExportOptions,
-    perform_all: PerformAll,
-    *,
-    run_id: str,
-    digest: str,
-    manifest: BlobRef,
-    may_claim: bool = True,
-    stamp: Stamp | None = None,
-    baseline: Manifest | None = None,
-    inputs: TableInputs | None = None,
-) -> Exported:
-    """See an export through. This touches the place only by its tasks.
-
-    `perform_all` asks whether the export is still due. A rollback that it does not see deletes the draft.
-    """
-    claim = Claim.of(options, run_id=run_id, digest=digest)
-    table = TableJob.of(contents, options.place, claim, inputs) if inputs else None
-    files = [] if table else formats.list_files(contents, manifest, claim, baseline)
-    task = partial(ExportTask, place=options.place, claim=claim)
-    if may_claim:
-        time, signs = stamp or (None, ())
-        perform_all([task(action="claim", stamp=time, signs=signs)])
-    written = perform_all([task(action=table)] if table else [task(action=file) for file in files])
-    crash_point("before-marking-export")
-    sizes: dict[str, int | None] = dict.fromkeys(table.names if table else ())
-    sizes |= {file.name: each.bytes for file, each in zip(files, written, strict=not table)}
-    vectors = sum(kind.nodes for kind in formats.chosen_types(contents, claim).values())
-    if baseline or table:
-        vectors = sum(each.changed for each in written)
-    size = mark(options.place, claim, sizes, perform_all)
-    return Exported(vectors=vectors, bytes=size, report=written[0].report)
-
-
-def mark(place: str, claim: Claim, sizes: dict[str, int | None], perform_all: PerformAll) -> int:
-    """Mark the place as complete, if it is still the claim's and has these files. Returns their size."""
-    task = partial(ExportTask, place=place, claim=claim)
-    for _ in range(_DRAFTS):
-        [drafted] = perform_all([task(action="draft")])
-        [marked] = perform_all([task(action=Mark(sizes=sizes, draft=drafted.draft))])
-        if marked.is_marked:
-            return marked.bytes
-    raise GraphquiltError(f"something keeps deleting the draft of {SUCCESS} in {place}")
 
 
 def in_threads(blobs: Blobs) -> PerformAll:
@@ -136,23 +89,40 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
     place = places.open_place(task.place)
     match task.action:
         case "claim":
-            is_meant = task.stamp is None or stamps.bears(task.place, Stamp(task.stamp, task.signs))
+            is_meant = task.stamp is None or stamps.bears(task.place, task.stamp)
             if not (is_meant or place.has(CLAIM)):
                 raise OutOfReachError(f"this machine does not see the {task.place} that the client named")
             places.take(place, task.claim)
+            return Written(claimed=_time_of_claim(place, task.claim))
         case File() as file:
             if not places.require_claim(place, task.claim).has_run_column:
                 file = file.model_copy(update={"run_id": None})
-            size = write_file(place, task.claim, file.name, partial(file.chunks, blobs), file.most_bytes)
+            chunks = partial(file.chunks, blobs)
+            try:
+                size = write_file(
+                    place, task.claim, file.name, chunks, file.most_bytes, may_upload=task.may_upload
+                )
+            except places.TooLargeError:
+                return Written(is_too_large=True)
             return Written(bytes=size, changed=file.count_changed(blobs))
+        case Given(name=name, data=data):
+            return Written(bytes=write_file(place, task.claim, name, partial(iter, [data])))
         case "draft":
             return _draft(place, task.claim)
-        case Mark() as wanted:
-            return _mark(place, task.claim, wanted)
-    return Written()
+        case Mark() as mark:
+            return _mark(place, task.claim, mark)
+    raise AssertionError("a table has a plan, and is no single task")
 
 
-def write_file(place: Place, claim: Claim, name: str, chunks: Chunks, most_bytes: int = 0) -> int:
+def _time_of_claim(place: Place, claim: Claim) -> int:
+    time = place.time_of(CLAIM)
+    places.require_claim(place, claim)
+    return time
+
+
+def write_file(
+    place: Place, claim: Claim, name: str, chunks: Chunks, most_bytes: int = 0, *, may_upload: bool = False
+) -> int:
     """Write one of the claim's files, or check it if it is there. Returns its size."""
     places.require_claim(place, claim)
     crash_point("before-writing-export")
@@ -167,7 +137,7 @@ def write_file(place: Place, claim: Claim, name: str, chunks: Chunks, most_bytes
 
     check = partial(places.require_claim, place, claim)
     if (size := place.size_of(name)) is None:
-        place.add(name, places.Content(counted, check, most_bytes, claim.run_id, claim.tag))
+        place.add(name, places.Content(counted, check, most_bytes, claim.run_id, claim.tag, may_upload))
         if (size := place.size_of(name)) == made:
             return made
         check()
@@ -203,17 +173,18 @@ def _checksum(chunks: Iterator[bytes]) -> int:
 
 
 def _draft(place: Place, claim: Claim) -> Written:
-    places.require_claim(place, claim)
+    claimed = _time_of_claim(place, claim)
     draft = places.draft_mark(place)
     if place.has(SUCCESS):  # We may be a late twin, after whom nobody would tidy.
         _tidy(place)
-    return Written(draft=draft)
+    return Written(draft=draft, claimed=claimed)
 
 
 def _mark(place: Place, claim: Claim, mark: Mark) -> Written:
     places.require_claim(place, claim)
     sizes, names = place.sizes(), mark.sizes.keys()
-    places.refuse_strangers(place, sizes.keys() - names - {CLAIM, SUCCESS})
+    if not (claim.groups and SUCCESS in sizes):  # Once they are complete, other files may be put beside them.
+        places.refuse_strangers(place, sizes.keys() - names - {CLAIM, SUCCESS})
     if missing := names - sizes.keys():
         raise OutOfReachError(f"this machine does not see the file {min(missing)} in {place.name}")
     for name, size in mark.sizes.items():

@@ -14,14 +14,14 @@ from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.records import (
     OPEN,
     ROLLED_BACK,
-    Delivery,
     ExportRecord,
     Exports,
     ExportState,
     ExportStatus,
     NotDueError,
+    too_late,
 )
-from graphquilt.runs.ledger import LEADER, ROLLBACK, Ledger
+from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.patience import PATIENCE_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
@@ -84,7 +84,7 @@ class ExportClient:
         if earlier.state == "complete":
             raise GraphquiltError(f"run {run.id} was exported earlier, but {_unseen(earlier)}")
         again = ExportRecord.of(run, earlier.options, with_run=True).stamped(earlier.whole_stamp)
-        patiently(lambda: self._exports.put(again, run))
+        patiently(lambda: self._exports.put(again))
         return again
 
     def _request(
@@ -93,6 +93,8 @@ class ExportClient:
         """Record an export to the place that this machine sees, or join the same one if it is open."""
         export = ExportRecord.of(run, options, with_run=with_run).model_copy(update={"inputs": inputs})
         now = patiently(partial(self._ledger.find_opened, run)).record
+        if now.rolled_back and not with_run and options.kind == "vectors":  # A reader stays on its run.
+            export = export.model_copy(update={"after_rollback": True})
         if not (with_run or export.is_due(now)):
             raise NotDueError(f"run {run.id} was rolled back after it was opened")
         earlier = patiently(lambda: self._exports.latest(export))
@@ -102,7 +104,7 @@ class ExportClient:
         if earlier and earlier.state in OPEN and (with_run or earlier.is_due(now)) and _sees_place(earlier):
             return earlier
         export = export.stamped()
-        patiently(lambda: self._exports.put(export, run))
+        patiently(lambda: self._exports.put(export))
         return export
 
     def wait(self, export: ExportRecord) -> ExportStatus:
@@ -159,7 +161,6 @@ class ExportClient:
 
     def _write(self, export: ExportRecord, run: RunRecord) -> dict[str, Any]:
         def perform_all(tasks: "Sequence[ExportTask]") -> "list[Written]":
-            patiently(lambda: self._exports.require_due(export, to_mark=any(task.marks for task in tasks)))
             written = exporter.in_this_process(self._blobs)(tasks)
             if any(task.action == "claim" for task in tasks):
                 claimed = {"client_has_claimed": True}
@@ -169,7 +170,7 @@ class ExportClient:
         if not _sees_place(export):
             raise places.OutOfReachError(_unseen(export))
         places.prepare(export.options, run.id)
-        return exporter.write(self._blobs, export, run, perform_all)
+        return exporter.write(self._ledger, self._blobs, export, run, perform_all)
 
     def _record(self, export: ExportRecord, ending: dict[str, Any]) -> ExportRecord:
         patiently(lambda: self._exports.change(export, ending, states=get_args(ExportState), fence={}))
@@ -177,64 +178,6 @@ class ExportClient:
 
     def _say_alone(self, export: ExportRecord, reason: str) -> None:
         self._say(f"this machine is writing {export.options.place} alone, because {reason}")
-
-
-def refuse_unfinished_rollback(ledger: Ledger) -> None:
-    """A plain rollback cannot be told from a script's repeat of one that has failed to stop a mark."""
-    exports, current = Exports(ledger), ledger.current()
-    left = {run.id: run for run in ledger.runs() if run.rolled_back}
-    last = ledger.catalog.get(ROLLBACK)
-    is_by_rollback = last is not None and last.revision == ledger.pointer().revision
-    for delivery in exports.deliveries():
-        run = left.get(delivery.run_id)
-        if not (current and run) or exports.has_ended(delivery, run):
-            continue
-        if is_by_rollback or run.order > current.order:
-            raise GraphquiltError(
-                f"the rollback to run {current.id} has yet to stop the export to {delivery.place}, so "
-                f"nothing was changed. To finish it, give `graphquilt rollback {current.id}`. "
-                "To go back further, name the run"
-            )
-
-
-def stop_rolled_back(ledger: Ledger, current: str, say: Callable[[str], None], *, is_repeat: bool) -> None:
-    """After a rollback to `current`: see that no writer, however long it is paused, marks a run that it left.
-
-    Only a writer whose delivery was committed before the rollback can. If one cannot be stopped, this raises.
-    A run that has been deleted was left by an earlier rollback, so only a repeat fails for its sake.
-    """
-    exports = Exports(ledger)
-
-    def stop(run: RunRecord | None, delivery: Delivery) -> None:
-        has_ended = run is not None and exports.has_ended(delivery, run)
-        if has_ended or places.stop_marking(places.open_place(delivery.place), delivery.run_id):
-            say(f"warning: run {delivery.run_id} had already been exported to {delivery.place}")
-        exports.forget(delivery)
-
-    def deliveries() -> list[tuple[RunRecord | None, Delivery]]:
-        found = exports.deliveries()
-        runs = {run.id: run for run in ledger.runs()}
-        pairs = ((runs.get(each.run_id), each) for each in found)
-        return [(run, each) for run, each in pairs if run is None or run.rolled_back]
-
-    failures = []
-    try:
-        for run, delivery in patiently(deliveries, UNATTENDED_SECONDS):
-            try:
-                patiently(partial(stop, run, delivery), UNATTENDED_SECONDS)
-            except GraphquiltError as error:
-                risk = f"{delivery.place} may yet be marked as the export of run {delivery.run_id} ({error})"
-                if run or is_repeat:
-                    failures.append(risk)
-                else:
-                    say(f"warning: {risk}")
-    except UnavailableError as error:
-        failures.append(f"an export may yet be marked ({error})")
-    if failures:
-        raise GraphquiltError(
-            f"run {current} is current, but {', and '.join(failures)}. Do not load it. To stop that, give "
-            f"`graphquilt rollback {current}` where it can be written"
-        )
 
 
 def require_complete(export: ExportStatus, otherwise: str) -> None:
@@ -245,7 +188,7 @@ def require_complete(export: ExportStatus, otherwise: str) -> None:
     if export.state != "complete":
         raise GraphquiltError(f"{otherwise}: {export.reason}. Repeat the command to try the export again")
     if export.reason == ROLLED_BACK:
-        raise NotDueError(f"{ROLLED_BACK}, too late to stop its export: do not load {export.options.place}")
+        raise too_late(export.options.place)
 
 
 def _has_changed(export: ExportRecord) -> bool:
@@ -279,7 +222,7 @@ def _sees_place(export: ExportRecord) -> bool:
     if not stamp.signs:  # Its client was of an earlier version.
         return is_object_url(name) or export.state == "complete" or Path(name).is_dir()
     with suppress(GraphquiltError):
-        if stamps.may_be_meant(name, stamp) or stamps.bears(name, stamp) or stamps.was_removed(name, stamp):
+        if stamps.is_in_sight(name, stamp):
             return True
         claim = places.read_claim(places.open_place(name))
         return claim is not None and claim.run_id == export.run_id

@@ -10,12 +10,8 @@ from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from pydantic import ValidationError
-
 from graphquilt.errors import (
-    BlobLostError,
     GraphquiltError,
-    UnavailableError,
     UnknownRunError,
     UsageError,
     describe,
@@ -26,7 +22,7 @@ from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports, NotDu
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.records import RunRecord
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import Blobs
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, PerformAll, Written
@@ -45,7 +41,6 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
         patiently(lambda: exports.change(export, fields, states=OPEN, fence={LEADER: fence}))
 
     def perform_for(export: ExportRecord, tasks: "Sequence[ExportTask]") -> "list[Written]":
-        patiently(partial(exports.require_due, export, to_mark=any(task.marks for task in tasks)))
         written = perform_all(tasks)
         record(export, {"state": "writing"})  # This tells the client that a worker has reached the place.
         return written
@@ -71,7 +66,9 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
         may_claim = export.state != "writing" and not export.client_has_claimed
         stamp = patiently(partial(exports.stamp_of, export))
         try:
-            ending = write(blobs, export, run, partial(perform_for, export), may_claim=may_claim, stamp=stamp)
+            ending = write(
+                ledger, blobs, export, run, partial(perform_for, export), may_claim=may_claim, stamp=stamp
+            )
         except OutOfReachError as error:
             ending = {"state": "left to the client", "reason": f"the fleet cannot write there: {error}"}
         except GraphquiltError as error:
@@ -102,6 +99,7 @@ def in_this_process(blobs: Blobs) -> "PerformAll":
 
 
 def write(
+    ledger: Ledger,
     blobs: Blobs,
     export: ExportRecord,
     run: RunRecord,
@@ -111,36 +109,10 @@ def write(
     stamp: Stamp | None = None,
 ) -> dict[str, Any]:
     """Write an export, and return the fields that record it as complete."""
-    from graphquilt.published.export.tasks import write_export  # These load the compiler, which is slow.
-    from graphquilt.published.format import Manifest
+    from graphquilt.runs.exporting.writer import Writer  # It loads the compiler, which is slow.
 
-    def read_manifest(ref: BlobRef) -> Manifest:
-        try:
-            return Manifest.read(blobs, ref)
-        except BlobLostError as error:
-            if error.unreached:
-                raise UnavailableError(str(error)) from error
-            raise
-        except ValidationError as error:
-            raise GraphquiltError(f"this version cannot read the manifest of run {run.id}") from error
-
-    assert run.facts and run.manifest, "only a run that has vectors is exported"
     began = time.monotonic()
-    contents = patiently(partial(read_manifest, run.manifest))
-    since = export.options.changed_since
-    baseline = patiently(partial(read_manifest, since.manifest)) if since else None
-    exported = write_export(
-        contents,
-        export.options,
-        perform_all,
-        run_id=run.id,
-        digest=run.facts.digest,
-        manifest=run.manifest,
-        may_claim=may_claim,
-        stamp=stamp,
-        baseline=baseline,
-        inputs=export.inputs,
-    )
+    exported = Writer(ledger, blobs, export, run, perform_all).write(may_claim=may_claim, stamp=stamp)
     seconds = round(time.monotonic() - began, 2)
     return {"state": "complete", "reason": None, "progress": None, "seconds": seconds, **exported._asdict()}
 

@@ -1,22 +1,21 @@
-"""The catalog's records of exports. These are the keys.
+"""The catalog's records of the exports that were asked of a leader. These are the keys.
 
 exports/SPACE/run     the export that `run --export` asked for
 exports/SPACE/HASH    one that `export` asked for, by the hash of its options
-deliveries/SPACE/HASH a place where a writer may mark an export of the run
 """
 
 import hashlib
 import time
 from collections.abc import Collection, Mapping
 from contextlib import suppress
-from typing import Any, Final, Literal, NamedTuple, Self, TypeAlias
+from typing import Any, Final, Literal, Self, TypeAlias
 
 from graphquilt.errors import RefusedError, UnreadableRecordError, UsageError
 from graphquilt.pipeline.facts import short_name
 from graphquilt.published.export import stamps
 from graphquilt.published.export.options import ExportOptions, OfATable, TableInputs, TableReport
 from graphquilt.published.export.stamps import Stamp
-from graphquilt.runs.ledger import LEADER, Ledger, Stored, run_key
+from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, readable_values
@@ -29,8 +28,7 @@ ExportState: TypeAlias = Literal[
 OPEN: Final[tuple[ExportState, ...]] = ("waiting", "writing")
 """The states in which the leader is responsible for an export."""
 ROLLED_BACK: Final = "the run was rolled back"
-_PREFIX: Final = "exports/"
-_DELIVERIES: Final = "deliveries/"
+EXPORTS: Final = "exports/"
 
 
 class NotDueError(RefusedError):
@@ -89,24 +87,13 @@ class ExportRecord(ExportStatus):
 
     @property
     def key(self) -> str:
-        hashed = _hashed(self.options.model_dump_json())
-        return f"{_PREFIX}{self.space}/{'run' if self.with_run else hashed}"
-
-    @property
-    def delivery_key(self) -> str:
-        """A run's own export may be given one place after another."""
-        return delivery_key(self.space, self.options.place if self.with_run else self.key)
-
-    @property
-    def is_a_read(self) -> bool:
-        """A reader stays on its run through a rollback, for `export` and for the suspects of `groups`."""
-        table = self.options.table
-        return not self.with_run and (table is None or table.screen is not None)
+        asked = hashed(self.options.model_dump_json())
+        return f"{EXPORTS}{self.space}/{'run' if self.with_run else asked}"
 
     def is_due(self, run: RunRecord) -> bool:
         if self.with_run:
             return run.is_deliverable
-        return self.after_rollback or self.is_a_read or not run.rolled_back
+        return self.after_rollback or self.options.is_for_suspects or not run.rolled_back
 
     def status(self, run: RunRecord) -> ExportStatus:
         """The record is not changed when its run ends unpublished, since that run may yet be published."""
@@ -122,20 +109,11 @@ class ExportRecord(ExportStatus):
         return ExportStatus.model_validate(fields, extra="ignore")
 
 
-class Delivery(NamedTuple):
-    """The leave to mark an export. A rollback either comes before it, or knows of it."""
-
-    run_id: str
-    place: str
-    key: str
-    revision: int
+def too_late(place: str) -> NotDueError:
+    return NotDueError(f"{ROLLED_BACK}, too late to stop its export: do not load {place}")
 
 
-def delivery_key(space: str, name: str) -> str:
-    return f"{_DELIVERIES}{space}/{_hashed(name)}"
-
-
-def _hashed(text: str) -> str:
+def hashed(text: str) -> str:
     return hashlib.sha256(text.encode()).hexdigest()[:16]
 
 
@@ -153,7 +131,7 @@ class Exports:
 
     def all(self, run: RunRecord | None = None) -> list[ExportRecord]:
         """The exports of this run or of every run, oldest first, less any that this version cannot read."""
-        prefix = f"{_PREFIX}{run.space}/" if run else _PREFIX
+        prefix = f"{EXPORTS}{run.space}/" if run else EXPORTS
         found = readable_values(self._catalog, prefix, ExportRecord.model_validate_json)
         return sorted(found.values(), key=lambda export: export.requested)
 
@@ -169,42 +147,6 @@ class Exports:
         """Raise if the run's own export is for a relation that has none of the `edges` in its census."""
         if export := self.own(run):
             require_relation(export.options, edges)
-
-    def require_due(self, export: ExportRecord, *, to_mark: bool) -> None:
-        """Before an export is marked, this commits its delivery, unless a rollback comes first."""
-        to_mark = to_mark and not export.is_a_read
-        while True:
-            stored = self._ledger.find_again(export.run_id, export.space)
-            if not export.is_due(stored.record):
-                raise NotDueError(f"run {export.run_id} was rolled back")
-            if not to_mark or self.deliver(stored, export.options.place, export.delivery_key):
-                return
-
-    def deliver(self, stored: Stored, place: str, key: str) -> Delivery | None:
-        """None if the run has changed."""
-        run = stored.record
-        put = {key: f"{run.id} {place}".encode()}
-        revision = self._catalog.commit(expect={run_key(run.id): stored.revision}, put=put)
-        return Delivery(run.id, place, key, revision) if revision else None
-
-    def deliveries(self, run: RunRecord | None = None) -> list[Delivery]:
-        found = []
-        for key, entry in self._catalog.scan(f"{_DELIVERIES}{run.space}/" if run else _DELIVERIES).items():
-            run_id, place = entry.value.decode().split(" ", 1)
-            found.append(Delivery(run_id, place, key, entry.revision))
-        return found
-
-    def unrecorded_at(self, place: str, run: RunRecord) -> list[Delivery]:
-        """The deliveries of the clients that write there with no record."""
-        recorded = {export.delivery_key for export in self.all(run)}
-        return [each for each in self.deliveries(run) if each.place == place and each.key not in recorded]
-
-    def has_ended(self, delivery: Delivery, run: RunRecord) -> bool:
-        return any(each.delivery_key == delivery.key and each.state == "complete" for each in self.all(run))
-
-    def forget(self, delivery: Delivery) -> None:
-        """If someone has returned to the run, its new delivery stays."""
-        self._catalog.commit(expect={delivery.key: delivery.revision}, delete=[delivery.key])
 
     def require_due_at(self, place: str, run_id: str) -> None:
         run = self._ledger.run(run_id)
@@ -250,11 +192,7 @@ class Exports:
         found = ExportRecord.model_validate_json(entry.value) if entry else None
         return found if found and found.options == export.options else None
 
-    def put(self, export: ExportRecord, run: RunRecord) -> None:
-        """If it replaces a complete export, nothing would show any more that its delivery is over."""
-        for delivery in self.deliveries(run):
-            if self.has_ended(delivery, run):
-                self.forget(delivery)
+    def put(self, export: ExportRecord) -> None:
         while True:  # A copy of this commit may arrive late, and must not open the export again.
             entry = self._catalog.get(export.key)
             if self._catalog.commit(
@@ -301,8 +239,4 @@ class Exports:
                 self.change(export, fields, states=OPEN, fence={LEADER: fence})
 
     def erase(self, run: RunRecord, fence: int) -> None:
-        """A delivery that a rollback has yet to stop outlives its run, since its writer may too."""
-        for delivery in self.deliveries(run):
-            if not run.rolled_back or self.has_ended(delivery, run):
-                self.forget(delivery)
-        self._catalog.delete_prefix(f"{_PREFIX}{run.space}/", {LEADER: fence})
+        self._catalog.delete_prefix(f"{EXPORTS}{run.space}/", {LEADER: fence})

@@ -1,0 +1,53 @@
+# Outputs that the catalog vouches for
+
+## The problem
+
+`_SUCCESS` meant both "whole" and "not rolled back", and it lies where the catalog cannot fence it. An output was written in three ways: by a leader, by its client with a record, and by a client with none. Each had its own guards, and each guard had a hole.
+
+| Id | The hole |
+|---|---|
+| le1 | A finished twin ended a paused writer's delivery, though it had another disk under that path |
+| rb2 | A restore lost the deliveries |
+| au9 | Once the run was deleted, a rollback that could not stop its writer only warned |
+| tb1 | Only the bucket's list of unfinished uploads kept the next export from a late one, and keys may not see that |
+| pu1 | Azure answers a copy before it has filled the file. We deleted the source, and checked only names: 0 of 560 vectors beside `_SUCCESS` |
+| pu11 | A repeated request to complete an upload got 404, which passed for a refusal |
+
+And `rollback` did not name finished tables or groups, since nothing recorded them.
+
+## The options
+
+| Option | For | Against |
+|---|---|---|
+| Write to `PLACE/RUN-HASH/`, and let only the catalog point there | No claims, drafts or hidden copies | Every user's paths change |
+| A record for each writer, and direct writes in place of hidden copies | Deletes about 100 lines more, and Azure's slow copy with them | A reader's export, another home's and a worker whose task was raced are in no record. Each could add a late file to the next export, which hidden copies prevent today |
+| Refuse a place until every recorded writer has ended | The simplest rule | One killed export stops every later night that empties a fixed place |
+| **A record for each writer, and hidden copies too** | No promise is weaker | `places.py` stays large |
+
+We chose the last. None of these was timed. An export makes four commits, where it made none to three.
+
+## The choice
+
+- One `Writer` serves every kind and every engine. It commits its record, the time of its claim, its leave to mark, and that it is complete, each on condition that the run is not rolled back.
+- The time of `_EXPORT`, by the place's own clock, tells two disks under one path apart. A random word in `_EXPORT` would too, but two exports would no longer have the same bytes. A bucket's times are in seconds, so two servers under one URL that are claimed within a second still look alike.
+- A copy of a catalog takes each unfinished writer, and each open export, to be marking. A restore adds the records of the catalog that it replaces. It reads them before its switch, since a fenced log cannot be read.
+- A writer that can be stopped keeps its place until it ends, is seen dead, or is silent for six hours. Safety does not rest on those hours.
+- An upload that cannot be stopped is recorded first, and keeps its place for good. A finished twin proves nothing about it, and neither does its own success, since an earlier request may be on its way. That replaces `open_uploads.py`, and the signing that it needed. A client that cannot be recorded may not begin one.
+- On Azure a copy must replace nothing, and we wait until the file has its size. The mark compares every size with what its task wrote. A table's tasks report none, so there each task checks its own, and the mark refuses an empty file.
+
+## What failed
+
+- Deleting a complete record when another output claims its place. A writer that was paused just after its claim would delete the record of a later, live one. So the listing compares the claims' times.
+- Refusing a place for any unfinished record. Two exports that race for an empty place then refuse each other. Only a record with a claim counts.
+
+## Fault tests that were replaced
+
+| Was | Is | Why |
+|---|---|---|
+| `test_an_open_readers_export_outlasts_a_rollback` | `test_a_rollback_stops_an_export_which_its_open_reader_can_then_repeat`, `test_the_export_of_a_client_that_may_only_read_outlasts_a_rollback` | A rollback now stops every recorded output |
+| `test_any_later_rollback_stops_the_mark_of_a_deleted_run_and_does_not_fail_for_it`, and au9's | `test_every_later_rollback_fails_until_it_has_stopped_the_mark_of_a_deleted_run` | The old behaviour was au9 |
+| le1's and rb2's | The same names, in `test_rollbacks.py` | le1's rollback must now exit 1, and succeed on the writer's disk. rb2 has both sources of the record |
+| `test_a_late_file_that_is_too_large_to_copy_spares_the_next_export`, `test_a_late_table_of_biases_is_seen_too`, and tb1's | `test_no_export_gets_the_place_of_a_late_file_that_is_too_large_to_copy`, `test_a_large_file_that_came_in_time_spares_the_next_export`, `test_a_client_that_cannot_be_recorded_uploads_no_file_that_is_too_large_to_copy` | The catalog refuses the place, and not a list of uploads |
+| Five tests of that list: in a fork, behind a proxy, throttled, with another program's upload, and of our names | None | Nothing lists or aborts uploads |
+
+The tests that empty a paused writer's place and use it again now abandon that writer first, so that they still try the hidden copies. Their interleaver skips the home's own files, which an export did not touch before.

@@ -1,0 +1,273 @@
+"""An *output* is an export, a table or groups. Its `_SUCCESS` means whole, and its record says if it is live.
+
+outputs/TOKEN         one writer's output, from before it touches its place until long after its run has gone
+deliveries/SPACE/HASH what versions 0.4 and 0.5 kept of a writer that might still mark one
+"""
+
+import time
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from typing import Final, Literal, NamedTuple, Self, TypeAlias
+
+from pydantic import ValidationError
+
+from graphquilt import children
+from graphquilt.errors import UsageError
+from graphquilt.published.export.options import ExportOptions, Kind
+from graphquilt.published.export.stamps import Stamp
+from graphquilt.runs.exporting.records import EXPORTS, OPEN, ExportRecord, Exports, hashed
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import RunRecord
+from graphquilt.settings import Frozen
+from graphquilt.storage.catalog import ABSENT
+
+OutputState: TypeAlias = Literal["waiting", "writing", "marking", "complete", "stopped", "replaced"]
+"""A writer cannot go from writing to marking once its run is rolled back. After that, only its place can
+stop it. The first and the last state are never stored."""
+
+_OUTPUTS: Final = "outputs/"
+_DELIVERIES: Final = "deliveries/"
+OF_WRITERS: Final = (_OUTPUTS, _DELIVERIES)
+"""A restore takes these keys from the catalog that it replaces, since their writers outlast that."""
+REMEMBERED: Final = 500
+"""So many finished outputs of deleted runs stay in the catalog."""
+SILENT_HOURS: Final = 6
+"""A writer that has not ended by then no longer keeps others from its place. They stop it first."""
+
+
+class Output(Frozen):
+    name: str
+    kind: Kind
+    run_id: str
+    space: str
+    place: str
+    asked: str = ""
+    """A hash of the run's ID and the options."""
+    digest: str = ""
+    with_run: bool = False
+    after_rollback: bool = False
+    state: OutputState = "writing"
+    changed: float = 0
+    """By its writer's wall clock."""
+    writer: str = ""
+    claimed: int = 0
+    """The time of its `_EXPORT` by the place's own clock. That tells it from another disk's, too."""
+    draft: str = ""
+    stamp: Stamp | None = None
+    has_uploaded: bool = False
+    """Whether it has begun an upload that nothing can stop, which may arrive at any later time."""
+    run_has_expired: bool = False
+    """Whether retention has deleted its run, which had not been rolled back."""
+
+    @classmethod
+    def of(cls, export: ExportRecord, **fields: object) -> Self:
+        options = export.options
+        return cls(
+            name="changes" if options.changed_since else options.kind,
+            kind=options.kind,
+            run_id=export.run_id,
+            space=export.space,
+            place=options.place,
+            asked=asked(options, export.run_id),
+            with_run=export.with_run,
+            after_rollback=export.after_rollback,
+            changed=export.requested,
+        ).model_copy(update=fields)
+
+    def is_twin_of(self, other: "Output") -> bool:
+        """Whether both write the same bytes to one place, as far as their records tell."""
+        pairs = (self.asked, other.asked), (self.digest, other.digest)
+        is_alike = all(ours == theirs or not (ours and theirs) for ours, theirs in pairs)
+        return (self.place, self.run_id) == (other.place, other.run_id) and is_alike
+
+    @property
+    def is_unfinished(self) -> bool:
+        return self.state in ("writing", "marking")
+
+    @property
+    def keeps_its_place(self) -> bool:
+        """If two race for a place, the claim decides. So one that has made none keeps nobody out."""
+        is_recent = abs(time.time() - self.changed) < SILENT_HOURS * 3600
+        may_wake = self.is_unfinished and self.claimed > 0 and is_recent
+        return self.has_uploaded or (may_wake and not children.has_ended(self.writer))
+
+    @property
+    def may_be_forgotten(self) -> bool:
+        """Once its run has gone."""
+        return not self.has_uploaded and (self.state != "marking" or self.run_has_expired)
+
+    def is_left(self, run: RunRecord | None) -> bool:
+        """Whether a rollback has left its run, or a restore has. `run` is None if the catalog lacks that."""
+        return run.rolled_back if run else not self.run_has_expired
+
+
+class Recorded(NamedTuple):
+    output: Output
+    key: str
+    revision: int
+
+
+class Listed(NamedTuple):
+    output: Output
+    run: RunRecord | None
+
+    @property
+    def is_live(self) -> bool:
+        is_held = self.run is not None and self.run.awaits_decision
+        return self.output.state == "complete" and not (self.output.is_left(self.run) or is_held)
+
+
+def latest_of(listed: list[Listed], name: str, run: RunRecord) -> Listed | None:
+    """The run's last live output of that name. If it has an export of its own, no other stands in for it."""
+    named = [each for each in listed if (each.output.name, each.output.space) == (name, run.space)]
+    own = [each for each in named if each.output.with_run]
+    return next((each for each in reversed(own or named) if each.is_live), None)
+
+
+def asked(options: ExportOptions, run_id: str) -> str:
+    return hashed(f"{run_id} {options.model_dump_json()}")
+
+
+def output_key(token: str) -> str:
+    return _OUTPUTS + token
+
+
+class Outputs:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._catalog = ledger.catalog
+
+    def recorded(self, place: str | None = None) -> list[Recorded]:
+        found = []
+        for prefix in OF_WRITERS:
+            for key, entry in self._catalog.scan(prefix).items():
+                with suppress(ValidationError):
+                    found.append(Recorded(_parsed(key, entry.value), key, entry.revision))
+        return [each for each in found if place in (None, each.output.place)]
+
+    def standing(self) -> list[Recorded]:
+        """The same, less the deliveries whose exports are complete."""
+        ended = {(each.space, each.options.place) for each in self._asked() if each.state == "complete"}
+        return [
+            each
+            for each in self.recorded()
+            if each.output.asked or (each.output.space, each.output.place) not in ended
+        ]
+
+    def _asked(self) -> list[ExportRecord]:
+        return [each for each in Exports(self._ledger).all() if not each.options.is_for_suspects]
+
+    def runs(self) -> dict[str, RunRecord]:
+        """By space. Read these after the outputs, so that none is of a run that is yet to come."""
+        return {run.space: run for run, _ in self._ledger.all_stored()}
+
+    def listed(self) -> list[Listed]:
+        """Oldest first, with the exports that no writer has begun, and those that 0.5 or earlier wrote."""
+        outputs = [each.output for each in self.standing()]
+        exports, runs = self._asked(), self.runs()
+        states: dict[str, OutputState] = {"complete": "complete", "refused": "stopped", "failed": "stopped"}
+        for export in exports:
+            state = export.status(runs[export.space]).state if export.space in runs else "dropped"
+            output = Output.of(export, state=states.get(state, "waiting"))
+            if state != "dropped" and not any(map(output.is_twin_of, outputs)):
+                outputs.append(output)
+        outputs.sort(key=lambda each: each.changed)
+        owners = sorted(outputs, key=lambda each: each.claimed)
+        last = {each.place: each for each in owners if each.claimed or each.state == "complete"}
+
+        def shown(output: Output) -> Output:
+            is_replaced = output.state == "complete" and not output.is_twin_of(last[output.place])
+            return output.model_copy(update={"state": "replaced"}) if is_replaced else output
+
+        return [Listed(shown(each), runs.get(each.space)) for each in outputs]
+
+    def require_free(self, options: ExportOptions, run_id: str, digest: str = "") -> None:
+        """Refuse a place to which a writer of other bytes may yet write, even if it has been emptied."""
+        place = options.place
+        wanted = Output.model_construct(
+            place=place, run_id=run_id, asked=asked(options, run_id), digest=digest
+        )
+        for other, _, _ in self.recorded(place):
+            if other.keeps_its_place and not other.is_twin_of(wanted):
+                raise UsageError(
+                    f"{place} holds the export of run {other.run_id}, or did, and its writer may yet write "
+                    "there. Choose a new place beside it, such as one with {run} in its name. Or, once "
+                    f"that writer is surely dead, give `graphquilt outputs --abandon {place}`"
+                )
+
+    def put(self, key: str, output: Output, replaced: list[Recorded], expect: Mapping[str, int]) -> bool:
+        """False if something has changed. A copy of this commit that arrives late does nothing."""
+        entry = self._catalog.get(key)
+        revisions = {key: entry.revision if entry else ABSENT} | {
+            each.key: each.revision for each in replaced
+        }
+        delete = [each.key for each in replaced if each.key != key]
+        put = {key: output.model_dump_json().encode()}
+        return self._catalog.commit(expect={**expect, **revisions}, put=put, delete=delete) is not None
+
+    def change(self, found: Recorded, **fields: object) -> None:
+        """Nothing happens if its writer has been first, as after someone has returned to its run."""
+        key = found.key if found.key.startswith(_OUTPUTS) else output_key(hashed(found.key))
+        self.put(key, found.output.model_copy(update=fields), [found], {})
+
+    def drop(self, some: Iterable[Recorded]) -> None:
+        for each in some:
+            self._catalog.commit(expect={each.key: each.revision}, delete=[each.key])
+
+    def abandon(self, place: str) -> int:
+        """Take the user's word that no writer is left there. Returns how many there were."""
+        found = [
+            each for each in self.recorded(place) if each.output.is_unfinished or each.output.has_uploaded
+        ]
+        for each in found:
+            state = "stopped" if each.output.is_unfinished else each.output.state
+            self.change(each, state=state, has_uploaded=False)
+        return len(found)
+
+    def outlast(self, run: RunRecord) -> None:
+        """Just before retention erases a run, and the exports that were asked of it."""
+        standing = self.standing()
+        self.drop(each for each in self.recorded() if each not in standing and each.output.space == run.space)
+        for each in standing:
+            if each.output.space == run.space and each.output.run_has_expired == run.rolled_back:
+                self.change(each, run_has_expired=not run.rolled_back)
+        spaces = self._ledger.spaces()
+        over = [each for each in standing if each.output.space not in spaces and each.output.may_be_forgotten]
+        over.sort(key=lambda each: each.output.changed)
+        self.drop(over[:-REMEMBERED])
+
+
+def _parsed(key: str, value: bytes) -> Output:
+    if key.startswith(_OUTPUTS):
+        return Output.model_validate_json(value)
+    run_id, place = value.decode().split(" ", 1)
+    space = key.split("/")[1]
+    return Output(name="vectors", kind="vectors", run_id=run_id, space=space, place=place, state="marking")
+
+
+def in_a_copy(values: Mapping[str, bytes], reason: str) -> dict[str, bytes]:
+    """What to put in a copy of a catalog. The original's writers go on, and may have begun to mark since.
+
+    Their places are the original's too, which may have rolled their runs back. So no leader writes there.
+    """
+    outputs: dict[str, Output] = {}
+    exports: dict[str, ExportRecord] = {}
+    for key, value in values.items():
+        with suppress(ValidationError):
+            if key.startswith(_OUTPUTS):
+                outputs[key] = _parsed(key, value)
+            elif key.startswith(EXPORTS):
+                exports[key] = ExportRecord.model_validate_json(value)
+    put: dict[str, Frozen] = {
+        key: each.model_copy(update={"state": "marking"})
+        for key, each in outputs.items()
+        if each.state == "writing"
+    }
+    complete = [each for each in outputs.values() if each.state == "complete"]
+    for key, export in exports.items():
+        if export.state in OPEN:
+            put[key] = export.model_copy(update={"state": "left to the client", "reason": reason})
+            doubted = Output.of(export, state="marking", stamp=export.whole_stamp)
+            if not (export.options.is_for_suspects or any(map(doubted.is_twin_of, complete))):
+                put[output_key(doubted.asked)] = doubted
+    return {key: record.model_dump_json().encode() for key, record in put.items()}

@@ -1,0 +1,164 @@
+"""The writer of a client that has a run open, and asks no leader.
+
+No rollback knows of a client that may only read the catalog, nor perhaps of one whose catalog has been
+replaced. Such a client looks before and after it marks, and takes a late mark back.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from typing import TypeVar
+
+from graphquilt.errors import AccessDeniedError, UnavailableError, UnknownRunError
+from graphquilt.home import Home
+from graphquilt.published.export import places
+from graphquilt.published.export.options import ExportOptions, TableInputs
+from graphquilt.published.export.stamps import Stamp
+from graphquilt.published.export.tasks import Given, Mark, PerformAll, Written
+from graphquilt.runs.exporting import rollbacks
+from graphquilt.runs.exporting.outputs import Outputs
+from graphquilt.runs.exporting.records import ExportRecord, NotDueError, too_late
+from graphquilt.runs.exporting.writer import Exported, Writer
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.patience import patiently
+from graphquilt.runs.records import RunRecord
+from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.catalog import CatalogReplacedError
+from graphquilt.storage.catalog.commit_log import NotWrittenError
+from graphquilt.storage.object_stores import is_object_url
+
+T = TypeVar("T")
+
+
+class _RestoredError(NotDueError):
+    """The catalog that the run was opened in has been replaced."""
+
+
+class ReadersWriter(Writer):
+    """`run` is the record as it was opened. Whoever opens a run that has been rolled back means that one."""
+
+    def __init__(
+        self,
+        home: Home,
+        ledger: Ledger,
+        blobs: Blobs,
+        run: RunRecord,
+        options: ExportOptions,
+        perform_all: PerformAll,
+        inputs: TableInputs | None = None,
+    ) -> None:
+        export = ExportRecord.of(run, options, with_run=False).model_copy(update={"inputs": inputs})
+        super().__init__(ledger, blobs, export, run, perform_all)
+        self._home = home
+        self._has_begun = False
+        self._is_a_read = False
+        """A reader stays on its run. So vectors that cannot be recorded are written all the same."""
+
+    def write(
+        self, *, given: Given | None = None, may_claim: bool = True, stamp: Stamp | None = None
+    ) -> Exported:
+        exported = super().write(given=given, may_claim=may_claim, stamp=stamp)
+        if self.was_late:
+            raise too_late(self._output.place)
+        return exported
+
+    def _patiently(self, job: Callable[[], T]) -> T:
+        def once() -> T:
+            try:
+                return job()
+            except CatalogReplacedError as error:
+                raise _RestoredError(
+                    f"the home was restored or replaced after run {self._run.id} was opened, and may have "
+                    "rolled that back since. So this is not confirmed as complete: open the run again"
+                ) from error
+            except NotWrittenError as error:  # A disk that is full or read-only is like a reader's rights.
+                raise error if self._has_begun else AccessDeniedError(str(error)) from None
+
+        return patiently(once)
+
+    def _begin(self) -> None:
+        is_vectors = self._output.kind == "vectors"
+        if is_vectors and self._home.cluster and not self._home.credentials.is_node:
+            self.is_recorded, self._is_a_read = False, True
+        try:
+            if (
+                is_vectors
+                and not self._is_a_read
+                and self._patiently(lambda: self._is_rolled_back(self._ledger))
+            ):
+                self._export = self._export.model_copy(update={"after_rollback": True})
+                self._output = self._output.model_copy(update={"after_rollback": True})
+            super()._begin()
+        except AccessDeniedError:
+            self.is_recorded, self._is_a_read = False, is_vectors
+        except _RestoredError:
+            if not is_vectors:
+                raise
+            self.is_recorded, self._is_a_read = False, True
+            self._patiently(self._require_free)
+        self._has_begun = True
+
+    def _require_free(self) -> None:
+        if self._is_a_read and not is_object_url(self._output.place):
+            return  # In a folder the claim stops every late writer, so a reader needs no catalog.
+        try:
+            super()._require_free()
+        except CatalogReplacedError:
+            with self._present_ledger() as ledger:
+                Outputs(ledger).require_free(self._export.options, self._run.id, self._claim.digest)
+
+    def _conditions(self) -> dict[str, int]:
+        """If the catalog has lost the run, no rollback can leave it."""
+        with suppress(UnknownRunError):
+            return {} if self._is_a_read else super()._conditions()
+        return {}
+
+    def _try_mark(self, mark: Mark) -> Written:
+        place = places.open_place(self._output.place)
+        may_be_ours = not place.has(places.SUCCESS)
+        try:
+            return super()._try_mark(mark)
+        finally:  # Even an error may have come after the mark.
+            if may_be_ours:
+                self._take_back_if_late(place)
+
+    def _take_back_if_late(self, place: places.Place) -> None:
+        try:
+            self._patiently(self._conditions)
+        except NotDueError as error:
+            if isinstance(error, _RestoredError):  # The mark may be a later command's.
+                with self._present_ledger() as ledger:
+                    if patiently(lambda: self._is_rolled_back(ledger)):
+                        self._take_back(place)
+                raise
+            own = self._patiently(self._own_record)
+            if not self.is_recorded or (own and own.output.state == "marking"):  # No rollback has reached us.
+                self._take_back(place)
+                raise
+
+    def _take_back(self, place: places.Place) -> None:
+        try:
+            places.require_claim(place, self._claim)
+            place.remove(places.SUCCESS)
+        except (UnavailableError, places.OutOfReachError) as error:
+            raise NotDueError(
+                f"run {self._run.id} was rolled back as {place.name} was being marked complete. "
+                f"Delete its {places.SUCCESS} yourself, since we could not: {error}"
+            ) from error
+
+    def _give_up(self) -> None:
+        """Unlike a leader, we can reach the place, and stop our own mark."""
+        if (found := self._own_record()) and found.output.state == "marking":
+            rollbacks.stop(self._outputs, found)
+        super()._give_up()
+
+    def _is_rolled_back(self, ledger: Ledger) -> bool:
+        with suppress(UnknownRunError):
+            return ledger.find_again(self._run.id, self._run.space).record.rolled_back
+        return False
+
+    @contextmanager
+    def _present_ledger(self) -> Iterator[Ledger]:
+        with closing(
+            patiently(lambda: Home(self._home.location, is_reader=True).existing_catalog())
+        ) as catalog:
+            yield Ledger(catalog)
