@@ -24,7 +24,7 @@ import psutil
 from benchmarks.common import make_parser, print_table
 from benchmarks.traffic import enter_namespace
 
-CATALOG = ["c0", "c1", "c2"]
+CATALOG = ["c0", "c1", "c2", "c3"]
 RUNS = {"fresh": (0, 0), "first": (1, 0), "second": (2, 0), "refresh": (2, 1)}
 """Each with its night and hour."""
 

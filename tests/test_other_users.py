@@ -16,7 +16,7 @@ import pytest
 
 from graphquilt import logs
 from graphquilt.cluster.marks import Mark
-from graphquilt.cluster.membership.member_disk import MemberDisk, OwnMark
+from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs.sources import find_files
@@ -154,7 +154,7 @@ def test_a_lack_of_descriptors_is_no_changed_disk(tmp_path):
     disk.begin("a", "c-1-a")
     (tmp_path / "a/member/wal").mkdir(parents=True)
     (tmp_path / "a/member/wal/0.wal").touch()
-    disk.seal("a", OwnMark(Mark("here", "c-1-a"), frozenset()))
+    disk.seal("a", Mark("here", "c-1-a"))
     with mock.patch.object(Path, "read_text", side_effect=OSError(errno.EMFILE, "Too many open files")):
         assert not disk.has_changed()
     (tmp_path / "witness").unlink()

@@ -30,16 +30,12 @@ Rule = Literal[
     "kept database",
     "witnesses hear",
     "witnesses vouch",
-    "listeners",
-    "former listeners",
-    "ask afresh",
     "replace from a quorum",
     "commit before replacing",
     "restore covers the marks",
     "restore counts members",
 ]
 STALE, LOST, OLD_VOTER, DROPPED = "stale answer", "lost commit", "an old disk votes", "restore drops a commit"
-NO_RECORD = ("", -1)
 
 
 class Scene(NamedTuple):
@@ -52,19 +48,14 @@ class Scene(NamedTuple):
     is_prompt: bool = False
     """Whether member 0 stops, if it is found out or too few witnesses hear it, before etcd has made the
     thousands of entries that make a leader send its database. It takes some seconds."""
-    spot: int = 0
-    """If any, those apart are workers, and this many of them may lose their disks, again and again."""
-    is_upgraded: bool = False
-    """Whether member 0 begins with a disk of three machines, which names member 1 as its only listener."""
+    emptied: int = 0
+    """So many of the stores may lose their disks, again and again."""
 
 
 class First(NamedTuple):
     """What only member 0 needs in the model, since no other's disk is ever old."""
 
     runs: bool
-    serial: int
-    listeners: frozenset[str]
-    former: frozenset[str]
     is_heard: bool
     """Whether it remembers that enough witnesses have its mark."""
 
@@ -73,7 +64,7 @@ class State(NamedTuple):
     data: tuple[Chain | None, ...]
     marks: tuple[Chain, ...]
     first: First
-    records: tuple[tuple[Chain, int], ...]
+    records: tuple[Chain, ...]
     """Each witness's record of member 0."""
     shown: frozenset[tuple[int, Chain]]
     commits: int = 0
@@ -86,8 +77,8 @@ class State(NamedTuple):
 
 
 @cache
-def mark(chain: Chain, serial: int = 0, member: int = 0) -> Mark:
-    return Mark(str(member), "epoch", Head(len(chain), chain[-1:]), serial)
+def mark(chain: Chain, member: int = 0) -> Mark:
+    return Mark(str(member), "epoch", Head(len(chain), chain[-1:]))
 
 
 def put(values: tuple, place: int, value: object) -> tuple:
@@ -102,21 +93,20 @@ class Model:
         members = [str(member) for member in range(1, self.size)]
         self.witnesses = [*members, *"xyz"[: scene.stores]]
         apart = frozenset(self.witnesses) - set(members)
-        self.panel = Panel(frozenset(members), apart, self.quorum, has_stand_ins=bool(scene.spot))
+        self.panel = Panel(frozenset(members), apart, self.quorum)
         sizes = range(len(self.witnesses) + 1)
         self.groups = [frozenset(group) for size in sizes for group in combinations(self.witnesses, size)]
-        self.enough = cache(self._least_that_are_enough)
+        self.enough = self._least_that_are_enough()
 
     def keeps(self, rule: Rule) -> bool:
         return self.scene.without != rule
 
     def search(self, until: str = "") -> tuple[set[str], int]:
         """What can go wrong, and the number of states that were seen."""
-        listeners = frozenset("1") if self.scene.is_upgraded else self.panel.members
-        first = First(True, 0, listeners, frozenset(), True)
+        first = First(runs=True, is_heard=True)
         nothing = ("",) * self.size
         shown = frozenset((member, "") for member in range(self.size))
-        start = State(nothing, nothing, first, (("", 0),) * len(self.witnesses), shown)
+        start = State(nothing, nothing, first, ("",) * len(self.witnesses), shown)
         seen, queue, wrong = {start}, deque([start]), set()
 
         @cache
@@ -176,8 +166,7 @@ class Model:
         ]
 
     def may_answer(self, state: State) -> bool:
-        is_remembered = state.first.is_heard and state.data[0] == state.marks[0]
-        if is_remembered and not (self.panel.asks_afresh and self.keeps("ask afresh")):
+        if state.first.is_heard and state.data[0] == state.marks[0]:
             return True
         return any(self.hearings(state._replace(marks=put(state.marks, 0, state.data[0]))))
 
@@ -185,42 +174,37 @@ class Model:
         """Enough witnesses record the mark of member 0. One that has a later mark would refuse."""
         first = state.first
         agreeing = self.agreeing(state)
-        for heard in self.enough(first.listeners, first.former):
+        for heard in self.enough:
             if heard <= agreeing:
-                record = (state.marks[0], first.serial)
+                record = state.marks[0]
                 pairs = zip(self.witnesses, state.records, strict=True)
                 yield state._replace(
-                    first=first._replace(is_heard=True, former=frozenset()),
+                    first=first._replace(is_heard=True),
                     records=tuple(record if name in heard else old for name, old in pairs),
                 )
 
     def agreeing(self, state: State) -> set[str]:
-        own = mark(state.marks[0], state.first.serial)
+        own = mark(state.marks[0])
         pairs = zip(self.witnesses, state.records, strict=True)
-        return {name for name, record in pairs if own.follows(mark(*record))}
+        return {name for name, record in pairs if own.follows(mark(record))}
 
-    def _least_that_are_enough(self, listeners: frozenset[str], former: frozenset[str]) -> list[frozenset]:
+    def _least_that_are_enough(self) -> list[frozenset]:
         if not self.keeps("witnesses hear"):
             return [frozenset()]
-        named = [listeners, former] if former and self.keeps("former listeners") else [listeners]
-        groups = [group for group in self.groups if all(self.panel.are_enough(group, each) for each in named)]
+        groups = list(filter(self.panel.complete_a_quorum, self.groups))
         return [group for group in groups if not any(other < group for other in groups)]
 
     def restorable(self, state: State, confirmed: set[Chain]) -> Iterator[Chain]:
         """The folders and backups that a restore would accept, while one member is silent or has no disk."""
-        if self.scene.spot:
-            return  # A restore refuses if too few witnesses have marks, and the model lacks that rule.
         sources = confirmed | self.copies(state)
         if not self.keeps("restore covers the marks"):
             yield from sources
         for silent in [1] if state.data[1] is None else range(self.size):
-            marks = [mark(chain, 0, member) for member, chain in enumerate(state.marks) if member != silent]
+            marks = [mark(chain, member) for member, chain in enumerate(state.marks) if member != silent]
             pairs = zip(self.witnesses, state.records, strict=True)
-            marks += [mark(chain) for name, (chain, _) in pairs if name != str(silent)]
-            if not self.panel.names_listeners:  # Then a sound witness has heard whatever another has shown.
-                marks += [mark(chain, 0, member) for member, chain in state.shown if member]
-            elif silent:
-                continue  # Three machines cannot restore surely with one silent and another gone back.
+            marks += [mark(chain) for name, chain in pairs if name != str(silent)]
+            # A sound witness has heard whatever another has shown.
+            marks += [mark(chain, member) for member, chain in state.shown if member]
             if not self.keeps("restore counts members"):
                 marks = [max(marks, key=lambda each: each.head)]
             wanted = highest_head(marks)
@@ -240,8 +224,8 @@ class Model:
             elif state.first.is_heard:
                 yield state._replace(shown=shown)
         yield from self.steps_of_the_first(state)
-        for place in range(self.size - 1, self.size - 1 + self.scene.spot):
-            yield state._replace(records=put(state.records, place, NO_RECORD))
+        for place in range(self.size - 1, self.size - 1 + self.scene.emptied):
+            yield state._replace(records=put(state.records, place, ""))
         if self.scene.replaces:
             yield from self.steps_of_replacement(state, running, confirmed)
 
@@ -267,32 +251,19 @@ class Model:
                     yield state._replace(data=data, commits=state.commits + 1)
 
     def is_exposed(self, state: State, majority: tuple[int, ...]) -> bool:
-        if self.panel.asks_afresh and not any(self.hearings(state)):
-            return True
         return not {str(member) for member in majority[1:]} <= self.agreeing(state)
 
     def steps_of_the_first(self, state: State) -> Iterator[State]:
         first = state.first
         if not first.runs:
-            with_data = {name for name in self.agreeing(state) if name != "1" or state.data[1] is not None}
-            listeners = first.listeners if self.keeps("listeners") else frozenset()
-            pairs = zip(self.witnesses, state.records, strict=True)
-            knowing = with_data - {name for name, record in pairs if record == NO_RECORD}
-            vouching = with_data if self.panel.would_know(knowing, listeners) else knowing
-            if self.panel.can_vouch(vouching, listeners) or not self.keeps("witnesses vouch"):
+            answered = self.agreeing(state)
+            sound = answered - {"1"} if state.data[1] is None else answered
+            is_vouched_for = self.panel.complete_a_quorum(answered) and self.panel.can_vouch(sound)
+            if is_vouched_for or not self.keeps("witnesses vouch"):
                 yield state._replace(first=first._replace(runs=True))
             return
         if not first.is_heard:
             yield from self.hearings(state)
-        if self.panel.has_stand_ins and first.listeners != self.panel.members:
-            renewed = First(True, first.serial + 1, self.panel.members, first.listeners, False)
-            yield state._replace(first=renewed)
-        if self.size == 3 and self.panel.names_listeners and not first.former and first.serial < 2:
-            for listeners in filter(None, self.groups):
-                if listeners != first.listeners:
-                    yield state._replace(
-                        first=First(True, first.serial + 1, listeners, first.listeners, False)
-                    )
 
     def going_back(self, state: State) -> Iterator[State]:
         if state.snapshot:
@@ -311,7 +282,7 @@ class Model:
             data, marks, records = (
                 put(state.data, 1, None),
                 put(state.marks, 1, ""),
-                put(state.records, 0, ("", 0)),
+                put(state.records, 0, ""),
             )
             yield state._replace(data=data, marks=marks, records=records, wiped_at=state.commits)
         elif (head := state.removed_at) is not None:
@@ -324,5 +295,10 @@ class Model:
                     each for each in running if state.data[each] == chain and (each, chain) in state.shown
                 ]
                 is_new = chain[-1:] >= "abcd"[state.wiped_at] or not self.keeps("commit before replacing")
-                if (len(alike) >= self.quorum and is_new) or not self.keeps("replace from a quorum"):
+                is_proven = (
+                    len(alike) == self.size - 1
+                    if self.panel.needs_all
+                    else len(alike) >= self.quorum and is_new
+                )
+                if is_proven or not self.keeps("replace from a quorum"):
                     yield state._replace(removed_at=chain)

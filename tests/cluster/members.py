@@ -18,8 +18,8 @@ from graphquilt.storage.catalog.etcd import EtcdCatalog
 from tests.local_cluster import LocalCluster, eventually
 
 A, B, C, D = (f"catalog-{number}" for number in range(4))
-MEMBERS = A, B, C
-FOURTH = "fourth"
+MEMBERS = A, B, C, D
+THREE = A, B, C
 
 
 class _OfMembers(LocalCluster):
@@ -35,11 +35,11 @@ class _OfMembers(LocalCluster):
 
 @contextmanager
 def running(
-    path: Path, size: int, *, has_stores: bool, host_of_a: str = local.LOOPBACK, fourth: str = ""
+    path: Path, size: int, *, has_stores: bool, host_of_a: str = local.LOOPBACK
 ) -> Iterator[LocalCluster]:
     """The members, and any stores that are apart from them. Without those, they are their only witnesses.
 
-    Three of them are then the whole cluster, unless a machine called `FOURTH` is given a role.
+    Three of them are then the whole cluster.
     """
     roles = {
         f"catalog-{number}": ["catalog"] if has_stores else ["catalog", "store"] for number in range(size)
@@ -47,7 +47,6 @@ def running(
     roles |= {f"store-{number}": ["store"] for number in range(3 * has_stores)}
     if size == 3 and not has_stores:
         roles[C] += ["coordinator", "worker"]
-        roles |= {FOURTH: [fourth]} if fourth else {}
     else:
         roles |= {"coordinator-0": ["coordinator", "worker"]}
     nodes = [
@@ -79,7 +78,8 @@ def layout(size: int, *, has_stores: bool) -> Callable:
     return pytest.fixture(started)
 
 
-members = layout(3, has_stores=True)
+members = layout(4, has_stores=True)
+three_with_stores = layout(3, has_stores=True)
 three = layout(3, has_stores=False)
 four = layout(4, has_stores=False)
 
@@ -123,16 +123,6 @@ def etcd_of(cluster: LocalCluster, name: str) -> list[psutil.Process]:
 
 def await_reason(cluster: LocalCluster, name: str, words: str) -> None:
     eventually(lambda: (report := cluster.report(name)) and words in report.waiting.get("catalog", ""))
-
-
-def await_listeners(cluster: LocalCluster, *names: str) -> None:
-    """Until each of these members has recorded that the others, and only they, listen."""
-
-    def has(name: str) -> bool:
-        own = disk_of(cluster, name).own_mark()
-        return bool(own) and (own.listeners, own.former) == (set(names) - {name}, set())
-
-    eventually(lambda: all(map(has, names)))
 
 
 def connect(cluster: LocalCluster, name: str, patience: float = 60) -> closing[EtcdCatalog]:

@@ -13,9 +13,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from graphquilt.cluster import local
-from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.home import Home, Port
-from tests.cluster.members import A, B, copy_volume, running, start_all
+from tests.cluster.members import A, copy_volume, running, start_all
 from tests.local_cluster import LocalCluster
 
 _PUBLIC, _COPY = "127.0.5.1", "127.0.6.1"
@@ -39,9 +38,6 @@ class Relay:
             description.replace(f'listen = "{node.listen}"', f'listen = "{_COPY}"')
         )
         copy_volume(home.data_dir(A), copy.data_dir(A), node.address)
-        disk = MemberDisk(copy.data_dir(A) / "catalog", node.address)
-        own = disk.own_mark()
-        disk.record(own._replace(listeners=frozenset([B])))  # It has to start, where the machine just ran on.
         self._lead_to(_COPY)
         group = local.start(copy, A)
         try:
@@ -75,10 +71,10 @@ class Relay:
 
 
 @contextmanager
-def resumable(path: Path, size: int, *, has_stores: bool, fourth: str = "") -> Iterator[Relay]:
+def resumable(path: Path, size: int, *, has_stores: bool) -> Iterator[Relay]:
     with ExitStack() as stack:
         cluster = stack.enter_context(
-            running(path / "cluster", size, has_stores=has_stores, host_of_a=_PUBLIC, fourth=fourth)
+            running(path / "cluster", size, has_stores=has_stores, host_of_a=_PUBLIC)
         )
         relay = Relay(cluster)
         for service in Port:

@@ -1,7 +1,6 @@
 """The catalog's members, when a copy rots, a disk goes back in time, or a voter is missing."""
 
 import socket
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -23,14 +22,13 @@ from graphquilt.storage.catalog.head import HEAD_KEY, Head
 from support.services import flip_in_place
 from tests.cluster.members import (
     MEMBERS,
+    THREE,
     A,
     B,
     C,
     D,
     admin,
-    answer,
     assert_whole,
-    await_listeners,
     await_reason,
     connect,
     crash_during_rejoin,
@@ -46,11 +44,12 @@ from tests.cluster.members import (
     slot_of,
     take_snapshot,
     three,
+    three_with_stores,
     write,
 )
 from tests.local_cluster import LocalCluster, eventually
 
-__all__ = ["four", "members", "three"]
+__all__ = ["four", "members", "three", "three_with_stores"]
 
 
 def rot(cluster: LocalCluster, name: str, key: str) -> None:
@@ -62,21 +61,21 @@ def rot(cluster: LocalCluster, name: str, key: str) -> None:
     cluster.resume(name)
 
 
-def test_a_member_whose_copy_has_rotted_replaces_it(members: LocalCluster) -> None:
-    write(members, "kept", through=A)
-    damaged = slot_of(members, B)
-    rot(members, B, "kept")
-    eventually(lambda: disk_of(members, B).slot() not in (None, damaged.name))
-    assert_whole(members, {"kept"})
+def test_a_member_whose_copy_has_rotted_replaces_it(three: LocalCluster) -> None:
+    write(three, "kept", through=A)
+    damaged = slot_of(three, B)
+    rot(three, B, "kept")
+    eventually(lambda: disk_of(three, B).slot() not in (None, damaged.name))
+    assert_whole(three, {"kept"})
 
 
-@pytest.mark.parametrize(("layout", "disk"), [("members", "intact"), ("four", "intact"), ("four", "empty")])
+@pytest.mark.parametrize(("layout", "disk"), [("three", "intact"), ("four", "intact"), ("four", "empty")])
 def test_the_leaders_rot_does_not_spread_to_a_member_that_rejoins(request, layout: str, disk: str) -> None:
     """A long log is dropped, so that a new member is sent the leader's database."""
     cluster = request.getfixturevalue(layout)
     write(cluster, "kept", through=A)
     leader = leader_of(cluster)
-    follower = next(name for name in MEMBERS if name != leader)
+    follower = next(name for name in THREE if name != leader)
     shorten_the_log(cluster, leader)
     cluster.kill(follower)
     if disk == "empty":
@@ -124,159 +123,109 @@ def test_a_new_catalog_commits_nothing_until_every_member_votes(
 def test_a_current_disk_that_lost_its_seal_votes_before_an_old_copy(members: LocalCluster) -> None:
     members.back_up(A)
     members.kill(B)
-    write(members, "known to A and C alone", through=C)
-    members.kill(A, C)
+    write(members, "known to C alone", through=C)
+    members.kill(A, C, D)
+    members.wipe(D)
     members.restore(A)
     (disk_of(members, C).folder / "witness").chmod(0o400)
     members.start(*MEMBERS)
     await_reason(members, A, "cluster restore")
     eventually(lambda: all(map(members.report, MEMBERS)))
     restore.restore(members.home)
-    assert_whole(members, {"known to A and C alone"})
+    assert_whole(members, {"known to C alone"})
 
 
-def go_on_without_c_and_roll_a_back(three: LocalCluster) -> None:
-    """To a snapshot from when all were stopped."""
-    three.kill(*MEMBERS)
-    take_snapshot(three, A)
-    three.start(*MEMBERS)
-    three.wait_until_ready(*MEMBERS)
-    three.kill(C)
-    write(three, "known to A and B alone", through=B)
-    await_listeners(three, A, B)
-    three.kill(A, B)
-    roll_back(three, A)
-    three.start(A, C)
-    for name in (A, C):
-        await_reason(three, name, B)
+def go_on_without_c_and_roll_a_back(four: LocalCluster) -> None:
+    """To a snapshot from when all were stopped. Then all are stopped again."""
+    four.kill(*MEMBERS)
+    take_snapshot(four, A)
+    four.start(*MEMBERS)
+    four.wait_until_ready(*MEMBERS)
+    four.kill(C)
+    write(four, "not known to C", through=B)
+    four.kill(A, B, D)
+    roll_back(four, A)
+
+
+def start_all_but_b(four: LocalCluster) -> None:
+    four.start(A, C, D)
+    for name in (A, C, D):
+        await_reason(four, name, B)
 
 
 def test_a_snapshot_of_a_stopped_machine_does_not_vote_and_no_last_copy_is_deleted(
-    three: LocalCluster,
+    four: LocalCluster,
 ) -> None:
-    go_on_without_c_and_roll_a_back(three)
-    assert not etcd_of(three, A) + etcd_of(three, C)
-    restore.restore(three.home, accept_loss=True)
-    three.start(B)
-    eventually(lambda: any(f"without {B}'s disk" in each for each in cluster_status(three.home).warnings))
-    three.restart(B)
-    kept = [path for folder in three.report(B).catalog_set_aside for path in Path(folder).rglob("*.wal")]
-    assert any(b"known to A and B alone" in path.read_bytes() for path in kept)
-
-
-def test_two_machines_of_three_wait_after_a_power_cut_and_say_what_for(three: LocalCluster) -> None:
-    """They cannot tell this from the scene in which one of them is a snapshot. See docs/limits.md."""
-    write(three, "kept", through=A)
-    await_listeners(three, *MEMBERS)
-    three.kill(*MEMBERS)
-    three.start(A, C)
-    for name in (A, C):
-        await_reason(three, name, f"may be an old copy; `graphquilt cluster restore` goes on without {B}")
-    restore.restore(three.home, accept_loss=True)
-    assert answer(three) == {"kept"}
-
-
-@pytest.mark.parametrize("ending", ["it returns", "the operator resumes"])
-def test_a_member_whose_only_listener_is_lost_confirms_nothing_with_one_that_returns(
-    three: LocalCluster, ending: str
-) -> None:
-    """A and B could restart from a snapshot of A that is taken now, and neither would know better."""
-    three.pause(C)
-    await_listeners(three, A, B)
-    three.kill(B)
-    three.resume(C)
-    with closing(three.home.catalog()) as catalog, pytest.raises(UnavailableError):
-        catalog.commit(expect={}, put={"runs/one": b"{}"})
-    await_reason(three, A, B)
-
-    if ending == "it returns":
-        three.start(B)
-    else:
-        restore.restore(three.home, accept_loss=True)
-    three.wait_until_ready(A, C)
-    with closing(three.home.catalog()) as catalog:
-        assert catalog.get("runs/one") is None
-        assert patiently(lambda: catalog.commit(expect={}, put={"runs/one": b"{}"}), 120)
+    go_on_without_c_and_roll_a_back(four)
+    four.wipe(D)
+    start_all_but_b(four)
+    assert not etcd_of(four, A) + etcd_of(four, C)
+    restore.restore(four.home, accept_loss=True)
+    four.start(B)
+    eventually(lambda: any(f"without {B}'s disk" in each for each in cluster_status(four.home).warnings))
+    four.restart(B)
+    kept = [path for folder in four.report(B).catalog_set_aside for path in Path(folder).rglob("*.wal")]
+    assert any(b"not known to C" in path.read_bytes() for path in kept)
 
 
 def test_a_snapshot_of_a_stopped_machine_loses_nothing_when_the_late_member_boots(
-    three: LocalCluster,
+    four: LocalCluster,
 ) -> None:
     """Nobody steps in after the disk has gone back."""
-    go_on_without_c_and_roll_a_back(three)
+    go_on_without_c_and_roll_a_back(four)
+    start_all_but_b(four)
     with pytest.raises(UnavailableError):
-        keys(three, A, patience=25)
-    three.start(B)
-    assert_whole(three, {"known to A and B alone"})
+        keys(four, A, patience=25)
+    four.start(B)
+    assert_whole(four, {"not known to C"})
 
 
 def test_a_snapshot_from_the_moment_of_anothers_death_does_not_vote_with_that_one(
-    three: LocalCluster,
+    four: LocalCluster,
 ) -> None:
-    """Their disks are in step, just as after a power cut. That is why no pair may go on after one."""
-    three.pause(A)
-    three.kill(B)
-    take_snapshot(three, A)
-    three.resume(A)
-    with closing(three.home.catalog()) as catalog:
+    """Their disks are in step, just as after a power cut."""
+    four.pause(A)
+    four.kill(B)
+    take_snapshot(four, A)
+    four.resume(A)
+    with closing(four.home.catalog()) as catalog:
         assert patiently(lambda: catalog.commit(expect={}, put={"runs/two": b"{}"}), 120)
-    three.kill(A, C)
-    roll_back(three, A)
-    three.start(A, B)
-    for name in (A, B):
-        await_reason(three, name, f"{C}, since its own disk may be an old copy")
+    four.kill(A, C, D)
+    roll_back(four, A)
+    four.start(A, B, D)
+    await_reason(four, A, f"{C}, since its own disk is an old copy")
+    await_reason(four, B, f"a quorum: no answer from {C}")
 
-    three.start(C)
-    three.wait_until_ready(*MEMBERS)
-    with closing(three.home.catalog()) as catalog:
+    four.start(C)
+    four.wait_until_ready(*MEMBERS)
+    with closing(four.home.catalog()) as catalog:
         assert catalog.get("runs/two")
 
 
-def go_on_without_c_after_a_snapshot_of_a(three: LocalCluster, absence: str) -> bool:
-    """Whether that went as planned, with a snapshot that names both listeners.
-
-    On a busy machine A or B may hear C last and name it alone, and then rightly confirms nothing without it.
-    """
-
-    def named_by(name: str) -> tuple[frozenset[str], frozenset[str]] | None:
-        own = disk_of(three, name).own_mark()
-        return own and (own.listeners, own.former)
-
-    await_listeners(three, *MEMBERS)
-    three.pause(A)
-    getattr(three, absence)(C)
-    take_snapshot(three, A)
-    names_both = named_by(A) == ({B, C}, set())
-    three.resume(A)
-    while names_both and (named := [named_by(A), named_by(B)]) != [({B}, set()), ({A}, set())]:
-        if any({C} in each for each in named if each):
-            return False
-        time.sleep(0.1)
-    return names_both
-
-
 @pytest.mark.parametrize("absence", ["kill", "pause"])
-def test_an_empty_machine_does_not_vouch_for_a_snapshot(three: LocalCluster, absence: str) -> None:
-    while not go_on_without_c_after_a_snapshot_of_a(three, absence):
-        (three.start if absence == "kill" else three.resume)(C)
-    write(three, "known to A and B alone", through=B)
-    three.kill(A, B)
-    take_snapshot(three, B)
-    three.wipe(B)
-    roll_back(three, A)
-    three.start(A, B)
-    (three.start if absence == "kill" else three.resume)(C)
-    eventually(lambda: all(map(three.report, MEMBERS)))
+def test_an_empty_machine_does_not_vouch_for_a_snapshot(four: LocalCluster, absence: str) -> None:
+    four.pause(A)
+    getattr(four, absence)(C)
+    take_snapshot(four, A)
+    four.resume(A)
+    write(four, "not known to C", through=B)
+    four.kill(A, B, D)
+    take_snapshot(four, B)
+    four.wipe(B)
+    roll_back(four, A)
+    four.start(A, B)
+    (four.start if absence == "kill" else four.resume)(C)
+    eventually(lambda: all(map(four.report, THREE)))
 
     with pytest.raises(UnavailableError):
-        keys(three, A, patience=25)
+        keys(four, A, patience=25)
     with pytest.raises(RefusedError):
-        restore.restore(three.home)
+        restore.restore(four.home)
 
-    three.kill(B)
-    roll_back(three, B)
-    three.start(B)
-    assert_whole(three, {"known to A and B alone"})
+    four.kill(B)
+    roll_back(four, B)
+    four.start(B, D)
+    assert_whole(four, {"not known to C"})
 
 
 def test_an_empty_member_and_one_that_was_paused_do_not_vouch_for_a_snapshot(members: LocalCluster) -> None:
@@ -285,37 +234,36 @@ def test_an_empty_member_and_one_that_was_paused_do_not_vouch_for_a_snapshot(mem
     members.kill(A)
     take_snapshot(members, A)
     members.pause(C)
-    members.kill(B)  # Or its later words would wait for C in an open connection.
-    members.start(A, B)
-    write(members, "known to A and B alone", through=B)
-    members.kill(A, B, *stores)
+    members.kill(B, D)  # Or their later words would wait for C in an open connection.
+    members.start(A, B, D)
+    write(members, "not known to C", through=B)
+    members.kill(A, B, D, *stores)
     take_snapshot(members, B)
     members.wipe(B)
     roll_back(members, A)
     members.start(A, B)
     members.resume(C)
-    eventually(lambda: all(map(members.report, MEMBERS)))
+    eventually(lambda: all(map(members.report, THREE)))
 
     with pytest.raises(UnavailableError):
         keys(members, A, patience=25)
-    await_reason(members, A, f"{', '.join(stores)}, since its own disk may be an old copy")
+    await_reason(members, A, f"a quorum: no answer from {D}")
 
     members.kill(B)
     roll_back(members, B)
-    members.start(B, *stores)
-    assert_whole(members, {"known to all", "known to A and B alone"})
+    members.start(B, D, *stores)
+    assert_whole(members, {"known to all", "not known to C"})
 
 
-def test_one_of_three_machines_is_replaced_while_another_is_down(three: LocalCluster) -> None:
-    write(three, "known to all", through=C)
-    eventually(lambda: (report := three.report(A)) and report.has_heard(C, report.catalog_epoch))
-    three.kill(C)
-    write(three, "known to A and B alone", through=B)
-    await_listeners(three, A, B)
-    three.kill(B)
-    three.wipe(B)
-    three.start(B, C)
-    assert_whole(three, {"known to all", "known to A and B alone"})
+def test_a_machine_is_replaced_while_another_is_down(four: LocalCluster) -> None:
+    write(four, "known to all", through=C)
+    eventually(lambda: (report := four.report(A)) and report.has_heard(C, report.catalog_epoch))
+    four.kill(C)
+    write(four, "not known to C", through=B)
+    four.kill(B)
+    four.wipe(B)
+    four.start(B, C)
+    assert_whole(four, {"known to all", "not known to C"})
 
 
 def test_stores_without_their_disks_do_not_vouch_for_a_snapshot(members: LocalCluster) -> None:
@@ -324,7 +272,7 @@ def test_stores_without_their_disks_do_not_vouch_for_a_snapshot(members: LocalCl
     members.kill(C)
     take_snapshot(members, A)
     members.resume(A)
-    write(members, "known to A and B alone", through=B)
+    write(members, "not known to C", through=B)
     members.kill(A, B, *stores)
     roll_back(members, A)
     for store in stores:
@@ -336,7 +284,7 @@ def test_stores_without_their_disks_do_not_vouch_for_a_snapshot(members: LocalCl
         keys(members, A, patience=25)
 
     members.start(B)
-    assert_whole(members, {"known to A and B alone"})
+    assert_whole(members, {"not known to C"})
 
 
 def test_a_snapshot_from_just_before_a_commit_is_known_to_be_old(members: LocalCluster) -> None:
@@ -345,23 +293,12 @@ def test_a_snapshot_from_just_before_a_commit_is_known_to_be_old(members: LocalC
     write(members, "a quorum", through=A)
     with closing(members.home.catalog()) as catalog:
         for _ in range(10):
-            snapshot = disk_of(members, A).own_mark().mark
+            snapshot = disk_of(members, A).own_mark()
             assert catalog.commit(expect={}, put={"runs/one": b"{}"})
-            answers = reports.ask(members.home, members.description.having("store")).values()
+            answers = reports.ask(members.home, [members.description.node(name) for name in (B, D)]).values()
             marks = [mark for report in answers for mark in report.marks if mark.member == A]
             assert sum(not snapshot.follows(mark) for mark in marks) >= 2
             assert highest_head(marks) == Head.parse(catalog.get(HEAD_KEY).value)
-
-
-def test_nothing_is_committed_that_too_few_witnesses_would_know_of(members: LocalCluster) -> None:
-    members.kill(C, *members.names("store"))
-    with closing(members.home.catalog()) as catalog:
-        with pytest.raises(UnavailableError):
-            catalog.commit(expect={}, put={"runs/one": b"{}"})
-        await_reason(members, A, "may be an old copy")
-        assert not etcd_of(members, A)
-        members.start(*members.names("store"))
-        assert patiently(lambda: catalog.get("runs/one"), 120) is None
 
 
 def test_writers_that_race_through_every_gateway_each_commit_once(four: LocalCluster) -> None:
@@ -396,7 +333,7 @@ def test_a_member_whose_etcd_falls_behind_its_mark_answers_nothing_and_is_replac
     four.kill(B)
     disk = disk_of(four, B)
     own = disk.own_mark()
-    disk.record(own._replace(mark=own.mark._replace(head=Head(own.mark.head.number + 3, "lost"))))
+    disk.record(own._replace(head=Head(own.head.number + 3, "lost")))
     four.start(B)
     eventually(disk.folders_set_aside)
     assert_whole(four, {"kept"})
@@ -432,16 +369,15 @@ def test_a_revision_of_an_earlier_epoch_meets_no_expectation(four: LocalCluster)
         assert catalog.commit(expect={"test/missing": before}, put={"test/key": b"late"}) is None
 
 
-def test_two_machines_of_three_outlive_restarts_without_an_operator(three: LocalCluster) -> None:
-    write(three, "kept", through=A)
-    (its_etcd,) = etcd_of(three, A)
-    three.kill(C)
+def test_three_machines_of_four_outlive_restarts_without_an_operator(four: LocalCluster) -> None:
+    write(four, "kept", through=A)
+    (its_etcd,) = etcd_of(four, A)
+    four.kill(C)
     its_etcd.kill()
-    write(three, "after its etcd", through=A)
+    write(four, "after its etcd", through=A)
 
-    await_listeners(three, A, B)
-    three.restart(A)
-    assert keys(three, A) == {"kept", "after its etcd"}
+    four.restart(A)
+    assert keys(four, A) == {"kept", "after its etcd"}
 
 
 def test_members_that_outlived_the_stores_resume_without_one_of_them(members: LocalCluster) -> None:
@@ -449,49 +385,49 @@ def test_members_that_outlived_the_stores_resume_without_one_of_them(members: Lo
     members.kill(*members.names("store"))
     write(members, "without the stores", through=A)
     members.kill(*MEMBERS)
-    members.start(A, B, *members.names("store"))
+    members.start(A, B, D, *members.names("store"))
     members.wait_until_ready(A, B)
     assert keys(members, B) == {"kept", "without the stores"}
 
 
 @pytest.mark.parametrize("step", ["member-removed", "member-sealed"])
 def test_losing_a_disk_while_there_are_two_voters_loses_nothing(
-    members: LocalCluster, tmp_path: Path, step: str
+    three_with_stores: LocalCluster, tmp_path: Path, step: str
 ) -> None:
     """Two disks of three are gone, so this takes a restore."""
-    members.kill(C)
-    members.wipe(C)
-    crash_during_rejoin(members, C, step, tmp_path)
-    assert len([each for each in identities(members, A) if not each.is_learner]) == 2
-    write(members, "the last", through=B)
-    members.kill(A, B)
-    members.wipe(B)
-    members.start(*MEMBERS)
-    await_reason(members, B, "cluster restore")
-    eventually(lambda: all(map(members.report, MEMBERS)))
-    restore.restore(members.home, accept_loss=True)
-    assert_whole(members, {"the last"})
+    write(three_with_stores, "the last", through=B)
+    three_with_stores.kill(C)
+    three_with_stores.wipe(C)
+    crash_during_rejoin(three_with_stores, C, step, tmp_path)
+    assert len([each for each in identities(three_with_stores, A) if not each.is_learner]) == 2
+    three_with_stores.kill(A, B)
+    three_with_stores.wipe(B)
+    three_with_stores.start(*THREE)
+    await_reason(three_with_stores, B, "cluster restore")
+    eventually(lambda: all(map(three_with_stores.report, THREE)))
+    restore.restore(three_with_stores.home, accept_loss=True)
+    assert_whole(three_with_stores, {"the last"})
 
 
 def test_a_leader_through_which_no_commit_passes_says_so_and_stands_down(
-    members: LocalCluster, monkeypatch: pytest.MonkeyPatch
+    three: LocalCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def lose_it(_: Admin) -> None:
         raise UnavailableError("its packets were too large")
 
     def check(name: str) -> checkup.Checkup:
-        node, answers = members.description.node(name), Mock()
-        fresh = checkup.Checkup(members.home, node, disk_of(members, name), http, answers)
+        node, answers = three.description.node(name), Mock()
+        fresh = checkup.Checkup(three.home, node, disk_of(three, name), http, answers)
         assert fresh.look() is None
         return fresh
 
     monkeypatch.setattr(checkup, "STAND_DOWN_SECONDS", 0)
     monkeypatch.setattr(checkup, "REPORT_SECONDS", 0)
-    with reports.client(members.home, 60) as http:
-        checkups = {name: check(name) for name in MEMBERS}
+    with reports.client(three.home, 60) as http:
+        checkups = {name: check(name) for name in THREE}
         assert [each.look() for each in checkups.values() for _ in range(2)] == [None] * 6
         monkeypatch.setattr(Admin, "probe", lose_it)
-        leader = checkups.pop(leader_of(members))
+        leader = checkups.pop(leader_of(three))
         assert leader.look() == checkup.COMMITS
         with pytest.raises(UnavailableError, match="no commit passes"):
             leader.look()

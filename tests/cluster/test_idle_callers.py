@@ -15,10 +15,10 @@ from graphquilt.cluster import reports
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.home import Port
 from graphquilt.storage.transport import wire
-from tests.cluster.members import A, assert_whole, disk_of, members, write
+from tests.cluster.members import A, assert_whole, disk_of, three_with_stores, write
 from tests.local_cluster import LocalCluster, eventually
 
-__all__ = ["members"]
+__all__ = ["three_with_stores"]
 DESCRIPTORS = 256
 CROWD = 400
 
@@ -72,15 +72,15 @@ def crowding(port: int, words: bytes) -> Iterator[list[int]]:
     ids=["silent", "greeting", "at the peers"],
 )
 def test_a_crowd_that_keeps_reconnecting_keeps_nobody_out(
-    members: LocalCluster, whose: str, words: bytes
+    three_with_stores: LocalCluster, whose: str, words: bytes
 ) -> None:
-    node = members.description.node(A)
-    service = Port.CATALOG if whose == "clients" else SLOTS[disk_of(members, A).slot()]
-    children = psutil.Process(members.pgid(A)).children()
+    node = three_with_stores.description.node(A)
+    service = Port.CATALOG if whose == "clients" else SLOTS[disk_of(three_with_stores, A).slot()]
+    children = psutil.Process(three_with_stores.pgid(A)).children()
     for child in children:
         child.rlimit(psutil.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
     with ExitStack() as stack:
-        tls = members.home.credentials.client_context()
+        tls = three_with_stores.home.credentials.client_context()
         known = stack.enter_context(
             tls.wrap_socket(socket.create_connection((node.host, node.port_of(service))))
         )
@@ -89,9 +89,9 @@ def test_a_crowd_that_keeps_reconnecting_keeps_nobody_out(
 
         calls = stack.enter_context(crowding(node.port_of(service), words))
         eventually(lambda: len(calls) > CROWD, 60)
-        with reports.client(members.home, 60) as http:
+        with reports.client(three_with_stores.home, 60) as http:
             eventually(lambda: answers(http, node.url(service)), 60)
-        write(members, "meanwhile", through=A)
+        write(three_with_stores, "meanwhile", through=A)
         if whose == "clients":  # etcd itself drops a peer that is idle.
             known.sendall(b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n")
             assert b"200 OK" in known.recv(1 << 16)
@@ -104,11 +104,11 @@ def answers(http: httpx.Client, url: str) -> bool:
     return False
 
 
-def test_a_member_whose_proxy_dies_starts_again(members: LocalCluster) -> None:
-    children = {child.name(): child for child in psutil.Process(members.pgid(A)).children()}
+def test_a_member_whose_proxy_dies_starts_again(three_with_stores: LocalCluster) -> None:
+    children = {child.name(): child for child in psutil.Process(three_with_stores.pgid(A)).children()}
     etcd = children.pop("etcd")
     (proxy,) = children.values()
     proxy.kill()
     eventually(lambda: not etcd.is_running())
-    write(members, "afterwards", through=A)
-    assert_whole(members, {"afterwards"})
+    write(three_with_stores, "afterwards", through=A)
+    assert_whole(three_with_stores, {"afterwards"})

@@ -12,7 +12,7 @@ import pytest
 
 from graphquilt.cluster import restore
 from graphquilt.cluster.etcd_database import read_database
-from graphquilt.cluster.membership.etcd import etcd_alone, find_etcd
+from graphquilt.cluster.membership.etcd import etcd_alone, find_etcd, running_etcd
 from graphquilt.cluster.membership.kept_database import KeptDatabase
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Port
@@ -30,8 +30,10 @@ from tests.cluster.members import (
     keys,
     make_leader,
     members,
+    roll_back,
     running,
     slot_of,
+    take_snapshot,
     write,
 )
 from tests.cluster.resuming import resumable
@@ -80,25 +82,40 @@ def test_a_commit_outlasts_a_resumed_leader_that_overwrites_its_last_copy(tmp_pa
             return "kvs" not in etcd.call("kv/range", key=text(f"test/{KEY}".encode()), serializable=True)
         return False
 
+    def have_a_leader() -> bool:
+        with admin(cluster, C) as etcd, suppress(UnavailableError):
+            etcd.confirm()
+            return True
+        return False
+
     with resumable(tmp_path, 3, has_stores=True) as relay:
         cluster = relay.cluster
         make_leader(cluster, A)
+        cluster.pause(A)
         cluster.pause(C)
+        take_snapshot(cluster, C)
+        cluster.resume(C)
         with relay.later_life():
             write(cluster, KEY, through=B)
             term, index = status_of(cluster, B, "raftTerm"), status_of(cluster, B, "raftIndex")
             cluster.pause(B)
-        children = {name: etcd_of(cluster, name)[0].parent().children() for name in (A, B, C)}
-        for process in children[A] + children[C]:  # Their supervisors stall.
-            process.resume()
-        go_on_without_b(cluster, term=term + 1, index=index + 5600)
-        for process in children[B]:
-            process.resume()
-        eventually(is_overwritten)
+        cluster.kill(C)
+        roll_back(cluster, C)  # So B has the last copy.
+        disk, node = disk_of(cluster, C), cluster.description.node(C)
+        children = {name: etcd_of(cluster, name)[0].parent().children() for name in (A, B)}
+        with running_etcd(cluster.home, node, disk.folder, slot=disk.slot(), peers={}):
+            for process in children[A]:  # Their supervisors stall.
+                process.resume()
+            eventually(have_a_leader)
+            go_on_without_b(cluster, term=term + 1, index=index + 5600)
+            for process in children[B]:
+                process.resume()
+            eventually(is_overwritten)
         cluster.resume(B)
         eventually(lambda: not etcd_of(cluster, B))
         cluster.resume(A)
-        cluster.resume(C)
+        cluster.start(C)
+        eventually(lambda: cluster.report(A) and cluster.report(C))
         restore.restore(cluster.home)
         assert_whole(cluster, {KEY})
 

@@ -3,7 +3,7 @@
 import pytest
 
 from graphquilt.cluster import reports
-from tests.cluster.members import MEMBERS, A, B, members
+from tests.cluster.members import MEMBERS, A, B, C, members
 from tests.local_cluster import LocalCluster, eventually
 
 __all__ = ["members"]
@@ -23,5 +23,5 @@ def test_a_member_that_has_rejoined_is_ready_only_once_its_witnesses_could_vouch
     members.start(A)
     eventually(lambda: (report := members.report(A)) and not report.waiting)
     members.kill(*MEMBERS)
-    members.start(A, B)
-    members.wait_until_ready(A, B)
+    members.start(A, B, C)
+    members.wait_until_ready(A, B, C)

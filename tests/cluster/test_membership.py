@@ -11,6 +11,7 @@ from graphquilt.cluster import restore
 from graphquilt.errors import UnavailableError, UsageError
 from tests.cluster.members import (
     MEMBERS,
+    THREE,
     A,
     B,
     C,
@@ -33,15 +34,16 @@ from tests.cluster.members import (
     running,
     start_all,
     take_snapshot,
+    three,
     write,
 )
 from tests.local_cluster import LocalCluster, eventually
 
-__all__ = ["four", "members"]
+__all__ = ["four", "members", "three"]
 STEPS = "member-removed", "member-added", "member-caught-up", "member-sealed"
 
 
-@pytest.mark.parametrize("layout", ["members", "four"])
+@pytest.mark.parametrize("layout", ["three", "four"])
 def test_a_member_returns_under_a_new_identity_unless_its_disk_is_intact(request, layout: str) -> None:
     cluster = request.getfixturevalue(layout)
     faults = {"intact": lambda name: None, "empty": cluster.wipe, "corrupt": cluster.corrupt}
@@ -53,7 +55,7 @@ def test_a_member_returns_under_a_new_identity_unless_its_disk_is_intact(request
     take_snapshot(cluster, B)
     cluster.resume(B)
     written = set()
-    for name, (label, fault) in zip(itertools.cycle(MEMBERS), faults.items()):
+    for name, (label, fault) in zip(itertools.cycle(THREE), faults.items()):
         write(cluster, label, through=name)
         written.add(label)
         before = identity_of(cluster, name)
@@ -105,7 +107,7 @@ def test_a_power_cut_that_some_do_not_survive_needs_no_operator(
 def test_a_forgetful_member_forms_no_quorum_with_one_that_lags(members: LocalCluster, disk: str) -> None:
     members.back_up(A)
     members.kill(C)
-    write(members, "known to A and B alone", through=B)
+    write(members, "not known to C", through=B)
     members.pause(B)
     members.kill(A)
     members.restore(A) if disk == "old" else members.wipe(A)
@@ -116,7 +118,7 @@ def test_a_forgetful_member_forms_no_quorum_with_one_that_lags(members: LocalClu
         keys(members, C, patience=6)
 
     members.resume(B)
-    assert_whole(members, {"known to A and B alone"})
+    assert_whole(members, {"not known to C"})
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
@@ -127,7 +129,7 @@ def test_a_forgetful_member_forms_no_quorum_with_one_that_lags_when_no_store_is_
     cluster = members
     cluster.back_up(A)
     cluster.kill(C)
-    write(cluster, "known to A and B alone", through=B)
+    write(cluster, "not known to C", through=B)
     cluster.kill(*cluster.names("store"))
     cluster.pause(B)
     cluster.kill(A)
@@ -142,18 +144,14 @@ def test_a_forgetful_member_forms_no_quorum_with_one_that_lags_when_no_store_is_
             keys(cluster, name, patience=6)
 
     cluster.resume(B)
-    # C and A may have gone on while B was paused, and C be a snapshot. Only the stores would know.
-    await_reason(cluster, C, f"{', '.join(cluster.names('store'))}, since its own disk may be an old copy")
-    assert not etcd_of(cluster, C)
-    cluster.start(*cluster.names("store"))
-    assert_whole(cluster, {"known to A and B alone"})
+    assert_whole(cluster, {"not known to C"})
 
 
 def test_the_seal_alone_keeps_a_restored_member_from_voting(members: LocalCluster) -> None:
     """Its disk is given the latest mark, so that the witnesses cannot tell that it is old."""
     members.back_up(A)
     members.kill(C)
-    write(members, "known to A and B alone", through=B)
+    write(members, "not known to C", through=B)
     members.pause(B)
     members.kill(A)
     disk = disk_of(members, A)
@@ -168,7 +166,7 @@ def test_the_seal_alone_keeps_a_restored_member_from_voting(members: LocalCluste
         keys(members, C, patience=6)
 
     members.resume(B)
-    assert_whole(members, {"known to A and B alone"})
+    assert_whole(members, {"not known to C"})
 
 
 def test_a_member_reports_the_peers_that_it_cannot_reach(members: LocalCluster) -> None:
@@ -186,7 +184,7 @@ def test_a_snapshot_that_keeps_the_seal_forms_no_quorum_with_one_that_lags(membe
     take_snapshot(members, A)
     members.resume(A)
     members.kill(C)
-    write(members, "known to A and B alone", through=B)
+    write(members, "not known to C", through=B)
     members.kill(A, B)
     roll_back(members, A)
     assert disk_of(members, A).state() == "sound"
@@ -198,7 +196,7 @@ def test_a_snapshot_that_keeps_the_seal_forms_no_quorum_with_one_that_lags(membe
         keys(members, C, patience=6)
 
     members.start(B)
-    assert_whole(members, {"known to A and B alone"})
+    assert_whole(members, {"not known to C"})
 
 
 def test_a_member_without_its_volume_does_not_vouch_for_a_snapshot_while_the_stores_boot(
@@ -209,37 +207,27 @@ def test_a_member_without_its_volume_does_not_vouch_for_a_snapshot_while_the_sto
     take_snapshot(members, A)
     members.resume(A)
     members.kill(C)
-    write(members, "known to A and B alone", through=B)
-    members.kill(A, B, *stores)
+    write(members, "not known to C", through=B)
+    members.kill(A, B, D, *stores)
     roll_back(members, A)
     members.home.data_dir(B).rename(tmp_path / "volume")
-    members.start(*MEMBERS)
-    eventually(lambda: all(map(members.report, MEMBERS)))
+    members.start(*THREE)
+    eventually(lambda: all(map(members.report, THREE)))
     assert answer(members) is None
-    await_reason(members, A, f"{', '.join(stores)}, since its own disk may be an old copy")
+    await_reason(members, A, f"a quorum: no answer from {D}")
 
     members.kill(B)
     members.wipe(B)
     (tmp_path / "volume").rename(members.home.data_dir(B))
-    members.start(B, *stores)
-    assert_whole(members, {"known to A and B alone"})
+    members.start(B, D, *stores)
+    assert_whole(members, {"not known to C"})
 
 
-def test_a_power_cut_that_one_member_does_not_survive_needs_its_witnesses(
-    members: LocalCluster,
-) -> None:
-    stores = members.names("store")
+def test_a_power_cut_that_one_member_does_not_survive_needs_no_store(members: LocalCluster) -> None:
     write(members, "kept", through=A)
-    members.kill(*MEMBERS, *stores)
-    members.start(A, C, *stores)
-    members.wait_until_ready(A, C)
-    assert keys(members, C) == {"kept"}
-
-    members.kill(A, C, *stores)
-    members.start(A, C)
-    for name in (A, C):
-        await_reason(members, name, "may be an old copy; `graphquilt cluster restore`")
-    members.start(*stores)
+    members.kill(*machines(members))
+    members.start(A, C, D)
+    members.wait_until_ready(A, C, D)
     assert keys(members, C) == {"kept"}
 
 
@@ -312,7 +300,7 @@ def test_empty_machines_found_nothing_without_the_token(idle_cluster: LocalClust
 def test_a_full_catalog_makes_room_and_clears_its_alarm(idle_cluster: LocalCluster) -> None:
     (idle_cluster.home.path / "graphquilt.toml").write_text("catalog_quota_mib = 8")
     idle_cluster.start(*machines(idle_cluster))
-    idle_cluster.wait_until_ready(*MEMBERS, D)
+    idle_cluster.wait_until_ready(*MEMBERS)
 
     def is_refused() -> bool:
         try:
@@ -345,7 +333,7 @@ def test_every_member_makes_room_however_few_revisions_filled_it(idle_cluster: L
     """etcd then compacts in one step, and goes on counting the freed pages as used."""
     (idle_cluster.home.path / "graphquilt.toml").write_text("catalog_quota_mib = 1")
     idle_cluster.start(*machines(idle_cluster))
-    idle_cluster.wait_until_ready(*MEMBERS, D)
+    idle_cluster.wait_until_ready(*MEMBERS)
 
     def is_written() -> bool:
         with suppress(UnavailableError):
@@ -360,7 +348,7 @@ def test_every_member_makes_room_however_few_revisions_filled_it(idle_cluster: L
         for _ in range(3):
             eventually(lambda: not is_written())
             eventually(is_written)
-            eventually(lambda: all(map(has_room, (*MEMBERS, D))))
+            eventually(lambda: all(map(has_room, MEMBERS)))
 
 
 def test_killing_every_member_at_once_loses_nothing_even_if_one_disk_is_gone(members: LocalCluster) -> None:
@@ -376,7 +364,9 @@ def test_killing_every_member_at_once_loses_nothing_even_if_one_disk_is_gone(mem
     assert_whole(members, {"first", "second"})
 
 
-def test_a_crash_at_any_step_of_a_rejoin_is_recovered_from(members: LocalCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("layout", ["three", "four"])
+def test_a_crash_at_any_step_of_a_rejoin_is_recovered_from(request, layout: str, tmp_path: Path) -> None:
+    members = request.getfixturevalue(layout)
     write(members, "kept", through=A)
     members.kill(C)
     members.wipe(C)
@@ -417,13 +407,13 @@ def test_a_power_cut_during_a_rejoin_needs_no_operator_though_another_member_doe
     assert answer(four) == {"kept", "afterwards"}
 
 
-def test_a_power_cut_during_a_restart_of_one_of_three_needs_no_operator_either(members: LocalCluster) -> None:
+def test_a_power_cut_during_a_restart_of_one_needs_no_operator_either(members: LocalCluster) -> None:
     write(members, "kept", through=A)
     members.kill(C)
     members.start(C)
     eventually(lambda: members.report(C) and etcd_of(members, C))
     members.kill(*MEMBERS)
-    members.start(A, C)
+    members.start(A, C, D)
     assert keys(members, A) == {"kept"}
 
 

@@ -46,8 +46,8 @@ KEY = "confirmed after the snapshot"
 
 @pytest.fixture
 def relay(tmp_path: Path) -> Iterator[Relay]:
-    """To three members, with stores apart from them."""
-    with resumable(tmp_path, 3, has_stores=True) as relay:
+    """To four members, with stores apart from them."""
+    with resumable(tmp_path, 4, has_stores=True) as relay:
         yield relay
 
 
@@ -75,37 +75,24 @@ def test_a_member_of_four_that_wakes_together_with_one_that_lags_answers_nothing
         assert_whole(cluster, {KEY})
 
 
-def test_three_members_with_stores_apart_answer_nothing_stale_either(relay: Relay) -> None:
-    cluster = relay.cluster
-    wake_together_without_b(relay, lagging=C)
-    assert answer(cluster) is None
-    await_reason(cluster, A, "its own disk is an old copy")
-    cluster.start(B)
-    eventually(lambda: cluster.report(B))
-    restore.restore(cluster.home)
-    assert_whole(cluster, {KEY})
-
-
-def test_an_empty_member_does_not_spare_a_resumed_one_the_stores(relay: Relay) -> None:
+def test_an_empty_member_completes_no_quorum_with_a_resumed_one_and_one_that_lags(relay: Relay) -> None:
     cluster = relay.cluster
     make_leader(cluster, A)
     cluster.pause(C)
     with relay.later_life():
         write(cluster, KEY, through=B)
-    cluster.kill(B, *cluster.names("store"))
+    cluster.kill(B, D, *cluster.names("store"))
     cluster.wipe(B)
     cluster.start(B)
     eventually(lambda: cluster.report(B))
     cluster.resume(A)
     cluster.resume(C)
-    with pytest.raises(UnavailableError):
-        keys(cluster, A, patience=25)
+    assert answer(cluster) is None
 
 
 def test_a_member_that_is_resumed_from_before_a_restore_answers_nothing_with_one_that_slept(
     relay: Relay,
 ) -> None:
-    """The two are a quorum of the earlier epoch, and only the stores have heard of the later."""
     cluster = relay.cluster
     make_leader(cluster, A)
     cluster.pause(C)
@@ -121,15 +108,6 @@ def test_a_member_that_is_resumed_from_before_a_restore_answers_nothing_with_one
     eventually(lambda: cluster.report(B))
     restore.restore(cluster.home, accept_loss=True)
     assert_whole(cluster, {KEY})
-
-
-def test_on_three_machines_a_member_that_wakes_with_one_that_lags_is_found_out_by_no_witness(
-    tmp_path: Path,
-) -> None:
-    """Only B knows. To the others, it is as if B had just died, and so they go on. See docs/limits.md."""
-    with resumable(tmp_path, 3, has_stores=False) as relay:
-        wake_together_without_b(relay, lagging=C)
-        assert keys(relay.cluster, A) == keys(relay.cluster, C) == set()
 
 
 @pytest.mark.parametrize("lagging", ["restarted", "woken"])

@@ -68,47 +68,13 @@ def test_a_member_that_etcd_lists_and_that_cannot_vote_is_named(idle_cluster: Lo
     assert warning.startswith(f"the catalog has no vote from {last}:")
 
 
-@pytest.mark.parametrize(
-    ("members", "stores", "worker", "warns"),
-    [(3, 3, "m1", True), (3, 4, "m1", False), (4, 3, "m1", False)],
-)
-def test_init_warns_of_a_catalog_with_no_fourth_machine(
-    tmp_path: Path, members, stores, worker, warns
-) -> None:
-    hosts = [f"--catalog=m[1-{members}]", f"--stores=m[1-{stores}]", f"--workers={worker}"]
+@pytest.mark.parametrize(("members", "stores"), [(3, "m[1-3]"), (3, "s[1-3]"), (4, "m[1-3]")])
+def test_init_and_status_warn_of_a_catalog_with_no_fourth_member(tmp_path: Path, members, stores) -> None:
+    hosts = [f"--catalog=m[1-{members}]", f"--stores={stores}", "--workers=w[0-9]"]
     result = CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts])
-    if warns:
-        assert result.exit_code
-        assert not any(tmp_path.iterdir())
-        hosts.append("--accept-risk")
-        result = CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts])
-    assert (result.exit_code, "only three machines" in result.output) == (0, warns)
-    assert any("only three machines" in each for each in concerns(Home(tmp_path), {}, None)) == warns
-
-
-@pytest.mark.parametrize(("coordinators", "warns"), [("m[1-2]", True), ("m1,k", False)])
-def test_init_refuses_and_status_warns_if_workers_are_the_witnesses(
-    tmp_path: Path, coordinators, warns
-) -> None:
-    hosts = ["--catalog=m[1-3]", "--stores=m[1-3]", "--workers=w[0-9]", f"--coordinators={coordinators}"]
-    result = CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts])
-    if warns:
-        assert result.exit_code
-        assert not any(tmp_path.iterdir())
-        result = CliRunner().invoke(
-            app, ["cluster", "init", "--home", str(tmp_path), *hosts, "--accept-risk"]
-        )
-    words = "only workers as other witnesses (w0, w1, w2)"
+    words, warns = "To add a fourth", members == 3
     assert (result.exit_code, words in result.output) == (0, warns)
     assert any(words in each for each in concerns(Home(tmp_path), {}, None)) == warns
-
-
-def test_a_member_with_an_earlier_versions_witnesses_is_told_to_be_upgraded(tmp_path: Path) -> None:
-    hosts = ["--catalog=m[1-3]", "--stores=m[1-3]", "--workers=w", "--coordinators=k"]
-    assert CliRunner().invoke(app, ["cluster", "init", "--home", str(tmp_path), *hosts]).exit_code == 0
-    answers = {"m1": report("m1", version="0.4.0", catalog_witnesses=["m2", "m3"])}
-    (warning,) = concerns(Home(tmp_path), answers, None)
-    assert "restart it on the version" in warning
 
 
 def test_stores_that_share_a_host_are_named_unless_it_is_loopback(idle_cluster: LocalCluster) -> None:

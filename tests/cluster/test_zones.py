@@ -5,13 +5,11 @@ import re
 import shutil
 from collections.abc import Iterator
 from contextlib import closing
-from itertools import combinations, product
 from pathlib import Path
 
 import pytest
 
 from graphquilt.cluster import local
-from graphquilt.cluster.membership.panel import Panel
 from graphquilt.cluster.zones import weaknesses
 from graphquilt.driver.guest import _name_crowded_zone
 from graphquilt.engines import Machine
@@ -36,24 +34,6 @@ def described(layout: str, copies: int = 2) -> ClusterDescription:
     return ClusterDescription.model_validate({"nodes": nodes, "copies": copies})
 
 
-def test_three_members_go_on_after_as_many_losses_of_a_zone_and_a_store_as_is_safe() -> None:
-    """Of two sets of survivors that share only a member, one must wait, since that one may have gone back."""
-    cluster = described("mcw s s|mcw s s|mcw s s", copies=3)
-
-    def goes_on(left: set[str]) -> bool:
-        panels = (Panel.of(cluster, member) for member in cluster.having("catalog") if member.name in left)
-        return all(panel.are_enough(panel.names & left, panel.members) for panel in panels)
-
-    survivors = [
-        {node.name for node in cluster.nodes if node.zone != zone and node != store}
-        for zone, store in product("abc", cluster.having("store"))
-        if store.zone != zone
-    ]
-    rivals = [(one, other) for one, other in combinations(survivors, 2) if len(one & other) == 1]
-    assert len(survivors) == 12
-    assert [goes_on(one) + goes_on(other) for one, other in rivals] == [1] * 6
-
-
 @pytest.mark.parametrize("zones", [3, 4, 5, 9])
 def test_the_default_layout_outlasts_any_zone(zones: int) -> None:
     cluster = ClusterDescription.model_validate({"nodes": local._describe(None, None, zones)})
@@ -64,16 +44,19 @@ def test_the_default_layout_outlasts_any_zone(zones: int) -> None:
 @pytest.mark.parametrize(
     ("layout", "said"),
     [
-        ("mcsw | mcsw | mcsw", None),
-        ("mc sw sw sw | mc sw sw | m sw sw", None),
+        ("mcsw | mcsw | mcsw | m", None),
+        ("mc m sw sw sw | mc m sw sw | m m sw sw", None),
         ("mc m sw | mc sw | m sw", "losing the zone a would stop the catalog, which needs 3 of its 4"),
         ("mc m sw | mc m sw | m sw", "losing the zone a or b would stop the catalog, which needs 4 of its 5"),
-        ("mcsw s | mcsw | mcsw", "losing the zone a would stop the catalog, whose three members need"),
-        ("mc c sw | m sw | m sw", "losing the zone a would leave no coordinator"),
-        ("mcs | mcs | mcsw", "losing the zone c would leave no worker"),
+        ("mcsw s | mcsw s | mcsw s", "losing the zone a or b or c would stop the catalog, which needs 3 of"),
+        ("mc c sw | m sw | m sw | m", "losing the zone a would leave no coordinator"),
+        ("mcs | mcs | mcsw | m", "losing the zone c would leave no worker"),
         ("mc s s | mcw | mw | m", "losing the zone a would destroy every copy"),
         ("mcs | mcsw | mw | m", "losing the zone a or b would leave too few stores for 2 copies"),
-        ("mc s s s s | mcw s | mw s", "the zone a has 4 of the 6 stores, so each of the others holds 2.0"),
+        (
+            "mc s s s s | mcw s | mw s | m",
+            "the zone a has 4 of the 6 stores, so each of the others holds 2.0",
+        ),
     ],
 )
 def test_a_layout_that_would_not_outlast_a_zone_is_told_so(layout: str, said: str | None) -> None:
@@ -94,12 +77,9 @@ def test_init_takes_zones_and_copies_and_warns_of_a_weak_layout(tmp_path: Path) 
     assert ("".join(cluster.zones.values()), cluster.copies) == ("aabcaabbcc", 3)
 
 
-@pytest.fixture(params=[3, 6], ids="{} members".format)
-def in_zones(tmp_path: Path, request: pytest.FixtureRequest, cli: Commands) -> Iterator[LocalCluster]:
+@pytest.fixture
+def in_zones(tmp_path: Path, cli: Commands) -> Iterator[LocalCluster]:
     local.create(home := Home(tmp_path / "zoned"), workers=3, stores=3, zones=3)
-    if request.param == 3:
-        text = home.description_file.read_text()
-        home.description_file.write_text(re.sub(r'(?s)\[\[nodes]]\nname = "catalog-[345]".*?\n\n', "", text))
     cluster = LocalCluster(home.path, workers=3)
     cli.home = cluster.home
     yield cluster

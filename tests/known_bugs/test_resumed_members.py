@@ -9,15 +9,7 @@ from graphquilt.cluster.marks import Mark, highest_head
 from graphquilt.cluster.membership.checkup import AGREEMENT
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.catalog.head import Head
-from tests.cluster.catalog_model import STALE, Model, Scene
 from tests.known_bugs.expected import open_bug, where_it_shows
-
-
-@open_bug("x7")
-def test_three_machines_answer_nothing_stale():
-    wrong, _ = Model(Scene(3, goes_back="memory")).search(until=STALE)
-    with where_it_shows():
-        assert STALE not in wrong
 
 
 @open_bug("qb2")

@@ -26,7 +26,7 @@ def test_every_promise_is_kept_while_links_are_really_cut(tmp_path: Path) -> Non
         pytest.skip(reason)
     if not namespaces.is_allowed(LAB):
         pytest.skip("needs a kernel with bridges, veth and nftables")
-    record = [sys.executable, SCRIPTS / "record.py", tmp_path / "out", "--seed=0", "--layout=three"]
+    record = [sys.executable, SCRIPTS / "record.py", tmp_path / "out", "--seed=0", "--layout=together"]
     record += [f"--faults={','.join(FAULTS)}", "--episodes=night", "--minutes=15", "--edges=50000"]
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-8:]))
     subprocess.run(["taskset", "-c", cores, *record], env=namespaces.environment(tmp_path), check=True)

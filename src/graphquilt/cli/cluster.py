@@ -12,7 +12,7 @@ from typer import Argument, Option, Typer, echo
 from graphquilt import logs
 from graphquilt.cli.options import JsonOption
 from graphquilt.errors import UsageError
-from graphquilt.home import ClusterDescription, Home
+from graphquilt.home import Home
 from graphquilt.home.description import DEFAULT_PORT, expand
 from graphquilt.paths import local_path
 
@@ -31,7 +31,7 @@ def init(
     home: FolderOption,
     stores: Annotated[str, Option(help="The hosts that keep data.")],
     workers: Annotated[str, Option(help="The hosts that compute.")],
-    catalog: Annotated[str, Option(help="Four hosts, such as 'm[0-3]', or three to six.")] = "",
+    catalog: Annotated[str, Option(help="Four hosts, such as 'm[0-3]', or up to six.")] = "",
     etcd: Annotated[str, Option(help="In place of --catalog, the URLs of your own etcd.")] = "",
     etcd_prefix: Annotated[str, Option(help="For this cluster's keys alone, such as 'vectors/'.")] = "",
     coordinators: Annotated[str | None, Option(help="By default, the catalog's hosts.")] = None,
@@ -43,17 +43,9 @@ def init(
     copies: Annotated[
         int | None, Option(help="Of each run; by default 3, or 2 on under four stores.")
     ] = None,
-    accept_risk: Annotated[
-        bool,
-        Option(
-            "--accept-risk", envvar="GRAPHQUILT_ACCEPT_RISK", help="Allow a catalog that can lose commits."
-        ),
-    ] = False,
 ) -> None:
     """Write the description and credentials of a cluster of real machines. A host may have several roles."""
-    from graphquilt.cluster.membership.panel import risk_of
     from graphquilt.home.setup import create_cluster
-    from graphquilt.settings import validated
 
     patterns = {
         "catalog": catalog,
@@ -72,9 +64,6 @@ def init(
         names = ",".join(hosts)
         name = as_typed.get(names, names)
         entries.append({"name": name, "roles": own, "port": port, "slots": slots, "zone": its_zone})
-    risk = None if etcd else risk_of(validated(ClusterDescription, {"nodes": entries}))
-    if risk and not accept_risk:
-        raise UsageError(f"{risk}, or give --accept-risk")
     if etcd:
         create_cluster(home, entries, {"endpoints": expand(etcd), "prefix": etcd_prefix}, copies=copies)
         echo(f"Put etcd's ca.pem, and a client's cert.pem and key.pem, in {home.credentials.etcd.folder}.")
@@ -82,9 +71,7 @@ def init(
         create_cluster(home, entries, copies=copies)
     echo(f"Described {len(roles)} machines. Copy {home.location} to each, and there run:")
     echo(f"  graphquilt node --home {home.location} --name HOST")
-    if risk:
-        echo(f"warning: {risk}", err=True)
-    warn_of_weak_zones(home)
+    warn_of_a_weak_layout(home)
 
 
 def _zones_of_hosts(options: list[str], hosts: Collection[str]) -> dict[str, str]:
@@ -101,11 +88,13 @@ def _zones_of_hosts(options: list[str], hosts: Collection[str]) -> dict[str, str
     return zones
 
 
-def warn_of_weak_zones(home: Home) -> None:
+def warn_of_a_weak_layout(home: Home) -> None:
+    from graphquilt.cluster.membership.panel import want_of_a_fourth
     from graphquilt.cluster.zones import weaknesses
 
-    for weakness in weaknesses(home.cluster) if home.cluster else ():
-        echo(f"warning: {weakness}", err=True)
+    if cluster := home.cluster:
+        for weakness in filter(None, [want_of_a_fourth(cluster), *weaknesses(cluster)]):
+            echo(f"warning: {weakness}", err=True)
 
 
 @app.command()
@@ -236,7 +225,7 @@ def up(
     from graphquilt.cluster import local
 
     local.create(home, workers, stores, zones)
-    warn_of_weak_zones(home)
+    warn_of_a_weak_layout(home)
     paused = local.up(home)
     total = len(home.require_cluster().nodes)
     echo(f"{total} nodes are up." + (f" Paused, and left so: {', '.join(paused)}." if paused else ""))

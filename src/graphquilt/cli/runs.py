@@ -11,7 +11,7 @@ from typer import Argument, Exit, Option, echo
 
 from graphquilt.cli import options
 from graphquilt.cli.backups import AcceptCut
-from graphquilt.cli.cluster import warn_of_weak_zones
+from graphquilt.cli.cluster import warn_of_a_weak_layout
 from graphquilt.cli.options import (
     DimensionsOption,
     HomeOption,
@@ -277,7 +277,7 @@ def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = F
     from graphquilt.storage.catalog.commit_log import NotWrittenError
 
     home = Home(home.location, is_reader=True)
-    warn_of_weak_zones(home)
+    warn_of_a_weak_layout(home)
     verdicts: dict[str, copies.Verdict] = {}
     if not home.cluster:
         if accept_cut:

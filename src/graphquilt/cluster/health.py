@@ -10,7 +10,7 @@ from typing import Final
 
 from graphquilt.cluster import processes, reports, zones
 from graphquilt.cluster.local import LOOPBACK
-from graphquilt.cluster.membership.panel import Panel, risk_of
+from graphquilt.cluster.membership.panel import want_of_a_fourth
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
 from graphquilt.errors import LOST_ADVICE, UnavailableError
@@ -233,8 +233,8 @@ def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -
 
 def _catalog_concerns(home: Home, answers: Mapping[str, NodeReport]) -> Iterator[str]:
     cluster = home.require_cluster()
-    if risk := risk_of(cluster):
-        yield risk
+    if warning := want_of_a_fourth(cluster):
+        yield warning
     members = [node.name for node in cluster.having("catalog")]
     voters = {name for report in answers.values() for name in report.catalog_voters}
     # etcd goes on listing a voter that is dead, or whose disk may not run.
@@ -244,12 +244,6 @@ def _catalog_concerns(home: Home, answers: Mapping[str, NodeReport]) -> Iterator
     if voters and (missing := [name for name in members if name not in voters & serving]):
         yield f"the catalog has no vote from {_some(missing)}: check that it is up, and its firewall"
     for name, report in answers.items():
-        panel = Panel.of(cluster, cluster.node(name)) if report.catalog_witnesses else None
-        if panel and panel.is_narrow and panel.names != set(report.catalog_witnesses):
-            yield (
-                f"{name} still has the witnesses of an earlier cluster.toml, or of another version: "
-                "restart it on the version that all are to have"
-            )
         if report.catalog_set_aside:
             folders = _some(report.catalog_set_aside)
             yield f"the catalog went on without {name}'s disk: check `graphquilt runs`, then delete {folders}"

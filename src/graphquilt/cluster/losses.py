@@ -84,7 +84,7 @@ def _too_few(
     def is_vouched_for(member: str) -> bool:
         panel = Panel.of(cluster, cluster.node(member))
         knowing = {name for name, report in answers.items() if report.has_heard(member, str(epoch))}
-        return panel.can_vouch(knowing & panel.names, panel.members)
+        return panel.can_vouch(knowing)
 
     if sum(map(is_vouched_for, folders)) > len(members) - cluster.quorum:
         return None

@@ -69,21 +69,16 @@ class NodeReport(Frozen):
     waiting: dict[Role, str] = Field(default_factory=dict)
     """What each role that is not ready is waiting for."""
     catalog_disk: DiskState | None = None
-    catalog_has_run: bool = False
-    """Whether this very process wrote the mark that its disk has."""
     catalog_epoch: str = ""
     """The last that its member has entered."""
     catalog_addresses: dict[str, str] = Field(default_factory=dict)
     """Where its own cluster.toml now has each member."""
     catalog_voters: list[str] = Field(default_factory=list)
     """The members that vote, if its own has a quorum."""
-    catalog_witnesses: list[str] = Field(default_factory=list)
     catalog_set_aside: list[str] = Field(default_factory=list)
     """The folders that may hold what the catalog has lost."""
     marks: list[Mark] = Field(default_factory=list)
     """Its own member's, and all that it has witnessed, of every epoch."""
-    marks_heard_alone: list[Mark] = Field(default_factory=list)
-    """Those of them after which their member could show nothing more unless this machine heard of it."""
     store_catalog: str = ""
     """The identity of the catalog that its store belongs to, once it has been written to."""
     store_start: str | None = None
@@ -97,13 +92,6 @@ class NodeReport(Frozen):
     def has_heard(self, member: str, epoch: str) -> bool:
         """Only then can it vouch for that member. A new disk in its place soon hears of those that run."""
         return any((mark.member, mark.epoch) == (member, epoch) for mark in self.marks)
-
-    def answers_for(self, member: str, epoch: str) -> bool:
-        """Whether its own member surely has all that the other has shown."""
-        own = {mark.head for mark in self.marks if (mark.member, mark.epoch) == (self.name, epoch)}
-        its = {mark.head for mark in self.marks_heard_alone if (mark.member, mark.epoch) == (member, epoch)}
-        # With a later head of our own, the other may have been replaced since, and have new listeners.
-        return self.catalog_has_run and self.catalog_disk == "sound" and bool(own) and own == its
 
     def epochs(self) -> list[Epoch]:
         """Those that its member and its store are in."""

@@ -26,7 +26,8 @@ from graphquilt.cluster import forks, processes
 from graphquilt.cluster.gateway import Gateway, for_external_etcd
 from graphquilt.cluster.handicaps import LossMeter
 from graphquilt.cluster.membership.member import Member
-from graphquilt.cluster.membership.witnesses import MARK_PATH, ONLY_LISTENER_HEADER, Witness
+from graphquilt.cluster.membership.panel import want_of_a_fourth
+from graphquilt.cluster.membership.witnesses import MARK_PATH, Witness
 from graphquilt.cluster.reports import REPORT_PATH, THIS_PROCESS, NodeReport
 from graphquilt.cluster.restore_steps import RESTORE_PATH, RestoreSteps
 from graphquilt.cluster.role_process import RoleProcess
@@ -60,6 +61,8 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     if os.getpgrp() != os.getpid():
         os.setpgrp()
     wire.allow_many_sockets()
+    if warning := want_of_a_fourth(home.require_cluster()):
+        log.warning(warning)
 
     supervisor = Supervisor(home, node, data_dir)
     try:
@@ -150,15 +153,13 @@ class Supervisor:
         marks = []
         owner = None
         epoch = ""
-        has_run = False
         member = self._member
         with suppress(OSError):  # A node whose disk has failed still reports.
             marks = self._witness.marks()
             owner = self._stamp.owner()
             epoch = member.disk.epoch() if member else ""
             if member and (own := member.disk.own_mark()):
-                marks.append(own.mark)
-                has_run = member.disk.is_as_we_left_it()
+                marks.append(own)
         return NodeReport(
             name=self._node.name,
             pgid=os.getpgrp(),
@@ -169,14 +170,11 @@ class Supervisor:
             code_version=next((state.code_version for state in states.values() if state.code_version), None),
             waiting={role: reason for role, reason in reasons.items() if reason},
             catalog_disk=self._member.disk.state() if self._member else None,
-            catalog_has_run=has_run,
             catalog_epoch=epoch,
             catalog_addresses=self._home.latest_cluster().member_addresses if member else {},
             catalog_voters=member.voters if member else [],
-            catalog_witnesses=sorted(member.panel.names) if member else [],
             catalog_set_aside=member.disk.folders_set_aside() if member else [],
             marks=marks,
-            marks_heard_alone=list(filter(self._witness.has_heard_alone, marks)),
             loss=self.loss.share,
             store_catalog=owner.catalog if owner else "",
             store_start=f"{THIS_PROCESS}.{self._starts.get('store', 0)}.{self._stamp.mark()}",
@@ -216,7 +214,6 @@ class Supervisor:
         is_from_node: bool,
         named: set[str],
         alike: int,
-        is_only_listener: bool,
     ) -> tuple[int, bytes]:
         """Only nodes may use our own paths. Anything else calls the catalog of the `named` gateways."""
         route, _, addressee = path.rpartition("/")
@@ -232,7 +229,7 @@ class Supervisor:
             if 1 < alike < self._home.require_cluster().quorum:
                 return (
                     HTTPStatus.SERVICE_UNAVAILABLE,
-                    b"no leader: your cluster.toml lists too few catalog members, so update it",
+                    b"no leader: your cluster.toml lists too few catalog members, so update it or graphquilt",
                 )
             return self._gateway.forward(path, body, is_from_node=is_from_node)
         if not is_from_node:
@@ -241,10 +238,7 @@ class Supervisor:
             return HTTPStatus.MISDIRECTED_REQUEST, b"this address leads to another node"
         try:
             if route == MARK_PATH:
-                if self._member and self._member.panel.asks_afresh and not self._member.disk.epoch():
-                    # It would agree with a member that has gone back, and so spare it the stores.
-                    return HTTPStatus.SERVICE_UNAVAILABLE, b"an empty member is no witness"
-                return HTTPStatus.OK, self._witness.hear(body, is_only_listener=is_only_listener)
+                return HTTPStatus.OK, self._witness.hear(body)
             if self._restore is None:
                 return HTTPStatus.NOT_FOUND, b"this node is no catalog member"
             return HTTPStatus.OK, self._restore.take(route.removeprefix(RESTORE_PATH), body)
@@ -339,7 +333,6 @@ class _Handler(BaseHTTPRequestHandler):
             is_from_node=is_from_node,
             named=named,
             alike=int(alike) if alike.isdecimal() else 0,
-            is_only_listener=ONLY_LISTENER_HEADER in self.headers,
         )
         self._send(status, reply)
 

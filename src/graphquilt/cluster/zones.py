@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from graphquilt.cluster.membership.panel import Panel
 from graphquilt.home import ClusterDescription, Role
 from graphquilt.storage.grouping import grouped
 
@@ -36,16 +35,10 @@ def _harms_of_losing(cluster: ClusterDescription, zone: str) -> Iterator[str]:
     def count(role: Role) -> int:
         return sum(node.name in left for node in cluster.having(role))
 
-    panels = [Panel.of(cluster, member) for member in cluster.having("catalog") if member.name in left]
     if not cluster.etcd and count("catalog") < cluster.quorum:
         yield (
             f"stop the catalog, which needs {cluster.quorum} of its {len(cluster.gateways)} members: "
             "put two in each of three zones, or one in each of four"
-        )
-    elif not all(panel.are_enough(panel.names & left, panel.members) for panel in panels):
-        yield (
-            "stop the catalog, whose three members need most of their witnesses: "
-            "give each of three zones a store that is no member, or use six members"
         )
     if not count("store"):
         yield "destroy every copy of every run: put stores in three zones"

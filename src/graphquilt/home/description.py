@@ -1,11 +1,11 @@
 """cluster.toml: which machines there are, what each does, and where it listens.
 
 [[nodes]]
-name = "m[0-2]"
+name = "m[0-3]"
 roles = ["catalog", "coordinator", "store"]
 
 [[nodes]]
-name = "m[3-42]"
+name = "m[4-42]"
 roles = ["store", "worker"]
 zone = "rack-1"
 """
@@ -104,8 +104,8 @@ class ExternalEtcd(Frozen):
 
 
 def quorum_of(members: int) -> int:
-    """How many catalog members must answer alike. Two quorums share two members, unless there are three."""
-    return 2 if members == 3 else (members + 3) // 2
+    """How many catalog members must answer alike. Two quorums share two, since one may have gone back."""
+    return (members + 3) // 2
 
 
 def default_copies(stores: int) -> int:

@@ -90,7 +90,7 @@ class Answers:
         if head.number > self._marker.mark.head.number:
             self._etcd.call("kv/deleterange", NO_KEY)  # A restore reads logs alone.
         revision = int(latest["header"]["revision"])
-        self._marker.cover(head, revision, floor=floor, precedes_a_commit=compare is not None)
+        self._marker.cover(head, revision, floor=floor)
         return self._shifted(found, self._offset)
 
     def _transact(self, request: Json) -> Json:

@@ -13,6 +13,7 @@ from graphquilt.cluster.membership import copies
 from graphquilt.cluster.membership.checkup import RESTORE
 from graphquilt.cluster.membership.etcd import Admin, Identity, Process, while_running
 from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
+from graphquilt.cluster.membership.panel import Panel
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
@@ -39,6 +40,7 @@ class Joining:
         self._home = home
         self._node = node
         self._others = [member for member in home.require_cluster().having("catalog") if member != node]
+        self._panel = Panel.of(home.require_cluster(), node)
         self._disk = disk
         self._http = http
         self._leader = leader
@@ -48,12 +50,13 @@ class Joining:
     def prepare(self, witnessed: Sequence[Mark]) -> str | None:
         """What it must wait for, unless it may go on. `witnessed` has the marks of its earlier disks."""
         own = self._disk.own_mark()
-        if (slot := self._disk.slot()) and not (own and any(mark.follows(own.mark) for mark in witnessed)):
+        if (slot := self._disk.slot()) and not (own and any(mark.follows(own) for mark in witnessed)):
             self._disk.keep(slot)  # It may be later than a catalog that went back with all its witnesses.
         self._serial = 1 + max((mark.serial for mark in witnessed), default=0)
         try:
             if not self._leader.awaited():
-                self._commit_beyond(max((mark.head.number for mark in witnessed), default=0))
+                establish = self._agree_with_all if self._panel.needs_all else self._commit_beyond
+                establish(witnessed)
             return None if self._learner_place_is_free() else "another member to join first"
         except UnavailableError:
             return f"a quorum of the other members to confirm a commit; {RESTORE} goes on if they cannot"
@@ -98,11 +101,22 @@ class Joining:
             if identity.is_learner:
                 self._leader.promote(identity)
 
-    def _commit_beyond(self, number: int) -> None:
+    def _agree_with_all(self, witnessed: Sequence[Mark]) -> None:
+        """No commit passes without us. But both others have each that did, and only one may go back."""
+        heads = set()
+        for other in self._others:
+            with closing(self._home.clients.catalog([other], believes_one=True)) as catalog:
+                heads.add(Head.parse(value_of(catalog, HEAD_KEY)))
+        self._head = heads.pop()
+        if heads or not all(self._head.includes(mark.head) for mark in witnessed):
+            raise UnavailableError("the other members differ, or lack a commit that this one has shown")
+
+    def _commit_beyond(self, witnessed: Sequence[Mark]) -> None:
         """This proves that a quorum of the others has every commit, and outdates all of our earlier marks.
 
         It also has them tell their witnesses anew, which makes up for any records that our disk has lost.
         """
+        number = max((mark.head.number for mark in witnessed), default=0)
         with closing(self._home.clients.catalog(self._others)) as catalog:
             while self._head.number <= number:
                 catalog.commit(expect={})

@@ -18,8 +18,7 @@ from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, RESTOR
 from graphquilt.cluster.membership.etcd import Admin, Process, find_etcd, running_etcd, while_running
 from graphquilt.cluster.membership.joining import CATCHING_UP, Joining, find_leader
 from graphquilt.cluster.membership.kept_database import KeptDatabase
-from graphquilt.cluster.membership.member_disk import MemberDisk, OwnMark
-from graphquilt.cluster.membership.panel import Panel
+from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.starting import OTHERS, Evidence
 from graphquilt.cluster.membership.witnesses import WITNESSES, Marker
 from graphquilt.cluster.reports import RoleState
@@ -48,7 +47,6 @@ class Member:
     def __init__(self, home: Home, node: Node, folder: Path) -> None:
         find_etcd()
         self.disk = MemberDisk(folder, node.address)
-        self.panel = Panel.of(home.require_cluster(), node)
         self._volume = Volume(folder)
         self._home = home
         self._node = node
@@ -174,7 +172,7 @@ class Member:
         founding.load(self._home, self._node, self.disk.folder, slot)
         crash_point("member-founded")
         self.disk.enter(epoch)
-        self._seal(slot, Mark(self._node.name, epoch, founding.backup.head, address=self._node.address))
+        self.disk.seal(slot, Mark(self._node.name, epoch, founding.backup.head, address=self._node.address))
         with self._etcd(slot, {}) as etcd:
             self._watch(etcd, slot)
 
@@ -192,12 +190,9 @@ class Member:
         with self._etcd(slot, joining.take_place(slot)) as etcd:
             joining.catch_up(etcd, slot)
             crash_point("member-caught-up")
-            self._seal(slot, joining.first_mark(epoch))
+            self.disk.seal(slot, joining.first_mark(epoch))
             crash_point("member-sealed")
             self._watch(etcd, slot)
-
-    def _seal(self, slot: str, mark: Mark) -> None:
-        self.disk.seal(slot, OwnMark(mark, self.panel.members if self.panel.is_narrow else frozenset()))
 
     def _watch(self, etcd: Process, slot: str) -> None:
         with suppress(OSError):  # In a read-only home the token stays, but the witnesses stop its use.
@@ -255,7 +250,7 @@ class Member:
     def _is_ahead_of_the_quorum(self) -> bool:
         with suppress(UnavailableError, OSError):
             if self._answers and (own := self.disk.own_mark()):
-                return not self._answers.confirmed_head().includes(own.mark.head)
+                return not self._answers.confirmed_head().includes(own.head)
         return False
 
     def _stop_unless_vouched_for(self) -> None:

@@ -6,6 +6,7 @@ address, and runs in no other. One that may hold what the catalog lacks is set a
 """
 
 import errno
+import json
 import os
 import shutil
 import threading
@@ -13,7 +14,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final
 
 from pydantic import TypeAdapter
 
@@ -33,19 +34,7 @@ SLOTS: Final = {"a": Port.CATALOG_PEER_A, "b": Port.CATALOG_PEER_B}
 _SET_ASIDE: Final = "set-aside-"
 _LOG_FILE_BYTES: Final = 64_000_000
 _SHORTAGES: Final = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
-
-
-class OwnMark(NamedTuple):
-    """A member's mark, as its own disk has it."""
-
-    mark: Mark
-    listeners: frozenset[str]
-    """Of three members, the others that were listening. With more members this is empty."""
-    former: frozenset[str] = frozenset()
-    """The listeners before those, until they have heard a later mark."""
-
-
-_OWN_MARK: Final = TypeAdapter(OwnMark)
+_MARK: Final = TypeAdapter(Mark)
 
 
 class MemberDisk:
@@ -62,7 +51,7 @@ class MemberDisk:
         self._epoch = folder / "epoch"
         self._marking = threading.Lock()
         """The mark is overwritten in place, and a read at that moment may see half of each."""
-        self._last_written: OwnMark | None = None
+        self._last_written: Mark | None = None
         self._in_use: dict[str, Path] = {}
         """The slot that etcd has open, by a path that leads to it even beneath a later mount."""
 
@@ -139,9 +128,9 @@ class MemberDisk:
         except OSError as error:
             return error.errno not in _SHORTAGES
 
-    def seal(self, slot: str, own: OwnMark) -> None:
+    def seal(self, slot: str, own: Mark) -> None:
         """Make this slot the one to resume from."""
-        write_checked(self._mark_file(slot), _OWN_MARK.dump_json(own).decode())
+        write_checked(self._mark_file(slot), _as_text(own))
         self._require_in_view()
         replace_file(self._empty_file, b"")
         replace_file(self._seal, self._imprint(slot).encode())
@@ -155,17 +144,17 @@ class MemberDisk:
         self._empty_file.unlink(missing_ok=True)
         sync_folder(self.folder)
 
-    def own_mark(self) -> OwnMark | None:
+    def own_mark(self) -> Mark | None:
         with self._marking:
             text = (slot := self.slot()) and read_checked(self.folder / slot / "mark")
-        return _OWN_MARK.validate_json(text) if text else None
+        return _MARK.validate_python(json.loads(text)[0]) if text else None
 
-    def record(self, own: OwnMark) -> None:
+    def record(self, own: Mark) -> None:
         if (slot := self.slot()) is None:
             raise FileNotFoundError(f"{self.folder} has lost its data")
         with self._marking:
             self._require_in_view()  # Otherwise `slot` is another disk's.
-            overwrite_checked(self._mark_file(slot), _OWN_MARK.dump_json(own).decode())
+            overwrite_checked(self._mark_file(slot), _as_text(own))
             self._require_in_view()
             self._last_written = own
 
@@ -217,3 +206,8 @@ class MemberDisk:
             return self._seal.read_text(errors="replace")
         except FileNotFoundError:
             return ""
+
+
+def _as_text(own: Mark) -> str:
+    """The file has a list, of which only the first item is used."""
+    return json.dumps([own, []])

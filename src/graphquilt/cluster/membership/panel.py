@@ -7,100 +7,51 @@ from collections.abc import Set
 from itertools import zip_longest
 from typing import Final, NamedTuple, Self
 
-from graphquilt.home import ClusterDescription, Node, Role
+from graphquilt.home import ClusterDescription, Node
 from graphquilt.storage.grouping import grouped
 
-_MOST_APART: Final = 3
-_STEADIEST_FIRST: Final[tuple[Role, ...]] = ("store", "coordinator", "worker")
-_THREE_MACHINES: Final = (
-    "a catalog on only three machines can lose commits if one is resumed from a snapshot of its memory: "
-    "add a fourth machine as a member, a store or a coordinator"
-)
-_ONLY_WORKERS: Final = (
-    "the catalog's three members have only workers as other witnesses ({}). If those are off or lose their "
-    "disks, it stops while a member is down, and can lose commits if one is resumed from a snapshot of its "
-    "memory: make a fourth machine, which keeps its disk, a member, a store or a coordinator"
+_MOST_STORES: Final = 3
+_ONLY_THREE: Final = (
+    "the catalog has three members, so it waits whenever one is down. To add a fourth: stop every node, "
+    "give another machine the `catalog` role in every cluster.toml, start the nodes, "
+    "and give `graphquilt cluster restore`"
 )
 
 
 class Panel(NamedTuple):
-    """The witnesses of one member, by name: the other members, and up to three more machines."""
+    """The witnesses of one member, by name."""
 
     members: frozenset[str]
-    apart: frozenset[str]
-    """The first stores that are no members. Three members with none take coordinators, or else workers."""
+    stores: frozenset[str]
+    """The first that are no members. They can expose a disk, but nothing waits for them."""
     quorum: int
-    has_stand_ins: bool = False
-    """Whether those apart are no stores. Earlier versions then had the rules of three machines."""
 
     @classmethod
     def of(cls, cluster: ClusterDescription, member: Node) -> Self:
         others = [node.name for node in cluster.having("catalog") if node.name != member.name]
-        panel = cls(frozenset(others), frozenset(), cluster.quorum)
-        roles = _STEADIEST_FIRST if panel.is_narrow else _STEADIEST_FIRST[:1]
-        by_role = ([node for node in cluster.having(role) if "catalog" not in node.roles] for role in roles)
-        by_zone = grouped((node.zone, node.name) for node in next(filter(None, by_role), []))
-        apart = [name for turn in zip_longest(*by_zone.values()) for name in turn if name]
-        has_stand_ins = bool(apart) and "store" not in cluster.node(apart[0]).roles
-        return panel._replace(apart=frozenset(apart[:_MOST_APART]), has_stand_ins=has_stand_ins)
+        apart = [node for node in cluster.having("store") if "catalog" not in node.roles]
+        by_zone = grouped((node.zone, node.name) for node in apart)
+        stores = [name for turn in zip_longest(*by_zone.values()) for name in turn if name]
+        return cls(frozenset(others), frozenset(stores[:_MOST_STORES]), cluster.quorum)
 
     @property
     def names(self) -> frozenset[str]:
-        return self.members | self.apart
+        return self.members | self.stores
 
     @property
-    def is_narrow(self) -> bool:
-        """Whether two quorums may share only this member, as with three. Witnesses then stand in for one."""
-        return 2 * self.quorum < len(self.members) + 3
+    def needs_all(self) -> bool:
+        """Whether a quorum takes every member, as it does of three."""
+        return self.quorum > len(self.members)
 
-    @property
-    def asks_afresh(self) -> bool:
-        """Whether each answer waits for the witnesses, who would expose a machine resumed with its memory."""
-        return self.is_narrow and bool(self.apart)
-
-    @property
-    def names_listeners(self) -> bool:
-        """With three machines in all, a disk says which of its two witnesses were listening."""
-        return self.is_narrow and not self.apart
-
-    def can_vouch(self, answered: Set[str], listeners: Set[str]) -> bool:
-        """Whether one of these would know, had the member gone on from a disk that names the `listeners`."""
-        if self.members <= answered:
-            return True
-        if not self._complete_a_quorum(answered):
-            return False
-        if self.names_listeners:
-            return listeners <= answered
-        return not self.is_narrow or self._are_most(answered)
-
-    def are_enough(self, heard: Set[str], listeners: Set[str]) -> bool:
-        """Whether nobody can vouch any more for an earlier disk that names the `listeners`."""
-        if not self._complete_a_quorum(heard):
-            return False
-        if self.has_stand_ins and listeners < self.members and not listeners <= heard:
-            return False  # The disk still has an only listener, from its time on three machines.
-        if self.asks_afresh:  # Any two such sets must share a witness too.
-            return self.members <= heard or self._are_most(heard)
-        return not self.can_vouch(self.names - heard, listeners)
-
-    def would_know(self, knowing: Set[str], listeners: Set[str]) -> bool:
-        """Whether these, who have kept their marks, make up for the witnesses that answer without any."""
-        if self.has_stand_ins:
-            return not self.are_enough(self.names - knowing, listeners)
-        return self.members <= knowing
-
-    def _complete_a_quorum(self, names: Set[str]) -> bool:
+    def complete_a_quorum(self, names: Set[str]) -> bool:
+        """So many must hear a mark before the member answers, and answer before it starts."""
         return len(self.members & names) + 1 >= self.quorum
 
-    def _are_most(self, names: Set[str]) -> bool:
-        return 2 * len(names) > len(self.names)
+    def can_vouch(self, sound: Set[str]) -> bool:
+        """Whether one of these has heard every mark. If all must hear, one may have lost its disk since."""
+        return len(self.members & sound) + 1 >= self.quorum - self.needs_all
 
 
-def risk_of(cluster: ClusterDescription) -> str | None:
-    """What the catalog risks for want of a fourth machine that keeps its disk."""
-    if not (members := cluster.having("catalog")):
-        return None
-    panel = Panel.of(cluster, members[0])
-    if panel.has_stand_ins and all("coordinator" not in cluster.node(name).roles for name in panel.apart):
-        return _ONLY_WORKERS.format(", ".join(sorted(panel.apart)))
-    return _THREE_MACHINES if panel.names_listeners else None
+def want_of_a_fourth(cluster: ClusterDescription) -> str | None:
+    """The warning for a catalog that cannot spare a member."""
+    return _ONLY_THREE if cluster.quorum == len(cluster.having("catalog")) else None

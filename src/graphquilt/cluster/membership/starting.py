@@ -26,7 +26,6 @@ _ITS_OWN_CATALOG: Final = (
     "put back the other members' folders too, or move this one's `catalog` folder aside"
 )
 _FLAWS: Final = {
-    "sound": "may be an old copy",
     "suspect": "is an old copy",
     "moved": "is from another host",
     "outdated": "is of an earlier epoch or version",
@@ -57,7 +56,7 @@ class Evidence:
     def objection_to_resuming(self) -> str | None:
         """An old disk loses its seal here, so that it stays suspect even if the witness goes away."""
         own = self._disk.own_mark()
-        if own and self._disk.state() == "sound" and self._is_behind(own.mark):
+        if own and self._disk.state() == "sound" and self._is_behind(own):
             log.warning("this catalog disk is older than the one that its witnesses last heard from")
             self._disk.condemn()
         if self._is_outnumbered():
@@ -68,30 +67,17 @@ class Evidence:
             return f"{OTHERS}, since its own disk is empty; {RESTORE} goes on if they cannot"
         state = "outdated" if self.is_outdated() else state
         silent = self._silent
-        if own and state == "sound":
-            if not silent and (self._disk.is_as_we_left_it() or self._do_both_others_vouch(own.mark)):
-                return None
-            # An etcd that ran and waited in vain might be found by a machine that is resumed with its memory.
-            fit = set(filter(self._is_fit, self._panel.members & self._answers.keys()))
-            if len(fit) + 1 < self._panel.quorum:
-                return (
-                    f"{QUORUM}: no answer from {silent}"
-                    if silent
-                    else f"{QUORUM} of sound disks, or {RESTORE}"
-                )
-            # A machine that has lost its marks cannot stand in for a member that is silent or empty.
-            heard = self._who_has_heard(own.mark)
-            vouching = fit | self._panel.apart.intersection(
-                self._answers if self._panel.would_know(heard, own.listeners) else heard
-            )
-            if self._panel.can_vouch(vouching, own.listeners):
-                return None
-            # This process may itself be from a snapshot, which only a listener would know.
-            if self._panel.names_listeners and self._disk.is_as_we_left_it() and own.listeners & vouching:
-                return None
-            silent = silent or ", ".join(sorted(self._panel.apart - vouching))
-        without = f"without {silent}" if silent else "if they cannot"
-        return f"{silent or OTHERS}, since its own disk {_FLAWS[state]}; {RESTORE} goes on {without}"
+        answered = self._panel.members & self._answers.keys()
+        is_a_quorum = self._panel.complete_a_quorum(answered)
+        if state != "sound":
+            without = f"without {silent}" if silent and is_a_quorum else "if they cannot"
+            return f"{silent or OTHERS}, since its own disk {_FLAWS[state]}; {RESTORE} goes on {without}"
+        if not silent and self._disk.is_as_we_left_it():
+            return None
+        # An etcd that ran and waited in vain might be found by a machine that is resumed with its memory.
+        if own and is_a_quorum and self._panel.can_vouch(set(filter(self._is_fit, answered))):
+            return None
+        return f"{QUORUM}: no answer from {silent}" if silent else f"{QUORUM} of sound disks, or {RESTORE}"
 
     def is_all_empty(self) -> bool:
         others = (self._answers.get(name) for name in self._panel.members)
@@ -102,7 +88,7 @@ class Evidence:
         is_used = any(report.marks or report.epochs() for report in self._answers.values())
         if is_used or not self._home.founding_token.exists():
             return reports.NO_CATALOG
-        stores = self._panel.apart.intersection(node.name for node in self._cluster.having("store"))
+        stores = self._panel.stores
         silent = sorted(stores - self._answers.keys())
         if silent and 2 * len(silent) >= len(stores):
             return f"{', '.join(silent)} to confirm that this cluster is new"
@@ -133,19 +119,6 @@ class Evidence:
         name = self._node.name
         marks = (mark for report in self._answers.values() if report.name != name for mark in report.marks)
         return [mark for mark in marks if (mark.member, mark.epoch) == (name, epoch)]
-
-    def _do_both_others_vouch(self, own: Mark) -> bool:
-        """On three machines. One that has lost its disk knows nothing, so the third must answer for it."""
-        if not self._panel.names_listeners:
-            return False
-        knowing = self._panel.members & self._who_has_heard(own)
-        return all(
-            any(self._answers[name].answers_for(lost, own.epoch) for name in knowing)
-            for lost in self._panel.members - knowing
-        )
-
-    def _who_has_heard(self, own: Mark) -> set[str]:
-        return {name for name, report in self._answers.items() if report.has_heard(own.member, own.epoch)}
 
     def _marks_of(self, member: str, epoch: str) -> Iterator[Mark]:
         marks = (mark for report in self._answers.values() for mark in report.marks)

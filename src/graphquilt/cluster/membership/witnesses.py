@@ -7,7 +7,6 @@ whole machine, if that goes back to a snapshot. docs/catalog.md has the rules.
 import re
 import ssl
 import threading
-import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
@@ -17,7 +16,7 @@ from typing import Final
 from pydantic import TypeAdapter
 
 from graphquilt.cluster.marks import Mark
-from graphquilt.cluster.membership.member_disk import MemberDisk, OwnMark
+from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.cluster.membership.panel import Panel
 from graphquilt.errors import UnavailableError
 from graphquilt.home import ClusterDescription, Node, Port
@@ -27,15 +26,11 @@ from graphquilt.storage.catalog.posts import Poster
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
 
 MARK_PATH: Final = "/mark"
-ONLY_LISTENER_HEADER: Final = "Graphquilt-Only-Listener"
-"""It comes with a mark if its member's disk names no listener but the addressee."""
 WITNESSES: Final = "its witnesses to hear of its commits"
 _MARK: Final = TypeAdapter(Mark)
 _FILE_NAME: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
 _REQUEST_SECONDS: Final = 2.0
 _REPEAT_SECONDS: Final = 1.0
-_SILENT_SECONDS: Final = 3.0
-"""A witness that has not answered for this long, or has failed to hear of a commit, is no listener."""
 _HEARING_SECONDS: Final = 3.0
 _STORE_SECONDS: Final = 0.5
 
@@ -55,16 +50,12 @@ class Witness:
         self._own_epochs = own_epochs
         self._folder = data_dir / "marks"
         self._writing = threading.Lock()
-        self._heard_alone: dict[str, Mark] = {}
 
     def marks(self) -> list[Mark]:
         with self._writing:
             return [mark for path in self._folder.glob("*/*.mark") if (mark := _read(path))]
 
-    def has_heard_alone(self, mark: Mark) -> bool:
-        return self._heard_alone.get(mark.member) == mark
-
-    def hear(self, body: bytes, *, is_only_listener: bool = False) -> bytes:
+    def hear(self, body: bytes) -> bytes:
         """Record a mark durably, unless it goes back. Returns the one on record, or one of a later epoch."""
         mark = _MARK.validate_json(body)
         if not (_FILE_NAME.fullmatch(mark.epoch) and _FILE_NAME.fullmatch(mark.member)):
@@ -74,8 +65,6 @@ class Witness:
             if later := self._later_epoch(Epoch.parse(mark.epoch)):
                 return _MARK.dump_json(Mark(mark.member, later))
             recorded = _read(path)
-            if is_only_listener and (not recorded or mark.follows(recorded)):
-                self._heard_alone[mark.member] = mark
             if recorded and (recorded == mark or not mark.follows(recorded)):
                 return _MARK.dump_json(recorded)
             make_folder(path.parent)
@@ -106,9 +95,9 @@ class Marker:
         self._witnesses = [cluster.node(name) for name in self._panel.names]
         self._disk = disk
         self._condemn = condemn
-        if (own := disk.own_mark()) is None:
+        if (mark := disk.own_mark()) is None:
             raise UnavailableError("its disk has lost its mark")
-        self._own = own
+        self.mark = mark
         self._revision = 0
         self._changed = threading.Condition()
         self._has_stopped = False
@@ -116,22 +105,12 @@ class Marker:
         """It grows whenever the witnesses must be asked again. They are first told once etcd has a quorum."""
         self._heard = dict.fromkeys(self._panel.names, 0)
         """The last round in which each witness has answered."""
-        self._answered_at = dict.fromkeys(own.listeners, time.monotonic())
         self._failing: set[str] = set()
-        self._head_heard = dict.fromkeys(self._panel.names, own.mark.head)
-
-    @property
-    def mark(self) -> Mark:
-        return self._own.mark
 
     @contextmanager
     def telling(self, tls: ssl.SSLContext) -> Iterator[None]:
-        with (
-            closing(Poster(tls)) as to_any,
-            closing(Poster(tls, {ONLY_LISTENER_HEADER: "1"})) as to_the_only,
-            ThreadPoolExecutor(len(self._witnesses)) as pool,
-        ):
-            jobs = [pool.submit(self._keep_telling, node, to_any, to_the_only) for node in self._witnesses]
+        with closing(Poster(tls)) as poster, ThreadPoolExecutor(len(self._witnesses)) as pool:
+            jobs = [pool.submit(self._keep_telling, node, poster) for node in self._witnesses]
             try:
                 yield
             finally:
@@ -139,21 +118,16 @@ class Marker:
         for job in jobs:
             job.result()
 
-    def cover(self, head: Head, revision: int, *, floor: Head, precedes_a_commit: bool) -> None:
-        """Return once this may be shown. `floor` is the head of our mark from before etcd was asked.
-
-        A commit that the witnesses could not hear of would stop all reads, so they are tried beforehand.
-        """
+    def cover(self, head: Head, revision: int, *, floor: Head) -> None:
+        """Return once this may be shown. `floor` is the head of our mark from before etcd was asked."""
         with self._changed:
             self.require_no_loss(head, floor=floor)
             if head.number > self.mark.head.number or revision > self._revision:
-                self._leave(self._own, max(head, self.mark.head))
+                self._leave(max(head, self.mark.head))
                 self._revision = max(revision, self._revision)
-            elif self._panel.asks_afresh or (precedes_a_commit and self._panel.is_narrow):
-                self._next_round()
             asked = self._round
             if not self._changed.wait_for(lambda: self._is_heard(asked), _HEARING_SECONDS):
-                silent = ", ".join(sorted(self._panel.names - self._reached(asked)))
+                silent = ", ".join(sorted(self._panel.members - self._reached(asked)))
                 raise UnheardError(f"{WITNESSES}: no answer from {silent}")
             self._changed.wait_for(lambda: self._stores_have(asked), _STORE_SECONDS)
             if self._has_stopped:  # A store may just have said that we have gone back.
@@ -167,16 +141,13 @@ class Marker:
             if self._has_stopped:
                 raise UnavailableError("this member has stopped")
 
-    def _leave(self, own: OwnMark, head: Head) -> None:
-        own = own._replace(mark=own.mark._replace(head=head, serial=own.mark.serial + 1))
+    def _leave(self, head: Head) -> None:
+        mark = self.mark._replace(head=head, serial=self.mark.serial + 1)
         try:
-            self._disk.record(own)
+            self._disk.record(mark)
         except OSError as error:
             raise UnavailableError(f"its disk to take its mark: {error}") from error
-        self._own = own
-        self._next_round()
-
-    def _next_round(self) -> None:
+        self.mark = mark
         self._round += 1
         self._changed.notify_all()
 
@@ -184,24 +155,20 @@ class Marker:
         return {name for name, heard in self._heard.items() if heard >= asked}
 
     def _is_heard(self, asked: int) -> bool:
-        """A snapshot may still name the former listeners, so those must hear a later mark too."""
-        named = (self._own.listeners, self._own.former or self._own.listeners)
-        reached = self._reached(asked)
-        return not self._has_stopped and all(self._panel.are_enough(reached, each) for each in named)
+        return not self._has_stopped and self._panel.complete_a_quorum(self._reached(asked))
 
     def _stores_have(self, asked: int) -> bool:
         """They tell a restore what to keep if every member's disk is lost. No commit fails for them."""
-        stores = self._panel.apart
+        stores = self._panel.stores
         reached = stores & self._reached(asked)
         return 2 * len(reached) >= len(stores) or stores <= reached | self._failing
 
-    def _keep_telling(self, node: Node, to_any: Poster, to_the_only: Poster) -> None:
+    def _keep_telling(self, node: Node, poster: Poster) -> None:
         """The mark is repeated, so that a machine which is resumed from a snapshot soon learns of that."""
         url = f"{node.url(Port.SUPERVISOR)}{MARK_PATH}/{node.name}"
         told = 0
         while asked := self._await_round(after=told):
-            told, (mark, listeners, _) = asked
-            poster = to_the_only if self._panel.names_listeners and listeners == {node.name} else to_any
+            told, mark = asked
             try:
                 _, reply = poster.post(url, _MARK.dump_json(mark), _REQUEST_SECONDS)
                 recorded = _MARK.validate_json(reply)
@@ -215,30 +182,13 @@ class Marker:
                     self._give_up(f"it has gone back in time, as {node.name} knows")
                 else:
                     self._failing.discard(node.name)
-                    self._heard[node.name], self._answered_at[node.name] = told, time.monotonic()
-                    self._head_heard[node.name] = mark.head
-                    self._renew_listeners()
+                    self._heard[node.name] = told
 
-    def _await_round(self, *, after: int) -> tuple[int, OwnMark] | None:
+    def _await_round(self, *, after: int) -> tuple[int, Mark] | None:
         with self._changed:
             seconds = _REPEAT_SECONDS if after else None
             self._changed.wait_for(lambda: self._round > after or self._has_stopped, seconds)
-            return None if self._has_stopped else (self._round, self._own)
-
-    def _renew_listeners(self) -> None:
-        own = self._own
-        if not (self._panel.names_listeners or self._panel.has_stand_ins) or not self._is_heard(self._round):
-            return
-        now = time.monotonic()
-        listening = frozenset(name for name, at in self._answered_at.items() if now - at < _SILENT_SECONDS)
-        listening -= {name for name in self._failing if self._head_heard[name] != own.mark.head}
-        if self._panel.has_stand_ins:
-            listening = self._panel.members  # From now on either may miss a mark.
-        if own.former:
-            self._disk.record(own := own._replace(former=frozenset()))
-            self._own = own
-        if listening != own.listeners and self._panel.are_enough(listening, own.listeners):
-            self._leave(OwnMark(own.mark, listening, former=own.listeners), own.mark.head)
+            return None if self._has_stopped else (self._round, self.mark)
 
     def _give_up(self, reason: str) -> None:
         if not self._has_stopped:
