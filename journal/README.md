@@ -129,6 +129,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The seconds after a zone is lost](the-seconds-after-a-zone-is-lost.md) | How much of that wait is ours |
 | [What a resumed member can still do](what-a-resumed-member-can-do.md) | Why four members need a second fault to lose a commit, and what three machines cannot be given |
 | [All three members must answer](all-three-must-answer.md) | Why no layout of three goes on without one, and which tests took the place of theirs |
+| [What is private stays private](what-is-private-stays-private.md) | Why unread columns are overwritten in place, who may read a home, and how the server knows its own user |
 | [Three members and a zone](three-members-and-a-zone.md) | Why three cannot outlast every loss of a zone and a store |
 | [A refusal is no outage](refusals-and-slow-links.md) | Which of a bucket's errors last, and slow transfers |
 

@@ -179,7 +179,12 @@ class OwnStorage:
             return BucketCatalog(
                 files, is_reader=self.is_reader, end=log_end.LogEnd(files), before_writing=self.mark_as_in_use
             )
-        return FolderCatalog(Path(self.root), is_reader=self.is_reader, before_writing=self.mark_as_in_use)
+        return FolderCatalog(
+            Path(self.root),
+            top=Path(self._location),
+            is_reader=self.is_reader,
+            before_writing=self.mark_as_in_use,
+        )
 
     def blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
         if self._bucket:

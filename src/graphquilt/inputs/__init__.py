@@ -20,6 +20,7 @@ found          describes the tables and files on their way
 inspection     does all of the above but the copying, in order
 blanking       keeps deleted rows out of a copy
 spool          holds such copies, and unpacked text, for the time being
+unread         keeps the columns that are not read out of a copy, with `thrift`
 splits         divides the rows among tasks
 snapshot       pins the files, and records the splits
 

@@ -201,6 +201,8 @@ class SourceFile:
     """Where it is, and something that changes whenever its bytes do. It is empty if nothing does."""
     flaw: str = ""
     """What is wrong with the write of which it is a part. All those parts have the same text."""
+    censor: Callable[[int, memoryview], memoryview] = lambda _, data: data
+    """Turns its bytes from some offset on into those that a copy may have."""
 
     @property
     def is_text(self) -> bool:
@@ -386,10 +388,9 @@ def copy_files(files: Sequence[SourceFile], put: Put | None, breaks: Container[i
 
     def copy(ranges: list[_ByteRange]) -> tuple[list[bytes], BlobRef | None]:
         chunks = [files[file].read(start, stop) for file, start, stop in ranges]
-        sections = [
-            chunk[at : at + SECTION_BYTES] for chunk in chunks for at in range(0, len(chunk), SECTION_BYTES)
-        ]
-        return [xxhash.xxh3_128_digest(chunk) for chunk in chunks], put(sections) if put else None
+        censored = (files[each.file].censor(each.start, c) for each, c in zip(ranges, chunks, strict=True))
+        sections = (c[at : at + SECTION_BYTES] for c in censored for at in range(0, len(c), SECTION_BYTES))
+        return [xxhash.xxh3_128_digest(chunk) for chunk in chunks], put(list(sections)) if put else None
 
     hashes = [xxhash.xxh3_128() for _ in files]
     extents: list[list[Extent]] = [[] for _ in files]

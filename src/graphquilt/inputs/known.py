@@ -15,6 +15,7 @@ from pydantic import TypeAdapter
 
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.files import Extent, InputFile, Metadata, SourceFile
+from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.spans import Window
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -32,11 +33,13 @@ class KnownFile(NamedTuple):
     """An object is read from its bucket, and a file that is outside the window is not read at all."""
 
     @classmethod
-    def of(
-        cls, file: SourceFile, settings: InputSettings, metadata: Metadata, pinned: InputFile | None
-    ) -> "KnownFile":
+    def of(cls, file: BoundFile, pinned: InputFile | None) -> "KnownFile":
+        source, settings = file.source, file.table.settings
+        read = [field.stored_as for field in file.binding.values()]
+        times = {column: spans for column, spans in file.metadata.times.items() if column in read}
+        metadata = file.metadata.model_copy(update={"times": times})
         copy = pinned if pinned and pinned.extents else None
-        return cls(_key(file, settings), metadata, Window.of(settings), file.size, copy)
+        return cls(_key(source, settings), metadata, Window.of(settings), source.size, copy)
 
     @property
     def extents(self) -> tuple[Extent, ...]:
@@ -51,13 +54,15 @@ class KnownFile(NamedTuple):
 
 
 _LIST = TypeAdapter(list[KnownFile])
+_KEY_SEED = 1
+"""Keys with the seed 0 name copies that have all their file's columns, which must not be handed on."""
 
 
 def _key(file: SourceFile, settings: InputSettings) -> str:
     how = settings.model_dump_json(exclude={"since", "until"})
     names = file.names and [sorted(file.names.by_id.items()), sorted(file.names.by_stored_name.items())]
     facts = [file.stamp, file.name, file.holds, how, settings.has_window, file.deleted is None, names]
-    return xxhash.xxh3_128_hexdigest(ascii(facts).encode())
+    return xxhash.xxh3_128_hexdigest(ascii(facts).encode(), _KEY_SEED)
 
 
 def write_known(blobs: Blobs, space: str, files: list[KnownFile]) -> BlobRef | None:

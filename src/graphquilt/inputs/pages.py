@@ -7,15 +7,15 @@ We step over those headers, and show Arrow a file from which the unwanted pages 
 import io
 from collections.abc import Iterator
 from itertools import groupby, takewhile
-from typing import Any, BinaryIO, Final, NamedTuple, cast
+from typing import Final, NamedTuple, cast
 
 import pyarrow.parquet as pq
 
+from graphquilt.inputs import thrift
 from graphquilt.inputs.files import SECTION_BYTES, Page, RangeFile, ReadRange
 
-# The fields of Parquet's PageHeader, and the types of Thrift's compact protocol that it uses.
+# The fields of Parquet's PageHeader.
 _SIZE, _DATA_PAGE, _DATA_PAGE_V2, _ROWS = 3, 5, 8, 1
-_BOOLEANS, _INTEGERS, _BINARY, _STRUCT = (1, 2), (4, 5, 6), 8, 12
 _ROWS_BETWEEN_NOTED_PAGES: Final = 100_000
 
 
@@ -60,7 +60,7 @@ def _pages(read: ReadRange, chunk: pq.ColumnChunkMetaData, first: Page) -> Itera
     row, start = first
     while row < max(chunk.num_values, 1):
         stream.seek(start)
-        header = _struct(stream)
+        header = thrift.struct(stream)
         counts = header.get(_DATA_PAGE) or header.get(_DATA_PAGE_V2) or {_ROWS: 0}
         if not (isinstance(counts, dict) and _is_count(counts.get(_ROWS)) and _is_count(header.get(_SIZE))):
             raise ValueError("the header of a page is damaged")
@@ -71,40 +71,3 @@ def _pages(read: ReadRange, chunk: pq.ColumnChunkMetaData, first: Page) -> Itera
 
 def _is_count(value: object) -> bool:
     return isinstance(value, int) and value >= 0
-
-
-def _struct(stream: BinaryIO, depth: int = 0) -> dict[int, Any]:
-    """Its integers and its structs, by the numbers of their fields."""
-    fields: dict[int, Any] = {}
-    number = 0
-    while head := _byte(stream):
-        step, kind = divmod(head, 16)
-        number = number + step if step else _signed(_varint(stream))
-        if kind in _INTEGERS:
-            fields[number] = _signed(_varint(stream))
-        elif kind == _BINARY:
-            stream.seek(_varint(stream) % 2**32, io.SEEK_CUR)
-        elif kind == _STRUCT and depth < 8:
-            fields[number] = _struct(stream, depth + 1)
-        elif kind not in _BOOLEANS:
-            raise ValueError("the header of a page is damaged")
-    return fields
-
-
-def _varint(stream: BinaryIO) -> int:
-    value = 0
-    for shift in range(0, 64, 7):
-        value |= ((byte := _byte(stream)) & 127) << shift
-        if byte < 128:
-            break
-    return value
-
-
-def _signed(zigzag: int) -> int:
-    return (zigzag >> 1) ^ -(zigzag & 1)
-
-
-def _byte(stream: BinaryIO) -> int:
-    if not (found := stream.read(1)):
-        raise ValueError("its pages have fewer rows than the footer promises")
-    return found[0]

@@ -31,7 +31,7 @@ PREFETCH_BYTES = 1 << 27
 HUGE_GROUP = 2_000_000
 HUGE_GROUP_OF_AN_OBJECT = 16_000_000
 """With more rows, the snapshot notes where a group's pages are. For that it has to read most of them."""
-_TRAILER_BYTES = 8
+TRAILER_BYTES = 8
 """The footer is followed by its length and the format's magic number."""
 _FIELD_ID = b"PARQUET:field_id"
 _MAGIC_BYTES = 64
@@ -90,7 +90,7 @@ def read_metadata(file: SourceFile) -> Metadata:
             for name, some in _chunks(footer, kinds, "string").items()
         },
         field_ids={f.name: int(f.metadata[_FIELD_ID]) for f in schema if _FIELD_ID in (f.metadata or ())},
-        tail_bytes=min(max(footer.serialized_size + _TRAILER_BYTES, FOOTER_PROBE_BYTES), size),
+        tail_bytes=min(max(footer.serialized_size + TRAILER_BYTES, FOOTER_PROBE_BYTES), size),
     )
 
 

@@ -41,6 +41,7 @@ from graphquilt.inputs.splits import (
 )
 from graphquilt.inputs.spool import Spool
 from graphquilt.inputs.tables import Graph, canonical
+from graphquilt.inputs.unread import without_unread
 from graphquilt.inputs.windowing import spans_of
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -111,9 +112,7 @@ def take_snapshot(
     sections += json.dumps(copies).encode(), IDENTITIES.dump_json([split.identity for split in splits])
     pin_of = {(file.table, file.source.name): pin for file, pin in zip(files, originals, strict=True)}
     known = [
-        KnownFile.of(source, table.settings, metadata, pin_of.get((table, source.name)))
-        for table, source, metadata, _, _ in listed
-        if source.stamp
+        KnownFile.of(file, pin_of.get((file.table, file.source.name))) for file in listed if file.source.stamp
     ]
     tables = dict.fromkeys(file.table for file in files)
     origins = tuple(Origin(table.location, canonical(table.location), table.versions) for table in tables)
@@ -204,7 +203,7 @@ def _pin(
     """Only files of one split share a blob, so a file that goes takes no other split's copies with it."""
     places = [0, *accumulate(not file.source.pinned for file in files)]
     breaks = {places[ranges[0].file] for ranges in splits}
-    copies = iter(copy_files([file.source for file in files if not file.source.pinned], put, breaks))
+    copies = iter(copy_files([without_unread(file) for file in files if not file.source.pinned], put, breaks))
     return [file.source.pinned or next(copies) for file in files]
 
 

@@ -1,6 +1,7 @@
 """Names blobs, encodes them and checks their parts. docs/formats.md describes the layout of the bytes."""
 
 import hashlib
+import re
 import struct
 from collections.abc import Sequence
 from typing import Any, NamedTuple, TypeAlias
@@ -36,6 +37,13 @@ FOR_NEXT_RUN = ".cache"
 
 def is_scratch(space: str) -> bool:
     return space.endswith(SCRATCH)
+
+
+def holds_input(space: str) -> bool:
+    """Whether it is a stored graph's, a snapshot's, scratch or a cache. No reader of vectors needs those."""
+    return bool(re.fullmatch(r"graph-.*|run-[0-9a-f]+(\.\d+)?", space)) or space.endswith(
+        (SCRATCH, FOR_NEXT_RUN)
+    )
 
 
 def copies_wanted(space: str, usual: int) -> int:

@@ -27,7 +27,7 @@ from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.parts import PartReader
 from graphquilt.storage.catalog.ownership import OF_A_HOME, Stamp
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.formats import CHECKPOINT, BlobRef, Sealed, is_scratch
+from graphquilt.storage.formats import CHECKPOINT, BlobRef, Sealed, holds_input, is_scratch
 from graphquilt.storage.volume import Volume
 
 SPACE: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
@@ -342,7 +342,10 @@ def _move(draft: Path, target: Path, *, is_shared: bool) -> bool:
 
 
 def _give_to_the_homes_users(space: Path) -> None:
-    """Any of them may be the one whose retention must delete our blobs, whatever our umask."""
+    """Any of them may be the one whose retention must delete our blobs, whatever our umask.
+
+    Input is closed to those who may only read the home.
+    """
     with suppress(OSError):  # Some file systems have no modes, and a sweep may have removed the folder.
         if (model := space.parent.stat()).st_mode & stat.S_ISVTX:  # There, each deletes only their own.
             return
@@ -350,6 +353,7 @@ def _give_to_the_homes_users(space: Path) -> None:
         try:
             with suppress(OSError):
                 os.fchown(made, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)
-            os.fchmod(made, stat.S_IMODE(model.st_mode) | stat.S_IRWXU)
+            only_read = (~model.st_mode & 0o022) >> 1 if holds_input(space.name) else 0
+            os.fchmod(made, stat.S_IMODE(model.st_mode) & ~(only_read * 0o7) | stat.S_IRWXU)
         finally:
             os.close(made)

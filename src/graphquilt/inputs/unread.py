@@ -1,0 +1,107 @@
+"""Keeping the columns that are not read out of the home's copy of a file. They may be private.
+
+Their bytes are overwritten on the way. The others keep their places, so the copy has the file's own blocks.
+"""
+
+import io
+import re
+from codecs import BOM_UTF8
+from collections.abc import Set
+from dataclasses import replace
+from functools import cached_property, partial
+
+import numpy as np
+import pyarrow.parquet as pq
+
+from graphquilt.inputs import thrift
+from graphquilt.inputs.files import RangeFile, SourceFile
+from graphquilt.inputs.found import BoundFile
+from graphquilt.inputs.pages import bounds_of_chunk
+from graphquilt.inputs.parquet import TRAILER_BYTES
+from graphquilt.inputs.schema import as_bad_input
+from graphquilt.inputs.text import BLOCK_BYTES
+
+# The fields of Parquet's footer that lead to a chunk's name, and to its least and greatest values.
+_ROW_GROUPS, _CHUNKS, _DESCRIPTION, _PATH, _STATISTICS = 4, 1, 3, 3, 12
+
+
+def without_unread(file: BoundFile) -> SourceFile:
+    source, metadata = file.source, file.metadata
+    read = {field.stored_as for field in file.binding.values() if field.stored_as}
+    if read.issuperset(metadata.columns):
+        return source
+    if metadata.delimiter:
+        are_read = [column in read for column in metadata.columns]
+        return replace(source, censor=partial(_censor_text, source, metadata.delimiter.encode(), are_read))
+    return replace(source, censor=_ParquetCensor(source, read))
+
+
+class _ParquetCensor:
+    """Only the chunks that are read stay, and the footer. Indexes and Bloom filters tell of values too."""
+
+    def __init__(self, file: SourceFile, read: Set[str]) -> None:
+        self._file = file
+        self._read = {name.encode() for name in read}
+
+    def __call__(self, start: int, data: memoryview) -> memoryview:
+        with as_bad_input(self._file.name):
+            kept, statistics = self._ranges
+        copy = memoryview(bytearray(len(data)))
+        for each in kept:
+            place = _within(each, start)
+            copy[place] = data[place].cast("B")
+        for each in statistics:
+            place = _within(each, start)
+            copy[place] = bytes(len(copy[place]))
+        return copy
+
+    @cached_property
+    def _ranges(self) -> tuple[list[range], list[range]]:
+        file = self._file
+        described = pq.ParquetFile(RangeFile(file.read, file.size), pre_buffer=False).metadata
+        length = int.from_bytes(file.read(file.size - TRAILER_BYTES, file.size)[:4], "little")
+        start = file.size - TRAILER_BYTES - length
+        footer = bytes(file.read(start, file.size))
+        kept, statistics = [range(start, file.size)], []
+        for index, group in enumerate(thrift.struct(io.BytesIO(footer))[_ROW_GROUPS]):
+            for position, chunk in enumerate(group[_CHUNKS]):
+                name = chunk[_DESCRIPTION][_PATH][0]
+                if footer[name.start : name.stop] in self._read:
+                    kept.append(range(*bounds_of_chunk(described.row_group(index).column(position))))
+                    continue
+                values = chunk[_DESCRIPTION].get(_STATISTICS, {}).values()
+                statistics += [range(start + v.start, start + v.stop) for v in values if isinstance(v, range)]
+        return kept, statistics
+
+
+def _within(place: range, start: int) -> slice:
+    return slice(max(place.start - start, 0), max(place.stop - start, 0))
+
+
+def _censor_text(
+    file: SourceFile, delimiter: bytes, are_read: list[bool], start: int, data: memoryview
+) -> memoryview:
+    """Each byte of another field becomes a star. The data may begin within a line."""
+    before = bytes(file.read(max(start - BLOCK_BYTES, 0), start))
+    lines = before[before.rfind(b"\n") + 1 :] + data
+    if len(lines) == start + len(data) and lines.startswith(BOM_UTF8):  # A field begins after it.
+        lines = b"\n" * len(BOM_UTF8) + lines.removeprefix(BOM_UTF8)
+    copy = np.frombuffer(lines, np.uint8).copy()
+    ends_line = (copy == ord("\n")) | (copy == ord("\r"))
+    ends_field = ends_line | (copy == ord(delimiter))
+    for quoted in _quoted_delimiters(delimiter).finditer(lines) if b'"' in lines else ():
+        ends_field[quoted.start(1) : quoted.end(1)] = False
+    ends = np.flatnonzero(ends_field)
+    fields = np.arange(len(ends) + 1)
+    first_of_line = np.maximum.accumulate(fields * np.append(True, ends_line[ends]))
+    is_read = np.append(are_read, False).take(fields - first_of_line, mode="clip")
+    stays = np.repeat(is_read, np.diff(ends, prepend=0, append=len(copy))) | ends_field
+    copy[~stays] = ord("_" if delimiter == b"*" else "*")
+    return copy[len(copy) - len(data) :].data
+
+
+def _quoted_delimiters(delimiter: bytes) -> re.Pattern[bytes]:
+    """Each match ends in the next quoted field that holds a delimiter. A quote opens only a whole field."""
+    ends = re.escape(delimiter) + rb"\r\n"
+    harmless = rb'[^"]++|(?<=[^%b])"|"(?:[^"%b]++|"")*+"' % (ends, ends)
+    return re.compile(rb'(?:%b)*+("(?:[^"\r\n]++|"")*+"?|)' % harmless)

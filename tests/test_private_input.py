@@ -1,0 +1,141 @@
+"""The home keeps only the columns that are read, and only for those who may write to it."""
+
+import gzip
+import os
+import random
+import stat
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+import graphquilt
+from graphquilt.inputs import files
+from graphquilt.inputs.rows import read_split
+from graphquilt.inputs.snapshot import read_rows, take_snapshot
+from graphquilt.settings import InputSettings
+from graphquilt.storage.blobs.folder import FolderBlobs
+from tests.earlier_releases import Release
+from tests.inputs.reading import all_rows
+
+SECRET = b"@example.invalid"
+ORDERS = pa.table(
+    {
+        "id": [f"order-{row}@example.invalid" for row in range(600)],
+        "src": [f"shopper {row % 60}" for row in range(600)],
+        "email": [f'"{row}", person@example.invalid' for row in range(600)],
+        "dst": [f"product, {row * row % 47}" for row in range(600)],
+    }
+)
+
+
+def with_secrets(home: Path) -> list[Path]:
+    return [path for path in home.rglob("*") if path.is_file() and SECRET in path.read_bytes()]
+
+
+def write_orders(file: Path) -> Path:
+    if file.suffix == ".parquet":
+        nested = ORDERS.append_column(
+            "src.of", pa.array([{"dst": [each]} for each in ORDERS["id"].to_pylist()])
+        )
+        pq.write_table(nested, file, compression="none", row_group_size=30, write_page_index=True)
+    else:
+        with gzip.open(file, "wb") if file.suffix == ".gz" else file.open("wb") as stream:
+            pyarrow.csv.write_csv(ORDERS, stream)
+    return file
+
+
+@pytest.mark.parametrize("name", ["orders.parquet", "orders.csv", "orders.csv.gz"])
+def test_a_snapshot_has_no_value_of_a_column_that_is_not_read(tmp_path, name):
+    blobs = FolderBlobs(tmp_path / "blobs")
+    snapshot = take_snapshot(str(write_orders(tmp_path / name)), blobs, "run", InputSettings())
+    plain = take_snapshot(ORDERS.select(["src", "dst"]), blobs, "run", InputSettings())
+    assert all_rows(blobs, snapshot) == all_rows(blobs, plain)
+    assert not with_secrets(tmp_path / "blobs")
+
+
+def test_nor_has_that_of_a_table_in_memory_whose_edges_have_a_column_of_nodes(tmp_path):
+    table = ORDERS.set_column(0, "id", pa.array(["a@example.invalid"] * len(ORDERS)))
+    take_snapshot(table, FolderBlobs(tmp_path), "run", InputSettings())
+    assert not with_secrets(tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_odd_text_is_read_from_its_copy_as_from_itself(tmp_path, monkeypatch, seed):
+    """Blobs are made so small that most of them begin within a line."""
+    draw = random.Random(seed)
+    mark = draw.choice(",\t|* ^")
+    ids = ["a", 'b"', f'"c{mark}d"', '"e""f"', f'"{mark}"""', "é"]
+    others = ["", '""', "Z", 'Z"Z', f'"Z{mark}Z"', f'"""{mark}Z"', f'"Z""{mark}""Z"']
+    columns = draw.sample(["src", "dst", "one", "other"], 4)
+    lines = [
+        mark.join(draw.choice(ids if name in ("src", "dst") else others) for name in columns)
+        for _ in range(200)
+    ]
+    lines[100:100] = ["", "a", mark.join("aaaaZZ")]
+    (file := tmp_path / "edges.csv").write_text(
+        draw.choice(["", "\ufeff"]) + draw.choice(["\n", "\r\n"]).join(lines)
+    )
+    places = {name: str(columns.index(name) + 1) for name in ("src", "dst")}
+    settings = InputSettings(columns=places, csv_header=False, csv_delimiter=mark, max_bad_rows=5)
+    monkeypatch.setattr(files, "SECTION_BYTES", 37)
+    monkeypatch.setattr(files, "BLOB_BYTES", 74)
+    blobs = FolderBlobs(tmp_path / "blobs")
+    snapshot = take_snapshot(str(file), blobs, "run", settings)
+    [direct], [copied] = read_rows(str(file), settings), read_split(blobs, snapshot, 0)
+    assert (copied.columns, copied.tally.rows, copied.tally.skipped) == (direct.columns, 202, 2)
+    assert b"Z" not in bytes(copied.excerpt.file.reader(blobs)(0, file.stat().st_size))
+
+
+@pytest.fixture
+def usual_umask():
+    before = os.umask(0o022)
+    yield
+    os.umask(before)
+
+
+def open_to(home: Path, bits: int) -> list[Path]:
+    """The files that those with these bits of a mode can read."""
+
+    def allows(path: Path, right: int) -> bool:
+        return bool(path.stat().st_mode & bits & right)
+
+    return [
+        path
+        for path in filter(Path.is_file, home.rglob("*"))
+        if allows(path, 0o444)
+        and all(allows(each, 0o111) for each in path.parents if each.is_relative_to(home))
+    ]
+
+
+@pytest.mark.usefixtures("usual_umask")
+def test_a_new_home_is_closed_and_its_input_opens_only_to_those_who_may_write(tmp_path):
+    def input_among(paths: list[Path]) -> list[Path]:
+        return [
+            path for path in paths if path.parent.suffix == ".cache" or b'"shopper 7",' in path.read_bytes()
+        ]
+
+    file = write_orders(tmp_path / "orders.csv")
+    graphquilt.embed(file, home=(own := tmp_path / "own")).close()
+    assert not open_to(own, 0o077)
+    assert not with_secrets(own)
+
+    (shared := tmp_path / "shared").mkdir()
+    (shared / "blobs").mkdir()
+    (shared / "blobs").chmod(0o775)
+    graphquilt.embed(file, home=shared).close()
+    assert input_among(open_to(shared, stat.S_IRWXG))
+    assert not input_among(for_all := open_to(shared, stat.S_IRWXO))
+    assert set(shared.glob("blobs/*-publish/*")) < set(for_all)
+
+
+@pytest.mark.parametrize("incremental", [False, True])
+def test_the_whole_copies_that_0_5_kept_go_with_the_next_run(tmp_path, incremental):
+    file, home = write_orders(tmp_path / "orders.csv"), tmp_path / "home"
+    code, said = Release("0.5", tmp_path).command(home, "run", file)
+    assert code == 0, said
+    assert with_secrets(home)
+    graphquilt.embed(file, home=home, incremental=incremental).close()
+    assert not with_secrets(home)
