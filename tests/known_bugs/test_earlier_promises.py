@@ -26,7 +26,6 @@ from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.pipeline.test_gate import FRAME_SPOILS, sound  # noqa: F401
 from tests.runs.test_borrowing import lent  # noqa: F401
 from tests.runs.test_dates import night
-from tests.serving.scenes import publish_night, serving
 from tests.storage.test_refusals_and_slow_links import CONTENT, DOWNLOADS, server  # noqa: F401
 
 
@@ -125,12 +124,3 @@ def test_a_clock_that_is_days_behind_holds_no_run(nights, monkeypatch):
     state = night(nights, "tonight", end=today)
     with where_it_shows(saying="in the future"):
         assert state == "published", nights.ledger.run("tonight").reason
-
-
-@open_bug("au12")
-def test_a_server_without_a_token_answers_nobody(tmp_path):
-    publish_night(home := tmp_path / "home", 1)
-    with serving(home) as client:
-        answer = client.get("/v1/run")
-    with where_it_shows():
-        assert answer.status_code != 200

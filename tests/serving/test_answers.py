@@ -2,9 +2,13 @@
 
 import asyncio
 import json
+import os
 import socket
+import subprocess
+import sys
 import threading
 from contextlib import suppress
+from pathlib import Path
 
 import httpx
 import numpy as np
@@ -151,6 +155,29 @@ def test_a_page_that_points_its_own_name_at_loopback_gets_nothing(client):
         assert (answer.status_code, answer.json()["run"]) == (403, None)
     for host in "localhost:8000", "[::1]:8000", "[::1]", "127.0.0.1":
         assert client.get("/v1/run", headers={"Host": host}).json()["nodes"]["shopper"] == 500
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
+@pytest.mark.parametrize(
+    ("host", "asked"), [("127.0.0.1", "127.0.0.1"), ("127.0.0.1", "[::ffff:127.0.0.1]"), ("::1", "[::1]")]
+)
+def test_a_server_without_a_token_answers_only_its_own_user(home, host, asked):
+    def status(path, user):
+        url = f"http://{asked}:{client.base_url.port}{path}"
+        program = (
+            "import encodings.idna, httpx, os, sys; client = httpx.Client(trust_env=False);"
+            "os.setuid(int(sys.argv[2]));"
+            "print(client.get(sys.argv[1], headers={'Host': 'localhost'}).status_code)"
+        )
+        return int(subprocess.check_output([sys.executable, "-c", program, url, str(user)]))
+
+    if "::" in asked and not any(
+        "lo" in each.read_text().split() for each in Path("/proc/net").glob("if_inet6")
+    ):
+        pytest.skip("needs IPv6")
+    with serving(home, host=host) as client:
+        assert status("/v1/run", user=0) == 200
+        assert [status(path, user=65534) for path in ("/v1/run", "/metrics", "/healthz")] == [403, 403, 200]
 
 
 def test_the_server_describes_and_counts_its_requests(client):

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import resource
 import socket
-from functools import partial
+from functools import cache, partial
 from http import HTTPStatus
 from typing import Any, Final
 
@@ -13,6 +13,7 @@ import uvicorn
 from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from graphquilt.serving import api
+from graphquilt.serving.peers import is_our_users
 
 log = logging.getLogger(__name__)
 
@@ -20,6 +21,8 @@ KEEP_ALIVE_SECONDS: Final = 75
 """Longer than load balancers wait by default, or they would send requests into connections that we close."""
 ADMIT: Final = "admit"
 """Under this key, a request's state has what to call once its client is known to be no stranger."""
+IS_OUR_USERS: Final = "is our user's"
+"""And under this one, what to call to learn whether the client runs as the server's own user."""
 _SENDING_SECONDS: Final = KEEP_ALIVE_SECONDS + 30
 _MOST_HEADER_BYTES: Final = 1 << 16
 _MOST_BODY_BYTES: Final = 8 * api.MOST_BODY_BYTES
@@ -38,7 +41,8 @@ async def accept(server: uvicorn.Server, listener: socket.socket) -> None:
 
     async def converse(connection: socket.socket) -> None:
         forget = partial(strangers.pop, connection, None)
-        protocol = _Protocol(server.config, server.server_state, {ADMIT: forget})
+        state = {ADMIT: forget, IS_OUR_USERS: cache(partial(is_our_users, connection))}
+        protocol = _Protocol(server.config, server.server_state, state)
         try:
             await loop.connect_accepted_socket(
                 lambda: protocol, connection, ssl=server.config.ssl, ssl_shutdown_timeout=closing_seconds

@@ -16,14 +16,15 @@ from starlette.types import Message, Receive, Scope, Send
 
 from graphquilt.errors import brief
 from graphquilt.serving import api
-from graphquilt.serving.connections import ADMIT
+from graphquilt.serving.connections import ADMIT, IS_OUR_USERS
 from graphquilt.serving.editions import Editions
-from graphquilt.serving.options import ServerOptions, is_loopback
+from graphquilt.serving.options import TOKEN_VARIABLE, ServerOptions, is_loopback
 from graphquilt.serving.shared import BUCKET_SECONDS
 
 _MOST_REQUESTS: Final = 1000
 """That one worker has under way for one path. So those that wait for a store shut out no others."""
 WITHOUT_DATA: Final = {"/", "/docs", "/openapi.json", "/healthz", "/readyz"}
+_ONLY_OUR_USER: Final = f"without a token, the server answers only its own user: set {TOKEN_VARIABLE}"
 _TOO_LARGE: Final = f"a request's body may have {api.MOST_BODY_BYTES:,} bytes"
 
 
@@ -93,6 +94,8 @@ class Guard:
             scheme, _, token = headers.get(b"authorization", b"").partition(b" ")
             if not (hmac.compare_digest(token, self._token) and scheme.lower() == b"bearer"):
                 return failure(401, "expected the header `Authorization: Bearer TOKEN`", run_id=None)
+        elif not scope["state"][IS_OUR_USERS]():
+            return failure(403, _ONLY_OUR_USER, run_id=None)
         scope["state"][ADMIT]()
         run_id = self._editions.run_id
         if int(headers.get(b"content-length", 0)) > api.MOST_BODY_BYTES:
