@@ -49,4 +49,5 @@ Rejoining, rot and a crash at each step still run on three. The outside recorder
 | `test_a_commit_outlasts_a_resumed_leader_that_overwrites_its_last_copy` | The same, but the third member lacks the commit because it went back too |
 | `test_losing_a_disk_while_there_are_two_voters_loses_nothing` | The same, but the commit comes before the rejoin, during which none passes now |
 | `test_a_snapshot_from_just_before_a_commit_is_known_to_be_old` | The same, asking the members that must hear, and not the stores |
+| `test_a_client_that_lists_three_of_four_members_is_told_to_update_its_file` | The same for four of five. A client that lists three now needs all three, which is a quorum of four |
 | kn10, zb1, qb1; the zones' tests of three members | None, since three no longer outlast a loss. The warning is tested, and six members outlast a zone |

@@ -11,7 +11,7 @@ And a server without a token answered every user of its machine (au12).
 | **Overwrite the other bytes on their way into the blob** | Sizes, blocks, splits, checksums and fingerprints stay, so a run of 0.5 resumes and no bit changes. It saves no room, and the lengths of the values remain |
 
 In Parquet only the chunks that are read stay, and the footer. That has the least and the greatest value of every chunk, which are two whole addresses, so those are overwritten too. Arrow does not say where they lie, so our reader of Thrift learnt lists.
-In text the fields are found by Arrow's rules for quotes, and a test compares the two on odd files. Tables in memory already left out most columns, but not one called `id` or `type` beside edges.
+In text the fields are found by Arrow's rules for quotes, and a test compares the two on odd files. On a busy machine that took a CPU second for 73 MB of plain text, or for about 30 MB with quotes. Tables in memory already left out most columns, but not one called `id` or `type` beside edges.
 
 The copies of 0.5 are known by other keys, so the first run makes new ones and hands on none of the old. A test runs the real 0.5, and then finds no address after a night or a refresh.
 

@@ -12,10 +12,21 @@ from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs.patience import patiently
 from tests.cluster.epochs import catalog, commit, commits, copy_of, describe, go_on, start
-from tests.cluster.members import A, B, assert_whole, copy_volume, four, identity_of, make_leader, write
+from tests.cluster.members import (
+    A,
+    B,
+    assert_whole,
+    copy_volume,
+    four,
+    identity_of,
+    layout,
+    make_leader,
+    write,
+)
 from tests.local_cluster import LocalCluster, eventually
 
 __all__ = ["catalog", "four"]
+five = layout(5, has_stores=False)
 
 
 def test_a_copys_clients_change_nothing_through_a_member_of_the_original_that_they_name(
@@ -37,25 +48,25 @@ def test_a_copys_clients_change_nothing_through_a_member_of_the_original_that_th
         assert (commits(catalog), commits(copy)) == ({"early"}, {"early", "the copy's own"})
 
 
-def test_a_client_that_lists_three_of_four_members_is_told_to_update_its_file(
-    four: LocalCluster, tmp_path: Path
+def test_a_client_that_lists_four_of_five_members_is_told_to_update_its_file(
+    five: LocalCluster, tmp_path: Path
 ) -> None:
-    """It would believe two that answer alike. One that asks only three, but knows of four, needs them all."""
-    *listed, added = four.description.gateways
+    """It would believe three that agree. One that asks only four, but knows of five, needs them all."""
+    *listed, added = five.description.gateways
     outdated = Home(tmp_path / "outdated")
-    shutil.copytree(four.home.credentials.folder, outdated.credentials.folder)
-    entries = four.home.description_file.read_text().split("[[nodes]]")
+    shutil.copytree(five.home.credentials.folder, outdated.credentials.folder)
+    entries = five.home.description_file.read_text().split("[[nodes]]")
     outdated.description_file.write_text(
         "[[nodes]]".join(entry for entry in entries if f'name = "{added.name}"' not in entry)
     )
-    commit(four, "early")
+    commit(five, "early")
     with closing(Home(outdated.path).catalog()) as client:
         with pytest.raises(UnavailableError, match="too few catalog members, so update it"):
             client.scan("runs/")
         with pytest.raises(UnavailableError, match="too few catalog members, so update it"):
             client.commit(expect={}, put={"runs/late": b"{}"})
     for believes_one in (False, True):
-        with closing(four.home.clients.catalog(listed, believes_one=believes_one)) as client:
+        with closing(five.home.clients.catalog(listed, believes_one=believes_one)) as client:
             assert set(patiently(partial(client.scan, "runs/"), 120)) == {"runs/early"}
 
 
