@@ -20,7 +20,7 @@ The copies of 0.5 are known by other keys, so the first run makes new ones and h
 ## The other users
 
 A home that we make has the mode 700. One that the user made keeps its mode, since that was always how to share it, and closing it would shut out its readers.
-But a plain `mkdir` opens it to everyone, so the spaces that hold input are closed to whoever may not write to `blobs/`. No reader of vectors needs them. A stored graph of 0.5 keeps the mode that it has.
+But a plain `mkdir` opens it to everyone, so the blobs that hold input are closed to whoever may not write to `blobs/`. Closing their folders was tried first, and stopped a backup by a user who may only read. No reader of vectors needs them. A stored graph of 0.5 keeps the mode that it has.
 
 ## The server
 

@@ -12,9 +12,11 @@ import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
+from graphquilt.home import Home
 from graphquilt.inputs import files
 from graphquilt.inputs.rows import read_split
 from graphquilt.inputs.snapshot import read_rows, take_snapshot
+from graphquilt.runs.backups import back_up, restore
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs.folder import FolderBlobs
 from tests.earlier_releases import Release
@@ -121,10 +123,13 @@ def test_a_new_home_is_closed_and_its_input_opens_only_to_those_who_may_write(tm
     graphquilt.embed(file, home=(own := tmp_path / "own")).close()
     assert not open_to(own, 0o077)
     assert not with_secrets(own)
+    back_up(Home(own), Home(tmp_path / "backup"))
+    restore(Home(tmp_path / "backup"), Home(tmp_path / "restored"))
+    assert not open_to(tmp_path / "backup", 0o077) + open_to(tmp_path / "restored", 0o077)
 
     (shared := tmp_path / "shared").mkdir()
-    (shared / "blobs").mkdir()
-    (shared / "blobs").chmod(0o775)
+    shared.chmod(0o775)
+    os.umask(0o002)
     graphquilt.embed(file, home=shared).close()
     assert input_among(open_to(shared, stat.S_IRWXG))
     assert not input_among(for_all := open_to(shared, stat.S_IRWXO))

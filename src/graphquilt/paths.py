@@ -105,11 +105,6 @@ def close_to_others(folder: Path) -> None:
             folder.chmod(0o700)
 
 
-def make_closed_folder(folder: Path) -> None:
-    """One that exists keeps the rights that it was given. Under a setgid folder, the group shares ours."""
-    folder.mkdir(mode=0o770 if folder.parent.stat().st_mode & stat.S_ISGID else 0o700, exist_ok=True)
-
-
 def memory_file(label: str) -> int:
     """The descriptor of a new file that is in no folder. conda-forge's Python lacks `os.memfd_create`."""
     close_on_exec = 1

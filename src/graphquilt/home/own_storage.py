@@ -1,5 +1,6 @@
 """The catalog and the blobs that lie in a home itself, be it a folder or a bucket."""
 
+import stat
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -23,6 +24,7 @@ from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from graphquilt.storage.catalog.generations import prefix_of
 from graphquilt.storage.catalog.old_catalog import OldCatalog
+from graphquilt.storage.durable import make_folder
 
 if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs
@@ -75,6 +77,7 @@ class OwnStorage:
             self._log.exists()  # This raises if we knew a catalog here: its mount may only have gone away.
         log = self._log = self.new_log()
         if start_over or not self._bucket:
+            self.make_top()
             log.prepare()
             ownership.catalog_identity(log)  # Its first commit creates it.
         return log
@@ -90,6 +93,14 @@ class OwnStorage:
     def has_old_catalog(self) -> bool:
         """Whether the file of 0.3 is still here. A reader cannot commit until a writer has moved it."""
         return not self._bucket and OldCatalog(Path(self.root)).exists()
+
+    def make_top(self) -> None:
+        """A new folder is ours alone, unless it lies in a setgid one. One that exists keeps its mode."""
+        if not self._bucket:
+            top = Path(self._location)
+            with suppress(OSError):  # Preparing the catalog says why it cannot be made.
+                make_folder(top.parent)
+                top.mkdir(mode=0o770 if top.parent.stat().st_mode & stat.S_ISGID else 0o700)
 
     def top(self) -> commit_log.Files:
         """The home's own files, which are above any later generation."""
@@ -179,12 +190,7 @@ class OwnStorage:
             return BucketCatalog(
                 files, is_reader=self.is_reader, end=log_end.LogEnd(files), before_writing=self.mark_as_in_use
             )
-        return FolderCatalog(
-            Path(self.root),
-            top=Path(self._location),
-            is_reader=self.is_reader,
-            before_writing=self.mark_as_in_use,
-        )
+        return FolderCatalog(Path(self.root), is_reader=self.is_reader, before_writing=self.mark_as_in_use)
 
     def blobs(self, catalog_identity: Callable[[], str] = ownership.no_catalog) -> "Blobs":
         if self._bucket:

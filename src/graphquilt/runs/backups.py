@@ -76,6 +76,7 @@ class _Moment:
 def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
     """The backup is itself a home. Runs and readers may go on meanwhile."""
     _require_no_cluster(home, backup)
+    backup.storage.make_top()
     begun = (
         Home(backup.location, generation=name) for name in backup.storage.files().folders(generations.FOLDER)
     )
@@ -117,6 +118,7 @@ def restore(
                 "copied. If this is the one that you mean, give `--is-whole`"
             )
         say(found)
+    home.storage.make_top()
     return _copy_and_switch(
         backup, home, generations.lineage(home.top()), _never_copied, allow_missing=allow_missing
     )

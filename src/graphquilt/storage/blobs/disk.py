@@ -139,6 +139,8 @@ class Disk:
         mode = 0o600 if self._is_private and not durable else 0o666
         try:
             with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+                if not self._is_private and holds_input(space):
+                    _keep_for_writers(file.fileno(), self.root)
                 for chunk in chunks:
                     self._check_room(chunk.nbytes)
                     file.write(chunk)
@@ -341,11 +343,18 @@ def _move(draft: Path, target: Path, *, is_shared: bool) -> bool:
     return True
 
 
-def _give_to_the_homes_users(space: Path) -> None:
-    """Any of them may be the one whose retention must delete our blobs, whatever our umask.
+def _keep_for_writers(file: int, root: Path) -> None:
+    """Close a blob to those who may only read the home."""
+    with suppress(OSError):  # Some file systems have no modes.
+        model = root.stat()
+        with suppress(OSError):
+            os.fchown(file, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)
+        may_write = model.st_mode & 0o022
+        os.fchmod(file, os.fstat(file).st_mode & (0o600 | may_write | may_write << 1))
 
-    Input is closed to those who may only read the home.
-    """
+
+def _give_to_the_homes_users(space: Path) -> None:
+    """Any of them may be the one whose retention must delete our blobs, whatever our umask."""
     with suppress(OSError):  # Some file systems have no modes, and a sweep may have removed the folder.
         if (model := space.parent.stat()).st_mode & stat.S_ISVTX:  # There, each deletes only their own.
             return
@@ -353,7 +362,6 @@ def _give_to_the_homes_users(space: Path) -> None:
         try:
             with suppress(OSError):
                 os.fchown(made, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)
-            only_read = (~model.st_mode & 0o022) >> 1 if holds_input(space.name) else 0
-            os.fchmod(made, stat.S_IMODE(model.st_mode) & ~(only_read * 0o7) | stat.S_IRWXU)
+            os.fchmod(made, stat.S_IMODE(model.st_mode) | stat.S_IRWXU)
         finally:
             os.close(made)

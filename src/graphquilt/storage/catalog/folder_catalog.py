@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Final, TypeVar
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
-from graphquilt.paths import make_closed_folder
 from graphquilt.storage.catalog import old_catalog
 from graphquilt.storage.catalog.bucket_catalog import Anchor, BucketCatalog
 from graphquilt.storage.catalog.commit_log import (
@@ -42,15 +41,8 @@ class FolderCatalog(BucketCatalog):
     _pause_seconds = 0.0
 
     def __init__(
-        self,
-        home: Path,
-        *,
-        top: Path | None = None,
-        is_reader: bool = False,
-        before_writing: Callable[[], None] | None = None,
+        self, home: Path, *, is_reader: bool = False, before_writing: Callable[[], None] | None = None
     ) -> None:
-        """A restored generation lies in a folder beneath its home's `top`."""
-        self._top = top or home
         self._folder = FolderFiles(home)
         super().__init__(
             self._folder, is_reader=is_reader, end=LogEnd(self._folder), before_writing=before_writing
@@ -72,15 +64,11 @@ class FolderCatalog(BucketCatalog):
         """Make the folders of a new catalog."""
         home = self._home
         try:
-            if not self._top.is_dir():
-                make_folder(self._top.parent)
-                make_closed_folder(self._top)
             make_folder(home)
         except OSError as error:
             raise UsageError(f"{home} cannot be made: {error.strerror}") from error
         with suppress(OSError):  # Whoever made the home may not have synced it.
-            for folder in {self._top.parent, home.parent}:
-                sync_folder(folder)
+            sync_folder(home.parent)
         self._folder.make_folder(FOLDER)
         self._folder.create(MARKS, b"")
         self._folder.create(old_catalog.FILE, old_catalog.NOTE)
