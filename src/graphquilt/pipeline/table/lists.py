@@ -73,7 +73,7 @@ def try_searches(
 ) -> Trials:
     """Find how much of their exact lists the file's part of the sample would get with each effort."""
     sources = _in_order(askers.rows)
-    if job.options.exact or not (sampled := sources.is_sampled).any():
+    if not (sampled := sources.is_sampled).any():
         return Trials(np.empty(0, np.int64), np.empty(0, np.float32))
     index = Index(task.blobs, head.targets, cells, contents)
     queries = sources.queries(task, job)
@@ -108,14 +108,14 @@ def write_lists(
     cells: Cells,
     contents: Sequence[BlobRef],
     exact: Shuffle[Scored],
-    trials: Trials,
+    trials: Trials | None,
     ids: Lookup[Ids],
     text: Lookup[Text],
 ) -> Counts:
     sources = _in_order(askers.rows)
     queries = sources.queries(task, job)
     index = Index(task.blobs, head.targets, cells, contents)
-    search = index.search_all if job.options.exact else partial(index.search, effort=trials.least_effort)
+    search = index.search_all if trials is None else partial(index.search, effort=trials.least_effort)
     names, scores = search(sources, queries, job.k)
     sampled = sources.is_sampled
     _, best = _exact_lists(sources.where(sampled), queries[sampled], job.k, head.targets, exact.rows)

@@ -38,7 +38,11 @@ def plan_table(spec: RunSpec) -> list[Step]:
     # Unless the table is exact, find how wide a search a sample needs, and give every source that.
     head, cells, contents = joined(nodes.head), joined(filled.cells), every(filled.contents)
     exact = search_exactly(job, sample=joined(dealt.sample), cells=cells, contents=filled.contents)
-    trials = try_searches(job, askers=dealt.askers, head=head, cells=cells, contents=contents, exact=exact)
+    trials = None
+    if not job.options.exact:
+        trials = joined(
+            try_searches(job, askers=dealt.askers, head=head, cells=cells, contents=contents, exact=exact)
+        )
     written = write_lists(
         job,
         askers=dealt.askers,
@@ -46,7 +50,7 @@ def plan_table(spec: RunSpec) -> list[Step]:
         cells=cells,
         contents=contents,
         exact=exact,
-        trials=joined(trials),
+        trials=trials,
         ids=nodes.ids,
         text=nodes.text,
     )
