@@ -22,7 +22,11 @@ A backup by 0.4 has no seal, verified or not.
 
 **A cluster's backup** is one gzip file, whose length and checksum come last. That is its seal, and `test_a_file_that_is_no_whole_backup_is_refused_before_any_member_stops` already cuts one.
 
-**Cost.** An opening replays the log twice. A bucket's opening also makes four more requests, and the end of a command four.
+**Cost.** An opening replays the log twice. In a folder with 400 files of it, on a busy machine, the check took 43 to 57 ms of the 93 to 151 that a reader needed to open and close. A bucket's opening also makes four more requests, and the end of a command four.
+
+**Tried** on 250 copies of a home with a restore and a rollback, each cut at a random point in one of four orders. A reader got the right run from 151, an error from 99, and the rejected run from none.
+
+**Not done:** writing `last-commit` less often, for a store that takes one write a second to a name. A driver that is killed would leave more commits that a copy can lack unseen, and a write that trails could land in a bucket that was put back.
 
 ## A bucket that is copied back (kn19)
 

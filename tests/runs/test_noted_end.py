@@ -11,6 +11,7 @@ import pytest
 
 import graphquilt
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
+from graphquilt.home import Home
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import bucket_catalog, log_end
 from graphquilt.storage.catalog.folder_files import FolderFiles
@@ -199,6 +200,15 @@ def test_a_reader_that_is_behind_a_writer_takes_the_home_for_no_cut_copy(home, g
         with graphquilt.open(home) as run:
             assert run.id == "first"
     command(home, "verify")
+
+
+def test_a_client_that_looked_before_a_cut_copy_arrived_refuses_it_too(home, cut_copy, places):
+    early = Home(f"{places}/cut", is_reader=True)
+    assert not early.exists()
+    command(home, "rollback")
+    cut_copy()
+    with pytest.raises(UsageError, match=CUT):
+        early.existing_catalog()
 
 
 def test_a_home_may_be_moved_or_copied(home, cut_copy, graph, places):

@@ -169,14 +169,14 @@ class OwnStorage:
         return [name for name, log in logs.items() if log]
 
     def _existing_log(self) -> BucketCatalog | None:
-        log = self._log = self._log or self._open_log()
-        try:
-            return log if log.exists() else None
-        except CatalogReplacedError:
-            if not (log := self._open_log()).exists():
-                return None
-            self._log = log
-            return log
+        """A client that found no log is not kept, since a cut copy may yet arrive."""
+        with suppress(CatalogReplacedError):
+            if self._log:
+                return self._log if self._log.exists() else None
+        if not (log := self._open_log()).exists():
+            return None
+        self._log = log
+        return log
 
     def _open_log(self) -> BucketCatalog:
         self.require_whole()
