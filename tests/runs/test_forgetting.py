@@ -125,6 +125,12 @@ def test_a_night_that_forgets_is_a_fresh_run_in_the_same_space_and_says_so(tmp_p
         False,
         True,
     ]
+    for _ in range(2):
+        command(shop.home, "export", tmp_path / "vectors")
+    assert json.loads((tmp_path / "vectors/_EXPORT").read_text())["forgot"]
+    assert [each["forgot"] for each in json.loads(command(shop.home, "outputs", "--json"))["outputs"]] == [
+        True
+    ]
     assert 0.001 < shop.status()["drift"] < 0.4
     assert (before * after).sum(axis=1).mean() > 0.6
     shop.night(2, ERASED, fresh=True, seed=1)

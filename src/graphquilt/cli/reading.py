@@ -99,6 +99,7 @@ def outputs(
             "live": each.is_live,
             "current": current is not None and each.output.space == current.space,
             "rolled_back": each.output.is_left(each.run),
+            "forgot": each.run.forgot if each.run else each.output.forgot,
             "changed": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(each.output.changed)),
             "place": each.output.place,
         }

@@ -26,10 +26,10 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Final, Self
+from typing import Annotated, Final, Self
 
 from obstore import exceptions, open_writer
-from pydantic import ValidationError
+from pydantic import Field, ValidationError
 
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export.options import (
@@ -122,10 +122,13 @@ class Claim(Frozen):
     dimensions: Dimensions = DIMENSION
     has_run_column: bool = False
     """An export that version 0.4 or an earlier one began is finished without that column."""
+    forgot: Annotated[bool, Field(exclude_if=lambda forgot: not forgot)] = False
+    """Whether the run was trained from nothing, so that every vector has moved."""
 
     @classmethod
-    def of(cls, options: ExportOptions, *, run_id: str, digest: str) -> Self:
-        return cls(run_id=run_id, digest=digest, has_run_column=True, **options.model_dump(exclude={"place"}))
+    def of(cls, options: ExportOptions, *, run_id: str, digest: str, forgot: bool = False) -> Self:
+        asked = options.model_dump(exclude={"place"})
+        return cls(run_id=run_id, digest=digest, has_run_column=True, forgot=forgot, **asked)
 
     @property
     def tag(self) -> str:
@@ -565,7 +568,7 @@ def prepare(options: ExportOptions, run_id: str) -> Claim | None:
     place.create()
     if found := find_claim(place):
         # The run may not have a digest yet. It is compared when the place is claimed.
-        require_same(place, found, Claim.of(options, run_id=run_id, digest=found.digest))
+        require_same(place, found, Claim.of(options, run_id=run_id, digest=found.digest, forgot=found.forgot))
     return found
 
 

@@ -44,6 +44,7 @@ class Output(Frozen):
     asked: str = ""
     """A hash of the run's ID and the options."""
     digest: str = ""
+    forgot: bool = False
     with_run: bool = False
     after_rollback: bool = False
     state: OutputState = "writing"
@@ -92,7 +93,7 @@ class Output(Frozen):
         return self.has_uploaded or (may_wake and not children.has_ended(self.writer))
 
     @property
-    def may_be_forgotten(self) -> bool:
+    def may_be_dropped(self) -> bool:
         """Once its run has gone."""
         return not self.has_uploaded and (self.state != "marking" or self.run_has_expired)
 
@@ -232,7 +233,7 @@ class Outputs:
             if each.output.space == run.space and each.output.run_has_expired == run.rolled_back:
                 self.change(each, run_has_expired=not run.rolled_back)
         spaces = self._ledger.spaces()
-        over = [each for each in standing if each.output.space not in spaces and each.output.may_be_forgotten]
+        over = [each for each in standing if each.output.space not in spaces and each.output.may_be_dropped]
         over.sort(key=lambda each: each.output.changed)
         self.drop(over[:-REMEMBERED])
 

@@ -60,10 +60,12 @@ class Writer:
         self._run = run
         self._perform_all = perform_all
         self._manifest = run.manifest
-        self._claim = Claim.of(export.options, run_id=run.id, digest=run.facts.digest)
+        self._claim = Claim.of(export.options, run_id=run.id, digest=run.facts.digest, forgot=run.forgot)
         self._outputs = Outputs(ledger)
         self._key = output_key(secrets.token_hex(8))
-        self._output = Output.of(export, digest=run.facts.digest, writer=children.own_name())
+        self._output = Output.of(
+            export, digest=run.facts.digest, forgot=run.forgot, writer=children.own_name()
+        )
         self.is_recorded = not export.options.is_for_suspects
         self.was_late = False
         """Whether the run was rolled back between the mark and the last commit."""
