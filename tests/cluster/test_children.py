@@ -16,7 +16,6 @@ import graphquilt
 from graphquilt import children, hangs
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.home import Home
-from graphquilt.runs.exporting import writers
 from graphquilt.storage import relayed_store
 from graphquilt.storage.blobs import Blobs, disk
 from tests.local_cluster import eventually
@@ -50,8 +49,8 @@ def kill(pid):
 
 def test_an_export_ends_without_its_paused_writers(tmp_path, monkeypatch):
     publish(tmp_path / "home", random_nodes(product=list(range(500))))
-    monkeypatch.setattr(writers, "NODES_PER_WRITER", 100)
-    monkeypatch.setattr(writers, "usable_cores", lambda: 4)
+    monkeypatch.setattr("graphquilt.runs.exporting.processes.NODES_PER_WRITER", 100)
+    monkeypatch.setattr("graphquilt.runs.exporting.processes.usable_cores", lambda: 4)
     paused = []
 
     def start_and_pause(*arguments, start=children.start, **options):
