@@ -7,10 +7,10 @@
 | A node's cosine | The shapes | The real graphs |
 |---|---|---|
 | After training, with its own vector from before | .10 | .53 |
-| ... or with the mean of its neighbours', whichever is more | .92 | .87 |
+| ... or with the mean of its neighbours', whichever is more | .91 | .87 |
 | As published, with its trained vector | .88 | .86 |
 
-The second row takes the neighbours from before or after the round. A node's own vector alone will not do: in a chain or a tree, a few sound nodes go far to follow their neighbours.
+A node's own vector alone will not do: in a chain or a tree, a few sound nodes go far to follow their neighbours.
 
 | Option | |
 |---|---|

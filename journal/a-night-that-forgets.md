@@ -27,6 +27,8 @@ So an erasure of only the very oldest rows passes for expiry, from which nothing
 | MB written by all steps | 607, 558 | 674, 624 |
 | MiB published | 84 | 105 |
 
+Without times a published run grows by 4.5 bytes an edge, which `plan` now counts. The times above are from before the splits stopped sorting their entries, whose gain we did not measure.
+
 That is dear, and the first place to save: counting only at the rows' sources would halve it, but leave the targets without a flag.
 
 ## When it is due

@@ -121,7 +121,8 @@ def _stamps(bounds: I64, stamps: I64, kinds: I32, times: I64, of_tails: I64, see
     for node in range(len(bounds) - 1):
         for arc in range(np.uint64(bounds[node]), np.uint64(bounds[node + 1])):
             hashed = mix(of_tails[node] ^ seeds[np.uint32(kinds[arc])], stamps[arc])
-            slot = ((times[arc] if len(times) else UNDATED) - _ORIGIN) // _SLOT
+            time = min(max(times[arc], UNDATED), -UNDATED) if len(times) else UNDATED
+            slot = (time - _ORIGIN) // _SLOT
             stamps[arc] = slot << _HASH_BITS | hashed >> 63 - _HASH_BITS
     return stamps
 

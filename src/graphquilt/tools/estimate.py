@@ -24,8 +24,8 @@ _PARTITION_BYTES: Final = 265
 _SHARD_BYTES: Final = 210
 """These two are the memory of a task, for each edge of its share."""
 _INPUT_BYTES: Final = 4.5
-_KEPT_BYTES: Final = 13.5
-"""A published run, with its search index and its saved partitions."""
+_KEPT_BYTES: Final = 18.0
+"""A published run, with its search index, its counts of rows and its saved partitions."""
 _CACHE_BYTES: Final = 14.0
 _EXCHANGE_BYTES: Final = 33.0
 """The largest exchange, which the page cache should hold."""
