@@ -119,6 +119,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Zones](zones.md) | Where the second copy goes, which catalogs outlast a zone, and when a loss is sure |
 | [Keeping older releases out](keeping-older-releases-out.md) | A home's format, and what stops the releases that ignore it |
 | [Sealing backups](sealing-backups.md) | Why a copy needs a seal or the user's word, one check for a cut, and a bucket that was copied back |
+| [One upgrade](one-upgrade.md) | Refusing old homes, mending their records once, and shutting 0.5 out |
 | [Restoring under new names](restoring-under-new-names.md) | Late requests to a restored folder or bucket |
 | [Checking epochs and dates](checking-epochs-and-dates.md) | The promises of restores and backfills, and the histories that were recorded against them |
 | [Checking a lake](checking-a-lake.md) | The promises of the cache, the histories that were recorded against them, and why all scratch has two copies again |

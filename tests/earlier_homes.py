@@ -31,6 +31,20 @@ def unpack(folder: Path, bucket: str | None = None) -> tuple[str, Path]:
     return bucket, top.parent
 
 
+def upgraded(folder: Path, bucket: str | None = None) -> tuple[str, Path]:
+    home, beside = unpack(folder, bucket)
+    command(home, "upgrade")
+    return home, beside
+
+
+def extract_upgraded(fixture: str, folder: Path, home: str = ".") -> Path:
+    """The `home` within another fixture."""
+    with tarfile.open(Path(__file__).parent / f"fixtures/{fixture}.tar.xz") as archive:
+        archive.extractall(folder, filter="data")
+    command(folder / home, "upgrade")
+    return folder / home
+
+
 def command(home: str, *words: object) -> str:
     result = CliRunner().invoke(app, [*map(str, words), "--home", str(home)], catch_exceptions=False)
     assert result.exit_code == 0, result.output

@@ -111,7 +111,6 @@ class Run(Analyses):
         self.forgot = record.forgot
         """Whether it was trained from nothing to forget erased rows, so that every vector has moved."""
         self.manifest = Manifest.read(self.blobs, record.manifest)
-        self._manifest_ref = record.manifest
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
         self._indexes: dict[tuple[str, str | None], index.TypeIndex] = {}
@@ -242,7 +241,9 @@ class Run(Analyses):
                         f"the ids of type {name!r} have changed between integers and strings since run "
                         f"{other.id}, so load a whole export of it"
                     )
-            if not np.array_equal(self.projection(dimensions), other.projection(dimensions)):
+            # Before the upgrade that gave it another run's axes, it was exported by its own.
+            was_turned = dimensions < DIMENSION and other.chosen.record.axes_from
+            if was_turned or not np.array_equal(self.projection(dimensions), other.projection(dimensions)):
                 raise UsageError(f"run {other.id} is in another space, so load a whole export of this one")
             record = other._pin.record
             assert record.manifest
@@ -260,7 +261,7 @@ class Run(Analyses):
         """
         if _valid_dimensions(dimensions) == DIMENSION:
             return np.eye(DIMENSION, dtype=np.float32)
-        return Axes.read(self.blobs, self._manifest_ref).directions[:dimensions].T
+        return Axes.read(self.blobs, self.chosen.record.axes).directions[:dimensions].T
 
     def _export(self, options: ExportOptions, *, here: bool, say: Callable[[str], None]) -> int:
         from graphquilt.published.export import places

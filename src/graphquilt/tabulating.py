@@ -100,7 +100,7 @@ def tabulate(
     reading: InputSettings | None = None,
 ) -> TableReport:
     # As a reader, we shut no older release out of a folder or a bucket.
-    is_reader = not (pin.home.cluster or pin.home.storage.has_old_catalog())
+    is_reader = not pin.home.cluster
     home = Home(pin.home.location, is_reader=is_reader, generation=pin.home.generation)
     run, contents = pin.record, reader.manifest
     assert run.manifest and run.facts, "a published run has both"

@@ -17,7 +17,8 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from graphquilt.cluster import local
+from graphquilt.cluster import local, reports
+from graphquilt.errors import UsageError
 from graphquilt.home import Home
 from graphquilt.home.setup import create_cluster
 from graphquilt.published.scan import vectors_of
@@ -69,18 +70,22 @@ def assert_whole(cluster: LocalCluster) -> None:
 
 
 @pytest.mark.parametrize(("version", "members"), [("0.2", 3), ("0.3", 3), ("0.4", 3)])
-def test_cluster_up_upgrades_a_cluster_of_an_earlier_version(upgraded: LocalCluster) -> None:
+def test_a_stopped_cluster_of_an_earlier_version_is_upgraded_whole(upgraded: LocalCluster) -> None:
+    assert "Upgraded" in command(upgraded, "upgrade")
+    assert not reports.ask(upgraded.home, upgraded.description.nodes)
     upgraded.up()
     assert_whole(upgraded)
 
 
 @pytest.mark.parametrize(("version", "members"), [("0.4", 4)])
-def test_bare_machines_of_an_earlier_version_go_on_after_a_restore_and_may_gain_a_member(
+def test_machines_of_an_earlier_version_wait_for_the_upgrade_and_may_gain_a_member(
     upgraded: LocalCluster,
 ) -> None:
     start(upgraded, *(names := [node.name for node in upgraded.description.nodes]))
-    await_reason(upgraded, "catalog-0", "earlier epoch or version; `graphquilt cluster restore`")
-    assert "epoch 1" in command(upgraded, "cluster", "restore")
+    await_reason(upgraded, "catalog-0", "needs `graphquilt upgrade`")
+    with pytest.raises(UsageError, match="graphquilt upgrade"):
+        upgraded.up()
+    command(upgraded, "upgrade")
     upgraded.wait_until_ready(*names)
     assert_whole(upgraded)
 
@@ -89,6 +94,11 @@ def test_bare_machines_of_an_earlier_version_go_on_after_a_restore_and_may_gain_
 def test_a_cluster_with_refreshes_and_a_stored_graph_opens_whole_and_is_continued(
     upgraded: LocalCluster,
 ) -> None:
-    upgraded.up()
+    home = upgraded.home.location
+    for words in (["cluster", "up"], ["status"], ["rollback"], ["export", upgraded.home.path / "out"]):
+        with pytest.raises(UsageError, match="graphquilt upgrade"):
+            earlier_homes.command(home, *words)
+    assert "Upgraded" in command(upgraded, "upgrade")
+    assert "up to date" in command(upgraded, "upgrade")
     earlier_homes.assert_whole(upgraded.home.location, upgraded.home.path)
     earlier_homes.assert_continued(upgraded.home.location, upgraded.home.path)

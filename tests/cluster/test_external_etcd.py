@@ -23,6 +23,7 @@ from tests.published_runs import publish, random_nodes
 from tests.runs.calm_run import DIGEST, run_until_saved, train_starts
 
 PREFIX = "teams/vectors/"
+KEYS = PREFIX + "catalog/"
 NEIGHBOURS = {"leader": b"theirs", "teams/vectors": b"theirs", "teams/vectors0": b"theirs"}
 
 
@@ -99,10 +100,10 @@ def test_a_reader_holds_a_run_without_a_gateway_and_a_member_of_etcd(cluster, re
 
 def test_a_gateway_compares_the_members_for_its_readers(cluster, reader, etcd, whole_etcd, authority):
     def is_misled():
-        whole_etcd.commit(expect={}, put={PREFIX + "test/key": b"night-3"})
+        whole_etcd.commit(expect={}, put={KEYS + "test/key": b"night-3"})
         flip_in_place(etcd.members[0].folder / "member/snap/db", b"night-3")
         whole_etcd.commit(expect={}, put={"other": b"etcd serves its latest writes from memory"})
-        return any(credulous.get(PREFIX + "test/key").value != b"night-3" for _ in range(100))
+        return any(credulous.get(KEYS + "test/key").value != b"night-3" for _ in range(100))
 
     with closing(EtcdCatalog(etcd.urls[:1], authority.client(), patience=60)) as credulous:
         eventually(is_misled)
@@ -116,7 +117,7 @@ def test_a_gateway_compares_the_members_for_its_readers(cluster, reader, etcd, w
 
 def test_a_reader_neither_writes_nor_sees_the_keys_of_others(cluster, reader, whole_etcd):
     with closing(reader.catalog()) as theirs:
-        assert theirs.scan("")["leader"] == whole_etcd.get(PREFIX + "leader")
+        assert theirs.scan("")["leader"] == whole_etcd.get(KEYS + "leader")
         with pytest.raises(AccessDeniedError, match="permission denied"):
             theirs.commit(expect={}, put={"current": b""})
 

@@ -375,15 +375,6 @@ def test_a_leader_trims_nothing_while_it_uses_a_store_that_was_taken_out(ledger,
     assert not leader._upkeep._may_trim()
 
 
-def test_a_leader_clears_the_current_run_if_an_earlier_version_returned_to_it(ledger, elect, monkeypatch):
-    monkeypatch.setattr(retention, "clean_up", Mock())
-    run = queue(ledger, 1)
-    left_by_0_3 = {"state": "published", "rolled_back": True, "exit_code": 3}
-    ledger.change(ledger.find(run.id), expect={}, make_current=True, **left_by_0_3)
-    leader_duties(ledger, Mock(), elect())._clean_up()
-    assert (ledger.run(run.id).is_accepted, ledger.run(run.id).exit_code) == (True, 0)
-
-
 def test_a_leader_confirms_a_stored_graph_whose_confirmation_it_does_not_find(ledger, elect, tmp_path):
     (edges := tmp_path / "edges.csv").write_text("src,dst\n1,2\n")
     blobs = FolderBlobs(tmp_path / "blobs")

@@ -6,13 +6,17 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+import graphquilt
 from graphquilt.cluster.backup import back_up
 from graphquilt.cluster.restore import restore
-from graphquilt.errors import UsageError
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.storage.catalog import etcd, value_of
-from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, cluster_format
+from graphquilt.storage.catalog.versions import FORMAT, FORMAT_KEY, cluster_format
+from graphquilt.upgrade import clusters
+from tests.earlier_homes import command
 from tests.earlier_releases import Release
 from tests.home.test_older_releases import OPEN_CLIENT
 from tests.local_cluster import eventually
@@ -38,21 +42,23 @@ def missed_home(cluster, folder):
 
 def calls_etcd(release):
     """Its proxy then hangs up, soon after the bolt."""
-    return "late" not in Path(release.path).parent.name
+    return not Path(release.path).parent.name.endswith(("late", "0.5"))
 
 
 def commits(release, cluster, home=None):
     said, _ = release.start("-c", COMMIT, home or cluster.home.path).communicate()
-    with closing(cluster.home.catalog()) as catalog:
+    with closing(cluster.home.clients.catalog()) as catalog:
         was_written = catalog.get("old") is not None
         catalog.commit(expect={}, delete=["old"])
-    refusal = "waiting for every member" + ("|did not confirm a commit" if calls_etcd(release) else "")
+    refusal = "waiting for every member|upgrade this machine" + (
+        "|did not confirm a commit" if calls_etcd(release) else ""
+    )
     assert was_written != bool(re.search(refusal, said)), said
     return was_written
 
 
 def format_of(cluster):
-    with closing(cluster.home.catalog()) as catalog:
+    with closing(cluster.home.clients.catalog()) as catalog:
         return cluster_format(catalog)
 
 
@@ -63,8 +69,8 @@ def test_older_clients_neither_commit_nor_delete_even_after_a_restore(cluster, t
         refusal = "upgrade this machine" + ("|waiting for .*catalog" if calls_etcd(release) else "")
         assert code and re.search(refusal, said), said
 
-    releases = [Release(version, tmp_path) for version in ("0.4", "0.4-late")]
-    homes = [missed_home(cluster, tmp_path / "missed"), cluster.home.path]
+    releases = [Release(version, tmp_path) for version in ("0.4", "0.4-late", "0.5")]
+    homes = [missed_home(cluster, tmp_path / "missed"), cluster.home.path, cluster.home.path]
     eventually(lambda: format_of(cluster) == FORMAT)
     cluster.kill(*cluster.names("coordinator"))
     with closing(cluster.home.blobs()) as blobs, ThreadPoolExecutor() as pool:
@@ -76,26 +82,38 @@ def test_older_clients_neither_commit_nor_delete_even_after_a_restore(cluster, t
         assert bytes(blobs.read_sections([(ref, 0)])[0]) == b"needed"
 
 
-def test_the_older_release_is_shut_out_only_once_the_members_have_been_upgraded(
+def test_0_5_is_shut_out_only_once_the_members_have_been_upgraded_and_then_reads_nothing(
     idle_cluster, tmp_path, monkeypatch
 ):
-    cluster, old = idle_cluster, Release("0.4-late", tmp_path)
-    with monkeypatch.context() as patch:
-        patch.setenv("PYTHONPATH", old.path, prepend=":")
-        cluster.start("catalog-3")
-    eventually(lambda: cluster.report("catalog-3"))
-    cluster.up()
+    cluster, old, home = idle_cluster, Release("0.5", tmp_path), idle_cluster.home.path
+    (edges := tmp_path / "edges.csv").write_text(
+        "src,dst\n" + "".join(f"{n},{n % 7}\n" for n in range(7, 99))
+    )
+    assert old.command(home, "cluster", "up")[0] == 0
+    for run_id in ("first", "second"):
+        assert old.command(home, "run", edges, "--run-id", run_id)[0] == 0
+    with graphquilt.open(home) as run:
+        vectors = run.vectors(kind := next(iter(run.types)), [1, 2])
+    monkeypatch.setattr(clusters, "LEADER_SECONDS", 0)
+    with pytest.raises(UnavailableError, match="leader to be upgraded"):
+        command(home, "rollback")
+    for name in (node.name for node in cluster.description.nodes if node.name != "catalog-3"):
+        cluster.restart(name)
     eventually(cluster.leader)
-    assert cluster.report("catalog-3").format == UNSTATED
-    assert commits(old, cluster) and format_of(cluster) == UNSTATED
+    assert commits(old, cluster) and format_of(cluster) == FORMAT - 1
+    assert old.command(home, "similar", kind, 1)[0] == 0
     cluster.restart("catalog-3")
     eventually(lambda: format_of(cluster) == FORMAT)
-    assert not commits(old, cluster)
+    for words in (["similar", kind, 1], ["run", edges], ["rollback"], ["adopt", "--delete-unknown"]):
+        code, said = old.command(home, *words)
+        assert code and "upgrade this machine" in said, said
+    with graphquilt.open(home) as run:
+        assert run.id == "second" and np.array_equal(run.vectors(kind, [1, 2]), vectors)
 
 
 def test_this_release_is_shut_out_of_a_cluster_by_a_later_one(cluster):
     eventually(lambda: format_of(cluster) == FORMAT)
-    with closing(cluster.home.catalog()) as catalog:
+    with closing(cluster.home.clients.catalog()) as catalog:
         assert catalog.commit(expect={}, put={"key": b"1", etcd.FORMING: etcd.bolt_for(FORMAT + 1)})
         with pytest.raises(UsageError, match="upgrade this machine"):
             catalog.commit(expect={}, put={"key": b"2"})
@@ -109,12 +127,13 @@ def test_a_client_that_calls_etcd_itself_commits_nothing_after_the_bolt(idle_clu
         cluster.start(name)
     cluster.wait_until_ready(*members)
     release, home = Release(version, tmp_path), missed_home(cluster, tmp_path / "missed")
-    with release.start("-c", OPEN_CLIENT, home) as old, closing(cluster.home.catalog()) as catalog:
+    with release.start("-c", OPEN_CLIENT, home) as old, closing(cluster.home.clients.catalog()) as catalog:
 
         def commit():
             print(file=old.stdin, flush=True)
             return old.stdout.readline().strip() == "True"
 
+        assert catalog.commit(expect={}, delete=[FORMAT_KEY, etcd.FORMING])  # As that release had it.
         eventually(commit)
         assert etcd.shut_out_older_releases(catalog, {})
         eventually(lambda: len(list(cluster.home.path.glob("nodes/*/*/bolted"))) == len(members))
@@ -122,11 +141,12 @@ def test_a_client_that_calls_etcd_itself_commits_nothing_after_the_bolt(idle_clu
         assert not commit() and catalog.get("old") is None
 
 
-def test_the_cluster_restore_of_0_4_halts_no_member(cluster, tmp_path):
+@pytest.mark.parametrize("version", ["0.4-late", "0.5"])
+def test_the_cluster_restore_of_an_older_release_halts_no_member(cluster, tmp_path, version):
     back_up(cluster.home, tmp_path / "backup")
-    with closing(cluster.home.catalog()) as catalog:
+    with closing(cluster.home.clients.catalog()) as catalog:
         assert catalog.commit(expect={}, put={"later": b"1"})
         words = "cluster", "restore", tmp_path / "backup", "--accept-loss"
-        code, said = Release("0.4-late", tmp_path).command(cluster.home.path, *words)
+        code, said = Release(version, tmp_path).command(cluster.home.path, *words)
         assert code and "upgrade this machine" in said, said
         assert catalog.get("later")

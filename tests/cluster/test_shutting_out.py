@@ -30,6 +30,7 @@ def new_leader(monkeypatch, formats, runs=()):
     }
     monkeypatch.setattr(leader.reports, "ask", lambda *_: answers)
     monkeypatch.setattr(leader, "Upkeep", Mock())
+    monkeypatch.setattr(leader.clusters, "mend", Mock())
     fleet = Mock(code_version="new", ledger=Mock(queue=list, runs=lambda: runs))
     fleet.ledger.catalog.get.return_value = None
     fleet.engine.machines.return_value = {}

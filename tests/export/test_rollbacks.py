@@ -290,23 +290,6 @@ def test_a_rollback_after_a_restore_leaves_no_mark_of_a_writer_from_before(
     assert "_SUCCESS" not in contents(place)
 
 
-@pytest.mark.parametrize("had_other_input", [False, True])
-def test_a_night_does_not_write_the_export_of_a_run_that_0_3_rolled_back(fleet, place, had_other_input):
-    fleet.publish("sun")
-    export = fleet.request("mon", place)
-    ledger, unmarked = fleet.ledger, fleet.ledger.run("mon").model_dump_json().encode()
-    ledger.roll_back()
-    ledger.catalog.commit(expect={}, put={"runs/mon": unmarked})
-    if had_other_input:
-        mark = f"rejected/{ledger.run('mon').spec.snapshot.fingerprint}"
-        ledger.catalog.commit(expect={}, put={mark: b"1"})
-    fleet.end_due()
-    assert not contents(place)
-    ledger.roll_back("mon")
-    fleet.end_due()
-    assert fleet.client.wait(export).state == "complete" and exported_run(place) == "mon"
-
-
 def test_a_writer_from_before_a_restore_spares_the_mark_of_its_repeat(
     fleet, run, place, tmp_path, monkeypatch
 ):

@@ -3,8 +3,6 @@
 import hashlib
 import subprocess
 import sys
-import tarfile
-from pathlib import Path
 
 import duckdb
 import numpy as np
@@ -15,10 +13,9 @@ import pytest
 
 import graphquilt
 from graphquilt.errors import HeldError, UnknownRunError, UsageError
+from tests.earlier_homes import extract_upgraded
 from tests.export.looking import contents
 from tests.published_runs import publish, random_nodes, unit
-
-FIXTURES = Path(__file__).parents[1] / "fixtures"
 
 
 def matrix(table, column="vector"):
@@ -156,8 +153,7 @@ def test_the_projection_outlasts_nights_retention_a_rollback_a_backfill_and_a_re
 
 @pytest.mark.parametrize("incremental", [False, True])
 def test_the_projection_of_an_older_versions_run_never_changes_and_is_handed_on(tmp_path, incremental):
-    with tarfile.open(FIXTURES / "home-0.2.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_upgraded("home-0.2", tmp_path)
     with graphquilt.open(tmp_path) as old:
         projection = old.projection(64)
     assert hashlib.sha256(projection.tobytes()).hexdigest()[:16] == "c97bd0d0bfa06b97"
@@ -167,8 +163,7 @@ def test_the_projection_of_an_older_versions_run_never_changes_and_is_handed_on(
 
 
 def test_an_export_that_0_4_began_is_finished_with_its_own_columns(tmp_path):
-    with tarfile.open(FIXTURES / "homes-0.4.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_upgraded("homes-0.4", tmp_path, "folder")
     then = pq.read_table(out := tmp_path / "export-folder")
     for file in out / "_SUCCESS", *out.glob("*.parquet"):
         file.unlink()

@@ -7,7 +7,7 @@ from tests import earlier_homes
 
 @pytest.mark.parametrize("kind", ["folder", "bucket"])
 def test_a_home_with_refreshes_and_a_stored_graph_opens_whole_and_is_continued(kind, tmp_path, request):
-    home, beside = earlier_homes.unpack(
+    home, beside = earlier_homes.upgraded(
         tmp_path, request.getfixturevalue("s3_url") if kind == "bucket" else None
     )
     earlier_homes.assert_whole(home, beside)

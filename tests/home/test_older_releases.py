@@ -1,27 +1,24 @@
 """An older release cannot write to a folder or a bucket that a newer one has changed."""
 
 import shutil
-from contextlib import closing
-from http import HTTPStatus
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
 import graphquilt
-from graphquilt.cluster.gateway import Gateway
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.guest import invite
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import Lease, barrier
-from graphquilt.storage.catalog.holds import LASTING, Holds
+from graphquilt.storage.catalog.holds import Holds
 from tests import earlier_homes
 from tests.earlier_homes import assert_whole, command
 from tests.earlier_releases import Release
-from tests.published_runs import publish, random_nodes
 from tests.runs.commands import Commands
 from tests.runs.test_backups import contents, delete_all
+from tests.runs.test_homes_of_0_5 import extract, upload
 
 OPEN_CLIENT = """
 import sys
@@ -45,6 +42,13 @@ def scene(kind, tmp_path, request):
     return earlier_homes.unpack(tmp_path, request.getfixturevalue("s3_url") if kind == "bucket" else None)
 
 
+@pytest.fixture
+def home_of_0_5(kind, tmp_path, request):
+    extract("homes-0.5.tar.xz", tmp_path)
+    home = tmp_path / kind / "home"
+    return upload(home, request.getfixturevalue("s3_url")) if kind == "bucket" else str(home)
+
+
 def assert_shut_out(release, home, beside):
     def stored():
         return {name: data for name, data in contents(home).items() if "ballast" not in name and data}
@@ -56,29 +60,84 @@ def assert_shut_out(release, home, beside):
     assert stored() == before
 
 
-@pytest.mark.parametrize("version", ["0.3", "0.4", "0.4-late"])
-def test_the_first_change_shuts_every_older_release_out(scene, version, tmp_path):
+def test_readers_and_writers_refuse_a_home_of_0_4_and_leave_it_as_it_is(scene, tmp_path):
     home, beside = scene
-    command(home, "upload", beside / "edges", "store://new")
+    before = contents(home)
+    with pytest.raises(UsageError, match=f"graphquilt upgrade --home {home}"):
+        graphquilt.open(home)
+    for words in (
+        ["status"],
+        ["verify"],
+        ["export", tmp_path / "out"],
+        ["run", beside / "edges"],
+        ["upload", beside / "edges", "store://new"],
+        ["rollback"],
+        ["adopt", "--delete-unknown"],
+    ):
+        with pytest.raises(UsageError, match="graphquilt upgrade"):
+            command(home, *words)
+    assert contents(home) == before
+    command(home, "backup", tmp_path / "copy")
+    assert Release("0.4-late", tmp_path).command(home, "rollback")[0] == 0
+
+
+@pytest.mark.parametrize("version", ["0.3", "0.4", "0.4-late", "0.5"])
+def test_the_upgrade_shuts_every_older_release_out(scene, version, tmp_path):
+    home, beside = scene
+    assert "Upgraded" in command(home, "upgrade")
     assert_shut_out(Release(version, tmp_path), home, beside)
     assert_whole(home, beside)
 
 
-def test_readers_and_looks_and_backups_shut_nobody_out(scene, tmp_path):
+def test_the_upgrade_does_nothing_to_a_current_home_and_makes_none(scene, tmp_path):
     home, beside = scene
-    assert_whole(home, beside)
+    command(home, "upgrade")
+    command(new := f"{home}-new", "upload", beside / "edges", "store://new")
+    for each in (home, new):
+        before = contents(each)
+        assert "up to date" in command(each, "upgrade") and contents(each) == before
+    with pytest.raises(UsageError, match="no home"):
+        command(tmp_path / "mistyped", "upgrade")
+    assert not (tmp_path / "mistyped").exists()
+
+
+def test_the_first_change_shuts_out_the_readers_writers_and_deleters_of_0_5(home_of_0_5, tmp_path):
+    home, old = home_of_0_5, Release("0.5", tmp_path)
+    (edges := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    command(home, "upload", edges, "store://new")
+    before = contents(home)
+    for words in (
+        ["export", tmp_path / "out"],
+        ["similar", "product", 1],
+        ["run", edges],
+        ["rollback"],
+        ["adopt", "--delete-unknown"],
+        ["backup", tmp_path / "copy"],
+        ["restore", tmp_path / "folder/backup"],
+    ):
+        code, said = old.command(home, *words)
+        assert code and "upgrade-this-machine" in said, said
+    assert contents(home) == before
+    Bucket(home).delete([name for name in before if name.startswith("pointers/")])
+    code, said = old.command(home, "export", tmp_path / "out")
+    assert code and "upgrade this machine" in said, said
+
+
+def test_readers_and_looks_and_backups_shut_nobody_out(home_of_0_5, tmp_path):
+    graphquilt.open(home := home_of_0_5).close()
     for words in (
         ["runs"],
         ["status"],
+        ["verify"],
         ["graphs"],
         ["export", tmp_path / "out"],
         ["backup", tmp_path / "copy"],
     ):
         command(home, *words)
-    assert Release("0.4-late", tmp_path).command(home, "rollback")[0] == 0
+    assert Release("0.5", tmp_path).command(home, "rollback")[0] == 0
 
 
-@pytest.mark.parametrize("version", ["0.3", "0.4", "0.4-late"])
+@pytest.mark.parametrize("version", ["0.3", "0.4", "0.4-late", "0.5"])
 def test_an_older_process_that_is_already_running_confirms_nothing_more(kind, version, tmp_path, request):
     home = request.getfixturevalue("s3_url") if kind == "bucket" else str(tmp_path / "home")
     with Release(version, tmp_path).start("-c", OPEN_CLIENT, home) as old:
@@ -88,12 +147,14 @@ def test_an_older_process_that_is_already_running_confirms_nothing_more(kind, ve
             return old.stdout.readline().strip()
 
         assert commit() == "True"
+        if version != "0.5":
+            command(home, "upgrade")
         assert Home(home).catalog().commit(expect={}, delete=["old"])
         assert [commit() for _ in range(3)] == ["False"] * 3
     assert Home(home).catalog().get("old") is None
 
 
-@pytest.mark.parametrize("version", ["0.3", "0.4", "0.4-late"])
+@pytest.mark.parametrize("version", ["0.3", "0.4", "0.4-late", "0.5"])
 def test_no_older_release_begins_again_in_a_restored_home_that_was_tidied(scene, kind, version, tmp_path):
     home, beside = scene
     command(home, "backup", tmp_path / "backup")
@@ -112,14 +173,14 @@ def test_half_a_barrier_is_not_taken_for_damage_and_is_finished(made, tmp_path):
         Path(home, "catalog", name).write_bytes(content)
     (old := Release("0.4-late", tmp_path)).command(home, "adopt", "--delete-unknown")
     assert_whole(home, beside)
-    command(home, "upload", beside / "edges", "store://new")
+    command(home, "upgrade")
     assert old.command(home, "rollback")[0]
 
 
 @pytest.mark.parametrize("version", ["0.4", "0.4-late"])
 def test_the_barrier_outlasts_the_loss_of_any_one_object(scene, version, tmp_path):
     home, beside = scene
-    command(home, "upload", beside / "edges", "store://new")
+    command(home, "upgrade")
     old, files = Release(version, tmp_path), Bucket(home)
     files.delete([name for name in contents(home) if name.startswith("pointers/")])  # They stop it sooner.
     for lost in barrier._OBJECTS:
@@ -131,7 +192,7 @@ def test_the_barrier_outlasts_the_loss_of_any_one_object(scene, version, tmp_pat
 
 
 def test_this_release_is_shut_out_by_a_later_one(scene):
-    home, _ = scene
+    command(home := scene[0], "upgrade")
     catalog = Home(home).catalog()
     assert catalog.commit(expect={}, put={"key": b"1"})
     Bucket(home).put("catalog/9999999999999-needs-format-999.checkpoint", b"")
@@ -142,8 +203,8 @@ def test_this_release_is_shut_out_by_a_later_one(scene):
             command(home, *words)
 
 
-def test_a_run_that_an_older_release_drives_is_left_to_end_unless_its_driver_is_dead(scene):
-    home, _ = scene
+def test_a_run_that_an_older_release_drives_is_left_to_end_unless_its_driver_is_dead(home_of_0_5):
+    home = home_of_0_5
     old = Home(home, is_reader=True).catalog()  # It puts up no barrier either.
     lease = Lease(old, 5)
     assert old.commit(expect={}, put={"leader": b"{}"}, lease=lease.id)
@@ -151,6 +212,17 @@ def test_a_run_that_an_older_release_drives_is_left_to_end_unless_its_driver_is_
         Home(home).catalog().commit(expect={}, put={"key": b"1"})
     lease.let_lapse()
     assert Home(home).catalog().commit(expect={}, put={"key": b"1"})
+
+
+def test_the_upgrade_is_refused_while_0_4_drives_a_run(scene):
+    home, _ = scene
+    old = Home(home, is_reader=True).storage.new_log()
+    lease = Lease(old, 5)
+    assert old.commit(expect={}, put={"leader": b"{}"}, lease=lease.id)
+    with pytest.raises(UnavailableError, match="earlier version's run"):
+        command(home, "upgrade")
+    lease.let_lapse()
+    assert "Upgraded" in command(home, "upgrade")
 
 
 def test_repeating_a_run_that_only_another_version_can_finish_writes_nothing(tmp_path):
@@ -163,44 +235,21 @@ def test_repeating_a_run_that_only_another_version_can_finish_writes_nothing(tmp
     assert not any(cli.home.path.glob("catalog/9*"))
 
 
-def test_a_reader_holds_its_run_on_a_cluster_that_is_not_yet_upgraded(tmp_path, monkeypatch):
-    record = publish(tmp_path, random_nodes(product=list(range(100))))
-
-    def commit_as_0_4_allows(holds, expect, put, lease=None, commit=Holds._commit):
-        if any(key.startswith(LASTING) for key in put):
-            raise AccessDeniedError("a reader may only read, and hold a run")
-        return commit(holds, expect, put, lease)
-
-    monkeypatch.setattr(Holds, "_commit", commit_as_0_4_allows)
-    with closing(Home(tmp_path).catalog()) as catalog:
-        with graphquilt.open(tmp_path):
-            assert record.space in Holds(catalog).spaces()
-        assert not Holds(catalog).kept()
-
-
-def test_an_older_reader_is_not_refused_when_it_closes_its_run():
-    answer = Gateway(etcd := Mock()).forward("/v3/lease/revoke", b'{"ID": 7}')
-    assert answer == (HTTPStatus.NOT_FOUND, b"lease not found") and not etcd.called
-
-
-def test_a_hold_whose_proof_an_older_gateway_refuses_is_left_to_lapse():
+def test_a_hold_that_may_no_longer_be_ended_is_left_to_lapse():
     catalog = Mock(revoke=Mock(side_effect=AccessDeniedError("a reader may only read, and hold a run")))
     hold = Holds(catalog).take("run-0", {})
     hold.release()
     assert catalog.revoke.called and not hold.alive
 
 
-def test_a_table_that_an_upgraded_reader_makes_shuts_no_older_release_out(scene, tmp_path):
-    home, beside = scene
-    node_type, *_ = earlier_homes.exported(beside, "night")
-    command(home, "similar", node_type, "--all", "--workers", 1, "--out", tmp_path / "lists")
-    assert Release("0.4-late", tmp_path).command(home, "rollback")[0] == 0
+def test_a_table_that_an_upgraded_reader_makes_shuts_no_older_release_out(home_of_0_5, tmp_path):
+    command(home_of_0_5, "similar", "product", "--all", "--workers", 1, "--out", tmp_path / "lists")
+    assert Release("0.5", tmp_path).command(home_of_0_5, "rollback")[0] == 0
 
 
-def test_a_readers_guests_shut_no_older_release_out(scene, tmp_path):
-    home, _ = scene
-    invite(Home(home, is_reader=True)).open_home().catalog_identity()
-    assert Release("0.4-late", tmp_path).command(home, "rollback")[0] == 0
+def test_a_readers_guests_shut_no_older_release_out(home_of_0_5, tmp_path):
+    invite(Home(home_of_0_5, is_reader=True)).open_home().catalog_identity()
+    assert Release("0.5", tmp_path).command(home_of_0_5, "rollback")[0] == 0
 
 
 @pytest.mark.parametrize("restored_by", ["nobody", "0.4", "this version"])
@@ -212,7 +261,7 @@ def test_the_restore_of_0_4_does_not_switch_an_upgraded_home(scene, tmp_path, re
     if restored_by == "this version":
         command(home, "restore", backup, "--is-whole")
     else:
-        command(home, "upload", beside / "edges", "store://new")
+        command(home, "upgrade")
     Bucket(home).delete([name for name in contents(home) if name.startswith("pointers/0")])
     before = contents(home).keys()
     code, said = old.command(home, "restore", backup)

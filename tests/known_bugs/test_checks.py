@@ -9,7 +9,6 @@ from graphquilt.settings import CheckSettings
 from support.nights import shuffled
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.runs.chain import Chain
-from tests.runs.nights import FULL
 from tests.runs.test_wrecks_and_sound_changes import (
     edges,
     held_days,
@@ -157,12 +156,3 @@ def test_a_stopped_table_is_held_though_a_new_one_begins_on_that_day(nights, tmp
     )
     with where_it_shows():
         assert held == [13]
-
-
-@open_bug("yb4")
-def test_rows_that_0_3_rolled_back_are_known_in_other_files(nights):
-    nights.publish("sound", "wreck")  # Like those of 0.3, their records have no checksum of the rows.
-    nights.roll_back()
-    state = nights.complete(nights.submit("again"), FULL.model_copy(update={"checksum": "of the wreck"}))
-    with where_it_shows():
-        assert state == "held"

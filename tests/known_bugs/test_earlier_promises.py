@@ -17,8 +17,6 @@ from graphquilt.runs.dates import DAY
 from graphquilt.runs.patience import patiently
 from graphquilt.settings import RunSettings
 from graphquilt.tools.estimate import Fleet, estimate
-from tests.cluster.members import disk_of
-from tests.cluster.test_earlier_clusters import upgraded  # noqa: F401
 from tests.cluster.test_failover import coordinators, ledger  # noqa: F401
 from tests.engines.stock_dask import StockDask
 from tests.export.test_exporter import LeaderDied, fleet, out_of_reach  # noqa: F401
@@ -54,15 +52,6 @@ def test_a_wait_ends_at_its_bound_though_a_download_trickles(server):
     server.answer = lambda request: request.reply(206, CONTENT, pause=0.2)
     with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(UnavailableError):
         patiently(DOWNLOADS["input"], seconds=0.2)
-
-
-@open_bug("au4")
-@pytest.mark.parametrize(("version", "members"), [("0.3", 3), ("0.4", 3)])
-def test_a_member_that_is_upgraded_alone_can_start_from_its_disk(upgraded):
-    disk = disk_of(upgraded, "catalog-0")
-    assert disk.slot()
-    with where_it_shows():
-        assert disk.state() != "outdated"
 
 
 @open_bug("au5")

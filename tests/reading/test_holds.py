@@ -43,7 +43,9 @@ def test_a_reader_ends_its_own_hold_at_any_gateway_and_no_other_readers(cluster,
         with graphquilt.open(reader.path) as run:
             keys = [*other.scan("holds/"), *other.scan("lasting/")]
             for key in keys:
-                other.revoke(lease := int(key.rpartition("/")[2]))
+                lease = int(key.rpartition("/")[2])
+                with pytest.raises(AccessDeniedError, match="only its own"):
+                    other.revoke(lease)
                 assert other.get(key)
                 other._proofs[lease] = other._proofs[other.grant(60)]
                 with pytest.raises(AccessDeniedError, match="only its own"):

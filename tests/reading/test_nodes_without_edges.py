@@ -1,8 +1,6 @@
 """A node of which nothing is known has a random vector, so no search may offer it or go by it."""
 
 import json
-import tarfile
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -13,6 +11,7 @@ import graphquilt
 from graphquilt.cli import app
 from graphquilt.errors import UnknownNodeError
 from graphquilt.published import index, search
+from tests.earlier_homes import extract_upgraded
 from tests.published_runs import degree_of, publish, random_nodes
 
 SOLD, LOST, LOOPED, WEIGHTLESS, VIEWED = range(50), 50, 51, 52, 53
@@ -117,8 +116,7 @@ def test_a_search_by_the_vector_of_a_node_without_edges_finds_another(tmp_path, 
 def test_the_cells_of_earlier_versions_hold_nodes_without_edges(tmp_path, monkeypatch, small_type):
     """Commit 6f955a3 made the fixture, from a list of twenty products of which the first ten were sold."""
     monkeypatch.setattr(index, "SMALL_TYPE", small_type)
-    with tarfile.open(Path(__file__).parents[1] / "fixtures/unsold-0.4.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_upgraded("unsold-0.4", tmp_path)
     with graphquilt.open(tmp_path) as run:
         sold, unsold = np.split(run.vectors("product", range(20)), 2)
         found = run.nearest(unsold, "product", k=1, approximate=True)

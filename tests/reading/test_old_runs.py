@@ -4,24 +4,20 @@ The fixture is a home in which commit 2985486 ran on its `orders.csv`, with `--r
 wrote `export`. Shoppers with even numbers bought products 0 to 4, and the others 10 to 14.
 """
 
-import tarfile
-from pathlib import Path
-
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
 from graphquilt.published.scan import vectors_of
+from tests.earlier_homes import extract_upgraded
 
 SHOPPERS = [f"s{number}" for number in range(12)]
 
 
 @pytest.fixture
 def home(tmp_path):
-    with tarfile.open(Path(__file__).parents[1] / "fixtures/home-0.2.tar.xz") as archive:
-        archive.extractall(tmp_path / "home", filter="data")
-    return tmp_path / "home"
+    return extract_upgraded("home-0.2", tmp_path / "home")
 
 
 @pytest.fixture
@@ -69,8 +65,7 @@ def test_the_next_run_keeps_its_space_though_its_record_of_unseen_pairs_is_lost(
 
 
 def test_a_run_of_0_4_is_searched_in_its_own_cells_and_finishes_its_own_export(tmp_path):
-    with tarfile.open(Path(__file__).parents[1] / "fixtures/homes-0.4.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_upgraded("homes-0.4", tmp_path, "folder")
     [then] = pq.read_table(tmp_path / "export-folder").combine_chunks().to_batches()
     (tmp_path / "export-folder/_SUCCESS").unlink()
     with graphquilt.open(tmp_path / "folder") as run:

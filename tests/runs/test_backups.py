@@ -63,7 +63,7 @@ def places(kind, request, tmp_path):
 def home(kind, old, places):
     for name, content in contents(str(old / kind)).items():
         Bucket(places).put(f"home/{name}", content)
-    return f"{places}/home"
+    return upgraded(f"{places}/home")
 
 
 def contents(place):
@@ -76,6 +76,11 @@ def command(home, *words):
     result = CliRunner().invoke(app, [*map(str, words), "--home", str(home)], catch_exceptions=False)
     assert result.exit_code == 0, result.output
     return result.output
+
+
+def upgraded(home):
+    command(home, "upgrade")
+    return home
 
 
 def ledger(home):
@@ -119,7 +124,7 @@ def test_a_home_of_0_4_is_opened_continued_rolled_back_and_restored(home, kind, 
 
 
 def test_a_run_that_0_4_left_with_a_saved_partition_leaves_and_joins_the_queue(old):
-    runs = ledger(old / "folder")
+    runs = ledger(upgraded(old / "folder"))
     saved = runs.kept(runs.run("killed"))
     assert runs.stop(runs.find("killed"), "failed", "given up", expect={})
     assert not runs.catalog.scan("queue/")
@@ -304,7 +309,7 @@ def test_a_backup_that_was_killed_is_refused(home, places):
 
 
 def spoil(backup, how):
-    manifest = Ledger(Home(backup).catalog()).run("first").manifest
+    manifest = Ledger(Home(backup, is_reader=True).storage.new_log()).run("first").manifest
     blob = backup / "blobs" / manifest.space / manifest.digest
     match how:
         case "no such folder":
@@ -382,7 +387,7 @@ def test_a_folder_that_another_thread_stamps_meanwhile_is_not_taken_for_gone(tmp
 @pytest.mark.parametrize("tries", [1, 2])
 @pytest.mark.parametrize("flags", [[], ["--allow-missing"]])
 def test_a_backup_that_retention_overtakes_begins_again(old, tmp_path, monkeypatch, moment, tries, flags):
-    home, list_files = old / "folder", backups._precious_files
+    home, list_files = upgraded(old / "folder"), backups._precious_files
 
     def list_and_be_overtaken(files, blobs):
         monkeypatch.setattr(backups, "_precious_files", list_files)
@@ -450,7 +455,7 @@ def test_a_blob_on_a_bad_sector_counts_as_damaged(old, tmp_path, monkeypatch):
             raise bucket._translate(GenericError("Unable to read data: Input/output error (os error 5)"))
         return get(bucket, name, *rest)
 
-    bad = ledger(old / "folder").run("first").manifest
+    bad = ledger(upgraded(old / "folder")).run("first").manifest
     monkeypatch.setattr(Bucket, "get", fail_to_read)
     with pytest.raises(UsageError, match="damaged 1 blob"):
         command(old / "folder", "backup", tmp_path / "backup")
@@ -489,7 +494,7 @@ def test_a_rollback_that_is_denied_after_its_write_names_its_run(old, monkeypatc
             )
         return create(files, name, data)
 
-    runs = ledger(old / "folder")
+    runs = ledger(upgraded(old / "folder"))
     runs.catalog.commit(expect={}, put={"upgraded": b"1"})
     monkeypatch.setattr(folder_files.FolderFiles, "create", create_and_expire)
     with pytest.raises(UnavailableError, match=r"may have taken effect.*rollback first"):
@@ -622,7 +627,7 @@ def test_a_plain_copy_of_an_earlier_releases_home_takes_the_users_word(old, kind
 
 @pytest.mark.parametrize("current", ["first", "second"])
 def test_a_blob_that_a_run_did_without_is_never_left_out_in_silence(old, tmp_path, current):
-    runs = ledger(home := old / "folder")
+    runs = ledger(home := upgraded(old / "folder"))
     lost, second = runs.run("first").manifest, runs.find("second")
     assert runs.change(second, expect={}, spec=second.record.spec.model_copy(update={"lost": (lost.digest,)}))
     if current == "first":

@@ -15,7 +15,7 @@ FIXTURE = Path(__file__).parents[1] / "fixtures/catalog-0.1.tar.xz"
 
 
 @pytest.mark.parametrize(
-    "command", [["status"], ["verify"], ["export", "out"], ["run", "edges.csv"]], ids=str
+    "command", [["status"], ["verify"], ["export", "out"], ["run", "edges.csv"], ["upgrade"]], ids=str
 )
 def test_a_folder_of_the_first_version_is_refused_and_left_as_it_is(tmp_path, monkeypatch, command):
     monkeypatch.chdir(tmp_path)

@@ -4,9 +4,7 @@ In the fixture, commit 2985486 stored timed.parquet as store://timed, ran monday
 under those names with `--partitions 1`, and rolled back to `monday`.
 """
 
-import tarfile
 from functools import partial
-from pathlib import Path
 
 import pytest
 
@@ -15,13 +13,12 @@ from graphquilt.errors import HeldError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs import stored
 from graphquilt.runs.ledger import Ledger
-from tests.earlier_homes import command
+from tests.earlier_homes import command, extract_upgraded
 
 
 @pytest.fixture
 def embed(tmp_path):
-    with tarfile.open(Path(__file__).parents[1] / "fixtures/inputs-0.2.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_upgraded("inputs-0.2", tmp_path, "home")
     return partial(graphquilt.embed, home=tmp_path / "home", partitions=1, progress=False)
 
 

@@ -142,6 +142,7 @@ def test_a_backup_that_was_killed_before_its_seal_takes_the_users_word(small, pl
 def test_a_plain_copy_shows_its_run_and_when_it_was_last_changed_and_not_when_it_was_copied(
     old, tmp_path, monkeypatch
 ):
+    command(old / "folder", "upgrade")
     then = time.time() - 86_400
     with monkeypatch.context() as patch:
         patch.setattr(time, "time", lambda: then)

@@ -213,7 +213,7 @@ def test_cancel_tells_a_published_run_from_one_that_died_just_before(tmp_path, w
 
 
 def test_adopt_spares_what_a_held_refresh_that_the_catalog_has_dropped_shares(tmp_path):
-    home, _ = earlier_homes.unpack(tmp_path)
+    home, _ = earlier_homes.upgraded(tmp_path)
     with graphquilt.open(home) as run:
         refresh, refs = run.chosen.record, list(run.manifest.refs)
     assert not all(refresh.owns(ref.space) for ref in refs)

@@ -1,4 +1,4 @@
-"""The catalogs that version 0.3 wrote must be read and continued.
+"""The catalogs that version 0.3 wrote must be upgraded and continued.
 
 Commit 3bd8dba made the fixture. In `folder` it published the run `old` from orders.csv, and was killed just
 before it published the run `killed`, so its last commits are in SQLite's write-ahead log. `bucket` is a log
@@ -28,10 +28,12 @@ from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import Entry, folder_files, sqlite
+from graphquilt.storage.catalog import Entry, folder_files
 from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from graphquilt.storage.catalog.ownership import Stamp, WrongOwnerError
+from graphquilt.upgrade import sqlite
+from tests.earlier_homes import command
 
 
 @pytest.fixture
@@ -54,10 +56,16 @@ def entries(db):
 
 
 def all_but_the_identity(home):
-    return {key: entry for key, entry in Home(home).catalog().scan("").items() if key != "identity"}
+    found = Home(home).storage.peek().entries
+    return {key: entry for key, entry in found.items() if key not in ("identity", "mended")}
+
+
+def upgrade(home):
+    return Home(home).storage.upgrade()
 
 
 def test_a_folders_runs_are_read_and_continued(home):
+    upgrade(home)
     ledger = Ledger(Home(home).catalog())
     assert ledger.receipts(ledger.run("killed"), "train")
     with graphquilt.open(home) as old, graphquilt.embed(home / "later.csv", home, progress=False) as new:
@@ -66,12 +74,16 @@ def test_a_folders_runs_are_read_and_continued(home):
 
 
 def test_racing_processes_keep_every_entry_and_revision_and_shut_the_old_version_out(home, old_client):
+    def upgrade_and_grant(_):
+        upgrade(home)
+        return Home(home).catalog().grant(600)
+
     old_client.execute("UPDATE leases SET ends = 1e9 + 100 WHERE seconds > 100")
     before = entries(old_client)
     del before["leader"]
     assert any(key.startswith("holds/") for key in before)
     with ThreadPoolExecutor(4) as pool:
-        leases = list(pool.map(lambda _: Home(home).catalog().grant(600), range(4)))
+        leases = list(pool.map(upgrade_and_grant, range(4)))
     assert all_but_the_identity(home) == before
     assert len(set(leases)) == 4 and min(leases) > max(entry.revision for entry in before.values())
     assert not old_version_can_write(home)
@@ -97,22 +109,21 @@ def test_a_move_that_is_interrupted_is_finished_by_the_next_process(
     with monkeypatch.context() as patch:
         patch.setattr(owner, step, Mock(side_effect=KeyboardInterrupt))
         with pytest.raises(KeyboardInterrupt):
-            Home(home).catalog().grant(5)
+            upgrade(home)
     assert all_but_the_identity(home) == lasting
-    assert Home(home).catalog().grant(5) and not old_version_can_write(home)
+    upgrade(home)
+    assert not old_version_can_write(home)
     assert all_but_the_identity(home) == lasting
     Home(home).blobs().put_sections("run", [b"the blobs belong to the catalog"])
 
 
 def test_a_night_that_the_old_version_is_driving_is_left_to_end(home, old_client):
     old_client.execute("UPDATE leases SET ends = 1e9 + 5")
-    catalog = Home(home).catalog()
     with pytest.raises(UnavailableError, match="earlier version"):
-        catalog.grant(5)
+        upgrade(home)
     old_client.execute("INSERT INTO entries VALUES ('last', x'31', 1, NULL)")
-    assert catalog.get("last")
     old_client.execute("DELETE FROM leases")
-    assert catalog.grant(5) and catalog.get("last")
+    assert upgrade(home) and Home(home).catalog().get("last")
 
 
 def old_version_can_write(home):
@@ -121,13 +132,17 @@ def old_version_can_write(home):
     return False
 
 
-def test_a_look_leaves_the_catalog_to_the_old_version_and_the_first_write_moves_it(home):
-    for look in ("status", "verify"):
-        assert CliRunner().invoke(app, [look, "--home", str(home)]).exit_code == 0
-    with graphquilt.open(home) as run:
-        assert run.vectors("shopper", ["s0"]).shape == (1, 128)
-    assert old_version_can_write(home)
-    assert CliRunner().invoke(app, ["cancel", "killed", "--home", str(home)]).exit_code == 0
+def test_readers_and_writers_leave_the_catalog_to_the_old_version_until_the_upgrade(home):
+    """That version would delete the run of a reader, whose hold it could not see."""
+    for words in (["status"], ["verify"], ["cancel", "killed"], ["adopt"]):
+        with pytest.raises(UsageError, match="graphquilt upgrade"):
+            command(home, *words)
+    with pytest.raises(UsageError, match="graphquilt upgrade"):
+        graphquilt.open(home)
+    with pytest.raises(UsageError, match="graphquilt upgrade"):
+        Home(home).blobs().put_sections("graph", [b"as when an upload is repeated"])
+    assert old_version_can_write(home) and not (home / "catalog").exists()
+    upgrade(home)
     assert b"The catalog is in catalog/" in (home / "catalog.sqlite").read_bytes()
 
 
@@ -136,6 +151,7 @@ def test_a_run_with_partitions_that_the_old_version_saved_is_refused_and_keeps_t
         ledger = Ledger(Home(home).catalog())
         return ledger.kept(ledger.run("killed"))
 
+    upgrade(home)
     before = saved()
     with pytest.raises(GraphquiltError, match=r"saved partitions.*cancel"):
         graphquilt.embed(home / "later.csv", home, run_id="killed", progress=False)
@@ -155,6 +171,7 @@ def as_0_4_left_it(home, how):
 def test_a_move_that_version_0_4_left_open_is_finished(home, how):
     as_0_4_left_it(home, how)
     keys = {"by-0.4", "by-0.3"} if how == "given-back" else {"by-0.4"}
+    upgrade(home)
     assert Home(home).catalog().scan("by-").keys() == keys
     with graphquilt.embed(home / "later.csv", home, progress=False) as new:
         assert Ledger(Home(home).catalog()).run(new.id).continues == "old"
@@ -168,7 +185,7 @@ def test_a_lost_log_is_not_silently_replaced_by_the_frozen_file(home):
     with pytest.raises(GraphquiltError, match=r"catalog is gone.*adopt"):
         Home(home).catalog()
     log.rename(home / "catalog")
-    assert Home(home, is_reader=True).catalog().get("by-0.4")
+    assert Home(home).storage.peek().entries["by-0.4"]
     shutil.rmtree(home / "catalog")
     assert CliRunner().invoke(app, ["adopt", "--home", str(home)]).exit_code == 0
     assert Home(home).catalog().grant(5)
@@ -177,40 +194,32 @@ def test_a_lost_log_is_not_silently_replaced_by_the_frozen_file(home):
 def test_a_sound_log_needs_no_frozen_file(home):
     as_0_4_left_it(home, "frozen")
     (home / "catalog.sqlite").write_bytes(b"rot" * 4096)
-    assert Home(home).catalog().commit(expect={}, delete=["by-0.4"])
-
-
-def test_a_reader_that_left_the_catalog_where_it_was_keeps_its_run_after_the_move(home):
-    with graphquilt.open(home):
-        catalog = Home(home).catalog()
-        catalog.grant(5)
-        ledger = Ledger(catalog)
-        assert ledger.holds.is_marked(ledger.current().space)
+    assert upgrade(home) and Home(home).catalog().commit(expect={}, delete=["by-0.4"])
 
 
 def test_a_home_that_went_back_to_the_old_version_is_not_read_from_its_stale_log(home):
     backup = {file: file.read_bytes() for file in home.glob("catalog.sqlite*")}
-    Home(home).catalog().grant(5)
+    upgrade(home)
     for file, content in backup.items():
         file.write_bytes(content)
     assert old_version_can_write(home)
     with pytest.raises(UsageError, match="two catalogs"):
         graphquilt.open(home)
     shutil.rmtree(home / "catalog")
-    assert Home(home).catalog().grant(5)
+    assert upgrade(home)
 
 
-def test_a_write_of_the_old_version_is_kept_or_refused_and_keeps_no_reader_out(home, old_client):
+def test_a_write_of_the_old_version_is_kept_or_refused(home, old_client):
     """After the move, it also finds that the blobs are no longer its catalog's."""
     [(identity,)] = old_client.execute("SELECT value FROM entries WHERE key = 'identity'")
     old_client.execute("BEGIN IMMEDIATE")
-    catalog = Home(home).catalog()
-    assert Ledger(catalog).current().id == "old"
     with pytest.raises(UnavailableError, match="earlier version"):
-        catalog.grant(5)
+        upgrade(home)
     old_client.execute("INSERT INTO entries VALUES ('last', x'31', 1, NULL)")
     old_client.execute("COMMIT")
-    assert catalog.grant(5) and catalog.get("last")
+    upgrade(home)
+    catalog = Home(home).catalog()
+    assert catalog.get("last")
     with pytest.raises(sqlite3.OperationalError, match="upgrade this machine"):
         old_client.execute("DELETE FROM leases WHERE ends < 0")  # Each of its writes begins so.
     with pytest.raises(WrongOwnerError):
@@ -218,27 +227,17 @@ def test_a_write_of_the_old_version_is_kept_or_refused_and_keeps_no_reader_out(h
     assert CliRunner().invoke(app, ["verify", "--home", str(home)]).exit_code == 0
 
 
-def test_the_move_goes_on_by_itself_once_an_old_version_that_was_paused_in_a_write_dies(home):
+def test_the_move_goes_on_once_an_old_version_that_was_paused_in_a_write_dies(home):
     write = "db = sqlite3.connect('catalog.sqlite'); db.execute('DELETE FROM entries')"
     script = f"import sqlite3; {write}; print(flush=True); input()"
-    catalog = Home(home).catalog()
-    before = catalog.scan("runs/")
+    before = all_but_the_identity(home)
     with Popen([sys.executable, "-c", script], cwd=home, stdin=PIPE, stdout=PIPE) as paused:
         assert paused.stdout.readline()
         with pytest.raises(UnavailableError, match="earlier version"):
-            catalog.grant(5)
-        with graphquilt.open(home) as reader:
-            assert reader.id == "old" and reader.vectors("shopper", ["s0"]).any()
+            upgrade(home)
         paused.kill()
-    assert catalog.grant(5)
-    assert Home(home).catalog().scan("runs/") == before
+    assert upgrade(home) and all_but_the_identity(home) == before
     assert not old_version_can_write(home)
-
-
-def test_the_first_write_may_be_that_of_a_blob(home):
-    """So it is when an upload is repeated."""
-    ref = Home(home).blobs().put_sections("graph", [b"confirmed"])
-    assert bytes(Home(home).blobs().read_sections([(ref, 0)])[0]) == b"confirmed"
 
 
 def test_a_restore_into_a_folder_of_0_3_shuts_that_version_out(home, old_client, tmp_path):
@@ -277,10 +276,10 @@ def test_the_old_file_goes_only_once_the_log_would_outlast_a_power_cut(home, mon
 
     monkeypatch.setattr(folder_files, "sync_folder", die_before_syncing_the_checkpoint)
     with pytest.raises(KeyboardInterrupt):
-        Home(home).catalog().grant(5)
+        upgrade(home)
     synced = []
     monkeypatch.setattr(folder_files, "sync_folder", synced.append)
-    Home(home).catalog().grant(5)
+    upgrade(home)
     assert synced.index(home / "catalog") < synced.index(home)
 
 
@@ -291,19 +290,17 @@ def test_the_log_is_for_the_users_of_the_old_file(home, mode):
     if os.geteuid() == 0:
         os.chown(old, 1234, 5678)
     was = old.stat()
-    Home(home).catalog().grant(5)
+    upgrade(home)
     for file in (home / "catalog").glob("0*"):
         now = file.stat()
         assert (now.st_mode, now.st_uid, now.st_gid) == (was.st_mode, was.st_uid, was.st_gid)
 
 
 @pytest.mark.parametrize("error", [OSError(errno.ENOSPC, "full"), UsageError("it has no links")])
-def test_an_old_catalog_that_cannot_be_moved_is_still_read(home, monkeypatch, error):
+def test_an_old_catalog_that_cannot_be_moved_is_left_to_the_old_version(home, monkeypatch, error):
     monkeypatch.setattr(folder_files, "_name_unless_taken", Mock(side_effect=error))
     with pytest.raises(GraphquiltError, match=r"full|no links"):
-        Home(home).catalog().grant(5)
-    with graphquilt.open(home) as run:
-        assert run.id == "old"
+        upgrade(home)
     assert old_version_can_write(home)
 
 
@@ -312,13 +309,6 @@ def test_on_a_full_disk_the_old_versions_ballast_is_given_up(home, monkeypatch):
     monkeypatch.setattr(shutil, "disk_usage", lambda _: Mock(free=0))
     FolderCatalog(home).exists()
     assert not ballast.exists()
-
-
-def test_a_reader_that_may_not_write_reads_the_old_catalog_where_it_is(home, monkeypatch):
-    monkeypatch.setattr(os, "access", lambda *_, **__: False)
-    with graphquilt.open(home) as run:
-        assert run.id == "old"
-    assert not (home / "catalog").exists()
 
 
 def test_an_old_catalog_that_is_damaged_is_named_and_adopt_starts_over(home):
@@ -333,6 +323,9 @@ def test_an_old_catalog_that_is_damaged_is_named_and_adopt_starts_over(home):
 def test_a_buckets_log_is_read_and_continued(home, s3_url):
     for file in (home.parent / "bucket/catalog").iterdir():
         Bucket(s3_url).put(f"catalog/{file.name}", file.read_bytes())
+    with pytest.raises(UsageError, match="graphquilt upgrade"):
+        Home(s3_url).catalog()
+    upgrade(s3_url)
     catalog = Home(s3_url).catalog()
     assert catalog.get("key") == Entry(b"10", 14)
     revision = catalog.commit(expect={"key": 14}, put={"key": b"new"})

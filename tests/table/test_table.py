@@ -2,9 +2,7 @@
 
 import csv
 import json
-import tarfile
 from contextlib import closing
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -18,6 +16,7 @@ from graphquilt import Table, UsageError
 from graphquilt.cli import app
 from graphquilt.home import Home
 from graphquilt.storage.object_stores import locate
+from tests.earlier_homes import extract_upgraded
 from tests.export.looking import contents, exported_run
 from tests.published_runs import publish, random_nodes
 from tests.table.market import PRODUCTS, SHOPPERS, check, orders_of, publish_market
@@ -254,8 +253,7 @@ def test_a_night_with_times_and_its_refresh_each_get_their_own_lists(tmp_path):
     ("fixture", "folder"), [("home-0.2", "."), ("catalogs-0.3", "folder"), ("homes-0.4", "folder")]
 )
 def test_the_runs_of_earlier_versions_get_tables_too(tmp_path, fixture, folder):
-    with tarfile.open(Path(__file__).parents[1] / f"fixtures/{fixture}.tar.xz") as archive:
-        archive.extractall(tmp_path / "old", filter="data")
+    extract_upgraded(fixture, tmp_path / "old", folder)
     with graphquilt.open(tmp_path / "old" / folder) as run:
         type, *_, among = [*run.types] * 2
         run.recommend_all(type, among, tmp_path / "out", 3, **QUIETLY)

@@ -35,6 +35,7 @@ from graphquilt.storage.catalog.holds import (
     space_key,
 )
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
+from graphquilt.storage.catalog.versions import FORMAT, FORMAT_KEY, MENDED, require_format
 from graphquilt.storage.durable import replace_file
 from graphquilt.storage.grouping import grouped
 
@@ -162,6 +163,13 @@ class Backup(Frozen):
     def unleased(self) -> tuple[Key, ...]:
         return tuple(key for key in self.keys if not key.lease)
 
+    def in_our_format(self) -> Self:
+        """An earlier release's backup must not let that release in again. Its records are mended later."""
+        stated = self.get(FORMAT_KEY)
+        require_format(int(stated or FORMAT), "that backup's cluster")
+        ours = Key(0, _text(FORMAT_KEY), _text(str(FORMAT)), 0)
+        return self.model_copy(update={"keys": (ours, *(key for key in self.keys if key.name != ours.name))})
+
     def with_holds_of(self, latest: "Backup") -> Self:
         """Readers may have opened runs since the backup was made, and writers may have begun outputs."""
         from graphquilt.runs.exporting.outputs import OF_WRITERS  # A supervisor must stay light.
@@ -222,6 +230,8 @@ class Founding(Frozen):
         What had only begun may have been confirmed since, so its note must not let it be deleted.
         """
         own = {_text(IDENTITY_KEY): _text(str(self.epoch)), _text(FORMING): _text(" ".join(self.members))}
+        if not self.backup.keys:
+            own |= {_text(FORMAT_KEY): _text(str(FORMAT)), _text(MENDED): _text("1")}
         keys = [Key(0, name, value, 0) for name, value in own.items()]
         keys += (key for key in self.backup.unleased() if key.name not in own and not key.notes_a_beginning)
         with etcd_alone(home, node, folder, slot=slot, is_a_copy=False) as etcd:

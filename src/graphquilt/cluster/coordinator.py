@@ -37,6 +37,7 @@ from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.formats import fewest_copies
+from graphquilt.upgrade import COMMAND, UpgradeNeededError, clusters
 
 if TYPE_CHECKING:
     from graphquilt.engines.dask import DaskEngine
@@ -67,7 +68,8 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     # Each object is searched for cycles once. A pass over all those of a run would take seconds.
     gc.freeze()
     gc.set_threshold(5_000, 2**30, 2**30)
-    ledger = Ledger(home.catalog())
+    catalog = clusters.opened(home.clients.catalog(), home.location, is_coordinator=True)
+    ledger = Ledger(catalog)
     blobs = home.blobs()
     Jobs().repeat(blobs.refresh, PING_SECONDS)
     Jobs().repeat(partial(_ping_stores, blobs, state), PING_SECONDS)
@@ -81,6 +83,7 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     Jobs().repeat(timekeeper.take_note, LOOK_SECONDS)
     while True:
         term, failovers = _win_election(ledger, node.name, address, scheduler, state, handicaps)
+        clusters.look_again(catalog)
         try:
             timekeeper.catch_up(term.fence)
         except UnavailableError:
@@ -204,6 +207,8 @@ def _win_election(
             state.waiting_for = None
             if term:
                 return term, Failovers.read(catalog)
+        except UpgradeNeededError:
+            state.waiting_for = COMMAND
         except UnavailableError:
             state.waiting_for = "the election"
             if term:

@@ -23,9 +23,10 @@ from graphquilt.cluster.shared_reads import SharedReads
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog.etcd import PAST_THE_BOLT, key_span
+from graphquilt.storage.catalog.etcd import key_span
 from graphquilt.storage.catalog.etcd_members import UNKNOWN, Json, LeaseEndedError, Members
 from graphquilt.storage.catalog.holds import LASTING, LASTING_SECONDS, LIVE
+from graphquilt.upgrade.own_etcd import MOVED
 
 LAST_READER_LEASE: Final = 2**46
 """The IDs that etcd picks for nodes' leases are larger. Nobody can gather so many proofs beforehand."""
@@ -42,10 +43,6 @@ _HOLD_KEY: Final = re.compile(f"(?:{LIVE}{_SPACE}|{LASTING}{_SPACE}/[0-9]{{1,19}
 
 class _TooManyHoldsError(Exception):
     pass
-
-
-class _NoProofError(Exception):
-    """A reader of 0.4 has none to give, and would fail if it were refused. Its lease is left to lapse."""
 
 
 def _require_prefix(key: bytes, info: ValidationInfo) -> bytes:
@@ -81,7 +78,7 @@ class _Renewal(Frozen):
 
 class _Revocation(Frozen):
     ID: _Lease
-    proof: str | None = Field(default=None, exclude=True)
+    proof: str = Field(default="", exclude=True)
 
 
 class _Comparison(Frozen):
@@ -100,7 +97,7 @@ class _Hold(Frozen):
 
     @model_validator(mode="after")
     def _is_the_leases_own(self, info: ValidationInfo) -> Self:
-        match = _HOLD_KEY.fullmatch(self.key.removeprefix(info.context or b""))
+        match = _HOLD_KEY.fullmatch(self.key.removeprefix(info.context or b"").removeprefix(MOVED.encode()))
         if not match or match[1] != b"%d" % self.lease or self.value not in (b"", b"1"):
             raise ValueError("not a hold")
         return self
@@ -138,7 +135,7 @@ class Gateway:
         self._turn = threading.Lock()
 
     def forward(self, path: str, body: bytes, *, is_from_node: bool = False) -> tuple[int, bytes]:
-        path = path.removesuffix(PAST_THE_BOLT)
+        path = path.removesuffix("?bolt")  # A client of 0.5 adds this to its commits.
         if is_from_node and path not in _ALLOWED:
             return HTTPStatus.NOT_FOUND, b"no such call"
         try:
@@ -151,7 +148,7 @@ class Gateway:
             return HTTPStatus.TOO_MANY_REQUESTS, b"too many requests: readers have too many runs open"
         except AccessDeniedError as error:
             return HTTPStatus.FORBIDDEN, f"permission denied: {error}".encode()
-        except (LeaseEndedError, _NoProofError):
+        except LeaseEndedError:
             return HTTPStatus.NOT_FOUND, b"lease not found"
         except OutcomeUnknownError as error:
             return HTTPStatus.GATEWAY_TIMEOUT, f"{UNKNOWN}: {error}".encode()
@@ -169,17 +166,17 @@ class Gateway:
             request = _ALLOWED[path].model_validate_json(body, extra="forbid", context=self._prefix.encode())
         except (KeyError, ValidationError):
             raise AccessDeniedError("a reader may only read, and hold a run") from None
-        if isinstance(request, _Revocation):
-            if request.proof is None:
-                raise _NoProofError
-            if not hmac.compare_digest(request.proof.encode(), self._proof(request.ID).encode()):
-                raise AccessDeniedError("a reader may end only its own hold")
+        if isinstance(request, _Revocation) and not hmac.compare_digest(
+            request.proof.encode(), self._proof(request.ID).encode()
+        ):
+            raise AccessDeniedError("a reader may end only its own hold")
         if not isinstance(request, _Range):
             with self._turn:
                 time.sleep(1 / _WRITES_PER_SECOND)
         if isinstance(request, _Transaction):
-            is_live = request.success[0].request_put.key.startswith((self._prefix + LIVE).encode())
-            span = key_span(self._prefix + (LIVE if is_live else LASTING))
+            key = request.success[0].request_put.key.decode().removeprefix(self._prefix)
+            place = MOVED if key.startswith(MOVED) else ""
+            span = key_span(self._prefix + place + (LIVE if key.startswith(place + LIVE) else LASTING))
             holds = self._answer("kv/range", {**span, "count_only": True})
             if int(holds.get("count", 0)) >= MAX_HOLDS:
                 raise _TooManyHoldsError

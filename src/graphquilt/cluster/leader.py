@@ -30,6 +30,7 @@ from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.catalog import etcd, value_of
 from graphquilt.storage.catalog.versions import FORMAT
+from graphquilt.upgrade import clusters
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, Written
@@ -71,7 +72,7 @@ class Leader:
         self._quiet_at = 0.0
         """After a run, the disks are left to its readers, such as `verify`, for as long as the run took."""
         self._runs_ended = 0
-        self._is_bolted = False
+        self._is_upgraded = False
         self._cleaned_up_after: int | None = None
         """How many runs had ended when the last clean-up that succeeded began."""
 
@@ -152,7 +153,9 @@ class Leader:
             if run.code_version != needed and self._ledger.keeps_its_version(run):
                 needed = run.code_version
         if needed == ours:
-            self._is_bolted = self._is_bolted or self._shut_out_older_releases()
+            if not self._is_upgraded and self._shut_out_older_releases():
+                clusters.mend(self._ledger.catalog)
+                self._is_upgraded = True
             return
         coordinators = self._home.require_cluster().having("coordinator")
         least = FORMAT if self._are_older_releases_shut_out() else 0
@@ -206,8 +209,6 @@ class Leader:
     def _clean_up(self) -> None:
         """Apply retention. During a run, this happens once for what the last run left, and if it waits."""
         if (ended := self._runs_ended) != self._cleaned_up_after or not self._driver or self._is_waiting():
-            if current := self._ledger.current():
-                self._ledger.note_old_rollback(current.id)
             fence = self._fleet.term.fence
             keep_runs = self._home.config.keep_runs
             retention.clean_up(

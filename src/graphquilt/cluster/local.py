@@ -21,6 +21,7 @@ from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home, Port
 from graphquilt.home.setup import create_cluster
 from graphquilt.paths import PYTHON, private_folder
+from graphquilt.upgrade import COMMAND, UpgradeNeededError
 
 LOOPBACK: Final = "127.0.0.1"
 DEFAULT_WORKERS: Final = 4
@@ -76,9 +77,12 @@ def up(home: Home) -> list[str]:
         asked = [node for node in pending if "catalog" in node.roles] or pending
         answers = reports.ask(home, asked)
         waiting = {name: report.waiting for name, report in answers.items()}
-        disks = {getattr(answers.get(name), "catalog_disk", None) for name in cluster.member_addresses}
-        if not down and disks - {"empty"} and disks.isdisjoint([None, "sound"]):
-            restore.restore(home)  # The home was copied, or is of an earlier version.
+        if not down and restore.is_needed(home, answers):
+            if not any(report.catalog_epoch for report in answers.values()):
+                raise UpgradeNeededError(home.location)
+            restore.restore(home)
+        if not down and any(COMMAND in reasons.values() for reasons in waiting.values()):
+            raise UpgradeNeededError(home.location)
         # Wait until every supervisor holds its lock, or `cluster down` would miss those still starting.
         if not down and {reasons.get("catalog") for reasons in waiting.values()} == {reports.NO_CATALOG}:
             raise UnavailableError(f"the catalog waits for {reports.NO_CATALOG}")

@@ -58,12 +58,22 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
             answers, [each.epoch for each in (chosen, *folders.values())], chosen.epoch.catalog
         )
         is_a_copy = may_be_a_copy(disks, best, chosen)
+        if source:
+            chosen = chosen.in_our_format()
         if best:
             chosen = chosen.with_holds_of(best.with_readers_of(folders.values()))
         steps.enter(epoch, chosen.with_exports_left_to_clients() if is_a_copy else chosen)
     _await_forming(home, present, epoch)
     _fence(home, epoch)
     return epoch
+
+
+def is_needed(home: Home, answers: Mapping[str, NodeReport]) -> bool:
+    """Whether no member's disk may run, as when the home was copied, or is of 0.4.0 or earlier."""
+    disks = {
+        getattr(answers.get(name), "catalog_disk", None) for name in home.require_cluster().member_addresses
+    }
+    return bool(disks - {"empty"}) and disks.isdisjoint([None, "sound"])
 
 
 def may_be_a_copy(disks: Collection[str | None], best: Backup | None, chosen: Backup) -> bool:

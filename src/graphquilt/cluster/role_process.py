@@ -76,7 +76,9 @@ def main() -> None:
         listener = listen(node.listen, node.port_of(Port.STORE))
         state.waiting_for = None
         folder = home.data_dir(name) / "store"
-        own_disk = OwnDisk(name, home.volume(name), home.catalog, partial(setattr, state, "waiting_for"))
+        own_disk = OwnDisk(
+            name, home.volume(name), home.clients.catalog, partial(setattr, state, "waiting_for")
+        )
         serve(
             name,
             folder,

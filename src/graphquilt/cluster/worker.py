@@ -68,7 +68,7 @@ def _leaders(home: Home) -> Iterator[str]:
     Each worker polls a single member, and asks a quorum only if that tells of a change.
     """
     cluster = home.require_cluster()
-    catalog = home.catalog()
+    catalog = home.clients.catalog()
     hints = home.clients.catalog(random.sample(cluster.gateways, len(cluster.gateways)), believes_one=True)
     workers = len(cluster.having("worker"))
     leader = None

@@ -51,6 +51,8 @@ class RunSpec(Frozen):
     """A `TableJob` as JSON, if the plan is that of a table of everyone's best targets, and trains nothing."""
     previous: BlobRef | None = None
     """The manifest of the published run that this one continues."""
+    axes_from: BlobRef | None = Field(default=None, exclude_if=lambda manifest: not manifest)
+    """Another manifest, if that has the previous run's axes."""
     continuation: Annotated[Continuation, BeforeValidator(_as_named_today)] = "full"
     """How the previous run is built on. A step revises this if the graph has changed much, or is another.
 

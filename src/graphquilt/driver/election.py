@@ -14,6 +14,7 @@ from graphquilt.errors import OutcomeUnknownError
 from graphquilt.runs.ledger import LEADER
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, Catalog, Lease
+from graphquilt.storage.catalog.versions import FORMAT, UNSTATED
 
 
 class DeposedError(Exception):
@@ -25,6 +26,7 @@ class _Claim(Frozen):
     address: str
     lease: int
     """This makes each claim unique, so a candidate can tell whether the claim that it reads is its own."""
+    format: int = UNSTATED
 
 
 class Leader(NamedTuple):
@@ -66,7 +68,7 @@ def campaign(
     if incumbent and not is_dead(incumbent):
         return None
     lease, term = Lease(catalog, seconds), None
-    claim = _Claim(name=name, address=address, lease=lease.id).model_dump_json().encode()
+    claim = _Claim(name=name, address=address, lease=lease.id, format=FORMAT).model_dump_json().encode()
     try:
         with suppress(OutcomeUnknownError):
             expect = {LEADER: incumbent.fence if incumbent else ABSENT}

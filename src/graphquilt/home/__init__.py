@@ -23,7 +23,7 @@ import socket
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Final, cast
+from typing import TYPE_CHECKING, Final
 
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.forks import cached_property
@@ -41,7 +41,6 @@ if TYPE_CHECKING:
     from graphquilt.home.own_storage import OwnStorage
     from graphquilt.storage.blobs import Blobs  # It would bring NumPy into every supervisor.
     from graphquilt.storage.bucket import Bucket
-    from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
     from graphquilt.storage.catalog.commit_log import Files
 
 __all__ = ["ClusterDescription", "Config", "Credentials", "Home", "Node", "Port", "Role"]
@@ -193,7 +192,9 @@ class Home:
         If there are blobs but the catalog is missing, a new one is created only with `start_over`.
         """
         if self.cluster:
-            return self.clients.catalog()
+            from graphquilt.upgrade import clusters
+
+            return clusters.opened(self.clients.catalog(), self.location, is_reader=self._is_reader)
         return self.storage.catalog(start_over=start_over)
 
     def exists(self) -> bool:
@@ -239,7 +240,9 @@ class Home:
 
     def catalog_identity(self) -> str:
         """Whoever writes or deletes a blob asks for this first."""
-        with closing(self.catalog()) as catalog:
-            if not self.cluster:
-                cast("BucketCatalog", catalog).shut_out_older_releases()
-            return ownership.catalog_identity(catalog)
+        if self.cluster:
+            with closing(self.clients.catalog()) as catalog:
+                return ownership.catalog_identity(catalog)
+        with closing(self.storage.catalog(start_over=False)) as log:
+            log.shut_out_older_releases()
+            return ownership.catalog_identity(log)

@@ -11,6 +11,7 @@ from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port
 from graphquilt.storage.catalog import versions
 from graphquilt.storage.catalog.etcd import EtcdCatalog
+from graphquilt.upgrade.own_etcd import OwnEtcdCatalog
 
 if TYPE_CHECKING:  # These would bring NumPy into every supervisor.
     from graphquilt.storage.blobs import BlobRef
@@ -29,13 +30,14 @@ class Clients(NamedTuple):
     def catalog(
         self, gateways: Sequence[Node] = (), *, believes_one: bool = False, patience: float = 10
     ) -> EtcdCatalog:
-        """A client that `believes_one` member costs the catalog least, but its reads are only hints."""
+        """As it is stored. A client that `believes_one` member costs least, but its reads are only hints."""
         cluster = self.cluster
+        kind = OwnEtcdCatalog if cluster.etcd else EtcdCatalog
         if cluster.etcd and self.credentials.is_node:
-            return EtcdCatalog(
+            return kind(
                 *self.external_etcd(), prefix=cluster.key_prefix, patience=patience, answering=self.answering
             )
-        return EtcdCatalog(
+        return kind(
             [node.url(Port.SUPERVISOR) for node in gateways or cluster.gateways],
             self.credentials.client_context(),
             prefix=cluster.key_prefix,

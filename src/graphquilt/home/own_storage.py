@@ -1,5 +1,6 @@
 """The catalog and the blobs that lie in a home itself, be it a folder or a bucket."""
 
+import secrets
 import stat
 from collections.abc import Callable
 from contextlib import suppress
@@ -23,8 +24,10 @@ from graphquilt.storage.catalog.commit_log import NotWrittenError
 from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from graphquilt.storage.catalog.generations import prefix_of
-from graphquilt.storage.catalog.old_catalog import OldCatalog
+from graphquilt.storage.catalog.versions import MENDED
 from graphquilt.storage.durable import make_folder
+from graphquilt.upgrade import UpgradeNeededError, logs
+from graphquilt.upgrade.old_catalog import OldCatalog
 
 if TYPE_CHECKING:
     from graphquilt.storage.blobs import Blobs
@@ -51,12 +54,14 @@ class OwnStorage:
     def catalog(self, *, start_over: bool) -> BucketCatalog:
         try:
             if log := self._existing_log():
-                return log
+                return logs.opened(log, is_reader=self.is_reader)
         except CatalogDamagedError:
             if not start_over:
                 raise
         if start_over:
             self.new_log().set_aside()
+            if not self._bucket:
+                OldCatalog(Path(self.root)).set_aside(f"damaged-{secrets.token_hex(4)}")
         elif restored := [name for name in self._restored_logs() if name > self._generation]:
             raise UsageError(
                 f"{self._location} has a restored catalog that nothing points to: put pointers/ back, "
@@ -76,10 +81,9 @@ class OwnStorage:
         elif self._log:
             self._log.exists()  # This raises if we knew a catalog here: its mount may only have gone away.
         log = self._log = self.new_log()
-        if start_over or not self._bucket:
-            self.make_top()
-            log.prepare()
-            ownership.catalog_identity(log)  # Its first commit creates it.
+        self.make_top()
+        log.prepare()
+        ownership.catalog_identity(log, MENDED)  # Its first commit creates it.
         return log
 
     def exists(self) -> bool:
@@ -87,12 +91,25 @@ class OwnStorage:
             return bool(
                 self._generation or self._existing_log() or self.blobs().spaces() or self._restored_logs()
             )
-        except (CatalogDamagedError, cuts.CutShortError, put_back.PutBackError):
+        except (CatalogDamagedError, UpgradeNeededError, cuts.CutShortError, put_back.PutBackError):
             return True
 
-    def has_old_catalog(self) -> bool:
-        """Whether the file of 0.3 is still here. A reader cannot commit until a writer has moved it."""
-        return not self._bucket and OldCatalog(Path(self.root)).exists()
+    def peek(self) -> commit_log.State:
+        """What the catalog holds, even if it has yet to be upgraded. This writes nothing."""
+        return logs.peek(self._log_files())
+
+    def upgrade(self) -> bool:
+        """Returns whether there was anything to do."""
+        self.require_whole()
+        files = self._log_files()
+        was_old = logs.needs_the_command(files)
+        if isinstance(files, FolderFiles):
+            logs.move_old_file(Path(self.root))
+        if was_old:
+            self.new_log().shut_out_older_releases()
+        self.catalog(start_over=False)
+        assert self._log
+        return logs.upgrade(self._log) or was_old
 
     def make_top(self) -> None:
         """A new folder is ours alone, unless it lies in a setgid one. One that exists keeps its mode."""
@@ -180,6 +197,8 @@ class OwnStorage:
 
     def _open_log(self) -> BucketCatalog:
         self.require_whole()
+        if logs.needs_the_command(self._log_files()):
+            raise UpgradeNeededError(self._location)
         if self._bucket:
             put_back.require_unexposed(self.files())
         return self.new_log()

@@ -263,7 +263,7 @@ def _needed(ledger: Ledger, lasting: list[BlobRef], excused: Excused) -> set[str
 
 def _read_catalog(home: Home) -> State:
     try:
-        state = home.storage.new_log().peek()
+        state = home.storage.peek()
     except CatalogDamagedError as error:
         what, _, _ = str(error).rpartition(": ")  # The advice is for a home.
         raise UsageError(f"{what}, so nothing was copied") from error

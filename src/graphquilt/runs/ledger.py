@@ -10,6 +10,7 @@ rollbacks/REVISION             the token of the rollback that moved `current` on
 past/ID                        a PastRun, from when the ID is first submitted
 repeats/ID                     what `order` became when the ID was last submitted again
 rejected/MARK                  present if a rollback rejected this input, until a run of it is current again
+doubt                          present if an input was rejected that cannot be recognised; see `upgrade`
 queue/ID                       present while the run's state is "running"
 leader                         the elected driver, whose every commit expects this key's revision
 pulse                          rewritten while a cluster's leader makes progress; see `cluster.failover`
@@ -74,6 +75,7 @@ from graphquilt.runs.records import (
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Catalog, readable_values, value_of
 from graphquilt.storage.catalog.holds import FREED, Hold, Holds, space_key
+from graphquilt.upgrade.records import DOUBT, IN_DOUBT
 
 CURRENT: Final = "current"
 SUCCESSION: Final = "succession"
@@ -95,9 +97,6 @@ NIGHTS_REMEMBERED: Final = 8
 _KEYS_PER_COMMIT: Final = 500
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
-_SAVED: Final = "/saved"
-_BEYOND_FLOATS: Final = 2**1100
-"""Once a run had a saved partition, version 0.4 added these to its key in the queue and to its `nodes`."""
 HISTORY_ENTRIES: Final = TypeAdapter(list[HistoryEntry])
 REASONS: Final = TypeAdapter(dict[str, str])
 
@@ -138,17 +137,11 @@ def _parsed(value: bytes) -> RunRecord:
     record = RunRecord.model_validate_json(value)
     if "terms" not in record.model_fields_set:
         raise FirstVersionError
-    if (nodes := record.spec.nodes or 0) >= _BEYOND_FLOATS:
-        return record.changed(spec=record.spec.model_copy(update={"nodes": nodes - _BEYOND_FLOATS or None}))
     return record
 
 
 def _replaced_key(run: RunRecord) -> str:
     return f"replaced/{run.space}"
-
-
-def _queued_id(key: str) -> str:
-    return key.removeprefix(queue_key("")).removesuffix(_SAVED)
 
 
 def _rollback_key(current: int) -> str:
@@ -358,9 +351,9 @@ class Ledger:
     def unfinished(self) -> list[Stored]:
         """The runs that have not ended, oldest first. A record that this version cannot read is skipped."""
         found = []
-        for run_id in set(map(_queued_id, self.catalog.scan(queue_key("")))):
+        for key in self.catalog.scan(queue_key("")):
             with suppress(UnreadableRecordError):
-                found.append(self.stored(run_id))
+                found.append(self.stored(key.removeprefix(queue_key(""))))
         running = [stored for stored in found if stored and stored.record.state == "running"]
         return sorted(running, key=lambda stored: stored.record.order)
 
@@ -439,7 +432,7 @@ class Ledger:
             put[CURRENT] = record.id.encode()
             if (current := self.current()) and current.id != record.id:
                 put[_replaced_key(current)] = b"%f" % _now()
-            delete += self._rejections(record)
+            delete += self._rejections(record) + [DOUBT] * (IN_DOUBT in record.concerns)
             nights = readable_values(self.catalog, _night_key(""), RunFacts.model_validate_json)
             if record.facts:
                 follows = None if record.concerns else record.builds_on
@@ -465,7 +458,6 @@ class Ledger:
             delete += [queue_key(record.id), clock_key(record)]
         else:
             put[queue_key(record.id)] = b"1"
-        delete.append(queue_key(record.id) + _SAVED)
         put.update(also_put or {})
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
@@ -577,13 +569,7 @@ class Ledger:
         self.catalog.commit(
             expect=expect,
             put=put,
-            delete=[
-                key,
-                progress_key(record),
-                timeline_key(record),
-                _replaced_key(record),
-                queue_key(record.id) + _SAVED,
-            ],
+            delete=[key, progress_key(record), timeline_key(record), _replaced_key(record)],
         )
 
     def delete_earlier_receipts(self, run: RunRecord, fence: Mapping[str, int]) -> None:
@@ -661,17 +647,6 @@ class Ledger:
                 is_done = self._settle_rollback(target, current, token)
             if is_done:
                 return target.record.id
-
-    def note_old_rollback(self, run_id: str) -> None:
-        """A rollback of version 0.3 neither marks the runs that it leaves, nor clears its target."""
-        while (stored := self.find(run_id)).record.state == "published":
-            is_kept = run_id in self.succession()
-            if stored.record.rolled_back and is_kept:
-                self.change(stored, expect={}, rolled_back=False, exit_code=0)
-            elif stored.record.is_accepted and not is_kept and self.is_rejected(stored.record):
-                self.change(stored, expect={}, rolled_back=True, exit_code=RefusedError.exit_code)
-            else:
-                return
 
     def _settle_rollback(self, target: Stored, current: int, token: bytes) -> bool:
         """Every try expects the same revisions, so at most one takes effect. Returns whether one has."""

@@ -239,6 +239,8 @@ class RunRecord(Frozen):
     """Whether it failed because of its input. Other mistakes, such as wrong keys, have the same exit code."""
     ended: float | None = None
     manifest: BlobRef | None = None
+    axes_from: BlobRef | None = Field(default=None, exclude_if=lambda manifest: not manifest)
+    """The manifest of another run, whose axes an upgrade has given it. That run stays while this one does."""
     facts: RunFacts | None = None
     cache: BlobRef | None = None
     """The index of what it has left for the next run, until retention gives that up."""
@@ -274,6 +276,12 @@ class RunRecord(Frozen):
             return parse_date(self.terms.date)
         is_old = self.code_version.isdecimal() and int(self.code_version) <= _LAST_CODE_OF_0_4
         return date_of_old_id(self.id) if is_old else date_of_id(self.id)
+
+    @property
+    def axes(self) -> BlobRef:
+        """The manifest that decides its reduced vectors."""
+        assert self.manifest, "only a complete run has axes"
+        return self.axes_from or self.manifest
 
     @property
     def census(self) -> Census | None:

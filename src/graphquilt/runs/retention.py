@@ -339,9 +339,11 @@ def _backfills(ledger: Ledger, runs: Sequence[RunRecord], keep: int) -> set[str]
 
 
 def _is_wanted(record: RunRecord, needed: set[str], runs: Sequence[Stored]) -> bool:
-    """Whether a reader holds the run, or an unfinished run continues it."""
+    """Whether a reader holds the run, an unfinished run continues it, or another goes by its axes."""
     return record.space in needed or any(
-        other.continues == record.id and other.is_resumable and not other.retired for other, _ in runs
+        (other.continues == record.id and other.is_resumable and not other.retired)
+        or (other.axes_from and other.axes_from == record.manifest)
+        for other, _ in runs
     )
 
 

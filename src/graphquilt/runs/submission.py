@@ -432,7 +432,6 @@ class Submitter:
             )
         if request.export and (census := promotion.census(self._ledger, record)):
             require_relation(request.export, census.edges)  # A driver that is under way does not ask again.
-        self._ledger.note_old_rollback(request.run_id)
         while (stored := self._ledger.find(request.run_id)).record.is_resumable:
             stored = stored._replace(record=self._with_whole_snapshot(stored.record, source))
             stored = stored._replace(record=_with_economies(stored.record, settings))
@@ -487,6 +486,7 @@ def continuing(ledger: Ledger, run: RunRecord, start: promotion.Start) -> Record
     changes = {
         "planned_rows": rows if abs(run.spec.snapshot.edge_rows - rows) <= _LAYOUT_SLACK * rows else None,
         "previous": previous.manifest,
+        "axes_from": previous.axes_from,
         "cache": None,
         # A sparse graph would otherwise be read under the wrong layout first, every night.
         "nodes": previous.spec.nodes,

@@ -28,7 +28,7 @@ _ITS_OWN_CATALOG: Final = (
 _FLAWS: Final = {
     "suspect": "is an old copy",
     "moved": "is from another host",
-    "outdated": "is of an earlier epoch or version",
+    "outdated": "is of an earlier epoch, or of 0.4 and needs `graphquilt upgrade`",
 }
 
 

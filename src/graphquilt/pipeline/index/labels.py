@@ -225,7 +225,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
             *codes_in(labels.relations_with_edges, [list(split.relations) for split in new]),
         ),
         night=Night.of(task),
-        last_axes=Axes.read(task.blobs, task.spec.previous, task.spec.lost)
+        last_axes=Axes.read(task.blobs, task.spec.axes_from or task.spec.previous, task.spec.lost)
         if task.spec.previous
         else NO_AXES,
         kept=KeptLabels(splits=splits, types=list(labels.types), relations=labels.relations_with_edges),

@@ -120,15 +120,20 @@ class Claim(Frozen):
     table: OfATable[TableOptions] = None
     groups: OfATable[str] = None
     dimensions: Dimensions = DIMENSION
+    axes: str = Field(default="", exclude_if=lambda digest: not digest)
+    """The digest of another run's manifest, if an upgrade has since had its vectors reduced by that."""
     has_run_column: bool = False
     """An export that version 0.4 or an earlier one began is finished without that column."""
     forgot: Annotated[bool, Field(exclude_if=lambda forgot: not forgot)] = False
     """Whether the run was trained from nothing, so that every vector has moved."""
 
     @classmethod
-    def of(cls, options: ExportOptions, *, run_id: str, digest: str, forgot: bool = False) -> Self:
+    def of(
+        cls, options: ExportOptions, *, run_id: str, digest: str, forgot: bool = False, axes: str = ""
+    ) -> Self:
         asked = options.model_dump(exclude={"place"})
-        return cls(run_id=run_id, digest=digest, has_run_column=True, forgot=forgot, **asked)
+        axes = axes if options.dimensions < DIMENSION else ""
+        return cls(run_id=run_id, digest=digest, has_run_column=True, forgot=forgot, axes=axes, **asked)
 
     @property
     def tag(self) -> str:
@@ -568,7 +573,8 @@ def prepare(options: ExportOptions, run_id: str) -> Claim | None:
     place.create()
     if found := find_claim(place):
         # The run may not have a digest yet. It is compared when the place is claimed.
-        require_same(place, found, Claim.of(options, run_id=run_id, digest=found.digest, forgot=found.forgot))
+        wanted = Claim.of(options, run_id=run_id, digest=found.digest, forgot=found.forgot, axes=found.axes)
+        require_same(place, found, wanted)
     return found
 
 

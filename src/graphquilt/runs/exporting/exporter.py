@@ -6,13 +6,11 @@ The leader itself never touches a place, so a coordinator needs no mount and no 
 import logging
 import time
 from collections.abc import Sequence
-from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from graphquilt.errors import (
     GraphquiltError,
-    UnknownRunError,
     UsageError,
     describe,
 )
@@ -49,13 +47,6 @@ def end_due(ledger: Ledger, blobs: Blobs, perform_all: "PerformAll", fence: int)
 
     def next_due() -> tuple[ExportRecord, RunRecord] | None:
         """Hours may have passed since the last. Tables come last, since each leader begins them anew."""
-        for export, run in exports.due():
-            with suppress(UnknownRunError):
-                ledger.note_old_rollback(run.id)
-                # If it went back to a run of the same input, only the succession shows a rollback of 0.3.
-                if export.with_run and run.id not in ledger.succession() and ledger.run(run.id).is_accepted:
-                    reason = "an earlier version did not record whether its run was rolled back"
-                    record(export, {"state": "left to the client", "reason": reason})
         due = [(export, run) for export, run in exports.due() if (export.key, export.requested) not in tried]
         return min(due, key=lambda each: each[0].options.table is not None, default=None)
 

@@ -60,7 +60,10 @@ class Writer:
         self._run = run
         self._perform_all = perform_all
         self._manifest = run.manifest
-        self._claim = Claim.of(export.options, run_id=run.id, digest=run.facts.digest, forgot=run.forgot)
+        axes = run.axes_from.digest if run.axes_from else ""
+        self._claim = Claim.of(
+            export.options, run_id=run.id, digest=run.facts.digest, forgot=run.forgot, axes=axes
+        )
         self._outputs = Outputs(ledger)
         self._key = output_key(secrets.token_hex(8))
         self._output = Output.of(
@@ -80,7 +83,7 @@ class Writer:
         table = TableJob.of(contents, self._output.place, claim, inputs) if inputs else None
         files: Sequence[formats.File | Given] = [given] if given else []
         if not (table or given):
-            files = formats.list_files(contents, self._manifest, claim, baseline)
+            files = formats.list_files(contents, self._run.axes, claim, baseline)
         try:
             self._begin()
             if may_claim:

@@ -10,7 +10,16 @@ import re
 from collections.abc import Collection, Iterable
 from typing import Final
 
-from graphquilt.storage.catalog.commit_log import CHECKPOINT, FENCE, FOLDER, Commit, Files, Names, State
+from graphquilt.storage.catalog.commit_log import (
+    CHECKPOINT,
+    FENCE,
+    FOLDER,
+    Commit,
+    Files,
+    Names,
+    State,
+    name_of,
+)
 from graphquilt.storage.catalog.versions import FORMAT, UNSTATED
 
 _NOTICE: Final = f"{FENCE}9-needs-format-"
@@ -44,6 +53,12 @@ _OBJECTS: Final = _objects()
 def format_of(names: Iterable[str]) -> int:
     """By a listing of the log's folder."""
     return max((int(match[1]) for name in names if (match := _NOTICE_NAME.fullmatch(name))), default=UNSTATED)
+
+
+def was_begun(files: Files) -> bool:
+    """Whether a release from 0.5 on has written to the log. Any one of the objects may have been lost."""
+    names = files.list(FOLDER, after=name_of(int(FENCE) - 2))
+    return format_of(names) > UNSTATED or not names.keys().isdisjoint(_OBJECTS)
 
 
 def stands(names: Collection[str]) -> bool:

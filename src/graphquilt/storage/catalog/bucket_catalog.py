@@ -159,6 +159,10 @@ class BucketCatalog:
             self._catch_up()
             return self._state
 
+    @property
+    def last_read(self) -> State:
+        return self._state
+
     def peek(self) -> State:
         """Like `latest`, but this writes nothing at all."""
         return BucketCatalog(ReadOnly(self._files)).latest()

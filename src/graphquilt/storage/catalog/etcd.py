@@ -17,8 +17,6 @@ FORMING: Final = "forming"
 
 Every commit since 0.4 depends on it. So it later holds the *bolt*, a format, and keeps older releases out.
 """
-PAST_THE_BOLT: Final = "?bolt"
-"""Added to a commit's route. etcd ignores it. A gateway of 0.4 declines, where it would have said "no"."""
 _BOLT: Final = b"format="
 _LASTING: Final = ("runs/", "receipts/", "graphs/", "identity")
 """The keys whose loss would undo something that a user was told. Any other is made again."""
@@ -64,11 +62,14 @@ class EtcdCatalog:
         return self._entries(reply).get(key)
 
     def scan(self, prefix: str) -> dict[str, Entry]:
+        return self._entries({"kvs": self._pairs(prefix)})
+
+    def _pairs(self, prefix: str) -> list[Json]:
         request: Json = {**key_span(self._prefix + prefix), "limit": _PAGE}
-        found: dict[str, Entry] = {}
+        found: list[Json] = []
         while True:
             page = self._read(request)
-            found |= self._entries(page)
+            found += page.get("kvs", ())
             if not page.get("more"):
                 return found
             after = as_text(b64decode(page["kvs"][-1]["key"]) + b"\0")
@@ -149,8 +150,7 @@ class EtcdCatalog:
         bolt = self._bolt = self._bolt_once_formed() if self._bolt is None else self._bolt
         while True:
             compare = [*request["compare"], *self._comparisons({FORMING: bolt})]
-            route = "kv/txn" + (PAST_THE_BOLT if bolt else "")
-            reply = self._members.call(route, request | {"compare": compare}, repeatable=False)
+            reply = self._members.call("kv/txn", request | {"compare": compare}, repeatable=False)
             revision = int(reply["header"]["revision"])
             if reply.get("succeeded"):
                 return revision
@@ -183,12 +183,13 @@ class EtcdCatalog:
     def _key(self, key: str) -> str:
         return as_text((self._prefix + key).encode())
 
-    def _entries(self, reply: Json) -> dict[str, Entry]:
+    def _name(self, pair: Json) -> str:
         """A key that is not UTF-8 is not ours, and must not stop us from reading the others."""
+        return b64decode(pair["key"]).decode(errors="backslashreplace").removeprefix(self._prefix)
+
+    def _entries(self, reply: Json) -> dict[str, Entry]:
         return {
-            b64decode(pair["key"]).decode(errors="backslashreplace").removeprefix(self._prefix): Entry(
-                b64decode(pair.get("value", "")), int(pair["mod_revision"])
-            )
+            self._name(pair): Entry(b64decode(pair.get("value", "")), int(pair["mod_revision"]))
             for pair in reply.get("kvs", ())
         }
 

@@ -7,6 +7,8 @@ the last generation may be deleted. So does its twin, `NAME.after.LAST`.
 
 The `restore` of 0.4 reads nothing of its target but pointers and fences. It stops at a generation that has
 no fence and several successors. So one that a later release writes to gets *decoys*, which we pass over.
+That of 0.5 passes over those too, and would follow a single other. So one leads it to a dead end, whose name
+its error then shows.
 """
 
 import re
@@ -26,7 +28,8 @@ FIRST: Final = ""
 FOLDER: Final = "restored"
 POINTERS: Final = "pointers"
 _FOLLOWS: Final = (".follows.", ".after.")
-_DECOYS: Final = tuple(f"{number}-keeps-older-releases-out" for number in range(3))
+_DECOYS: Final = tuple(f"{number}-keeps-older-releases-out" for number in range(6))
+_DEAD_END: Final = "9-a-newer-graphquilt-has-changed-this-home-so-upgrade-this-machine"
 _NAME: Final = re.compile(rb"[0-9]{8}-[0-9]{6}-[0-9a-f]{16}")
 
 
@@ -67,11 +70,13 @@ def lineage(home: Files) -> list[str]:
 def _successors(pointers: Iterable[str], generation: str) -> list[str]:
     parts = (name.partition(word) for name in pointers for word in _FOLLOWS)
     named = {later for later, follows, last in parts if follows and last == (generation or "first")}
-    return sorted(named.difference(_DECOYS))
+    return sorted(named.difference(_DECOYS, [_DEAD_END]))
 
 
 def keep_older_restores_out(home: Files, generation: str) -> None:
-    decoys = {f"{decoy}{_FOLLOWS[0]}{generation or 'first'}" for decoy in _DECOYS}
+    decoys = {f"{decoy}{_FOLLOWS[0]}{generation or 'first'}" for decoy in _DECOYS[:3]}
+    decoys |= {f"{_DEAD_END}{word}{generation or 'first'}" for word in _FOLLOWS}
+    decoys |= {f"{decoy}{_FOLLOWS[0]}{_DEAD_END}" for decoy in _DECOYS[3:]}
     log = f"{prefix_of(generation)}{commit_log.FOLDER}"
     if (missing := decoys - home.list(POINTERS).keys()) and home.list(log):  # Its mount may have gone.
         for name in sorted(missing):

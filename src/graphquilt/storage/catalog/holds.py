@@ -69,7 +69,7 @@ class Hold(Lease):
 
     def release(self) -> None:
         self.let_lapse()
-        with suppress(AccessDeniedError):  # A gateway of 0.4 refuses the proof that a newer one gave.
+        with suppress(AccessDeniedError):  # A newer release may have shut this one out.
             self.lasting.release()  # It goes first, or the hold would seem to have lapsed.
             super().release()
 
@@ -92,11 +92,8 @@ class Holds:
         hold = Hold(self._catalog, space)
         held = None
         try:
-            if live := self._commit(expect, {hold.live_key: b"1"}, hold.id):
-                try:
-                    held = self._commit(expect, {hold.key: b"1"}, hold.lasting.id)
-                except AccessDeniedError:  # A gateway of 0.4 allows only the short hold.
-                    held = live
+            if self._commit(expect, {hold.live_key: b"1"}, hold.id):
+                held = self._commit(expect, {hold.key: b"1"}, hold.lasting.id)
         finally:
             if held is None:
                 hold.release()

@@ -74,11 +74,12 @@ def no_catalog() -> str:
     return ""
 
 
-def catalog_identity(catalog: Catalog) -> str:
-    """The catalog's identity. One that has none yet, because it is new or was just upgraded, is given one."""
+def catalog_identity(catalog: Catalog, *beside: str) -> str:
+    """The catalog's identity. One that has none yet is given one, and these keys `beside` it."""
     while (entry := catalog.get(IDENTITY_KEY)) is None:
         with suppress(OutcomeUnknownError):
-            catalog.commit(expect={IDENTITY_KEY: ABSENT}, put={IDENTITY_KEY: secrets.token_hex(8).encode()})
+            put = {IDENTITY_KEY: secrets.token_hex(8).encode(), **dict.fromkeys(beside, b"1")}
+            catalog.commit(expect={IDENTITY_KEY: ABSENT}, put=put)
     return entry.value.decode()
 
 

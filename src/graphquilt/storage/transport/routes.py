@@ -26,7 +26,7 @@ from graphquilt.storage.blobs.parts import NOTHING, PartReader
 from graphquilt.storage.blobs.removal import Finder, sizes_in
 from graphquilt.storage.catalog.disk_list import OwnDisk
 from graphquilt.storage.catalog.ownership import IDENTITY_PATTERN, WrongOwnerError, check_epoch
-from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, OutdatedError, require_format
+from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, KnownFormat, OutdatedError, require_format
 from graphquilt.storage.formats import BlobRef, is_scratch
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.doubts import Doubts
@@ -97,7 +97,7 @@ class Store:
         self.warrants = Warrants()
         self.fill = fill
         self.own_catalog = own_catalog
-        self.own_format = own_format
+        self.own_format = KnownFormat(own_format) if own_format else None
         self.process = 0
         """Each process counts in a slot of its own, in memory that stays shared after the fork."""
         self._counts = {name: memoryview(mmap.mmap(-1, 8 * MAX_PROCESSES)).cast("Q") for name in _COUNTERS}
@@ -172,25 +172,28 @@ class _Answer:
         least_role = wire.READER if route in _READING_ROUTES else wire.WRITER
         if self._session.role not in (least_role, wire.WRITER):
             raise RefusalError(HTTPStatus.FORBIDDEN, f"{route} needs the certificate of a {least_role}")
-        stamp = self._disk.stamp
+        stamp, own = self._disk.stamp, self._store.own_format
         if headers.get(wire.STORE_HEADER, stamp.store) != stamp.store:
             raise RefusalError(HTTPStatus.MISDIRECTED_REQUEST, f"this address leads to {stamp.store}")
         if route in _READING_ROUTES or route == "CONNECT":
+            if own and route != "GET" and wire.STORE_HEADER in headers:
+                self._check_format(headers, own.lately)
             return
 
         catalog = self._catalog = headers.get(wire.CATALOG_HEADER, "")
         if not re.fullmatch(IDENTITY_PATTERN, catalog):
             raise WrongOwnerError(f"{route} needs the identity of a catalog")
-        if route in _DESTRUCTIVE_ROUTES:
-            self._check_format(headers.get(wire.FORMAT_HEADER, ""))
+        if own and route in _DESTRUCTIVE_ROUTES:
+            self._check_format(headers, own.now)
         self._check_owner(is_adoption=route == "/adopt")
 
-    def _check_format(self, stated: str) -> None:
-        """An older release cannot tell what a newer one's runs need."""
+    def _check_format(self, headers: dict[str, str], needed: Callable[[], int]) -> None:
+        """An older release cannot tell what a newer one's runs need, nor which of them may be read."""
+        stated = headers.get(wire.FORMAT_HEADER, "")
         theirs = int(stated) if re.fullmatch("[0-9]{1,6}", stated) else UNSTATED
         try:
-            if theirs < FORMAT and self._store.own_format:
-                require_format(self._store.own_format(), "the cluster", theirs)
+            if theirs < FORMAT:
+                require_format(needed(), "the cluster", theirs)
         except OutdatedError as error:
             raise RefusalError(HTTPStatus.FORBIDDEN, error) from error
         except (UnavailableError, AccessDeniedError) as error:

@@ -15,12 +15,10 @@ from typing import Final
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.catalog import ABSENT, CatalogDamagedError
 from graphquilt.storage.catalog.commit_log import CHECKPOINT, FOLDER, NotWrittenError, State, path_of
+from graphquilt.storage.catalog.folder_catalog import MARKS, NOTE, OLD_FILE
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, OF_A_HOME, Stamp
 
-FILE: Final = "catalog.sqlite"
-NOTE: Final = b"The catalog is in catalog/. This file keeps graphquilt 0.3, and earlier, out of this home.\n"
-MARKS: Final = f"{FOLDER}/readers"
 JUST_MOVED: Final = "moved"
 """The nonce of the checkpoint that a move writes."""
 
@@ -28,7 +26,7 @@ JUST_MOVED: Final = "moved"
 class OldCatalog:
     def __init__(self, home: Path) -> None:
         self._home = home
-        self._file = home / FILE
+        self._file = home / OLD_FILE
         self._files = FolderFiles(home)
 
     def exists(self) -> bool:
@@ -47,7 +45,7 @@ class OldCatalog:
 
         Version 0.4 could leave a frozen file beside the log, and end the log to give the catalog back.
         """
-        from graphquilt.storage.catalog import sqlite
+        from graphquilt.upgrade import sqlite
 
         has_log = log.revision != ABSENT and log.nonce != JUST_MOVED and not log.is_given_back
         try:
@@ -61,7 +59,7 @@ class OldCatalog:
             return None
         if has_log or state.revision < log.revision:  # It was put back, and 0.3 may have gone on with it.
             raise UsageError(
-                f"{self._home} has two catalogs, {FILE} of an earlier version and {FOLDER}/: "
+                f"{self._home} has two catalogs, {OLD_FILE} of an earlier version and {FOLDER}/: "
                 "move away the one that is out of date"
             )
         if is_frozen and not (self._home / MARKS).exists():  # That is made before the file is frozen.
@@ -76,7 +74,7 @@ class OldCatalog:
 
     def freeze(self, state: State) -> None:
         """`state` is what `state_unless_moved` gave."""
-        from graphquilt.storage.catalog import sqlite
+        from graphquilt.upgrade import sqlite
 
         if not all(os.access(path, os.W_OK, effective_ids=True) for path in (self._file, self._home)):
             raise AccessDeniedError(f"{self._file}: access is denied")
@@ -109,33 +107,35 @@ class OldCatalog:
         self.remove()
 
     def remove(self) -> None:
-        self._files.replace(FILE, NOTE)
+        self._files.replace(OLD_FILE, NOTE)
         self.tidy()
 
     def tidy(self) -> None:
         """With its write-ahead log beside it, SQLite would take the note for the catalog."""
         with suppress(UnavailableError, AccessDeniedError):
             if not self.exists():
-                self._files.delete([f"{FILE}-{part}" for part in ("wal", "shm", "open", "ballast")])
+                self._files.delete([f"{OLD_FILE}-{part}" for part in ("wal", "shm", "open", "ballast")])
 
     def retire(self) -> None:
         """The home was restored. Every earlier release fails at a folder of the file's name, and so begins no
         second catalog here, even if the first is deleted.
         """
         if self.exists():
-            from graphquilt.storage.catalog import sqlite
+            from graphquilt.upgrade import sqlite
 
             with suppress(NotWrittenError):  # It may be damaged.
                 sqlite.freeze(self._file)
             self.set_aside("replaced")
         with suppress(IsADirectoryError):
             self._file.unlink(missing_ok=True)
-        self._files.make_folder(FILE)
-        self._files.create(f"{FILE}/README", b"This folder keeps earlier releases out of a restored home.\n")
+        self._files.make_folder(OLD_FILE)
+        self._files.create(
+            f"{OLD_FILE}/README", b"This folder keeps earlier releases out of a restored home.\n"
+        )
 
     def set_aside(self, prefix: str) -> None:
         if self.exists():
-            for file in self._home.glob(f"{FILE}*"):
+            for file in self._home.glob(f"{OLD_FILE}*"):
                 file.rename(self._home / f"{prefix}-{file.name}")
 
 

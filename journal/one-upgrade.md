@@ -1,0 +1,32 @@
+# One upgrade, which moves and mends
+
+**The problem.** Seven open bugs came of old releases. Three needed a live 0.3 beside this version ([uc8](bug-uc8-older-releases-got-past-the-fence.md), [qc3](bug-qc3-a-reader-lost-its-run-in-a-folder-of-0-3.md), and a rolling upgrade in au4 and zb4). Three came of old *records* (rb8, yb4, qc4), which shutting out does not cure. Each had been patched where it showed: in the ledger, the exporter, the leader and the submission.
+
+**The rule.** A home of 0.4 or earlier is refused until `graphquilt upgrade`. One of 0.5 is converted as it is read, and mended by the first write. The command is the same two steps, shutting out and mending, so a kill between them leaves what looks like a home of 0.5.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where to mend | In each command: there are a dozen, and the next would forget. In the ledger: it reads one record at a time, and two mends need all | A wrapper around the catalog, which every command gets from its home. It edits JSON, so today's models can drop old fields |
+| How to know that it is done | By the format: a kill after the barrier would skip the mends. By looking each time: the hold on the next night would return after its `promote` | The key `mended`. It travels with every backup, so a restore needs no step of its own. A new catalog gets it with its identity |
+| One projection (qc4) | A new manifest: receipts, completions and specs name the old one. The matrix in the record: 87 kB in every task's spec for a night | The record names another run's manifest, and retention keeps that run meanwhile |
+| Rows that 0.3 rejected (yb4) | Counts of rows and nodes: their meaning changed between versions | Hold until one `promote`. Nothing that 0.3 stored can recognise those rows in other files |
+| The user's etcd (uc8) | Another prefix in `cluster.toml`: every machine needs the file, and the user's roles may not cover it | `catalog/` within the prefix. Clients follow by themselves, so 0.5 needs no command |
+| A client's write during a rolling upgrade | Shutting out at once stops a leader of 0.5 in mid-run. Not shutting out lets it ignore what was written | It waits while the leader's claim states an older format |
+
+**Raising the format was not enough to shut 0.5 out,** as [its entry](keeping-older-releases-out.md) had promised. Reading its code showed two ways in. Its `restore` reads only the pointers, and passes over the decoys that it knows, so five more lead it to a dead end. In a cluster its readers take a refused hold for a lack of rights, and read on, so the stores now refuse their reads. The first dead end began with a letter, and a folder lists only names that begin with a digit.
+
+**Left.** Two runs of 0.5 that took different axes keep them, if the runs of 0.4 that they continued are gone. An export of changes between them is refused. A run that 0.3 rolled back to the same input stays unmarked if it is over fifty runs old and has no open export, since 0.4 trimmed its list of runs. A plain `rollback` still asks for a name there.
+
+## Tests that were replaced
+
+| Gone | Its successor |
+|---|---|
+| `test_the_first_change_shuts_every_older_release_out` | `test_the_upgrade_shuts_every_older_release_out`, and `test_the_first_change_shuts_out_the_readers_writers_and_deleters_of_0_5` |
+| `test_cluster_up_upgrades_a_cluster_of_an_earlier_version`, and the one for bare machines | `test_a_stopped_cluster_of_an_earlier_version_is_upgraded_whole`, `test_machines_of_an_earlier_version_wait_for_the_upgrade_and_may_gain_a_member` |
+| `test_the_older_release_is_shut_out_only_once_the_members_have_been_upgraded` | `test_0_5_is_shut_out_only_once_the_members_have_been_upgraded_and_then_reads_nothing`, with every node of the real release |
+| `test_a_night_does_not_write_the_export_of_a_run_that_0_3_rolled_back` | `test_a_retry_exports_no_run_that_0_3_rolled_back_to_the_same_input`, which asserts both kinds of rollback |
+| `test_a_leader_clears_the_current_run_if_an_earlier_version_returned_to_it` | `test_a_run_that_0_3_returned_to_is_no_longer_rolled_back` |
+| Four in `test_catalogs_of_0_3.py` of reading or writing an unmoved catalog, and the reads in three more | `test_readers_and_writers_leave_the_catalog_to_the_old_version_until_the_upgrade`. The rest there give the command in place of a first write |
+| Two of readers and gateways of 0.4 beside this version's | `test_a_cluster_with_refreshes_and_a_stored_graph_opens_whole_and_is_continued`, which sees such a cluster refused |
+
+The tests that readers shut nobody out, and that a driver is left to end, now use a home of 0.5. A reader that gives no proof for another's hold is now refused, where it was ignored for the sake of 0.4.

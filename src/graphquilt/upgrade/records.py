@@ -1,0 +1,167 @@
+"""Mends what earlier releases recorded about runs. It edits their JSON, so today's models may move on.
+
+Each mend changes nothing that it has mended already, so the work can be interrupted at any commit.
+"""
+
+import json
+from collections.abc import Iterator
+from contextlib import suppress
+from copy import deepcopy
+from typing import Any, Final, NamedTuple, TypeAlias
+
+from graphquilt.errors import RefusedError
+from graphquilt.storage.catalog import ABSENT, Catalog, value_of
+from graphquilt.storage.catalog.versions import MENDED
+
+Json: TypeAlias = dict[str, Any]
+
+DOUBT: Final = "doubt"
+"""While this key is there, a night may have rows that a rollback rejected, and nothing could tell."""
+IN_DOUBT: Final = (
+    "version 0.3 kept no checksum of the rows that a rollback rejected, so these could be the same: "
+    "if they are not, promote the run, which ends this check"
+)
+CONCERNED: Final = ("runs/", "queue/", DOUBT)
+"""No other key is ever mended."""
+_LAST_CODE_OF_0_4: Final = 109
+_SAVED: Final = "/saved"
+_BEYOND_FLOATS: Final = 2**1100
+"""Once a run had a saved partition, version 0.4 added these to its key in the queue and to its `nodes`."""
+_SURELY_LISTED: Final = 50
+"""Up to 0.4 the succession had only the last hundred runs, of which a few may have been promoted late."""
+
+
+class Mend(NamedTuple):
+    value: bytes | None
+    """None if the key goes."""
+    revision: int
+
+
+def mend(catalog: Catalog) -> bool:
+    """Returns whether that was still to be done. Earlier releases must have been shut out."""
+    was_due = False
+    while catalog.get(MENDED) is None:
+        was_due = True
+        for key, (value, revision) in (mends := find_mends(catalog)).items():
+            expect = {key: revision, MENDED: ABSENT}
+            if value is None:
+                catalog.commit(expect=expect, delete=[key])
+            else:
+                catalog.commit(expect=expect, put={key: value})
+        if not mends:
+            catalog.commit(expect={MENDED: ABSENT}, put={MENDED: b"1"})
+    return was_due
+
+
+def find_mends(catalog: Catalog) -> dict[str, Mend]:
+    stored = catalog.scan("runs/")
+    were = {key: run for key, entry in stored.items() if (run := _parsed(entry.value)) and "spec" in run}
+    runs = {key.removeprefix("runs/"): deepcopy(run) for key, run in were.items()}
+    for run in runs.values():
+        if (nodes := run["spec"].get("nodes") or 0) >= _BEYOND_FLOATS:
+            run["spec"]["nodes"] = nodes - _BEYOND_FLOATS or None
+    rejected = {key.removeprefix("rejected/") for key in catalog.scan("rejected/")}
+    _record_rollbacks(catalog, runs, rejected)
+    _share_axes(runs, current=value_of(catalog, "current").decode())
+    mends = {
+        key: Mend(json.dumps(run, separators=(",", ":")).encode(), stored[key].revision)
+        for key, was in were.items()
+        if (run := runs[key.removeprefix("runs/")]) != was
+    }
+    if rejected and catalog.get(DOUBT) is None and not rejected.isdisjoint(_without_checksum(catalog, runs)):
+        mends[DOUBT] = Mend(b"1", ABSENT)
+    queue = catalog.scan("queue/")
+    for key, entry in queue.items():
+        if (plain := key.removesuffix(_SAVED)) not in (key, "queue"):
+            if plain not in queue:
+                mends[plain] = Mend(b"1", ABSENT)
+            mends[key] = Mend(None, entry.revision)
+    return mends
+
+
+def _parsed(value: bytes) -> Json:
+    """A damaged record is left as it is."""
+    with suppress(ValueError):
+        if isinstance(record := json.loads(value), dict):
+            return record
+    return {}
+
+
+def _record_rollbacks(catalog: Catalog, runs: dict[str, Json], rejected: set[str]) -> None:
+    """A rollback of 0.3 neither marked the runs that it left, nor cleared its target."""
+    succession = {*value_of(catalog, "succession").decode().split(), value_of(catalog, "current").decode()}
+    begun, last_rollback = (int(value_of(catalog, key, b"0")) for key in ("order", "rollback"))
+    for run_id, run in runs.items():
+        if run["state"] != "published":
+            continue
+        if run_id in succession:
+            if run.get("rolled_back"):
+                run.update(rolled_back=False, exit_code=0)
+        elif run["order"] <= last_rollback and not run.get("rolled_back"):
+            is_recent = begun - run["order"] < _SURELY_LISTED
+            if is_recent or _fingerprint(run) in rejected or _awaits_its_export(catalog, run):
+                run.update(rolled_back=True, exit_code=RefusedError.exit_code)
+
+
+def _awaits_its_export(catalog: Catalog, run: Json) -> bool:
+    """Whether or not such a run was rolled back, it is far too old to be exported unasked."""
+    export = _parsed(value_of(catalog, f"exports/{run['space']}/run"))
+    return bool(export) and export.get("state") != "complete"
+
+
+def _fingerprint(run: Json) -> str:
+    return str(run["spec"]["snapshot"]["fingerprint"])
+
+
+def _without_checksum(catalog: Catalog, runs: dict[str, Json]) -> Iterator[str]:
+    """The fingerprints of the inputs that are known by their files alone, and not by their rows."""
+    for run in runs.values():
+        if run.get("facts") and not (run["facts"].get("census") or {}).get("checksum"):
+            yield _fingerprint(run)
+    for key, entry in catalog.scan("past/").items():
+        past = _parsed(entry.value)
+        if key.removeprefix("past/") not in runs and past.get("published", True) and not past.get("rows"):
+            yield past.get("fingerprint", "")
+
+
+def _share_axes(runs: dict[str, Json], current: str) -> None:
+    """Up to 0.4 a run had no axes. Each was fitted its own, which the runs of 0.5 that continued it took.
+
+    So each space now goes by one run's: the current one's, or else its latest's. That run is kept meanwhile.
+    """
+
+    def source(run: Json) -> Json | None:
+        """The run of 0.4 to which its axes were fitted, if that is still known."""
+        while not _has_no_axes(run):
+            if not (_follows_on(run) and run.get("continues") in runs):
+                return None
+            run = runs[run["continues"]]
+        return run
+
+    leads_to = {run["space"]: run.get("continued_lineage") for run in runs.values() if _follows_on(run)}
+
+    def space_of(run: Json) -> str:
+        space: str = run["space"]
+        while earlier := leads_to.get(space):
+            space = earlier
+        return space
+
+    complete = [run for run in runs.values() if run.get("manifest") and not run.get("retired")]
+    complete.sort(key=lambda run: (run["id"] == current, not run.get("axes_from"), run["order"]))
+    lenders = {space_of(run): run for run in complete}
+    for run in complete:
+        lender = lenders[space_of(run)]
+        if source(run) not in (None, source(lender)) and not lender.get("axes_from"):
+            run.setdefault("axes_from", lender["manifest"])
+    for run in runs.values():
+        if not run.get("manifest") and (axes := runs.get(run.get("continues", ""), {}).get("axes_from")):
+            run["spec"]["axes_from"] = axes
+
+
+def _has_no_axes(run: Json) -> bool:
+    return bool(run["code_version"].isdecimal() and int(run["code_version"]) <= _LAST_CODE_OF_0_4)
+
+
+def _follows_on(run: Json) -> bool:
+    """Whether its vectors are comparable with those of the run that it continues."""
+    return bool(run["spec"].get("previous")) and (run.get("facts") or {}).get("drift") is not None
