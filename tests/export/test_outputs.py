@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
+from base64 import b64decode, b64encode
 
 import pytest
 from typer.testing import CliRunner
@@ -14,6 +15,7 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt import UsageError
 from graphquilt.cli import app
+from graphquilt.cluster.backup import Backup, Key
 from graphquilt.published.export import places
 from graphquilt.runs import retention
 from graphquilt.runs.exporting import outputs
@@ -180,3 +182,20 @@ def test_the_records_of_version_0_5_are_understood(fleet, tmp_path, is_complete)
         fleet.ledger.roll_back("tue")
         fleet.end_due()
         assert latest(fleet) == str(place)
+
+
+def test_a_clusters_restore_keeps_the_writers_of_both_catalogs(fleet, tmp_path):
+    def dump(**values):
+        encoded = [
+            [b64encode(text).decode() for text in (key.encode(), value)] for key, value in values.items()
+        ]
+        return Backup(keys=tuple(Key(1, name, value, 0) for name, value in encoded))
+
+    export = fleet.request("mon", tmp_path / "place")
+    later = outputs.Output.of(export, place="/later", claimed=1).model_dump_json().encode()
+    restored = dump(**export.entry()).with_holds_of(dump(**{"outputs/later": later}))
+    kept = restored.with_exports_left_to_clients().values("outputs/").values()
+    found = [json.loads(b64decode(value)) for value in kept]
+    assert {each["place"]: each["state"] for each in found} == dict.fromkeys(
+        ["/later", f"{tmp_path}/place"], "marking"
+    )
