@@ -9,3 +9,5 @@
 **The fix.** None was tried.
 
 **The test** is the expected failure `test_a_member_that_is_upgraded_alone_can_start_from_its_disk`.
+
+**Since 0.6,** [one upgrade](one-upgrade.md) settles this.

@@ -11,3 +11,5 @@
 To move the catalog would stop the nights of 0.3. To refuse the reader would leave an old folder unreadable until someone writes to it. The upgrade steps say to stop those nights first.
 
 **Test.** `test_a_reader_holds_its_run_where_0_3_looks`, which is expected to fail.
+
+**Since 0.6,** [one upgrade](one-upgrade.md) settles this.

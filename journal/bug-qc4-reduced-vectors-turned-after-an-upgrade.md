@@ -9,3 +9,5 @@
 **Why it is open.** It was found late, and no fix was built. To fit the older runs alike needs an ancestor that retention may have deleted, and would change exports that were already made. Left to try: let a run that continues one without axes take those of the latest run in the same space that has some. That changes a run's spec.
 
 **Test.** `test_runs_of_0_4_that_continue_each_other_have_one_projection`, which is expected to fail.
+
+**Since 0.6,** [one upgrade](one-upgrade.md) settles this.

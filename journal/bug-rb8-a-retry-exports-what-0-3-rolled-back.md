@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `tests/known_bugs/test_rollbacks_by_0_3.py`, which is expected to fail.
+
+**Since 0.6,** [one upgrade](one-upgrade.md) settles this.

@@ -15,3 +15,5 @@ Another CA for etcd was rejected: it would take a restart of every member at the
 **Cost.** One listing before a process's first write, and one read in each checkup. Late 0.4 now calls the fence damaged, which is a poor message. So do the builds of 0.5 from before this fix. `cluster backup` of 0.4 fails after the bolt.
 
 **Tests,** with the real releases: `test_the_restore_of_0_4_does_not_switch_an_upgraded_home`, `test_the_cluster_restore_of_0_4_halts_no_member`, `test_a_client_that_calls_etcd_itself_commits_nothing_after_the_bolt`.
+
+**Since 0.6,** [one upgrade](one-upgrade.md) settles this.

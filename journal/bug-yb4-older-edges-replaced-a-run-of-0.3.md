@@ -13,3 +13,5 @@
 **Still open.** Rows that 0.3 rolled back pass if their files were written again. There is no checksum to know them by. We did not try to compare them with what is kept of the rejected run.
 
 **The test** is `test_older_edges_are_held_though_the_current_run_is_of_0_3_and_recorded_no_end`.
+
+**Since 0.6,** [one upgrade](one-upgrade.md) settles this.

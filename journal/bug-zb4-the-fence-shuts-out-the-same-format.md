@@ -9,3 +9,5 @@
 **It stays open, and no fix was built.** Fencing only from a new format on would shut 0.5.0 out of every home, and leave etcd open to 0.3 until then. The changelog says which machines to upgrade first.
 
 **The test** is the expected failure `test_a_format_that_an_earlier_build_stated_raises_no_fence`.
+
+**Since 0.6,** [one upgrade](one-upgrade.md) settles this.

@@ -24,9 +24,9 @@
 | `test_the_first_change_shuts_every_older_release_out` | `test_the_upgrade_shuts_every_older_release_out`, and `test_the_first_change_shuts_out_the_readers_writers_and_deleters_of_0_5` |
 | `test_cluster_up_upgrades_a_cluster_of_an_earlier_version`, and the one for bare machines | `test_a_stopped_cluster_of_an_earlier_version_is_upgraded_whole`, `test_machines_of_an_earlier_version_wait_for_the_upgrade_and_may_gain_a_member` |
 | `test_the_older_release_is_shut_out_only_once_the_members_have_been_upgraded` | `test_0_5_is_shut_out_only_once_the_members_have_been_upgraded_and_then_reads_nothing`, with every node of the real release |
-| `test_a_night_does_not_write_the_export_of_a_run_that_0_3_rolled_back` | `test_a_retry_exports_no_run_that_0_3_rolled_back_to_the_same_input`, which asserts both kinds of rollback |
+| `test_a_night_does_not_write_the_export_of_a_run_that_0_3_rolled_back` | `test_a_retry_exports_no_run_that_0_3_rolled_back_to_the_same_input`, in which the real 0.3 leaves both kinds of rollback, and a night comes first |
 | `test_a_leader_clears_the_current_run_if_an_earlier_version_returned_to_it` | `test_a_run_that_0_3_returned_to_is_no_longer_rolled_back` |
 | Four in `test_catalogs_of_0_3.py` of reading or writing an unmoved catalog, and the reads in three more | `test_readers_and_writers_leave_the_catalog_to_the_old_version_until_the_upgrade`. The rest there give the command in place of a first write |
 | Two of readers and gateways of 0.4 beside this version's | `test_a_cluster_with_refreshes_and_a_stored_graph_opens_whole_and_is_continued`, which sees such a cluster refused |
 
-The tests that readers shut nobody out, and that a driver is left to end, now use a home of 0.5. A reader that gives no proof for another's hold is now refused, where it was ignored for the sake of 0.4.
+The tests that readers shut nobody out, and that a driver is left to end, now use a home of 0.5. A reader that gives no proof for another's hold is now refused, where it was ignored for the sake of 0.4. The hand-made request of `test_a_sweep_whose_sender_is_paused_halfway_takes_nothing_of_the_next_epoch` now states its format, as every client does: a new catalog has one from its founding, so the request was refused as 0.4's before it could be paused.

@@ -23,6 +23,7 @@ from graphquilt.runs.patience import patiently
 from graphquilt.runs.retention import _sweep_orphans
 from graphquilt.storage.catalog.holds import Holds
 from graphquilt.storage.catalog.ownership import Epoch
+from graphquilt.storage.catalog.versions import FORMAT
 from graphquilt.storage.transport import wire
 from support.services import flip_in_place
 from tests.cluster.epochs import (
@@ -210,6 +211,7 @@ def test_a_sweep_whose_sender_is_paused_halfway_takes_nothing_of_the_next_epoch(
         for sweep in sweeps:
             sweep.putrequest("POST", "/sweep")
             sweep.putheader(wire.CATALOG_HEADER, catalog.home.catalog_identity())
+            sweep.putheader(wire.FORMAT_HEADER, FORMAT)
             sweep.putheader("Content-Length", len(body))
             sweep.endheaders()
         restore(catalog.home)

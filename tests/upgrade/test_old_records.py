@@ -3,6 +3,8 @@
 import json
 import os
 import shutil
+import sqlite3
+from contextlib import closing
 from itertools import count
 from pathlib import Path
 
@@ -37,14 +39,20 @@ def given(release, home, *words):
 
 @pytest.fixture(scope="module")
 def made_by_0_3(tmp_path_factory):
-    """It rolled back `wreck`, and then `again`, which had the input of `sound` and awaits its export."""
+    """It rolled back `wreck`, and then `again`, which had the input of `sound`. Both await their exports."""
     folder = tmp_path_factory.mktemp("old")
     old, home = Release("0.3", folder), folder / "home"
     sound, wreck = write_edges(folder / "sound.csv"), write_edges(folder / "wreck.csv", 3)
     given(old, home, "run", sound, "--run-id", "sound", *QUICKLY)
     for graph, run_id in ((wreck, "wreck"), (sound, "again")):
-        given(old, home, "run", graph, "--run-id", run_id, *QUICKLY)
+        words = "run", graph, "--run-id", run_id, "--export", folder / f"export-{run_id}", *QUICKLY
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("GRAPHQUILT_CRASH_AT", "after-publication")
+            assert old.command(home, *words)[0] == -9
         given(old, home, "rollback", "sound")
+    (home / "graphquilt.toml").write_text("keep_runs = 9\n")
+    with closing(sqlite3.connect(home / "catalog.sqlite", isolation_level=None)) as db:
+        db.execute("UPDATE leases SET ends = 0")  # The killed commands' would take two minutes to end.
     return folder
 
 
@@ -75,6 +83,8 @@ def rolled_back(home):
 def test_a_retry_exports_no_run_that_0_3_rolled_back_to_the_same_input(made_by_0_3, reached, tmp_path):
     home, place = reached(made_by_0_3 / "home"), tmp_path / "place"
     assert rolled_back(home) == ["wreck", "again"]
+    graphquilt.embed(made_by_0_3 / "sound.csv", home, promote=False, **QUIETLY).close()
+    assert not list(made_by_0_3.glob("export-*/*.parquet"))
     retry = "run", made_by_0_3 / "sound.csv", "--run-id", "again", "--export", place, *QUICKLY
     with pytest.raises(AssertionError, match="run again was rolled back"):
         command(home, *retry)
