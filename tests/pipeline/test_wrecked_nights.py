@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
+from graphquilt import Table
 from graphquilt.pipeline.layout import layout
 from graphquilt.runs.checks import concerns
 from graphquilt.settings import CheckSettings
@@ -321,23 +322,29 @@ def test_a_log_that_grows_may_not_lose_many_rows_though_its_edges_recur(tmp_path
     assert "edges of relation 'bought' fell" in judge_the_last(tmp_path, nights)
 
 
-@pytest.mark.parametrize(("first", "is_held"), [(3500, False), (4250, True)])
-def test_a_log_that_keeps_a_very_old_row_may_be_trimmed_by_a_fifth(tmp_path, first, is_held):
+TRIMS = pytest.mark.parametrize(
+    ("first", "keep", "is_held"), [(3500, "20d", False), (4250, "20d", True), (4250, None, True)]
+)
+
+
+@TRIMS
+def test_a_log_that_keeps_a_very_old_row_may_be_trimmed_to_its_keep(tmp_path, first, keep, is_held):
     """A larger trim is also the loss of its oldest files."""
     orders = shop_rows(9000, "bought")
     windows = [*(orders[2500 : 250 * day] for day in range(30, 34)), orders[first : 250 * 34]]
-    nights = ([pa.concat_tables([orders[:1], each])] for each in windows)
+    nights = ([Table(pa.concat_tables([orders[:1], each]), keep=keep)] for each in windows)
     assert bool(judge_the_last(tmp_path, nights)) == is_held
 
 
 @pytest.mark.parametrize("rows", [1750, 500], ids=["four tables", "twelve"])
-@pytest.mark.parametrize(("first", "is_held"), [(3500, False), (4250, True)])
-def test_so_may_one_that_has_a_table_for_each_period(tmp_path, rows, first, is_held):
+@TRIMS
+def test_so_may_one_that_has_a_table_for_each_period(tmp_path, rows, first, keep, is_held):
     orders = shop_rows(9000, "bought")
 
     def tables(first, stop):
         oldest, *others = (orders[at : min(at + rows, stop)] for at in range(first, stop, rows))
-        return [pa.concat_tables([orders[:1], oldest]), *others]
+        declared = {"feed": "orders", "keep": keep} if keep else {}
+        return [Table(each, **declared) for each in (pa.concat_tables([orders[:1], oldest]), *others)]
 
     nights = [*(tables(2500, 250 * day) for day in range(30, 34)), tables(first, 250 * 34)]
     assert bool(judge_the_last(tmp_path, nights)) == is_held

@@ -43,3 +43,8 @@ class Chain:
     def held(self, *nights):
         """For each night, which is a list of tables, whether it is held."""
         return [bool(self.night(*tables)) for tables in nights]
+
+
+def sample_few(monkeypatch, of_a_day=256):
+    """Only a part of each day is then sampled, as in a large graph."""
+    monkeypatch.setattr("graphquilt.checks.counts._MOST_OF_A_DAY", of_a_day)

@@ -1,6 +1,7 @@
 import pytest
 
-from graphquilt.pipeline.facts import Census, DistinctEdges, Log, Renamed, Survivors
+from graphquilt.checks.findings import Log
+from graphquilt.pipeline.facts import Census, DistinctEdges, Renamed, Survivors
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings
 

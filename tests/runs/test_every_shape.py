@@ -8,7 +8,7 @@ import pytest
 
 from graphquilt.runs.dates import DAY
 from support.nights import figures
-from tests.runs.chain import Chain
+from tests.runs.chain import Chain, sample_few
 from tests.runs.test_wrecks_and_sound_changes import BOTH_KINDS, FIRST_DAY, edges, purchases, since
 
 TODAY = 8
@@ -74,7 +74,7 @@ def test_every_wreck_is_held_for_its_cause_and_no_sound_change_is(
     tmp_path, monkeypatch, shape, log, continuation
 ):
     monkeypatch.setattr("graphquilt.pipeline.index.distinct._SAMPLED_ROWS", 300)
-    monkeypatch.setattr("graphquilt.pipeline.index.row_sample._ROWS_OF_A_RELATION", 4000)
+    sample_few(monkeypatch, 512)
     chain = Chain(tmp_path)
 
     def night(rows, days):

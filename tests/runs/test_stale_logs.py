@@ -17,7 +17,7 @@ from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.method.recency import DAY
 from graphquilt.pipeline.facts import Census
-from graphquilt.pipeline.index import row_sample
+from graphquilt.pipeline.index import dated
 from graphquilt.pipeline.index.labels import list_labels
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings, InputSettings, RunSettings
@@ -79,8 +79,8 @@ class Shop:
         self.clicks = self.rows(2000, 70, 100)
         self.believed = iter(())
         """Until when each run believes dates. By default only the placeholders are strays."""
-        self.states = []
-        """The places of the tables that are declared to be states."""
+        self.declared = {}
+        """By the place of a table."""
 
     def pick(self, *choices):
         return choices[self.random.integers(len(choices))]
@@ -102,12 +102,12 @@ class Shop:
         return log.between(int(day) - self.window, int(day))
 
     def compared(self, now, tables, blobs, last_sample=None):
-        """A run as far as "compare_rows". Only a part of a log's rows is sampled, as in a large one."""
+        """A run as far as "compare_days". Only a part of a log's rows is sampled, as in a large one."""
         undated = Feed(np.arange(self.placeholders) % 100, np.full(self.placeholders, self.placeholder))
         named = [("clicked", self.clicks.between(0, now)), ("bought", tables[0] + undated)]
         named += [("bought", table) for table in tables[1:]]
         graph = [
-            Table(feed.table(relation), kind="state" if place - 1 in self.states else "log")
+            Table(feed.table(relation), **self.declared.get(place - 1, {}))
             for place, (relation, feed) in enumerate(named)
             if len(feed.times)
         ]
@@ -115,12 +115,12 @@ class Shop:
         end = max(int(feed.times[feed.times < believed].max(initial=0)) for _, feed in named)
         with (
             patch("graphquilt.inputs.splits.split_rows", lambda rows: rows // self.splits + 1),
-            patch.object(row_sample, "_ROWS_OF_A_RELATION", 2000),
-            patch.object(row_sample, "_last_blob", lambda _: last_sample),
+            patch("graphquilt.checks.counts._MOST_OF_A_DAY", 256),
+            patch.object(dated, "_last_blob", lambda _: last_sample),
         ):
             snapshot = take_snapshot(graph, blobs, "input", InputSettings())
             done = Run(RunSpec(snapshot=snapshot, settings=RunSettings()), blobs)
-            for step in ("parse", "list_labels", "sample_rows", "compare_rows"):
+            for step in ("parse", "list_labels", "compare_days"):
                 work = partial(labels_that_end, end) if step == "list_labels" else None
                 done.results[step] = [done.perform(step, at, work) for at in range(done.steps[step].tasks)]
         return done
@@ -130,9 +130,9 @@ class Shop:
         last = TODAY + 0.99 - self.random.random() / self.runs_a_day * 0.9
         with tempfile.TemporaryDirectory() as folder:
             blobs = FolderBlobs(folder)
-            sample = self.compared(last, usual(last), blobs).results["compare_rows"][0].blobs["sample"]
+            sample = self.compared(last, usual(last), blobs).results["compare_days"][0].blobs["counts"]
             done = self.compared(last + 1 / self.runs_a_day, tonight, blobs, sample)
-            overlaps = done.output("compare_rows", 0, "findings").overlaps
+            overlaps = done.output("compare_days", 0, "findings").overlaps
         counts = Census(nodes={}, edges={"clicked": 1, "bought": 1})
         ours = counts.model_copy(update={"overlaps": overlaps})
         return bool(concerns(Figures(1, ours), Figures(1, counts), CheckSettings()))
@@ -390,6 +390,7 @@ def a_sale_ends_beside_a_feed_that_comes_late(shop):
 def the_tables_of_some_days_are_joined_or_dropped(shop):
     web, app = shop.log(), shop.log()
     others = shop.pick([], [shop.rows(300, 0, 10)])
+    shop.declared = {place: {"feed": "web", "keep": "1d"} for place in range(1, 6)}
 
     def tables(today, bounds):
         days = [web.between(today - since, today - until) for since, until in pairwise(bounds)]
@@ -474,7 +475,8 @@ def a_nights_wrong_dates_end(shop):
 def the_zone_of_a_table_is_corrected(shop):
     shop.runs = max(shop.runs, 2)
     table = shop.log().between(0, shop.pick(30, 76))
-    return shop.holds(lambda _: [table.later(0.4)], [table])
+    ahead = -0.4 if shop.is_dated_by_the_day else 0.4  # Times that stay within their day may change.
+    return shop.holds(lambda _: [table.later(ahead)], [table])
 
 
 OUTDATED = [
@@ -542,7 +544,7 @@ def test_a_sale_may_end_only_in_a_table_that_is_declared_a_state(scene, offers):
     """Without its newest batch, the table is also an old copy of itself."""
     for seed in range(VARIATIONS):
         declared = Shop(seed)
-        declared.states = [offers]
+        declared.declared = {offers: {"kind": "state"}}
         assert (scene(Shop(seed)), scene(declared)) == (True, False), seed
 
 

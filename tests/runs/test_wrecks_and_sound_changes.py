@@ -7,12 +7,13 @@ import pyarrow as pa
 import pytest
 
 from graphquilt import Table
-from graphquilt.pipeline.facts import Foreseen, Log
+from graphquilt.checks.findings import Log
+from graphquilt.pipeline.facts import Foreseen
 from graphquilt.runs.dates import DAY
 from graphquilt.settings import CheckSettings
 from support.nights import figures, shuffled
 from support.shapes import edge_table
-from tests.runs.chain import Chain
+from tests.runs.chain import Chain, sample_few
 from tests.runs.nights import FULL, ending, on
 
 FIRST_DAY = 19_700
@@ -64,33 +65,34 @@ def test_a_lost_day_has_not_expired_unless_the_window_has_passed_it(chain, befor
 
 
 def test_a_lost_day_is_held_though_the_sample_has_none_of_the_few_rows_before_it(chain, monkeypatch):
-    monkeypatch.setattr("graphquilt.pipeline.index.row_sample._ROWS_OF_A_RELATION", 300)
+    sample_few(monkeypatch)
     assert not chain.night(log([3, 5000, *[1000] * 4]))
     assert "edges of relation 'bought' fell" in chain.night(log([3, 0, *[1000] * 5]))
     assert not chain.night(log([0, 0, *[1000] * 5]))
 
 
-@pytest.mark.parametrize("sampled", [2000, 16_384])
+@pytest.mark.parametrize("is_sampled", [True, False])
 @pytest.mark.parametrize(("start", "by_day"), [(2, False), (2, True), (2.3, False), (7, False), (7, True)])
-def test_a_day_that_is_lost_in_the_midst_of_a_long_log_is_held(chain, monkeypatch, sampled, start, by_day):
-    monkeypatch.setattr("graphquilt.pipeline.index.row_sample._ROWS_OF_A_RELATION", sampled)
+def test_a_day_that_is_lost_in_the_midst_of_a_long_log_is_held(chain, monkeypatch, is_sampled, start, by_day):
+    if is_sampled:
+        sample_few(monkeypatch)
     open_days = (purchases(day, 400) for day in range(30) if day % 7 < 5)
     shoppers, products, days = map(np.concatenate, zip(*open_days, strict=True))
     rows = edges(shoppers, products, days // 1 if by_day else days)
     assert not chain.night(rows.filter(days < 29))
-    assert "has lost its rows" in chain.night(rows.filter((days < start) | (days >= start + 1)))
+    assert "% of its rows" in chain.night(rows.filter((days < start) | (days >= start + 1)))
     assert not chain.night(rows)
 
 
 @pytest.mark.parametrize("kept", ["an import", "a few rows of each day"])
-def test_a_window_may_roll_in_a_table_that_keeps_older_rows_too(chain, kept):
+def test_a_declared_window_may_roll_in_a_table_that_keeps_older_rows_too(chain, kept):
     shoppers, products, days = map(
         np.concatenate, zip(*(purchases(day, 200) for day in range(60)), strict=True)
     )
     stays = days < 3 if kept == "an import" else np.random.default_rng(0).random(len(days)) < 0.02
     for today in range(54, 60):
         rows = edges(shoppers, products, days).filter((stays | (days >= today - 20)) & (days < today))
-        assert not chain.night(rows)
+        assert not chain.night(Table(rows, keep="20d"))
 
 
 @pytest.mark.parametrize("stores", [1, 5])
@@ -100,7 +102,7 @@ def test_a_lost_day_is_held_though_one_end_has_only_a_few_nodes(chain, stores, e
     ends[end] %= stores
     rows = edges(*ends, days)
     assert not chain.night(rows.filter(days < 14))
-    assert "has lost its rows" in chain.night(rows.filter(days // 1 != 3))
+    assert "has lost 100% of its rows" in chain.night(rows.filter(days // 1 != 3))
     assert not chain.night(rows.filter(days >= 1))
 
 
@@ -111,7 +113,7 @@ def test_a_lost_day_is_held_though_a_few_more_stores_have_since_opened(chain, st
     )
     rows = edges(shoppers, products % np.where(days < 11, 5, stores), days)
     assert not chain.night(rows.filter(days < 14))
-    assert "has lost its rows" in chain.night(rows.filter(days // 1 != 3))
+    assert "has lost 100% of its rows" in chain.night(rows.filter(days // 1 != 3))
 
 
 def test_one_of_five_buyers_may_be_erased_though_two_old_days_were_theirs(chain):
@@ -126,14 +128,14 @@ def test_one_of_five_buyers_may_be_erased_though_two_old_days_were_theirs(chain)
 @pytest.mark.parametrize("lost", [3, 12])
 def test_lost_days_are_held_however_few_days_are_kept_before_them(chain, lost, eve):
     assert not chain.night(log([100, 100, eve] + [100] * 87))
-    assert "has lost its rows" in chain.night(log([100, 100, eve] + [0] * lost + [100] * (88 - lost)))
+    assert "has lost 100% of its rows" in chain.night(log([100, 100, eve] + [0] * lost + [100] * (88 - lost)))
 
 
 def test_an_old_day_that_comes_back_with_other_ids_at_both_ends_is_held(chain):
     shoppers, products, days = purchases(3, 300)
     assert not chain.night(log([300] * 14))
     wreck = [log([300] * 3 + [0] + [300] * 11), edges(shoppers + 1000, products + 1000, days)]
-    assert "has lost its rows" in chain.night(pa.concat_tables(wreck))
+    assert "has lost 100% of its pairs" in chain.night(pa.concat_tables(wreck))
 
 
 def test_an_erased_robot_may_have_had_all_the_rows_of_a_day(chain):
@@ -171,14 +173,17 @@ def test_a_rare_relation_has_stopped_only_once_its_silence_is_beyond_chance(nigh
     assert states == ["published"] * 3 + ["held"]
 
 
-def held_days(nights, tmp_path, tables_on, days, promoted=()):
-    """`tables_on` gives each table's rows by day. They are all of one relation."""
+def held_days(nights, tmp_path, tables_on, days, promoted=(), feeds=()):
+    """`tables_on` gives each table's rows by day. All are of one relation, and the `feeds` are one feed."""
     held = []
     for day in days:
         tables = [
-            pa.concat_tables(
-                edges(shoppers + 500 * place, products, times)
-                for shoppers, products, times in starmap(purchases, enumerate(rows_by_day))
+            Table(
+                pa.concat_tables(
+                    edges(shoppers + 500 * place, products, times)
+                    for shoppers, products, times in starmap(purchases, enumerate(rows_by_day))
+                ),
+                feed="web" if place in feeds else None,
             )
             for place, rows_by_day in enumerate(tables_on(day))
             if any(rows_by_day)
@@ -198,7 +203,7 @@ def test_a_feed_that_stops_beside_another_table_of_its_relation_is_held(nights, 
         return [300] * day, [rows] * ((day if day > 14 else min(day, 10)) - lag)
 
     assert held_days(nights, tmp_path, tables, range(9, 16)) == [13, 14]
-    assert "the feed of table 2 seems to have stopped" in nights.ledger.run("n13").reason
+    assert "table 2 seems to have stopped" in nights.ledger.run("n13").reason
 
 
 def test_a_table_may_stop_between_two_runs_and_one_promotion_closes_it(nights, tmp_path):
@@ -209,37 +214,40 @@ def test_a_table_may_stop_between_two_runs_and_one_promotion_closes_it(nights, t
 
 
 @pytest.mark.parametrize(
-    "tables",
+    ("tables", "feeds"),
     [
-        pytest.param(lambda day: ([300] * 9, [0] * 9 + [300] * (day - 9)), id="an archive"),
-        pytest.param(lambda day: ([300] * 9, [0] * 8 + [15] + [300] * (day - 9)), id="and late rows"),
-        pytest.param(lambda day: ([300] * day, [90] * 10, [0] * 10 + [90] * (day - 10)), id="a new month"),
-        pytest.param(lambda day: ([300] * day, [300] * 4), id="closed long ago"),
-        pytest.param(lambda day: ([300] * day, [300] * (day - 4)), id="always late"),
-        pytest.param(lambda day: ([300] * day, [1] * 10), id="rare"),
+        pytest.param(lambda day: ([300] * 9, [0] * 9 + [300] * (day - 9)), (0, 1), id="an archive"),
+        pytest.param(lambda day: ([300] * 9, [0] * 8 + [15] + [300] * (day - 9)), (0, 1), id="and late rows"),
+        pytest.param(
+            lambda day: ([300] * day, [90] * 10, [0] * 10 + [90] * (day - 10)), (1, 2), id="a month"
+        ),
+        pytest.param(lambda day: ([300] * day, [300] * 4), (), id="closed long ago"),
+        pytest.param(lambda day: ([300] * day, [300] * (day - 4)), (), id="always late"),
+        pytest.param(lambda day: ([300] * day, [1] * 10), (), id="rare"),
     ],
 )
-def test_a_table_that_is_no_stopped_feed_holds_nothing(nights, tmp_path, tables):
-    assert not held_days(nights, tmp_path, tables, range(10, 16))
+def test_a_table_that_is_no_stopped_feed_holds_nothing(nights, tmp_path, tables, feeds):
+    assert not held_days(nights, tmp_path, tables, range(10, 16), feeds=feeds)
 
 
-@pytest.mark.parametrize(("tables", "room"), [(17, 2048), (60, 2048), (17, 4)])
+@pytest.mark.parametrize(("tables", "room"), [(17, 1024), (60, 1024), (17, 4)])
 def test_a_stopped_table_is_held_however_many_run_beside_it(nights, tmp_path, monkeypatch, tables, room):
-    monkeypatch.setattr("graphquilt.pipeline.index.overlap._MOST_LOGS", room, raising=False)
+    monkeypatch.setattr("graphquilt.pipeline.index.dated._MOST_LOGS", room)
 
     def tables_on(day):
         return [*[[30] * day] * (tables - 1), [300] * 10]
 
     assert held_days(nights, tmp_path, tables_on, [10, 12, 13]) == [13]
-    assert f"the feed of table {tables} seems" in nights.ledger.run("n13").reason
+    assert f"table {tables} seems" in nights.ledger.run("n13").reason
 
 
-def held_in_a_chain(nights, chain, tables_on, days):
-    """Here each run continues the current one, and so knows what that has seen of the tables."""
+def held_in_a_chain(nights, chain, tables_on, days, in_feed=0):
+    """Here each run continues the current one. So many of the first tables are declared to be one feed."""
     held = []
     for day in days:
         current = chain.current
-        chain.night(*filter(len, tables_on(day)))
+        tables = filter(len, tables_on(day))
+        chain.night(*(Table(each, feed="web" if at < in_feed else None) for at, each in enumerate(tables)))
         run = nights.submit(f"n{day}", date=on(FIRST_DAY + day))
         is_held = nights.complete(run, figures(chain.latest).census) == "held"
         held += [day] * ("have stopped" in (nights.ledger.run(run.id).reason or ""))
@@ -247,7 +255,7 @@ def held_in_a_chain(nights, chain, tables_on, days):
     return held
 
 
-def test_a_small_table_is_no_heir_once_a_window_has_taken_its_old_rows(nights, chain):
+def test_a_stopped_table_is_held_beside_one_that_grows_and_has_a_short_window(nights, chain):
     def tables(day):
         small = log([0] * (day - 4) + ([30] * 10 + [300] * 9)[day - 4 : day])
         return log([300] * min(day, 10)), small
@@ -255,12 +263,13 @@ def test_a_small_table_is_no_heir_once_a_window_has_taken_its_old_rows(nights, c
     assert held_in_a_chain(nights, chain, tables, range(9, 15)) == [13, 14]
 
 
-@pytest.mark.parametrize("sampled", [2000, 16_384])
+@pytest.mark.parametrize("is_sampled", [True, False])
 @pytest.mark.parametrize("run_on", [range(7, 17), [5, 8, 11]], ids=["nightly", "with missed nights"])
 def test_open_orders_may_stay_behind_when_rows_move_to_an_archive(
-    nights, chain, monkeypatch, sampled, run_on
+    nights, chain, monkeypatch, is_sampled, run_on
 ):
-    monkeypatch.setattr("graphquilt.pipeline.index.row_sample._ROWS_OF_A_RELATION", sampled)
+    if is_sampled:
+        sample_few(monkeypatch)
 
     def tables(day):
         rows = log([300] * day)
@@ -268,7 +277,7 @@ def test_open_orders_may_stay_behind_when_rows_move_to_an_archive(
         is_live[[900, 1300]] = day < 15, True
         return rows.filter(~is_live), rows.filter(is_live)
 
-    assert not held_in_a_chain(nights, chain, tables, run_on)
+    assert not held_in_a_chain(nights, chain, tables, run_on, in_feed=2)
 
 
 @pytest.mark.parametrize(
@@ -276,22 +285,22 @@ def test_open_orders_may_stay_behind_when_rows_move_to_an_archive(
     [lambda day: day - 2, lambda day: day - 1, lambda day: (day - 6) // 7 * 7 + 5],
     ids=["two days stay", "one day stays", "weekly"],
 )
-def test_a_live_table_is_its_archives_heir_and_not_that_of_another_feed(nights, chain, kept_from):
+def test_a_live_table_goes_on_from_its_archive_and_not_from_another_feed(nights, chain, kept_from):
     def tables(day):
         web, start = log([300] * day), 300 * kept_from(day)
         app = [edges(*purchases(each, 301)) for each in range(min(day, 10))]
         return web[:start], web[start:], pa.concat_tables(app)
 
-    assert held_in_a_chain(nights, chain, tables, range(7, 15)) == [13, 14]
+    assert held_in_a_chain(nights, chain, tables, range(7, 15), in_feed=2) == [13, 14]
 
 
-def test_a_table_that_has_taken_over_stays_the_heir_once_its_own_rows_are_archived(nights, chain):
+def test_a_feed_may_get_a_new_live_table(nights, chain):
     def tables(day):
         last = log([0] * min(day - 1, 9) + [300])
         archived = [300 * (each != min(day - 1, 9)) for each in range(day - 1)]
         return log(archived), last, *[log([0] * (day - 1) + [300])] * (day > 10)
 
-    assert not held_in_a_chain(nights, chain, tables, range(8, 15))
+    assert not held_in_a_chain(nights, chain, tables, range(8, 15), in_feed=3)
 
 
 def test_an_archive_may_take_a_weeks_rows_in_another_form(chain):
@@ -301,16 +310,11 @@ def test_an_archive_may_take_a_weeks_rows_in_another_form(chain):
         return pa.concat_tables(by_day), log([0] * start + [300] * (day - start))
 
     for day in range(13, 20):
-        chain.night(*tables(day))
-        chain.promote()
-        assert [table.feed for table in figures(chain.latest).census.dated["bought"].tables] == [
-            None,
-            "table 2",
-        ]
+        assert not chain.night(*(Table(each, feed="web") for each in tables(day)))
 
 
 @pytest.mark.parametrize("layout", ["an archive", "a table a week", "the newest first"])
-def test_a_table_that_is_kept_by_arrival_is_an_heir_though_its_rows_come_days_late(nights, chain, layout):
+def test_a_feeds_tables_may_be_kept_by_arrival_though_rows_come_days_late(nights, chain, layout):
     rows = log([300] * 19)
     days = rows["time"].to_numpy().astype(np.int64) // DAY - FIRST_DAY
     arrives = days + np.random.default_rng(0).choice(5, len(days), p=[0.92, *[0.02] * 4])
@@ -321,7 +325,7 @@ def test_a_table_that_is_kept_by_arrival_is_an_heir_though_its_rows_come_days_la
         each = [rows.filter((arrives < day) & (places == place)) for place in range(3)]
         return each[::-1] if layout == "the newest first" else each
 
-    assert not held_in_a_chain(nights, chain, tables, range(6, 20))
+    assert not held_in_a_chain(nights, chain, tables, range(6, 20), in_feed=3)
 
 
 @pytest.mark.parametrize(
@@ -329,7 +333,7 @@ def test_a_table_that_is_kept_by_arrival_is_an_heir_though_its_rows_come_days_la
     [(150, 750), (30, 300), (2, 300), (0, 10)],
     ids=["a sale", "in a small table", "in a tiny one", "a small new table"],
 )
-def test_a_table_that_does_not_take_over_a_stopped_feed_is_not_its_heir(nights, tmp_path, before, after):
+def test_a_stopped_table_is_held_though_another_gains_more_rows(nights, tmp_path, before, after):
     def tables(day):
         return [300] * 10, [before] * 10 + [after] * (day - 10)
 
@@ -417,7 +421,7 @@ def test_runs_without_new_rows_hand_on_the_lead_that_a_shuffled_day_must_match(n
 
 
 def test_a_small_type_of_a_large_relation_may_leave_with_its_window(chain, monkeypatch):
-    monkeypatch.setattr("graphquilt.pipeline.index.row_sample._ROWS_OF_A_RELATION", 100)
+    sample_few(monkeypatch)
 
     def window(first):
         for day in range(first, first + 3):
@@ -505,23 +509,29 @@ def test_closing_a_few_stores_makes_no_hub_of_the_others(chain):
     assert not chain.night(orders, home_stores(stores).filter(stores >= 6))
 
 
-def test_the_deal_of_the_day_may_take_the_place_of_one_that_has_expired(chain):
+def test_a_deal_of_the_day_is_held_like_a_broken_join_until_it_is_declared(chain):
     def rows(day):
         shoppers, products, days = purchases(day, 4000)
         return edges(shoppers, np.where(np.arange(4000) % 3, products, 1000 + day), days)
 
-    for first in range(3):
-        assert not chain.night(pa.concat_tables(map(rows, range(first, first + 3))))
+    windows = [pa.concat_tables(map(rows, range(first, first + 3))) for first in range(3)]
+    assert not chain.night(windows[0])
+    assert "give the relation a max_turnover" in chain.night(windows[1])
+    chain.limits = CheckSettings(max_turnover={"bought": 0.2})
+    assert chain.held(windows[1:2], windows[2:]) == [False, False]
 
 
-def test_a_window_of_one_day_may_have_another_deal_each_day_but_no_larger_one_and_no_second(chain):
+def test_a_window_of_one_day_may_have_a_declared_deal_each_day_but_no_larger_one_and_no_second(chain):
     def rows(day, *shares):
         shoppers, products, days = purchases(day, 8000)
         for place, share in enumerate(shares):
             products[place :: round(1 / share)] = 10 * day + place
         return edges(shoppers, products, days)
 
-    for day in range(3):
+    assert not chain.night(rows(0, 0.1))
+    assert "a few nodes have gained" in chain.night(rows(1, 0.1))
+    chain.limits = CheckSettings(max_turnover={"bought": 0.1})
+    for day in (1, 2):
         assert not chain.night(rows(day, 0.1))
     assert "a few nodes have gained" in chain.night(rows(3, 0.2))
     assert "a few nodes have gained" in chain.night(rows(3, 0.1, 0.1))
@@ -549,19 +559,16 @@ def test_a_market_that_came_by_refreshes_holds_no_night(chain):
     assert not chain.night(*tables, holdout_share=0.01)
 
 
-def test_a_late_basket_is_not_taken_for_the_start_of_a_window(chain):
-    basket = edges(np.full(40, 7), np.arange(40), np.full(40, -0.5))
-    assert not chain.night(log([5000, *[1000] * 3]))
-    for rows_by_day in ([5000, *[1000] * 4], [0, *[1000] * 5]):
-        assert not chain.night(pa.concat_tables([basket, log(rows_by_day)]))
-
-
-def test_if_no_run_saw_it_come_late_the_night_is_held_and_a_window_settles_it(chain):
-    basket = edges(np.full(40, 7), np.arange(40), np.full(40, -0.5))
+@pytest.mark.parametrize("late", [(np.full(40, 7), np.arange(40)), (np.arange(3), np.arange(3))])
+def test_a_day_may_leave_before_an_older_late_basket_only_if_that_is_declared(chain, late):
+    basket = edges(*late, np.full(len(late[0]), -0.5))
     assert not chain.night(pa.concat_tables([basket, log([5000, *[1000] * 4])]))
     tonight = pa.concat_tables([basket, log([0, *[1000] * 5])])
-    assert "promote the run, or give --window" in chain.night(tonight)
-    assert not chain.night(since(1, tonight))
+    assert "give the table a keep, or give --window" in chain.night(tonight)
+    last = chain.current
+    for declared in (since(1, tonight), Table(tonight, keep="5d")):
+        chain.current = last
+        assert not chain.night(declared)
 
 
 @pytest.mark.parametrize("baskets", [1, 3])
@@ -570,13 +577,6 @@ def test_late_rows_at_the_end_of_a_log_that_only_grows_excuse_no_lost_day_at_its
     assert not chain.night(log([baskets, 5000, *[1000] * 3]))
     assert not chain.night(pa.concat_tables([late, log([baskets, 5000, *[1000] * 4])]))
     assert "'bought' fell" in chain.night(pa.concat_tables([late, log([baskets, 0, *[1000] * 5])]))
-
-
-def test_a_few_baskets_that_were_seen_to_come_late_are_not_taken_for_the_start_either(chain):
-    late = edges(np.arange(3), np.arange(3), np.full(3, -0.5))
-    assert not chain.night(log([5000, *[1000] * 2]))
-    for rows_by_day in ([5000, *[1000] * 3], [5000, *[1000] * 4], [0, *[1000] * 5]):
-        assert not chain.night(pa.concat_tables([late, log(rows_by_day)]))
 
 
 def test_late_rows_of_a_day_that_expires_are_not_its_old_rows_with_other_ids(chain):
@@ -613,13 +613,13 @@ def test_an_old_copy_is_held_in_a_shop_of_few_and_large_baskets(chain):
     assert "is it an old copy" in chain.night(orders.filter((days < 17) | (shoppers % 3 > 0)))
 
 
-def test_a_day_that_keeps_some_of_its_rows_is_not_called_lost(chain):
+def test_a_day_that_keeps_only_a_few_of_its_rows_is_held(chain):
     def night(*rows_by_day):
         days = (edges(*purchases(day, 300)[:2], np.full(300, day)) for day in range(21))
         return chain.night(pa.concat_tables(day[:rows] for day, rows in zip(days, rows_by_day, strict=False)))
 
     assert not night(*[300] * 20)
-    assert "has lost its rows" not in night(300, 300, 300, 5, *[300] * 17)
+    assert "has lost 98% of its rows" in night(300, 300, 300, 5, *[300] * 17)
 
 
 @pytest.mark.parametrize(("days", "is_held"), [(27, True), (30, False), (31, False)])

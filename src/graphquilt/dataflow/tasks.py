@@ -60,6 +60,8 @@ class RunSpec(Frozen):
     is with "forget", which is checked against that run and takes its place like any night.
     """
     debt: Debt = Debt()
+    stated: int | None = None
+    """The time that its date or `until` asks it to reach. Only the checks go by this."""
     previous_end: int | None = None
     """The time of the previous run's newest edge. A graph that ends well before it does not continue it."""
     previous_is_later: bool = False

@@ -137,6 +137,9 @@ def _list_tables(
             name=table.name or "",
             is_state=table.kind == "state",
             is_attribute=isinstance(table, AttributeTable),
+            feed=table.feed or "",
+            keep=table.kept_seconds,
+            is_closed=table.closed,
         )
         found = FoundTable(name, where, own_settings, files, table.version, declared)
         listings.append(_Listing(found, folders, sieve.passed_over, all_files))

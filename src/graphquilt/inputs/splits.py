@@ -83,6 +83,10 @@ class Declared(Frozen):
     name: str = ""
     is_state: bool = False
     is_attribute: bool = False
+    feed: str = ""
+    keep: int = 0
+    """In seconds, if it is declared."""
+    is_closed: bool = False
 
 
 class Excerpt(Frozen):

@@ -4,7 +4,7 @@ import os
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass, replace
-from datetime import date, datetime
+from datetime import date, datetime, timedelta
 from pathlib import Path
 from typing import Annotated, Any, Literal, Protocol, TypeAlias, get_args
 
@@ -14,11 +14,13 @@ from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.settings import (
     IGNORED,
+    LONGEST_SPAN,
     Frozen,
     InputColumn,
     InputSettings,
     Label,
     TimeUnit,
+    as_span,
     describe_mistakes,
     read_toml,
 )
@@ -31,6 +33,7 @@ Bound: TypeAlias = Annotated[str | date | None, SkipValidation]
 
 
 _LONGEST_NAME = 60
+_NO_SETTINGS = ("source", "name", "kind", "feed", "keep", "closed", "version", "attributes")
 _SAME_SCHEMES = {"s3a": "s3", "abfss": "abfs"}
 
 
@@ -60,6 +63,9 @@ class Table:
         name: What the checks know the table by, however the list of tables changes.
         kind: A "log" only gains rows, until they expire. The rows of a "state", such as offers, may go or get
             another time, and the checks treat them as if they had none.
+        feed: Tables with the same feed are checked as one, such as an archive and its live table.
+        keep: For how long the feed keeps its rows, such as "90d" or "forever". By default, the run's window.
+        closed: Whether the table has ended, and so need gain no rows.
         src: The column of the sources' ids.
         dst: The column of the targets' ids.
         weight: The column of weights. With "", a column named `weight` is ignored.
@@ -85,6 +91,9 @@ class Table:
     _: KW_ONLY
     name: str | None = None
     kind: Literal["log", "state"] = "log"
+    feed: str | None = None
+    keep: str | timedelta | None = None
+    closed: bool = False
     src: str | None = None
     dst: str | None = None
     weight: str | None = None
@@ -108,13 +117,24 @@ class Table:
     def lists_nodes(self) -> bool:
         return self.id is not None or self.type is not None
 
+    @property
+    def kept_seconds(self) -> int:
+        if self.keep is None:
+            return 0
+        return LONGEST_SPAN if self.keep == "forever" else as_span(self.keep, "keep")
+
     def __post_init__(self) -> None:
         if self.kind not in ("log", "state"):
             raise UsageError(f'expected the kind of a table to be "log" or "state", found {self.kind!r}')
-        if self.name is not None and not (isinstance(self.name, str) and 0 < len(self.name) <= _LONGEST_NAME):
-            raise UsageError(
-                f"expected a table's name of 1 to {_LONGEST_NAME} characters, found {self.name!r}"
-            )
+        for key, given in (("name", self.name), ("feed", self.feed)):
+            if given is not None and not (isinstance(given, str) and 0 < len(given) <= _LONGEST_NAME):
+                raise UsageError(
+                    f"expected a table's {key} of 1 to {_LONGEST_NAME} characters, found {given!r}"
+                )
+        if not isinstance(self.closed, bool):
+            raise UsageError(f"expected closed to be true or false, found {self.closed!r}")
+        if (self.kept_seconds or self.feed or self.closed) and (self.kind == "state" or self.lists_nodes):
+            raise UsageError("only a log of edges has a feed or a keep, or is closed")
         if self.lists_nodes and (self.src or self.dst or self.src_type or self.relation or self.dst_type):
             raise UsageError(
                 "a table lists either nodes (id, type) or edges (src, dst and the rest), not both"
@@ -190,6 +210,14 @@ def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputS
     for name, count in Counter(table.name for table in tables).items():
         if name and count > 1:
             raise UsageError(f"{count} tables have the name {name!r}")
+    keeps: dict[str, int] = {}
+    for table in tables:
+        if (
+            table.feed
+            and table.keep
+            and keeps.setdefault(table.feed, table.kept_seconds) != table.kept_seconds
+        ):
+            raise UsageError(f"the tables of feed {table.feed!r} differ in their keep: give it once, for all")
     described = [(table, _amended(settings, table)) for table in tables]
     readings = set()
     for table, own in described:
@@ -252,7 +280,7 @@ def _read_tables(path: Path) -> list[Table]:
 def _amended(settings: InputSettings, table: Table) -> InputSettings:
     chosen = settings.model_dump()
     for key, value in vars(table).items():
-        if value is None or key in ("source", "name", "kind", "version", "attributes"):
+        if value is None or key in _NO_SETTINGS:
             continue
         if key not in get_args(InputColumn):
             chosen[key] = value

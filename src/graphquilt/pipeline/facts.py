@@ -8,6 +8,7 @@ from typing import NamedTuple, Self, TypeVar
 from pydantic import AliasChoices, Field
 from pydantic_core import to_json
 
+from graphquilt.checks.findings import Log, Overlap
 from graphquilt.dataflow.tasks import Facts
 from graphquilt.inputs.rows import Tally
 from graphquilt.settings import Frozen
@@ -23,10 +24,6 @@ _LARGEST_LISTING_BYTES = 64 << 10
 _SHORT_NAME_BYTES = 32
 _HASH_DIGITS = 12
 _CUT = "…"
-FEWEST_NODES = 6
-"""Fewer may be erased, merged or given another id on any sound night."""
-EDGES_PER_HUB = 100
-"""A hub has more than one in so many of a relation's edges."""
 
 
 def short_name(name: str) -> str:
@@ -106,88 +103,6 @@ def share_of_relation(of_graph: float, fewest: int, rows: int) -> float:
     return max(of_graph, min(fewest / max(rows, 1), 1))
 
 
-class Log(Frozen):
-    """The edges of one relation that have times."""
-
-    end: int
-    """The time of the latest whose date is believed, in seconds since the epoch."""
-    tables: "list[Log]" = Field(default_factory=list)
-    """The same for each of the relation's tables, if it has several."""
-    lull: int | None = None
-    """The seconds over which its last few rows came, if it has so many. A silence as long may be chance."""
-    feed: str | None = None
-    """What messages call a table. One whose place another has taken is no feed."""
-
-
-class LostRows(Frozen):
-    """Of the newest rows that the continued run sampled in one table, those that no table has any more."""
-
-    table: str
-    newest: int
-    gone: int
-    least_share: float
-    """The lowest rate of loss that could cost so many by chance."""
-
-
-class Hole(Frozen):
-    """The times between which a table has lost all its rows, though it has kept those on both sides."""
-
-    table: str
-    first: int
-    last: int
-
-
-class Rewritten(Frozen):
-    """Of some rows of the continued run, those that now have another id at one end."""
-
-    sampled: int
-    rows: int
-    nodes: int
-    """About how many ids have been replaced in them."""
-
-
-class CommonDays(Frozen):
-    """Estimates of a relation's rows. Those from `before` are the continued run's, less the `expired`."""
-
-    expired: int
-    rows_before: int
-    rows: int
-    """Tonight's, less those that are newer than any from before."""
-    distinct_before: int
-    distinct: int
-    at_hubs_before: float
-    """As a share of the rows."""
-    hubs_expired: float = 0
-    """The share of the rows that the few largest losers have given up by expiry, and that others may take."""
-    expired_nodes: dict[str, float]
-    """By the `short_name` of their type, the share of the relation's nodes that had no other rows."""
-    sampled_nodes: dict[str, int] = Field(default_factory=dict)
-    """How many nodes each of those shares rests on."""
-    sampled_share: float = 0
-    """Of the rows. Versions up to 0.4 recorded neither."""
-
-
-class Overlap(Frozen):
-    """What has become of the dated rows that a relation had in the continued run."""
-
-    days: int
-    """How many have passed, by the newest edges or by a stated window. It is at least one."""
-    thin_days: int = 0
-    """The new days at its end that have some rows, but under a quarter of those of a usual day before."""
-    expired_hubs: list[float] = Field(default_factory=list)
-    """If no day is in common, the shares of the rows that the few largest nodes had, in descending order."""
-    lost: LostRows | None
-    """The worst loss of any table."""
-    gone_back: str | None
-    """A table that now ends before it began."""
-    gap: str | None = None
-    """A table whose old rows would have expired, but that still older ones are left."""
-    hole: Hole | None = None
-    rewritten: Rewritten
-    common: CommonDays | None
-    """This is None if the runs have no day in common."""
-
-
 class Foreseen(Frozen):
     """How well the continued run's vectors foresaw who has which of a relation's new rows."""
 
@@ -195,6 +110,8 @@ class Foreseen(Frozen):
     lead: float
     """By how much a source's cosine with its own new targets exceeds that with the others'."""
     standard_error: float
+    sources: int = 0
+    """Version 0.5 did not count them."""
 
 
 class Survivors(Frozen):
@@ -278,7 +195,7 @@ class Census(Facts):
     # Readers of 0.4 open no run whose `logs` lack the fields that they had then.
     dated: dict[str, Log] = Field(default_factory=dict, validation_alias=AliasChoices("dated", "logs"))
     overlaps: dict[str, Overlap] = Field(default_factory=dict)
-    """Both are for the largest relations that have times, by their `short_name`."""
+    """Both are for the relations that have times, by their `short_name`."""
     foreseen: dict[str, Foreseen] = Field(default_factory=dict)
     """For those of them that have enough new rows."""
     checksum: str = ""

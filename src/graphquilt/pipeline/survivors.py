@@ -8,9 +8,10 @@ from typing import Final
 
 import numpy as np
 
+from graphquilt.checks.findings import EDGES_PER_HUB
 from graphquilt.kernels.columns import I32, I64
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.facts import EDGES_PER_HUB, Hub, Survivors
+from graphquilt.pipeline.facts import Hub, Survivors
 from graphquilt.published.format import NodeType
 
 SEVERAL_EDGES: Final = 5

@@ -8,14 +8,12 @@ import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from datetime import timedelta
-from itertools import chain, repeat
 from typing import Final, Self
 
+from graphquilt.checks.findings import EDGES_PER_HUB, FEWEST_NODES, CommonDays
+from graphquilt.checks.reasons import reasons
 from graphquilt.pipeline.facts import (
-    EDGES_PER_HUB,
-    FEWEST_NODES,
     Census,
-    CommonDays,
     Holdout,
     Hub,
     Moved,
@@ -24,8 +22,7 @@ from graphquilt.pipeline.facts import (
     short_name,
     with_short_names,
 )
-from graphquilt.runs.dates import moment
-from graphquilt.runs.recall import lower_forecast, lower_foresight, lower_recall
+from graphquilt.runs.recall import Leads, lower_forecast, lower_foresight, lower_recall
 from graphquilt.settings import CheckSettings
 
 _LONGEST_NAME: Final = 60
@@ -34,8 +31,6 @@ _MOVED_PER_DRIFT: Final = 0.25
 """The share of a type's settled nodes that may move far, for each unit of `max_drift`."""
 _LEAST_COMPARABLE: Final = 0.75
 """With a smaller share of last night's edges, tonight's no longer show how many imprints match by chance."""
-_MOST_LOST_IN_A_GAP: Final = 0.5
-"""The limit to the rows that are lost grows with the days between two runs, up to this."""
 _SAME_END_SECONDS: Final = 3600
 """A night that is corrected may lose its last few edges."""
 
@@ -52,6 +47,8 @@ class Figures:
     moved: Mapping[str, Moved] = field(default_factory=dict)
     unrelated: str | None = None
     """Why its vectors have nothing to do with those that they would replace, whatever its drift."""
+    leads: Leads = field(default_factory=Leads)
+    """Those of the runs before it."""
 
     @classmethod
     def of(cls, facts: RunFacts) -> Self:
@@ -64,7 +61,9 @@ def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> li
         if ours.has_short_names or theirs.has_short_names:
             ours, theirs = ours.shortened(), theirs.shortened()
         found = [concern for check in _OF_THE_CENSUS for concern in check(ours, theirs, limits)]
-        found += _gaps(ours) if found else ()
+        found += lower_foresight(
+            ours.foreseen, last_night.leads.including(theirs.foreseen), limits.max_recall_loss
+        )
     elif ours or not (
         theirs and theirs.dated
     ):  # The snapshot gives the first warning, unless rows may expire.
@@ -77,16 +76,6 @@ def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> li
         found += lower_recall(tonight.holdout, last_night.holdout, limits.max_recall_loss)
         found += lower_forecast(tonight.holdout, last_night.holdout, limits.max_recall_loss)
     return [*found, *_drift(tonight, limits)]
-
-
-def _gaps(tonight: Census) -> Iterator[str]:
-    """This holds no night. It says why the rows that went have counted."""
-    for relation, overlap in tonight.overlaps.items():
-        if overlap.gap:
-            yield (
-                f"{overlap.gap} has lost old rows of relation {_quoted(relation)} and kept older ones: "
-                "if those that went have expired, promote the run, or give --window"
-            )
 
 
 def _common_days(tonight: Census, relation: str) -> CommonDays | None:
@@ -153,26 +142,18 @@ def _larger_hubs(tonight: Census, before: Census, limits: CheckSettings) -> Iter
         if hubs := tonight.hubs.get(short_name(relation)):
             rows_before = before.edges[relation]
             of_all = _gain_of_all(hubs, rows, rows_before, common)
-            if overlap := tonight.overlaps.get(short_name(relation)):
-                hubs = _in_place_of(hubs, overlap.expired_hubs, rows_before)
-            of_a_few = _gain_of_a_few(hubs, rows, rows_before, common)
+            of_a_few = _gain_of_a_few(hubs, rows, rows_before)
             declared = _declared_turnover(relation, limits) or 0
             gain = max(of_a_few - declared, min(gain, of_all) - (declared if is_state else 0))
         if gain > max(limits.max_hub_gain, limits.ignored_loss / rows, _STANDARD_ERRORS / math.sqrt(rows)):
-            advice = ": if so many of its rows may move, give the relation a max_turnover" if is_state else ""
             yield (
                 f"a few nodes have gained {gain:.0%} of all the edges of relation {_quoted(relation)} "
-                f"({100 * limits.max_hub_gain:g}% is allowed){advice}"
+                f"(max_hub_gain allows {100 * limits.max_hub_gain:g}%): if so many of its rows often go to "
+                "one node, as to a deal of the day, give the relation a max_turnover"
             )
 
 
-def _in_place_of(hubs: list[Hub], expired: list[float], rows_before: int) -> list[Hub]:
-    """If every row is new, the largest node may be another than before, and so may the next largest."""
-    pairs = zip(sorted(hubs, reverse=True), chain(expired, repeat(0)), strict=False)
-    return [Hub(hub.edges, max(hub.before, round(share * rows_before))) for hub, share in pairs]
-
-
-def _gain_of_a_few(hubs: list[Hub], rows: int, rows_before: int, common: CommonDays | None) -> float:
+def _gain_of_a_few(hubs: list[Hub], rows: int, rows_before: int) -> float:
     """The least share of the rows that they have gained. The hubs' sum stays if they take from each other."""
     growth = max(rows / rows_before, 1)
     surely = [
@@ -184,7 +165,7 @@ def _gain_of_a_few(hubs: list[Hub], rows: int, rows_before: int, common: CommonD
         )
         for hub in hubs
     ]
-    return sum(sorted(surely)[1 - FEWEST_NODES :]) / rows - (common.hubs_expired if common else 0)
+    return sum(sorted(surely)[1 - FEWEST_NODES :]) / rows
 
 
 def _gain_of_all(hubs: list[Hub], rows: int, rows_before: int, common: CommonDays | None) -> float:
@@ -230,17 +211,6 @@ def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator
                 break
 
 
-def _thin_end(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
-    """A few rows that are dated too late move the newest edge on, beyond that of the next sound night."""
-    for relation, overlap in tonight.overlaps.items():
-        if overlap.thin_days > limits.max_silent_days and is_a_feed(relation, limits):
-            yield (
-                f"the newest {overlap.thin_days:,} days of relation {_quoted(relation)} each have under "
-                f"a quarter of the usual rows (max_silent_days allows {limits.max_silent_days:g}): "
-                "are their times wrong? If not, as after an import, promote the run"
-            )
-
-
 def is_a_feed(relation: str, limits: CheckSettings) -> bool:
     """If all of a relation's rows may go, then none need come."""
     return _declared_turnover(relation, limits) != 1
@@ -250,40 +220,19 @@ def _declared_turnover(relation: str, limits: CheckSettings) -> float | None:
     return with_short_names(limits.max_turnover).get(short_name(relation))
 
 
-def _lost_rows(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
-    """An old copy of one table or one feed hides behind the others in every count."""
+def _dated_rows(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
+    """A lost day, or an old copy of one feed, hides behind the others in every other count."""
     for relation in tonight.edges:
         declared = _declared_turnover(relation, limits)
-        if (limits.max_shrink if declared is None else declared) == 1:
-            continue
-        of_relation = f"of relation {_quoted(relation)}"
-        if not (overlap := tonight.overlaps.get(short_name(relation))):
-            if behind := _behind(tonight, before, short_name(relation)):
-                yield f"a table's newest edge {of_relation} is older than before, by {behind}"
-            continue
-        daily = limits.max_shrink / 2 if declared is None else declared
-        allowed = max(daily, min(daily * overlap.days, _MOST_LOST_IN_A_GAP))
-        if (lost := overlap.lost) and lost.least_share > allowed:
-            yield (
-                f"of the {lost.newest:,} newest sampled rows {of_relation} in {lost.table}, "
-                f"{lost.gone:,} are gone ({allowed:.0%} is allowed): is it an old copy? "
-                'If its rows may go, give the table kind = "state", or the relation a max_turnover'
-            )
-        elif (hole := overlap.hole) and declared is None:
-            yield (
-                f"{hole.table} has lost its rows {of_relation} from {moment(hole.first)} to "
-                f"{moment(hole.last)}: if they were removed or rewritten on purpose, promote the run. "
-                "If that happens every night, give the relation a max_turnover"
-            )
-        elif overlap.gone_back:
-            yield (
-                f"the rows {of_relation} in {overlap.gone_back} now end before they began: "
-                "if the tables have only changed places, give each a name"
-            )
+        may_go = (limits.max_shrink if declared is None else declared) == 1
+        if overlap := tonight.overlaps.get(short_name(relation)):
+            yield from reasons(overlap, _quoted(relation), declared, limits)
+        elif not may_go and (behind := _behind(tonight, before, short_name(relation))):
+            yield f"a table's newest edge of relation {_quoted(relation)} is older than before, by {behind}"
 
 
 def _behind(tonight: Census, before: Census, relation: str) -> timedelta | None:
-    """All that can be asked of a run without a sample of its rows: it is of 0.4, or the blob is lost."""
+    """All that can be asked of a run without counts of its days: it is of 0.4, or the blob is lost."""
     ours, theirs = tonight.dated.get(relation), before.dated.get(relation)
     if not (ours and theirs):
         return None
@@ -322,8 +271,7 @@ def _other_ids(tonight: Census, before: Census, limits: CheckSettings) -> Iterat
         yield f"the ids of type {_quoted(kind)} have changed between integers and strings"
     allowed = f"(max_renamed allows {100 * limits.max_renamed:g}%)"
     for relation, edges in tonight.edges.items():
-        if overlap := tonight.overlaps.get(short_name(relation)):
-            rewritten = overlap.rewritten
+        if (overlap := tonight.overlaps.get(short_name(relation))) and (rewritten := overlap.rewritten):
             share = min(rewritten.rows / max(rewritten.sampled, 1), 1)
             if rewritten.nodes >= FEWEST_NODES and share > limits.max_renamed:
                 what = f"{share:.1%} of the rows of relation {_quoted(relation)}"
@@ -349,20 +297,14 @@ def _is_beyond_chance(renamed: Renamed) -> bool:
     return renamed.passed >= by_chance + max(_STANDARD_ERRORS * noise, FEWEST_NODES)
 
 
-def _unforeseen(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
-    return lower_foresight(tonight.foreseen, before.foreseen, limits.max_recall_loss)
-
-
 _OF_THE_CENSUS: Final = (
     _fewer_nodes,
     _fewer_edges,
     _larger_hubs,
     _repeats,
-    _lost_rows,
-    _thin_end,
+    _dated_rows,
     _lost_nodes,
     _other_ids,
-    _unforeseen,
 )
 
 

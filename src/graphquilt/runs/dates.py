@@ -1,16 +1,14 @@
 """The date that a run stands for, and the edges that it keeps. Times are seconds since the epoch."""
 
 import re
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from typing import Final, NamedTuple
 
 from graphquilt.errors import UsageError
-from graphquilt.settings import as_moment
+from graphquilt.settings import as_moment, as_span
 
 HOUR: Final = 3600
 DAY: Final = 24 * HOUR
-_UNITS: Final = {"m": 60, "h": HOUR, "d": DAY, "w": 7 * DAY}
-_LONGEST_WINDOW: Final = 1000 * 365 * DAY
 
 
 class Date(NamedTuple):
@@ -68,12 +66,4 @@ def date_of_old_id(run_id: str) -> Date | None:
 
 
 def parse_window(given: object) -> int:
-    """`given` is text or a timedelta."""
-    seconds = 0
-    if isinstance(given, timedelta):
-        seconds = round(given.total_seconds())
-    elif match := re.fullmatch(r"(\d{1,9}(?:\.\d+)?) ?([mhdw])", str(given)):
-        seconds = round(float(match[1]) * _UNITS[match[2]])
-    if not 0 < seconds <= _LONGEST_WINDOW:
-        raise UsageError(f"window: expected a duration such as 36h, 90d or 4w, found {given!r}")
-    return seconds
+    return as_span(given, "window")

@@ -9,10 +9,11 @@ from dataclasses import replace
 from datetime import timedelta
 from typing import Final, NamedTuple
 
-from graphquilt.pipeline.facts import SAME_END, Census, Foreseen
+from graphquilt.pipeline.facts import SAME_END, Census
 from graphquilt.runs import checks, silence, undated
 from graphquilt.runs.dates import DAY, moment, parse_date
 from graphquilt.runs.ledger import Ledger, Stored
+from graphquilt.runs.recall import Leads
 from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord
 from graphquilt.upgrade.records import DOUBT, IN_DOUBT
 
@@ -112,16 +113,18 @@ def carried_on(run: RunRecord, current: RunRecord | None) -> RecordChanges:
     if current is None or run.terms.fresh or run.terms.backfill:
         return {}
     date = current.date or current.last_date
-    unasked = run.census.dated.keys() - run.census.foreseen.keys() if run.census else ()
+    leads = _leads(current).including(current.census.foreseen if current.census else {})
+    dated = run.census.dated if run.census else {}
     return {
         **silence.carried_on(run.census, current),
         "last_date": str(date) if date else None,
-        "last_foreseen": {name: each for name, each in _last_foreseen(current).items() if name in unasked},
+        "last_foreseen": {name: each for name, each in leads.known.items() if name in dated},
+        "undecided": {name: each for name, each in leads.undecided.items() if name in dated},
     }
 
 
-def _last_foreseen(run: RunRecord) -> dict[str, Foreseen]:
-    return run.last_foreseen | (run.census.foreseen if run.census else {})
+def _leads(run: RunRecord) -> Leads:
+    return Leads(run.last_foreseen, run.undecided)
 
 
 def _ends_too_late(run: RunRecord, tonight: Census | None, current: RunRecord | None) -> Iterator[str]:
@@ -246,10 +249,7 @@ def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks
         ours = replace(
             ours, drift=None if run.has_jumped_in_place else ours.drift, drift_by_type={}, moved={}
         )
-    theirs = _figures(ledger, other)
-    if theirs.census and other.last_foreseen:
-        theirs = replace(theirs, census=theirs.census.model_copy(update={"foreseen": _last_foreseen(other)}))
-    return ours, theirs
+    return ours, replace(_figures(ledger, other), leads=_leads(other))
 
 
 def _figures(ledger: Ledger, run: RunRecord) -> checks.Figures:

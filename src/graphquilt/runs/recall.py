@@ -13,6 +13,10 @@ from graphquilt.pipeline.facts import DayHits, Foreseen, Holdout, Recall, short_
 _FEWEST_EDGES = 100
 _STANDARD_ERRORS = 3
 _FEWEST_NEWEST = 20
+_FEWEST_SOURCES = 12
+"""With fewer, the standard error of a lead is itself too uncertain."""
+_ENOUGH_SOURCES = 100
+"""The new rows of so many must beat chance, even if no earlier night has."""
 _DAILY_SWING = 0.5
 """Each run has other newest edges, so a sound one may lose this share of their recall."""
 
@@ -77,20 +81,73 @@ def lower_forecast(tonight: Holdout, before: Holdout, max_loss: float) -> Iterat
             return
 
 
-def lower_foresight(
-    tonight: Mapping[str, Foreseen], before: Mapping[str, Foreseen], max_loss: float
-) -> Iterator[str]:
-    """The limits are those of `lower_forecast`, and the new rows must also fit no better than by chance."""
-    for name in sorted(tonight.keys() & before.keys()):
-        ours, theirs = tonight[name], before[name]
-        noise = _STANDARD_ERRORS * math.hypot(ours.standard_error, theirs.standard_error)
-        has_fallen = theirs.lead - max(ours.lead, 0) > _allowed_fall(theirs.lead, noise, max_loss)
-        is_chance = ours.lead < _STANDARD_ERRORS * ours.standard_error
-        if min(ours.edges, theirs.edges) >= _FEWEST_NEWEST and has_fallen and is_chance:
-            yield (
-                f"the new rows of relation {name!r} fit their sources no better than each other's: "
-                f"their lead in cosine fell from {theirs.lead:.3f} to {ours.lead:.3f}"
-            )
+class Leads(NamedTuple):
+    """What the runs so far have shown of each relation's new rows."""
+
+    known: Mapping[str, Foreseen] = {}
+    """The lead of the last few nights that could be told from chance, or were found not to beat it."""
+    undecided: Mapping[str, Foreseen] = {}
+    """That of all the nights since. A small shop needs several."""
+
+    def including(self, night: Mapping[str, Foreseen]) -> Self:
+        known, undecided = dict(self.known), dict(self.undecided)
+        for name, ours in night.items():
+            pooled, theirs = _pooled_lead(undecided.pop(name, None), ours), known.get(name)
+            if _beats_chance(pooled):
+                known[name] = _pooled_lead(theirs if theirs and _beats_chance(theirs) else None, pooled)
+            elif pooled.sources >= _ENOUGH_SOURCES or _should_beat_chance(pooled, theirs, 0):
+                known[name] = pooled
+            else:
+                undecided[name] = pooled
+        return type(self)(known, undecided)
+
+
+def lower_foresight(tonight: Mapping[str, Foreseen], before: Leads, max_loss: float) -> Iterator[str]:
+    """New rows must beat chance, where there are enough to tell."""
+    for name, ours in sorted(tonight.items()):
+        theirs = before.known.get(name)
+        for found in () if _beats_chance(ours) else (ours, _pooled_lead(before.undecided.get(name), ours)):
+            if not _beats_chance(found) and _should_beat_chance(found, theirs, max_loss):
+                lead = f"fell from {theirs.lead:.3f} to" if theirs else "is"
+                yield (
+                    f"the new rows of relation {name!r} fit their sources no better than each other's: their "
+                    f"lead in cosine {lead} {found.lead:.3f}. If they are right, one promote settles that, "
+                    "and a max_recall_loss of 1 turns the check off"
+                )
+                break
+
+
+def _beats_chance(found: Foreseen) -> bool:
+    return _sources(found) >= _FEWEST_SOURCES and found.lead >= _STANDARD_ERRORS * found.standard_error
+
+
+def _should_beat_chance(ours: Foreseen, theirs: Foreseen | None, max_loss: float) -> bool:
+    """Whether there are enough to tell. An earlier lead shows that, by the limits of `lower_forecast`."""
+    if theirs is None:
+        return ours.sources >= _ENOUGH_SOURCES and max_loss < 1
+    noise = _STANDARD_ERRORS * math.hypot(ours.standard_error, theirs.standard_error)
+    has_fallen = theirs.lead - max(ours.lead, 0) > _allowed_fall(theirs.lead, noise, max_loss)
+    return has_fallen and _sources(ours) >= _FEWEST_SOURCES
+
+
+def _sources(found: Foreseen) -> int:
+    return found.sources or found.edges
+
+
+def _pooled_lead(earlier: Foreseen | None, later: Foreseen) -> Foreseen:
+    """Earlier nights count for no more than are enough, so they fade."""
+    if earlier is None:
+        return later
+    before = min(_sources(earlier), _ENOUGH_SOURCES)
+    share = before / (before + _sources(later))
+    return Foreseen(
+        edges=earlier.edges + later.edges,
+        sources=before + _sources(later),
+        lead=round(share * earlier.lead + (1 - share) * later.lead, 4),
+        standard_error=round(
+            math.hypot(share * earlier.standard_error, (1 - share) * later.standard_error), 4
+        ),
+    )
 
 
 def _allowed_fall(then: float, noise: float, max_loss: float) -> float:

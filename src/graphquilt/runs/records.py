@@ -231,7 +231,8 @@ class RunRecord(Frozen):
     lags: dict[str, dict[str, int]] = Field(default_factory=dict)
     """By relation and `Log.feed`: the days by which a table ends before the others while it gains rows."""
     last_foreseen: dict[str, Foreseen] = Field(default_factory=dict)
-    """For each relation that had too few new rows for a figure of its own, the last that any run had."""
+    undecided: dict[str, Foreseen] = Field(default_factory=dict)
+    """Both are the `recall.Leads` of the runs before it."""
     concerns: tuple[str, ...] = ()
     """Why it was not made current when it completed. They stay if it is promoted."""
     exit_code: int = 0
@@ -424,6 +425,7 @@ class RecordChanges(TypedDict, total=False):
     silences: dict[str, Silence]
     lags: dict[str, dict[str, int]]
     last_foreseen: dict[str, Foreseen]
+    undecided: dict[str, Foreseen]
     concerns: tuple[str, ...]
     exit_code: int
     bad_input: bool

@@ -3,7 +3,8 @@
 import math
 from collections.abc import Iterator, Mapping
 
-from graphquilt.pipeline.facts import Census, Log
+from graphquilt.checks.findings import Log
+from graphquilt.pipeline.facts import Census
 from graphquilt.runs import checks
 from graphquilt.runs.dates import DAY, moment
 from graphquilt.runs.records import RecordChanges, RunRecord, Silence
@@ -41,17 +42,19 @@ def stopped_feeds(run: RunRecord, tonight: Census, end: int, current: RunRecord)
         if days > max(limits.max_silent_days, log.lull / DAY):
             yield (
                 f"the feed of relation {relation!r} seems to have stopped: {days:,.3g} days have passed, and "
-                f"its newest edge is still of {moment(log.end)} {allowed}. "
-                'If it need not gain rows, give its table kind = "state", or the relation a max_turnover of 1'
+                f"its newest edge is still of {moment(log.end)} {allowed}. If it has ended, give its "
+                'table closed = true. If it need not gain rows, give that kind = "state", or the relation a '
+                "max_turnover of 1"
             )
             continue
         for table, days in _stopped_tables(
             log, before, current.lags.get(relation, {}), limits.max_silent_days
         ):
             yield (
-                f"the feed of {table.feed} seems to have stopped: relation {relation!r} has gone on for "
-                f"{days:,} days, and the table still ends at {moment(table.end)} {allowed}. "
-                'If it is closed, one promote settles that. If it often pauses, give it kind = "state"'
+                f"{table.feed} seems to have stopped: relation {relation!r} has gone on for {days:,} days, "
+                f"and it still ends at {moment(table.end)} {allowed}. If it has ended, give it closed = "
+                "true, or promote the run. If another table goes on from it, give both the same feed. "
+                'If it often pauses, give it kind = "state"'
             )
 
 
@@ -101,7 +104,12 @@ def _feeds(log: Log, before: Log, lags: Mapping[str, int]) -> Iterator[tuple[Log
     """Each table as it is and as it was, with the days by which it lags even while it gains rows."""
     earlier = {table.feed: table for table in before.tables}
     for table in log.tables:
-        if table.feed and (last := earlier.get(table.feed)):
+        last = (
+            earlier.get(table.feed)
+            if table.end_before is None
+            else Log(end=table.end_before, lull=table.lull)
+        )
+        if table.feed and last:
             if table.end > last.end:
                 yield table, last, min(_days_behind(table, log), _days_behind(last, before))
             elif last.end - table.end <= max(last.lull or 0, DAY):  # Or else another table has its place.

@@ -290,7 +290,9 @@ class Submitter:
         except BlobLostError:  # A borrowed copy is damaged.
             snapshot = self._snapshot(source, space)
         continuation: Continuation = "incremental" if request.incremental else "full"
-        spec = RunSpec(snapshot=snapshot, settings=settings, continuation=continuation)
+        date = request.date or date_of_id(request.run_id)
+        stated = date.end if date else snapshot.until
+        spec = RunSpec(snapshot=snapshot, settings=settings, continuation=continuation, stated=stated)
         return RunRecord(
             id=request.run_id,
             order=order,

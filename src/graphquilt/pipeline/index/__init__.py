@@ -6,8 +6,7 @@ labels     agrees on the graph's types and relations
 kept       surveys the arcs that the cache has
 summaries  is what both tell a node's shard of its arcs
 distinct   counts the distinct edges from a sample
-row_sample keeps a sample of the rows that have times
-overlap    finds what has become of the last run's sample
+dated      sets the counts of the rows that have times against the last run's
 directory  merges a shard's kept keys with the new ones
 numbering  numbers the nodes, and chooses the landmarks
 holdout    sets a few edges aside, on which the run is scored

@@ -14,14 +14,14 @@ from graphquilt.dataflow import Task, step
 from graphquilt.kernels.columns import F64, I32, I64, Columns
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.quantization import Codes8
-from graphquilt.pipeline.facts import FEWEST_NODES, Foreseen, short_name
+from graphquilt.pipeline.facts import Foreseen, short_name
 from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.returning import can_drift
 from graphquilt.published.format import published_vectors
 
-_FEWEST_ENDS: Final = 2 * FEWEST_NODES
-"""With fewer sources, the standard error is itself too uncertain."""
+_FEWEST_SOURCES: Final = 3
+"""Fewer give no standard error. `runs.recall` pools the nights that have only a few."""
 
 
 class NewRows(Columns):
@@ -61,7 +61,7 @@ def foreseen(rows: NewRows, ends: KnownEnds, labels: Labels) -> dict[str, Forese
         # Each target has one row and each source one vote, so that neither a sale nor a robot decides.
         targets, firsts = np.unique(its.targets, return_index=True)
         sources, voters, counts = np.unique(its.sources[firsts], return_inverse=True, return_counts=True)
-        if len(sources) < _FEWEST_ENDS:
+        if len(sources) < _FEWEST_SOURCES:
             continue
         asking = vectors(sources)
         chosen = np.zeros_like(asking)
@@ -69,6 +69,7 @@ def foreseen(rows: NewRows, ends: KnownEnds, labels: Labels) -> dict[str, Forese
         leads = (_centred(asking) * _centred(chosen)).sum(axis=1)
         found[short_name(labels.dated_relations[code])] = Foreseen(
             edges=len(targets),
+            sources=len(sources),
             lead=round(float(leads.sum()) / (len(leads) - 1), 4),
             standard_error=round(float(leads.std(ddof=1)) / math.sqrt(len(leads)), 4),
         )

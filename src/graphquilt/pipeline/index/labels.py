@@ -1,5 +1,6 @@
 """Agreeing on the graph's types and relations, and on its other facts that fit in one task."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Annotated
@@ -9,7 +10,7 @@ import numpy as np
 from graphquilt.dataflow import Cached, Outputs, Task, cache, step
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.rows import Tally, by_table, check_tallies
-from graphquilt.inputs.splits import Snapshot
+from graphquilt.inputs.splits import Snapshot, read_identities
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, RaggedBy
 from graphquilt.kernels.grouping import take
 from graphquilt.method.expiry import Beginning, Reach
@@ -71,6 +72,8 @@ class Labels(Frozen):
     relations: dict[str, Moments]
     checksum: str
     tables: list[Tally]
+    starts: list[int | None]
+    """Each table's `since`."""
     dated_relations: list[str]
     """Those that have edges with times."""
     undated_relations: list[str]
@@ -193,6 +196,8 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
             edges[name] += sums
     check_count("relations", len(edges), MOST_RELATIONS)
     in_logs = {name for split in splits if not split.tally.declared.is_state for name in split.relations}
+    windows = zip(splits, read_identities(task.blobs, task.spec.snapshot), strict=False)
+    starts = {split.tally.table: math.ceil(each.window.since) for split, each in windows if each.window.since}
     reserve = Reserve.of(task)
     period = Period.of(
         task,
@@ -205,6 +210,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         relations=dict(sorted(edges.items())),
         checksum=f"{sum(split.sum_of_rows for split in splits) % 2**64:016x}",
         tables=tables,
+        starts=[starts.get(tally.table) for tally in tables],
         dated_relations=sorted({name for split in splits for name in split.dated_relations}),
         undated_relations=sorted({name for split in splits for name in _undated_relations(split)}),
         states=sorted(edges.keys() - in_logs),

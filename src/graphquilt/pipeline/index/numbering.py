@@ -9,6 +9,7 @@ from dataclasses import replace
 import numpy as np
 from pydantic import Field
 
+from graphquilt.checks.overlap import beyond_hubs
 from graphquilt.dataflow import Cached, Outputs, Replan, Shuffle, Task, step
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import I32, Mask
@@ -23,11 +24,11 @@ from graphquilt.pipeline.facts import SAME_END, Census, Hub, Survivors, largest_
 from graphquilt.pipeline.held import Mark, Marked, are_giants
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
+from graphquilt.pipeline.index.dated import Findings
 from graphquilt.pipeline.index.directory import KeptSummaries, Mentions, patch_directory, random_order
 from graphquilt.pipeline.index.distinct import Fingerprints, Shares, count_distinct
 from graphquilt.pipeline.index.foresight import KnownEnds, NewRows, foreseen
 from graphquilt.pipeline.index.labels import LabelCodes, Labels
-from graphquilt.pipeline.index.overlap import Findings, beyond_hubs
 from graphquilt.pipeline.index.parse import SplitKeys
 from graphquilt.pipeline.index.reserve import unseen_last_night
 from graphquilt.pipeline.index.route import announce

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from graphquilt.checks.counts import Counts, Edges, blocks_of, count, hashes_of
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.inputs.rows import CheckedRows, by_table, read_split
 from graphquilt.inputs.schema import ENDS
@@ -73,6 +74,7 @@ class Parsed(Outputs):
     labels: SplitLabels
     keys: Shuffle[SplitKeys]
     edges: SplitEdges
+    counts: Counts
 
 
 @step("index", per="split")
@@ -82,7 +84,26 @@ def parse(task: Task) -> Parsed:
     reserve = Reserve.of(task)
     labels = _with_samples(task, facts, edges, reserve)
     summaries = summarize(edges.as_arcs(), edges.keys, list(facts.relations), task.spec.settings, reserve)
-    return Parsed(labels, Shuffle(SplitKeys(**vars(keys.rows), **vars(summaries)), keys.bounds), edges)
+    sent = Shuffle(SplitKeys(**vars(keys.rows), **vars(summaries)), keys.bounds)
+    return Parsed(
+        labels, sent, edges, count(_to_count(facts, edges), facts.origin.number, task.spec.snapshot.splits)
+    )
+
+
+def _to_count(facts: SplitFacts, edges: SplitEdges) -> Iterator[Edges]:
+    """There are none if the graph has no times. Those of a state count as if they had none."""
+    types = [use.name for use in facts.types]
+    for block in blocks_of(len(edges.times)):
+        sources, targets, times = edges.sources[block], edges.targets[block], edges.times[block]
+        yield Edges(
+            relations=hashes_of(list(facts.relations), edges.relations[block]),
+            sources=edges.keys[sources],
+            targets=edges.keys[targets],
+            source_types=hashes_of(types, edges.types[sources]),
+            target_types=hashes_of(types, edges.types[targets]),
+            times=np.full_like(times, UNDATED) if facts.tally.declared.is_state else times,
+            rows=np.ones_like(times),
+        )
 
 
 class _Read(NamedTuple):

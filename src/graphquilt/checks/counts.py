@@ -1,0 +1,231 @@
+"""The exact number of rows of each table, relation and day, with samples of them that can be merged.
+
+A sample has the keys up to a *limit*, which is halved until few enough are left. Keys are hashes, so two
+nights sample the same things however their files are arranged. A split is counted once, when it is read.
+There are only hashes and times here, and only of rows that the run has itself.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
+from functools import cached_property
+from typing import Final, NamedTuple, Self
+
+import numpy as np
+
+from graphquilt.kernels.columns import I32, I64, Columns
+from graphquilt.kernels.grouping import distinct
+from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.method.recency import DAY, UNDATED
+
+PAIRS: Final = 0
+"""A pair is a source and a target, whatever the time."""
+ROWS: Final = 1
+"""A pair at one time."""
+EVENTS: Final = 2, 3
+"""An event is all the rows that have one time, and one source or one target. Any other kind is the nodes of
+one type, and is the `hash_of` its name."""
+HEAD: Final = -1
+"""Each sample begins with this key, which stands for all of its rows."""
+NO_DAY: Final = -1
+EVERY_KEY: Final = 2**63 - 1
+
+_MOST_OF_A_DAY: Final = 4096
+_FEWEST_OF_A_DAY: Final = 512
+_FEWEST_OF_A_SPLITS_DAY: Final = 16
+_KEYS_OF_A_NIGHT: Final = 1 << 16
+_KEYS_OF_A_SPLIT: Final = 1 << 18
+_KEYS_OF_ALL_SPLITS: Final = 1 << 20
+"""Of each kind. One task merges them, so a split gives fewer if there are many, which then share each day."""
+_ROWS_AT_ONCE: Final = 1 << 19
+_THINNING: Final = 3
+
+
+def hash_of(name: str) -> int:
+    return derive("name", name)
+
+
+def combined(first: I32 | I64, *others: I32 | I64) -> I64:
+    """A hash of each row of these columns."""
+    mixed = hashes(0, first.astype(np.int64, copy=False))
+    for column in others:
+        mixed = hashes(0, mixed ^ column)
+    return mixed
+
+
+class Counts(Columns):
+    """The first four columns say which sample a key is in."""
+
+    tables: I32
+    """Or the origins of splits, until those of a night are merged."""
+    relations: I64
+    kinds: I64
+    days: I64
+    limits: I64
+    keys: I64
+    rows: I64
+    times: I64
+    """That of the latest of those rows."""
+    others: I64
+    """In an event, the sum of the other ends."""
+    sources: I64
+    targets: I64
+    """In a pair or a row, the hashes of its ends' keys."""
+
+    def merged(self, most: int = EVERY_KEY) -> Self:
+        """Each key once, and at most so many in a sample. Neither order nor earlier merges matter."""
+        firsts, samples = distinct(combined(self.tables, self.relations, self.kinds, self.days))
+        limits = np.full(len(firsts), EVERY_KEY)
+        np.minimum.at(limits, samples, self.limits)
+        found = _choose(samples, self.keys, limits, most)
+        return replace(
+            self.take(found.firsts),
+            limits=limits[samples[found.firsts]],
+            rows=found.sums(self.rows),
+            times=found.latest(self.times),
+            others=found.sums(self.others),
+        )
+
+    def of_a_night(self) -> Self:
+        """Merged, as small as a run keeps them, and in order of relation."""
+        is_head = (self.keys == HEAD) & (self.kinds == PAIRS)
+        days, _ = distinct(combined(self.tables[is_head], self.relations[is_head], self.days[is_head]))
+        found = self.merged(_share_out(_KEYS_OF_A_NIGHT, len(days), _FEWEST_OF_A_DAY))
+        return found.take(np.lexsort((found.keys, found.days, found.tables, found.kinds, found.relations)))
+
+    def of_relation(self, name: str) -> Self:
+        """These must be in order of relation."""
+        return self.take(np.arange(*self.relations.searchsorted([hash_of(name), hash_of(name) + 1])))
+
+
+def _share_out(keys: int, days: int, fewest: int) -> int:
+    return min(max(keys // max(days, 1), fewest), _MOST_OF_A_DAY)
+
+
+class _Chosen(NamedTuple):
+    """The distinct keys that are sampled."""
+
+    firsts: I64
+    places: I64 | slice
+    codes: I32 | I64
+    """Where each first occurs, all the places that have any, and which of them each of those has."""
+
+    def sums(self, values: I64) -> I64:
+        sums = np.zeros(len(self.firsts), np.int64)
+        np.add.at(sums, self.codes, values[self.places])
+        return sums
+
+    def latest(self, times: I64) -> I64:
+        latest = times[self.firsts]
+        np.maximum.at(latest, self.codes, times[self.places])
+        return latest
+
+
+def _choose(samples: I32, keys: I64, limits: I64, most: int) -> _Chosen:
+    """The samples' `limits` are lowered as far as need be. A part of the keys shows much of that cheaply."""
+    if len(keys) > _THINNING * most * len(limits):
+        _choose(samples[::_THINNING], keys[::_THINNING], limits, most)
+    places = np.flatnonzero(keys <= limits[samples])
+    firsts, codes = distinct(combined(samples[places], keys[places]))
+    left = all_firsts = places[firsts]
+    while (is_over := np.bincount(samples[left], keys[left] != HEAD, len(limits)) > most).any():
+        limits[is_over] >>= 1
+        left = left[keys[left] <= limits[samples[left]]]
+    is_left = keys[all_firsts] <= limits[samples[all_firsts]]
+    is_chosen = is_left[codes]
+    return _Chosen(left, places[is_chosen], is_left.cumsum()[codes[is_chosen]] - 1)
+
+
+class Edges(Columns):
+    """Their ends are hashes of keys, and their types and relations are the `hash_of` their names."""
+
+    relations: I64
+    sources: I64
+    targets: I64
+    source_types: I64
+    target_types: I64
+    times: I64
+    rows: I64
+    """How many each stands for."""
+
+    @cached_property
+    def days(self) -> I64:
+        """A time up to 1970 is a placeholder."""
+        return np.where(self.times > 0, self.times // DAY, NO_DAY)
+
+
+def hashes_of(names: Sequence[str], codes: I32) -> I64:
+    return np.array(list(map(hash_of, names)), np.int64)[codes]
+
+
+def blocks_of(rows: int) -> Iterator[slice]:
+    return (slice(first, first + _ROWS_AT_ONCE) for first in range(0, rows, _ROWS_AT_ONCE))
+
+
+def count(blocks: Iterable[Edges], table: int, splits: int = 1) -> Counts:
+    """The counts of one of so many splits."""
+    keys = min(_KEYS_OF_ALL_SPLITS >> splits.bit_length(), _KEYS_OF_A_SPLIT)
+    found = Counts.empty()
+    days = np.empty(0, np.int64)
+    for edges in blocks:
+        of_edges = combined(edges.relations + edges.days)
+        firsts, places = distinct(of_edges)
+        days = np.union1d(days, of_edges[firsts])
+        most = _share_out(keys, len(days), _FEWEST_OF_A_SPLITS_DAY)
+        found = Counts.concatenated([found, *_samples(edges, firsts, places, most)]).merged(most)
+    return replace(found, tables=np.full_like(found.tables, table))
+
+
+def _samples(edges: Edges, firsts: I32, places: I32, most: int) -> Iterator[Counts]:
+    """The edges are grouped by relation and day."""
+    pairs, moments = combined(edges.sources, edges.targets), combined(edges.times)
+    days = _Groups(edges, firsts, places, most)
+    yield from days.sample(PAIRS, pairs)
+    yield from days.sample(ROWS, hashes(0, moments ^ pairs))
+    for kind, ends, others, types in (
+        (EVENTS[0], edges.sources, edges.targets, edges.source_types),
+        (EVENTS[1], edges.targets, edges.sources, edges.target_types),
+    ):
+        yield from days.sample(kind, hashes(kind, moments ^ ends), others * edges.rows)
+        by_type = _Groups(edges, *distinct(types + places), most)
+        yield from by_type.sample(types[by_type.firsts], combined(ends))
+
+
+class _Groups:
+    """Each group of the edges gives one sample of a kind."""
+
+    def __init__(self, edges: Edges, firsts: I32, places: I32, most: int) -> None:
+        self._edges, self.firsts, self._places, self._most = edges, firsts, places, most
+        every = _Chosen(firsts.astype(np.int64), slice(None), places)
+        self._rows, self._times = every.sums(edges.rows), every.latest(edges.times)
+
+    def sample(self, kinds: I64 | int, keys: I64, others: I64 | None = None) -> Iterator[Counts]:
+        edges, nothing = self._edges, np.zeros_like(self._rows)
+        limits = nothing + EVERY_KEY
+        found = _choose(self._places, keys, limits, self._most)
+        heads = Counts(
+            tables=nothing.astype(np.int32),
+            relations=edges.relations[self.firsts],
+            kinds=nothing + kinds,
+            days=edges.days[self.firsts],
+            limits=limits,
+            keys=nothing + HEAD,
+            rows=self._rows,
+            times=self._times,
+            others=nothing,
+            sources=nothing,
+            targets=nothing,
+        )
+        sampled = replace(
+            heads.take(self._places[found.firsts]),
+            keys=keys[found.firsts],
+            rows=found.sums(edges.rows),
+            times=found.latest(edges.times),
+        )
+        if others is not None:
+            sampled = replace(sampled, others=found.sums(others))
+        elif isinstance(kinds, int):
+            sampled = replace(
+                sampled, sources=edges.sources[found.firsts], targets=edges.targets[found.firsts]
+            )
+        for each in (heads, sampled):
+            yield replace(each, times=np.where(each.days == NO_DAY, UNDATED, each.times))

@@ -1,0 +1,113 @@
+"""What a run records of its dated rows. The catalog keeps these, so old ones must parse."""
+
+from pydantic import Field
+
+from graphquilt.settings import Frozen
+
+FEWEST_NODES = 6
+"""Fewer may be erased, merged or given another id on any sound night."""
+EDGES_PER_HUB = 100
+"""A hub has more than one in so many of a relation's edges."""
+
+
+class Log(Frozen):
+    """The edges of one relation that have times."""
+
+    end: int
+    """The time of the latest whose date is believed, in seconds since the epoch."""
+    tables: "list[Log]" = Field(default_factory=list)
+    """The same for each of the relation's feeds, if it has several."""
+    lull: int | None = None
+    """The seconds over which its last few rows came, if it has so many and is not closed.
+
+    A silence as long may be chance.
+    """
+    feed: str | None = None
+    """What messages call a feed."""
+    end_before: int | None = None
+    """Where its tables ended in the continued run, whatever they were called there."""
+
+
+class LostRows(Frozen):
+    """Of the newest pairs that the continued run sampled in one feed, those whose latest row has gone."""
+
+    table: str
+    newest: int
+    gone: int
+    least_share: float
+    """The lowest rate of loss that could cost so many by chance."""
+
+
+class LostDay(Frozen):
+    """What a feed has lost of one day, other than by expiry, by erasure, or to another table."""
+
+    table: str
+    day: int
+    """Since the epoch."""
+    share: float
+    count: int
+    """Of rows, or of sampled pairs."""
+
+
+class RepeatedDay(Frozen):
+    """A new day of a feed, and the earlier one with which it has the most pairs in common."""
+
+    table: str
+    day: int
+    earlier: int
+    share: float
+
+
+class Rewritten(Frozen):
+    """Of some rows of the continued run, those that now have another id at one end."""
+
+    sampled: int
+    rows: int
+    nodes: int
+    """About how many ids have been replaced in them."""
+
+
+class CommonDays(Frozen):
+    """A relation's rows. Those from `before` are the continued run's, less the `expired`."""
+
+    expired: int
+    rows_before: int
+    rows: int
+    """Tonight's, less those that are newer than any from before."""
+    distinct_before: int
+    distinct: int
+    at_hubs_before: float
+    """As a share of the rows."""
+    expired_nodes: dict[str, float]
+    """By the `short_name` of their type, the share of the relation's nodes that had no other rows."""
+    sampled_nodes: dict[str, int] = Field(default_factory=dict)
+    """How many nodes each of those shares rests on."""
+    sampled_share: float = 0
+    """Of the distinct rows. Versions up to 0.4 recorded neither."""
+
+
+class Overlap(Frozen):
+    """What has become of the dated rows that a relation had in the continued run."""
+
+    days: int
+    """How many have passed, by the newest edges or by a stated window. It is at least one."""
+    thin_days: int = 0
+    """The new days at its end that have some rows, but under a quarter of those of a usual day before."""
+    lost: LostRows | None = None
+    emptied: LostDay | None = None
+    """By its rows."""
+    changed: LostDay | None = None
+    """By its pairs, among several sources."""
+    repeated: RepeatedDay | None = None
+    """Each of those four is the worst of any feed."""
+    gone_back: str | None = None
+    """A feed that now ends before it began."""
+    rewritten: Rewritten | None = None
+    common: CommonDays | None = None
+    """This is None if the runs have no day in common."""
+
+    @property
+    def gravity(self) -> float:
+        """The largest share of any loss or repeat."""
+        shares = [each.share for each in (self.emptied, self.changed, self.repeated) if each]
+        return max(*shares, self.lost.least_share if self.lost else 0, bool(self.gone_back))

@@ -1,0 +1,217 @@
+"""Setting one relation's counts against those of the last run."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
+from typing import Final, NamedTuple, TypeVar
+
+import numpy as np
+
+from graphquilt.checks.counts import EVENTS, HEAD, NO_DAY, PAIRS, ROWS, Counts, hash_of
+from graphquilt.checks.days import Days, count_distinct, degrees
+from graphquilt.checks.feeds import Feed, Scope
+from graphquilt.checks.findings import (
+    EDGES_PER_HUB,
+    CommonDays,
+    Log,
+    LostDay,
+    LostRows,
+    Overlap,
+    RepeatedDay,
+    Rewritten,
+)
+from graphquilt.checks.losses import Losses, Relation, Samples
+from graphquilt.checks.repeats import repeated_days
+from graphquilt.kernels.columns import F64, I64, Mask
+from graphquilt.method.recency import DAY, UNDATED
+
+T = TypeVar("T", LostDay, RepeatedDay)
+
+_MOST_TYPES: Final = 8
+_RECENT_DAYS: Final = 28
+_THIN_DAY: Final = 1 / 4
+"""As a share of the rows of a usual day."""
+_FEWEST_ROWS: Final = 10
+"""Of the days that have lost over half, one that has lost more rows than this comes first."""
+
+
+class Night(NamedTuple):
+    """A run's counts of one relation, or of all."""
+
+    scope: Scope
+    counts: Counts
+
+    def of_relation(self, name: str) -> "Night":
+        return Night(self.scope, self.counts.of_relation(name))
+
+    def believed(self) -> "Night":
+        """The rows of a day that comes after the end of the log count as undated."""
+        is_stray = self.counts.days > self.scope.end // DAY
+        times = np.where(is_stray, UNDATED, self.counts.times.clip(max=self.scope.end))
+        counts = replace(self.counts, days=np.where(is_stray, NO_DAY, self.counts.days), times=times)
+        return Night(self.scope, counts.merged() if is_stray.any() else counts)
+
+    def samples(self, tables: Sequence[int] | None = None) -> Samples:
+        counts = self.counts if tables is None else self.counts.where(np.isin(self.counts.tables, tables))
+        return Samples(Days.of(counts, PAIRS), Days.of(counts, ROWS))
+
+    def feeds_among(self, feeds: Iterable[Feed], *, before: bool = False) -> list[Feed]:
+        """Those that have dated rows here."""
+        dated = set(self.counts.tables[(self.counts.keys == HEAD) & (self.counts.days != NO_DAY)].tolist())
+        return [feed for feed in feeds if dated.intersection(feed.tables_before if before else feed.tables)]
+
+
+def log_of(tonight: Night, before: Night | None, all_feeds: Sequence[Feed]) -> Log | None:
+    tonight = tonight.believed()
+    if not (feeds := tonight.feeds_among(all_feeds)):
+        return None
+    logs = []
+    for feed in feeds if len(feeds) > 1 else ():
+        rows = tonight.samples(feed.tables).rows
+        then = before.believed().samples(feed.tables_before).rows.end if before else UNDATED
+        lull = None if feed.is_closed else rows.lull
+        logs.append(Log(end=rows.end, lull=lull, feed=feed.title, end_before=then if then > 0 else None))
+    rows = tonight.samples().rows
+    return Log(end=rows.end, tables=logs, lull=None if all(feed.is_closed for feed in feeds) else rows.lull)
+
+
+def new_rows(tonight: Night, before: Night) -> Counts:
+    """The sampled rows that are later than any from before, in a random order."""
+    rows, end = tonight.samples().rows.sampled, before.believed().samples().rows.end
+    rows = rows.where((rows.times > end) & (rows.times <= tonight.scope.end) & (end != UNDATED))
+    return rows.take(np.argsort(rows.keys))
+
+
+class Comparison(NamedTuple):
+    overlap: Overlap
+    fronts: dict[int, int]
+    """As in `Scope`."""
+
+
+def compare(
+    tonight: Night, before: Night, all_feeds: Sequence[Feed], last_fronts: Mapping[int, int]
+) -> Comparison | None:
+    """A row that was believed may be a stray tonight. It is still there, so all of tonight's are searched."""
+    before = before.believed()
+    if not (feeds := before.feeds_among(all_feeds, before=True)):
+        return None
+    believed = tonight.believed()
+    relation = Relation(
+        before.samples(),
+        tonight.samples(),
+        tonight.scope.seconds_since(before.scope),
+        tonight.scope.end // DAY,
+    )
+    is_expired = np.zeros(len(before.counts.keys), np.bool_)
+    newest: list[LostRows] = []
+    emptied: list[LostDay] = []
+    changed: list[LostDay] = []
+    repeated: list[RepeatedDay] = []
+    fronts: dict[int, int] = {}
+    gone_back = None
+    for feed in feeds:
+        then, now = before.samples(feed.tables_before), believed.samples(feed.tables)
+        front = min(last_fronts.get(table, 0) for table in feed.tables_before)
+        losses = Losses(feed, then, tonight.samples(feed.tables), relation, front)
+        fronts |= dict.fromkeys(feed.tables, losses.front) if losses.front else {}
+        is_its = np.isin(before.counts.tables, feed.tables_before)
+        is_expired[is_its] = losses.have_expired(before.counts.where(is_its))
+        newest += losses.lost_newest()
+        emptied += losses.emptied_days()
+        changed += losses.changed_days()
+        repeated += repeated_days(feed.title, then.pairs, now.pairs)
+        first = then.pairs.heads.days[then.pairs.heads.days != NO_DAY][0]
+        if 0 < now.pairs.end < first * DAY and _is_known(feed, tonight.scope, before.scope):
+            gone_back = gone_back or feed.title
+    overlap = Overlap(
+        days=round(relation.seconds / DAY),
+        thin_days=_thin_days(believed.samples().pairs.heads, relation.before.pairs.heads),
+        lost=max(newest, key=lambda each: each.least_share, default=None),
+        emptied=_worst(
+            [each for each in emptied if each.count > _FEWEST_ROWS and each.share > 1 / 2] or emptied
+        ),
+        changed=_worst(changed),
+        repeated=_worst(repeated),
+        gone_back=gone_back,
+        rewritten=_rewritten(tonight.counts, before.counts, is_expired),
+        common=_common_days(believed, before, is_expired),
+    )
+    return Comparison(overlap, fronts)
+
+
+def _is_known(feed: Feed, tonight: Scope, before: Scope) -> bool:
+    """A table without a name may be another than before, if the list has grown or shrunk."""
+    is_named = any(before.tables[table].name or before.tables[table].feed for table in feed.tables_before)
+    return is_named or len(tonight.tables) == len(before.tables)
+
+
+def _worst(days: Sequence[T]) -> T | None:
+    return max(days, key=lambda each: each.share, default=None)
+
+
+def _thin_days(tonight: Counts, before: Counts) -> int:
+    """A usual day has the median of the latest that had any rows."""
+    usual = np.median(before.rows[before.days != NO_DAY][-_RECENT_DAYS:])
+    new = tonight.rows[tonight.days > before.days[-1]]
+    return int(np.logical_and.accumulate(new[::-1] < _THIN_DAY * usual).sum())
+
+
+def _rewritten(tonight: Counts, before: Counts, is_expired: Mask) -> Rewritten:
+    """An event that has gained or lost rows proves nothing: one may be cancelled, and another come late.
+
+    So may one on a day that is expiring.
+    """
+    staying = before.where((before.days != NO_DAY) & ~np.isin(before.days, before.days[is_expired]))
+    events = [Days.of(staying, kind).sampled for kind in EVENTS]
+    then = Counts.concatenated(events)
+    now = Counts.concatenated(
+        [Days.of(tonight, kind).find(its) for kind, its in zip(EVENTS, events, strict=True)]
+    )
+    changes = (now.others - then.others)[now.rows == then.rows]
+    changes = changes[changes != 0]
+    # A row is in an event at each of its ends, and one id that replaces another always changes a sum alike.
+    return Rewritten(
+        sampled=then.rows[now.rows > 0].sum() // 2, rows=len(changes), nodes=count_distinct(changes)
+    )
+
+
+def _common_days(tonight: Night, before: Night, is_expired: Mask) -> CommonDays | None:
+    then, now = before.samples().rows, tonight.samples().rows
+    stays = ~np.isin(then.sampled.keys, before.counts.keys[is_expired & (before.counts.kinds == ROWS)])
+    if not (stays & (then.sampled.days != NO_DAY)).any() or now.end == UNDATED:
+        return None
+    rows_before = then.weights[stays].sum()
+    _, at_nodes = degrees(then.sampled.where(stays), then.weights[stays])
+    nodes = {
+        name: found
+        for name in before.scope.types
+        if any(found := _expired_nodes(before.counts, is_expired, name))
+    }
+    commonest = sorted((name for name in nodes if nodes[name][0]), key=lambda name: -nodes[name][0])[
+        :_MOST_TYPES
+    ]
+    return CommonDays(
+        expired=round(then.weights[~stays].sum()),
+        rows_before=round(rows_before),
+        rows=round(now.weights[now.sampled.times <= then.end].sum()),
+        distinct_before=round((1 / then.rates[stays]).sum()),
+        distinct=round((1 / now.rates).sum()),
+        sampled_share=(1 / now.rates).sum() / (1 / now.rates**2).sum() if len(now.rates) else 1,
+        at_hubs_before=beyond_hubs(at_nodes, round(rows_before)) / rows_before,
+        expired_nodes={name: nodes[name][0] / nodes[name][1] for name in commonest},
+        sampled_nodes={name: nodes[name][1] for name in commonest},
+    )
+
+
+def _expired_nodes(counts: Counts, is_expired: Mask, kind: str) -> tuple[int, int]:
+    """Of the type's nodes that every day has sampled, those that have only expired rows, and all of them."""
+    is_its = counts.kinds == hash_of(kind)
+    if not is_its.any():
+        return 0, 0
+    is_its &= (counts.keys != HEAD) & (counts.keys <= counts.limits[is_its].min())
+    sampled = count_distinct(counts.keys[is_its])
+    return sampled - count_distinct(counts.keys[is_its & ~is_expired]), sampled
+
+
+def beyond_hubs(degrees: I64 | F64, edges: int) -> int:
+    """The sum of the edges that each node has beyond 1% of all."""
+    return int((degrees - edges // EDGES_PER_HUB).clip(min=0).sum())

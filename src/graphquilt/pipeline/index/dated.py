@@ -1,0 +1,130 @@
+"""Merging the splits' counts of their dated rows, and setting them against the last run's."""
+
+from dataclasses import replace
+from itertools import islice
+from typing import Final
+
+import numpy as np
+
+from graphquilt.checks.counts import Counts
+from graphquilt.checks.feeds import Scope, feeds_of
+from graphquilt.checks.findings import Log, Overlap
+from graphquilt.checks.overlap import Night, compare, log_of, new_rows
+from graphquilt.checks.sample_of_0_5 import SECTIONS_IN_0_5, night_of_0_5
+from graphquilt.dataflow import Cached, Kept, Outputs, Shuffle, Task, cache, step
+from graphquilt.dataflow.transport import pack_sections, read_columns, unpack_sections
+from graphquilt.pipeline.facts import largest_that_fit, short_name, with_short_names
+from graphquilt.pipeline.history import last_run
+from graphquilt.pipeline.index.foresight import NewRows
+from graphquilt.pipeline.index.labels import Labels
+from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef
+
+_NEW_ROWS_OF_A_RELATION: Final = 256, 1024
+_NEW_ROWS: Final = 32_768
+_MOST_LOGGED_RELATIONS: Final = 1024
+_MOST_LOGS: Final = 1024
+"""Beyond so many pairs of a relation and a feed, each feed is listed only once."""
+_MOST_LOSSES: Final = 64
+"""So many relations have their losses listed, beside the largest, which have all their figures."""
+
+
+class Findings(Frozen):
+    """Both are as in the `Census`."""
+
+    logs: dict[str, Log]
+    overlaps: dict[str, Overlap]
+
+
+class Compared(Outputs):
+    counts: Kept[BlobRef]
+    by_split: Cached[Counts]
+    findings: Findings
+    new_rows: NewRows
+
+
+@step("index", per="run")
+def compare_days(task: Task, labels: Labels, new: Counts) -> Compared:
+    """Find what has become of the last run's dated rows, and keep tonight's counts for the next."""
+    by_split = new
+    if task.spec.cache:
+        kept = read_columns(task.blobs, Counts, [cache.left_for(task, "compare_days.by_split")])
+        by_split = Counts.concatenated([kept.where(labels.are_live(kept.tables)), new])
+    tonight = Night(
+        _scope(task, labels), replace(by_split, tables=labels.tables_of(by_split.tables)).of_a_night()
+    )
+    last = _last_night(task)
+    feeds = feeds_of(tonight.scope, (last or tonight).scope)
+    logs, overlaps, fronts, new_ends = {}, {}, {}, [NewRows.empty()]
+    most_new = np.clip(_NEW_ROWS // max(len(labels.dated_relations), 1), *_NEW_ROWS_OF_A_RELATION)
+    for name in sorted(labels.relations_with_edges, key=lambda name: -labels.relations[name].count):
+        ours, theirs = tonight.of_relation(name), last.of_relation(name) if last else None
+        if log := log_of(ours, theirs, feeds):
+            logs[short_name(name)] = log
+        if theirs and (found := compare(ours, theirs, feeds, theirs.scope.fronts.get(name, {}))):
+            overlaps[short_name(name)] = _with_short_types(found.overlap)
+            fronts[name] = found.fronts
+        if log and theirs and sum(len(each.sources) for each in new_ends) < _NEW_ROWS:
+            rows = new_rows(ours, theirs)
+            sources, targets = rows.sources[:most_new], rows.targets[:most_new]
+            codes = np.full(len(sources), labels.dated_relations.index(name), np.int32)
+            new_ends.append(NewRows(codes, sources, targets))
+    sizes = with_short_names(labels.rows)
+    findings = Findings(logs=_fitting_logs(logs), overlaps=_fitting_overlaps(overlaps, sizes))
+    scope = tonight.scope.model_copy(update={"fronts": {name: each for name, each in fronts.items() if each}})
+    [packed] = pack_sections(Shuffle(tonight.counts, np.array([0, len(tonight.counts.keys)])))
+    counts = task.blobs.put_sections(task.space, [scope.model_dump_json().encode(), packed])
+    return Compared(counts, by_split, findings, NewRows.concatenated(new_ends))
+
+
+def _scope(task: Task, labels: Labels) -> Scope:
+    snapshot = task.spec.snapshot
+    return Scope(
+        tables=[tally.declared for tally in labels.tables],
+        starts=labels.starts,
+        types=list(labels.types),
+        end=labels.period.end,
+        now=task.spec.stated or labels.period.now,
+        window=(snapshot.since, snapshot.until) if snapshot.since and snapshot.until else None,
+    )
+
+
+def _last_blob(task: Task) -> BlobRef | None:
+    ref = last_run(task).row_sample if task.spec.previous else None
+    return ref if task.spec.can_use(ref) else None
+
+
+def _last_night(task: Task) -> Night | None:
+    if not (ref := _last_blob(task)):
+        return None
+    sections = task.blobs.read_sections([(ref, at) for at in range(ref.count)])
+    if len(sections) == SECTIONS_IN_0_5:
+        return night_of_0_5(sections)
+    return Night(Scope.model_validate_json(bytes(sections[0])), unpack_sections(Counts, sections[1:]).rows)
+
+
+def _with_short_types(overlap: Overlap) -> Overlap:
+    if not (common := overlap.common):
+        return overlap
+    shortened = {name: with_short_names(getattr(common, name)) for name in ("expired_nodes", "sampled_nodes")}
+    return overlap.model_copy(update={"common": common.model_copy(update=shortened)})
+
+
+def _fitting_logs(logs: dict[str, Log]) -> dict[str, Log]:
+    """The census must fit in the catalog. The largest relations come first, and no feed is left out."""
+    room = _MOST_LOGS
+    listed: set[str | None] = set()
+    fitting = {}
+    for name, log in islice(logs.items(), _MOST_LOGGED_RELATIONS):
+        room -= len(log.tables)
+        tables = [table for table in log.tables if room >= 0 or table.feed not in listed]
+        listed.update(table.feed for table in tables)
+        fitting[name] = log.model_copy(update={"tables": tables})
+    return fitting
+
+
+def _fitting_overlaps(overlaps: dict[str, Overlap], sizes: dict[str, int]) -> dict[str, Overlap]:
+    """A relation that there is no room for still has its losses listed, the gravest first."""
+    whole = largest_that_fit(overlaps, sizes)
+    others = sorted(overlaps.keys() - whole.keys(), key=lambda name: (-overlaps[name].gravity, name))
+    return whole | {name: overlaps[name] for name in others[:_MOST_LOSSES] if overlaps[name].gravity}

@@ -1,0 +1,287 @@
+"""A night is held if a day that should be kept has gone, if a day comes twice, or if a feed has stopped."""
+
+from itertools import count
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import graphquilt
+from graphquilt import Table
+from graphquilt.errors import HeldError, UsageError
+from support.nights import shuffled
+from tests.earlier_homes import command
+from tests.earlier_releases import Release
+from tests.runs.test_wrecks_and_sound_changes import FIRST_DAY, edges, log, purchases
+
+
+class Shop:
+    def __init__(self, home):
+        self.home, self.ids, self.last = home, count(), None
+
+    def night(self, *tables, day=None, **options):
+        """Why it is held, or an empty string. Its `day` is the last that it has."""
+        self.last = f"n{next(self.ids)}"
+        date = None if day is None else str(np.datetime64(FIRST_DAY + day, "D"))
+        try:
+            graphquilt.embed(
+                list(tables),
+                home=self.home,
+                run_id=self.last,
+                date=date,
+                workers=1,
+                progress=False,
+                **options,
+            ).close()
+        except HeldError as error:
+            return str(error)
+        with graphquilt.open(self.home) as run:
+            assert run.id == self.last
+        return ""
+
+    def promote(self):
+        command(self.home, "promote", self.last)
+
+    def declare(self, checks):
+        (self.home / "graphquilt.toml").write_text(f"[checks]\n{checks}")
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Shop(tmp_path / "home")
+
+
+def joined(*tables):
+    return pa.concat_tables(tables)
+
+
+def rows_of(days, rows=300):
+    return list(map(np.concatenate, zip(*(purchases(day, rows) for day in days), strict=True)))
+
+
+LATE = edges(np.arange(20), np.arange(20), np.full(20, 4.5))
+
+
+def few_stores_at_first(is_kept):
+    shoppers, _, days = rows_of(range(15))
+    return edges(shoppers, np.arange(len(days)) % np.where(days < 3, 4, 28), days).filter(is_kept(days))
+
+
+def among_many_relations(lost):
+    small = [edges(*purchases(day, 20), relation="returned") for day in range(6) if day != lost]
+    return joined(*small, *(edges(*rows_of(range(6), 25), relation=f"r{at}") for at in range(300)))
+
+
+LOST_DAYS = {
+    "after one basket in a rolling lake": lambda: (
+        log([1000, 1, 5000, *[1000] * 3]),
+        joined(LATE, log([0, 1, 5000, *[1000] * 4])),
+        joined(LATE, log([0, 1, 0, *[1000] * 5])),
+    ),
+    "after a quiet day": lambda: (log([300, 300, 0, 4, *[300] * 11]), log([300, 300, 0, 4, 0, *[300] * 11])),
+    "after a day of few stores": lambda: (
+        few_stores_at_first(lambda days: days < 14),
+        few_stores_at_first(lambda days: days // 1 != 3),
+    ),
+    "many, after a thin day": lambda: (
+        log([300, 300, 30] + [300] * 87),
+        log([300, 300, 30] + [0] * 12 + [300] * 76),
+    ),
+    "in the smallest of many relations": lambda: (among_many_relations(None), among_many_relations(3)),
+    "two, for one new": lambda: (log([300] * 20), log([0, 0] + [300] * 19)),
+}
+
+
+@pytest.mark.parametrize("nights", LOST_DAYS.values(), ids=LOST_DAYS)
+def test_a_lost_day_is_held(shop, nights):
+    *sound, wreck = nights()
+    assert not any(map(shop.night, sound))
+    assert "has lost 100% of its rows" in shop.night(wreck)
+
+
+def test_a_day_of_a_large_log_may_lose_a_few_of_its_pairs_but_not_a_fifth(shop):
+    shoppers, products, days = rows_of(range(6), 6000)
+    draws = np.where(days // 1 == 1, (shoppers * 31 + products) % 101 / 101, 1)
+    assert not shop.night(rows := edges(shoppers, products, days))
+    assert "% of its pairs of relation 'bought' of 2023-12-10" in shop.night(rows.filter(draws > 0.2))
+    assert not shop.night(rows.filter(draws > 0.04))
+
+
+@pytest.mark.parametrize(
+    ("keep", "is_held"), [("forever", True), ("14d", True), ("13d", False), ("5d", False)]
+)
+def test_a_day_may_leave_only_once_it_is_older_than_its_tables_keep(shop, keep, is_held):
+    assert not shop.night(log([300] * 13))
+    tonight = log([0] * (9 if keep == "5d" else 1) + [300] * (5 if keep == "5d" else 13))
+    assert bool(shop.night(Table(tonight, keep=keep))) == is_held
+
+
+def test_a_keep_counts_back_from_the_runs_date_while_the_shop_is_closed(shop):
+    assert not shop.night(Table(log([300] * 7), keep="7d"), day=6)
+    assert not shop.night(Table(log([0, 0] + [300] * 5), keep="7d"), day=8)
+
+
+def test_a_lake_that_goes_by_arrival_rolls_after_one_promotion(shop):
+    shoppers, products, days = rows_of(range(14))
+    arrives = days // 1 + 3 * (shoppers % 20 == 0)
+
+    def lake(today):
+        return edges(shoppers, products, days).filter((arrives <= today) & (arrives > today - 7))
+
+    late_basket = edges(np.full(9, 7), np.arange(9), np.full(9, 1.5))
+    assert not shop.night(joined(late_basket, lake(9).filter(pa.array(lake(9)["src"].to_numpy() % 20 > 0))))
+    assert "give the table a keep" in shop.night(joined(late_basket, lake(10)))
+    shop.promote()
+    assert not shop.night(joined(late_basket, lake(11)))
+    assert not shop.night(lake(12))
+
+
+def test_a_day_that_leaves_a_live_table_must_reach_the_archive_of_its_feed(shop):
+    def tables(archived, live, today):
+        days = [300] * archived, [0] * live + [300] * (today - live)
+        return (Table(log(each), feed="web") for each in days)
+
+    assert not shop.night(*tables(8, 8, 10))
+    assert "feed 'web'" in shop.night(*tables(8, 9, 11))
+    assert not shop.night(*tables(9, 9, 11))
+
+
+def test_an_old_days_times_may_be_cut_to_the_hour(shop):
+    shoppers, products, days = purchases(3, 300)
+    assert not shop.night(log([300] * 14))
+    assert not shop.night(
+        joined(log([300] * 3 + [0] + [300] * 11), edges(shoppers, products, days * 24 // 1 / 24))
+    )
+
+
+@pytest.mark.parametrize("beside", [0, 1000], ids=["alone", "beside the day's own rows"])
+def test_a_day_that_is_loaded_again_with_later_times_is_held(shop, beside):
+    shoppers, products, days = purchases(13, 1000)
+    assert not shop.night(log([1000] * 14))
+    tonight = joined(log([1000] * 14 + [beside]), edges(shoppers, products, days + 1))
+    assert "of the pairs of 2023-12-22 (max_repeated" in shop.night(tonight)
+    shop.declare("max_repeated = 1")
+    assert not shop.night(tonight)
+
+
+def test_the_same_pairs_may_come_every_week(shop):
+    def until(today):
+        return joined(*(edges(*purchases(day % 7, 100)[:2], np.full(100, day)) for day in range(today)))
+
+    assert not shop.night(until(15))
+    assert not shop.night(until(16))
+
+
+def app(days):
+    return joined(*(edges(*purchases(day, 301)) for day in days))
+
+
+def by_the_day(days):
+    return joined(*(edges(*purchases(day, 300)[:2], np.full(300, day)) for day in days))
+
+
+def both_with_archives(day):
+    web, stopped = log([300] * day), app(range(10))
+    is_old = np.arange(len(stopped)) < 301 * min(day - 2, 9)
+    is_old[[400, 900]] = False  # These orders are still open.
+    return web[:-600], web[-600:], stopped.filter(is_old), stopped.filter(~is_old)
+
+
+STOPPED = {
+    "as a new table begins": lambda day: (
+        log([300] * day),
+        app(range(10)),
+        *[log([0] * 10 + [90] * 3)] * (day > 10),
+    ),
+    "beside an archive in another form": lambda day: (
+        by_the_day(range(day - 2)),
+        log([0] * (day - 2) + [300] * 2),
+        app(range(10)),
+    ),
+    "with an archive of its own": both_with_archives,
+}
+
+
+@pytest.mark.parametrize("tables", STOPPED.values(), ids=STOPPED)
+def test_a_stopped_feed_is_held(shop, tables):
+    assert not shop.night(*tables(10), day=9)
+    assert "seems to have stopped" in shop.night(*tables(13), day=12)
+
+
+def test_a_table_that_is_declared_closed_need_gain_no_rows(shop):
+    assert not shop.night(log([300] * 10), app(range(10)), day=9)
+    assert "give it closed = true" in shop.night(log([300] * 13), app(range(10)), day=12)
+    assert not shop.night(log([300] * 13), Table(app(range(10)), closed=True), day=12)
+
+
+def next_month(day):
+    return app(range(10)), log([0] * 7 + [1, 0, 0] + [300] * (day - 10))
+
+
+def in_delivery(day):
+    *ends, days = rows_of(range(day + 4))
+    is_delivered = days + 1 + ends[0] % 96 / 24 < 14
+    return edges(*ends, days).filter(is_delivered), edges(*ends, days).filter(~is_delivered)
+
+
+@pytest.mark.parametrize("tables", [next_month, in_delivery])
+def test_one_table_of_a_feed_may_go_on_from_another(shop, tables):
+    assert not shop.night(*tables(10))
+    assert "give both the same feed" in shop.night(*tables(13))
+    assert not shop.night(*(Table(each, feed="web") for each in tables(13)))
+
+
+def test_to_declare_a_feed_does_not_hide_that_it_has_stopped(shop):
+    assert not shop.night(log([300] * 10), app(range(5)), app(range(5, 10)))
+    tables = (Table(app(days), feed="app") for days in (range(5), range(5, 10)))
+    assert "feed 'app' seems to have stopped" in shop.night(log([300] * 13), *tables)
+
+
+@pytest.mark.parametrize(
+    ("declared", "message"),
+    [
+        ([{"keep": "a week"}], "keep: expected a duration"),
+        ([{"keep": "7d", "kind": "state"}], "only a log of edges"),
+        ([{"closed": "yes"}], "true or false"),
+        ([{"feed": ""}], "feed of 1 to 60"),
+        ([{"feed": "web", "keep": "7d"}, {"feed": "web", "keep": "8d"}], "differ in their keep"),
+    ],
+)
+def test_a_wrong_declaration_is_refused(shop, declared, message):
+    with pytest.raises(UsageError, match=message):
+        shop.night(*(Table(log([10]), **each) for each in declared))
+
+
+def test_a_small_shops_second_night_is_held_if_its_newest_day_is_shuffled(shop):
+    assert not shop.night(log([200] * 8))
+    wreck = joined(log([200] * 8), shuffled(edges(*purchases(8, 200)), share=1))
+    assert "fit their sources no better" in shop.night(wreck)
+    assert not shop.night(log([200] * 9))
+
+
+def test_a_shop_with_two_dozen_customers_a_day_pools_its_days(shop):
+    past = edges(*purchases(0, 4000)[:2], np.linspace(0, 100, 4000, endpoint=False))
+    days = [edges(*purchases(day, 24)) for day in range(100, 108)]
+    assert not any(shop.night(joined(past, *days[:new])) for new in range(5))
+    wrecks = [shuffled(day, share=1) for day in days[4:6]]
+    reasons = [shop.night(joined(past, *days[:4], *wrecks[:new])) for new in (1, 2)]
+    assert "fit their sources no better" in reasons[-1]
+
+
+def test_a_log_without_habits_needs_one_promotion(shop):
+    def until(today):
+        return joined(*(shuffled(edges(*purchases(day, 600)), share=1) for day in range(today)))
+
+    assert not shop.night(until(8))
+    assert "one promote settles that" in shop.night(until(9))
+    shop.promote()
+    assert not shop.night(until(10))
+
+
+@pytest.mark.parametrize("rows", [300, 3000], ids=["all sampled", "a part sampled"])
+def test_the_first_night_after_0_5_is_checked_by_its_sample(shop, tmp_path, rows):
+    pq.write_table(log([5 * rows] + [rows] * 9), tmp_path / "edges.parquet")
+    assert Release("0.5", tmp_path).command(shop.home, "run", tmp_path / "edges.parquet")[0] == 0
+    assert "has lost 100% of its rows" in shop.night(log([0, rows, 0] + [rows] * 8))
+    assert not shop.night(log([0] + [rows] * 10))
