@@ -165,6 +165,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Credentials that cannot write](reader-credentials.md) | What a reader may do |
 | [A night has a date](a-night-has-a-date.md) | Stated order, windows, backfills and a stopped feed |
 | [Checks without excuses](checks-without-excuses.md), [recall, like with like](recall-like-with-like.md) | Fixed checks of rows against the current run, in place of a memory of nights |
+| [Counting dated rows](counting-dated-rows.md) | Exact counts of each table, relation and day, and declarations in place of guesses |
 | [A folder as its writer meant](a-folder-as-its-writer-meant.md), [deleted rows](deleted-rows-travel-with-the-block.md) | Commit markers, manifests, and the deletes of Delta and Iceberg |
 | [Integers among text](integers-among-text.md) | When ids in text are integers, and what an odd value does |
 | [Nodes without edges](nodes-without-edges.md) | Why searches leave them out |

@@ -125,9 +125,11 @@ def _should_beat_chance(ours: Foreseen, theirs: Foreseen | None, max_loss: float
     """Whether there are enough to tell. An earlier lead shows that, by the limits of `lower_forecast`."""
     if theirs is None:
         return ours.sources >= _ENOUGH_SOURCES and max_loss < 1
-    noise = _STANDARD_ERRORS * math.hypot(ours.standard_error, theirs.standard_error)
+    # A few sources may agree by chance, so their error is at least what so many usually have.
+    usual = theirs.standard_error * math.sqrt(_sources(theirs) / _sources(ours))
+    noise = _STANDARD_ERRORS * math.hypot(max(ours.standard_error, usual), theirs.standard_error)
     has_fallen = theirs.lead - max(ours.lead, 0) > _allowed_fall(theirs.lead, noise, max_loss)
-    return has_fallen and _sources(ours) >= _FEWEST_SOURCES
+    return has_fallen and _sources(ours) >= _FEWEST_SOURCES and ours.edges >= _FEWEST_NEWEST
 
 
 def _sources(found: Foreseen) -> int:

@@ -1,0 +1,69 @@
+# The checks on dated input count, and guess nothing
+
+**The problem.** The checks had one sample of 16,384 rows for each of the 64 largest relations. From it they guessed which rows had expired, and which table went on from which.
+Each guess had a counter-example: a lost day passed after a thin one (kn34, ze3, ra1, ra2), a stopped feed passed beside an archive or a new table (kn3, qd2, ra3), and sound nights were held (ze5, ze6, qd6).
+A lost day in the 65th relation passed, and so did a day that was loaded again, and a small shop's shuffled day (kn5). The sample also took a pass over all the kept arcs.
+
+## The options
+
+| | Result |
+|---|---|
+| A checksum for each table and hour | In a trial it held all 249 sound real nights, since one erasure or late row changes it |
+| Exact counts, and the 256 lowest pairs of each day | In the same trial it held all 498 wrecks, and none of the sound nights. It was told the window |
+| The same, with three more samples of each day | Chosen. Pairs alone lost what older tests hold: see below |
+
+`parse` counts its split, and one task merges the counts with those of the kept splits. Each sample keeps the keys under a limit, which is halved until few enough are left, so it does not depend on how the rows are divided.
+
+| The sample of | Shows |
+|---|---|
+| Pairs, without times | A lost or rewritten day, an old copy, rows that have moved to another table, and a day that repeats another |
+| Rows | A load that ran twice, and the new rows that must beat chance |
+| Events | Another id in 0.3% of the rows. Erasures and late rows together look like that among pairs |
+| Nodes | The guests that leave with a peak day, and so may be missing from the counts of nodes |
+
+## Decisions
+
+- **With no declaration, only the oldest days may leave.** One day may go in any run, since a lake's folders go at another hour than its rows come.
+- **One fact is handed on: the day before which days were seen to leave.** Without it, a replay of Online Retail in a lake of seven days that goes by arrival held 22 of 53 sound nights, since late baskets outlast their day. With it, none. kn34 is still held, since its basket's day was never seen to leave.
+- **Up to five nodes that go altogether excuse their rows.** The trial held a night that erased the owner of most of a day.
+- **A deal of the day is held until it is declared (ue2).** A broken join of its size has the very same rows, so holding is the only safe default. `max_turnover` settles it, and the allowance for expired hubs is gone.
+- **New rows must beat chance by three standard errors** once they have 100 known sources, or sooner if an earlier lead says that they should. Nights with fewer are pooled. The cost is one `promote` for a log whose customers have no habits.
+- **The first night after 0.5 makes counts from that version's sample.** To compare it whole would pass a lost day, and to hold it would stop every upgrade. Beyond 16,384 rows a day's count is a lower bound, and replaced ids are found only by the nodes' imprints.
+
+## What failed
+
+- The first sampler looked for distinct keys among all the rows, and took 2.0 µs a row on a busy machine. Lowering the limits on every third key first took that to 0.5, for 500,000 rows of one day and three relations. Only new splits pay it.
+- One sample for the events of both ends missed 16 replaced ids of 800 in four shapes. Each end now has its own.
+- A night of `synth --lake` was held on a dozen or so new rows of its smallest relation. A verdict now takes 20 rows, as it did before, and the spread that earlier nights had.
+- A placeholder date in 2099 made a table seem to have moved on by decades, so that an old copy passed as expired.
+
+## Sound nights
+
+RESULTS
+
+## Tests that were replaced
+
+Every night that a test held is still held. These sound nights now need their declaration, which each test gives:
+
+| Test | Now |
+|---|---|
+| `test_a_window_may_roll_in_a_table_that_keeps_older_rows_too` | `test_a_declared_window_may_roll_in_a_table_that_keeps_older_rows_too` |
+| `test_a_late_basket_is_not_taken_for_the_start_of_a_window`, `test_a_few_baskets_that_were_seen_to_come_late_are_not_taken_for_the_start_either`, `test_if_no_run_saw_it_come_late_the_night_is_held_and_a_window_settles_it` | `test_a_day_may_leave_before_an_older_late_basket_only_if_that_is_declared` |
+| `test_a_log_that_keeps_a_very_old_row_may_be_trimmed_by_a_fifth` | `test_a_log_that_keeps_a_very_old_row_may_be_trimmed_to_its_keep` |
+| `test_so_may_one_that_has_a_table_for_each_period`, `test_rows_that_were_deleted_from_a_log_do_not_excuse_its_backfill`, `test_a_backfill_is_held_though_its_log_loses_far_more_rows_than_it_gains_on_every_night`, the scene `the_tables_of_some_days_are_joined_or_dropped` | The same, with a `keep` |
+| `test_a_table_that_is_no_stopped_feed_holds_nothing`, `test_open_orders_may_stay_behind_when_rows_move_to_an_archive`, `test_an_archive_may_take_a_weeks_rows_in_another_form` | The same, with a `feed` |
+| `test_a_live_table_is_its_archives_heir_and_not_that_of_another_feed` | `test_a_live_table_goes_on_from_its_archive_and_not_from_another_feed` |
+| `test_a_table_that_has_taken_over_stays_the_heir_once_its_own_rows_are_archived` | `test_a_feed_may_get_a_new_live_table` |
+| `test_a_table_that_is_kept_by_arrival_is_an_heir_though_its_rows_come_days_late` | `test_a_feeds_tables_may_be_kept_by_arrival_though_rows_come_days_late` |
+| `test_the_deal_of_the_day_may_take_the_place_of_one_that_has_expired` | `test_a_deal_of_the_day_is_held_like_a_broken_join_until_it_is_declared` |
+| `test_a_window_of_one_day_may_have_another_deal_each_day_but_no_larger_one_and_no_second` | `test_a_window_of_one_day_may_have_a_declared_deal_each_day_but_no_larger_one_and_no_second` |
+
+The others that changed:
+
+- `test_a_day_that_keeps_some_of_its_rows_is_not_called_lost` is reversed, as `test_a_day_that_keeps_only_a_few_of_its_rows_is_held`.
+- The two that said a table "is no heir" and "is not its heir" only have new names, which begin with `test_a_stopped_table_is_held`.
+- `the_zone_of_a_table_is_corrected` moves a log that is dated by the day across midnight, since times may now change within their day.
+- `test_the_sample_does_not_grow_with_the_graph`, and the test that an erased person leaves no trace in it, measure the stored bytes.
+- The random logs of `test_lost_rows.py` have no habits, so it turns the check of recall off.
+- Tests that shrank the sample to 100 to 4,000 rows of a relation now shrink it to 256 keys of a day, or 512 in `test_every_shape.py`.
+- The expected failures of the eleven ids are in `test_dated_days.py`. Those of ze6 and qd6 declare their feed: undeclared, they have the same rows as a stopped feed.
