@@ -50,7 +50,7 @@ Every night that a test held is still held. These sound nights now need their de
 | `test_a_window_may_roll_in_a_table_that_keeps_older_rows_too` | `test_a_declared_window_may_roll_in_a_table_that_keeps_older_rows_too` |
 | `test_a_late_basket_is_not_taken_for_the_start_of_a_window`, `test_a_few_baskets_that_were_seen_to_come_late_are_not_taken_for_the_start_either`, `test_if_no_run_saw_it_come_late_the_night_is_held_and_a_window_settles_it` | `test_a_day_may_leave_before_an_older_late_basket_only_if_that_is_declared` |
 | `test_a_log_that_keeps_a_very_old_row_may_be_trimmed_by_a_fifth` | `test_a_log_that_keeps_a_very_old_row_may_be_trimmed_to_its_keep` |
-| `test_so_may_one_that_has_a_table_for_each_period`, `test_rows_that_were_deleted_from_a_log_do_not_excuse_its_backfill`, `test_a_backfill_is_held_though_its_log_loses_far_more_rows_than_it_gains_on_every_night`, the scene `the_tables_of_some_days_are_joined_or_dropped` | The same, with a `keep` |
+| `test_so_may_one_that_has_a_table_for_each_period`, `test_rows_that_were_deleted_from_a_log_do_not_excuse_its_backfill`, `test_a_backfill_is_held_though_its_log_loses_far_more_rows_than_it_gains_on_every_night`, the very old row of `test_any_refresh_may_move_a_dated_window_and_none_may_lose_as_many_nodes_otherwise`, the scene `the_tables_of_some_days_are_joined_or_dropped` | The same, with a `keep` |
 | `test_a_table_that_is_no_stopped_feed_holds_nothing`, `test_open_orders_may_stay_behind_when_rows_move_to_an_archive`, `test_an_archive_may_take_a_weeks_rows_in_another_form` | The same, with a `feed` |
 | `test_a_live_table_is_its_archives_heir_and_not_that_of_another_feed` | `test_a_live_table_goes_on_from_its_archive_and_not_from_another_feed` |
 | `test_a_table_that_has_taken_over_stays_the_heir_once_its_own_rows_are_archived` | `test_a_feed_may_get_a_new_live_table` |

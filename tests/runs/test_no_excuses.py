@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from graphquilt import Table
 from support.shapes import edge_table
 from tests.runs.chain import Chain
 
@@ -47,12 +48,14 @@ TIMETABLES = {
 def test_any_refresh_may_move_a_dated_window_and_none_may_lose_as_many_nodes_otherwise(
     tmp_path, hours, old_row
 ):
-    chain = Chain(tmp_path)
+    chain, keep = Chain(tmp_path), "3d" if old_row else None
     assert not chain.night(window(hours[0], old_row=old_row))
     for hour in hours[1:]:
         sound = window(hour, old_row=old_row)
-        assert chain.night(with_other_shoppers(sound, share=0.3), continuation="incremental")
-        assert not chain.night(sound, continuation="incremental")
+        assert chain.night(
+            Table(with_other_shoppers(sound, share=0.3), keep=keep), continuation="incremental"
+        )
+        assert not chain.night(Table(sound, keep=keep), continuation="incremental")
 
 
 @pytest.mark.parametrize("hours", TIMETABLES.values(), ids=TIMETABLES)

@@ -59,8 +59,9 @@ class Scope(Frozen):
 
 
 def seconds_between(earlier: int, later: int) -> int:
-    """Files go by the day, so each midnight counts as a whole one, and so does any shorter time."""
-    return max(later - earlier, (later // DAY - earlier // DAY) * DAY, DAY)
+    """Files go by the day, so it is at least one, and a midnight or half a day counts as a whole one."""
+    days = max(later // DAY - earlier // DAY, (later - earlier + DAY // 2) // DAY, 1)
+    return max(later - earlier, days * DAY)
 
 
 class Feed(NamedTuple):

@@ -78,8 +78,11 @@ class Losses:
         self._end = int(
             tonight.pairs.heads.times[tonight.pairs.heads.days <= relation.last_day].max(initial=UNDATED)
         )
-        first_day = self._heads.days[self._heads.days != NO_DAY][0]
-        self._front = front if first_day + _LATEST_DAYS >= front else 0
+        dated = self._heads.where(self._heads.days != NO_DAY)
+        has_history = dated.rows[dated.days < front - _LATEST_DAYS].sum() > _MOST_LEFT_BEHIND * np.median(
+            dated.rows
+        )
+        self._front = 0 if has_history else front
         self._now = tonight.pairs.find(self._pairs)
         self._is_judged = tonight.pairs.covers(self._pairs) & (self._pairs.days != NO_DAY)
         missing = np.maximum(self._pairs.rows - self._now.rows, 0) * self._is_judged
