@@ -253,6 +253,18 @@ def test_a_wrong_declaration_is_refused(shop, declared, message):
         shop.night(*(Table(log([10]), **each) for each in declared))
 
 
+def test_declarations_are_read_from_a_file_and_a_keep_needs_its_unit(shop, tmp_path):
+    def night(rows_by_day, keep):
+        pq.write_table(log(rows_by_day), tmp_path / "orders.parquet")
+        (tmp_path / "graph.toml").write_text(f'[[table]]\nsource = "orders.parquet"\nkeep = {keep}')
+        graphquilt.embed(tmp_path / "graph.toml", home=shop.home, workers=1, progress=False).close()
+
+    with pytest.raises(UsageError, match="keep: expected a duration"):
+        night([300] * 12, 9)
+    night([300] * 12, '"9d"')
+    night([0] * 4 + [300] * 9, '"9d"')
+
+
 def test_a_small_shops_second_night_is_held_if_its_newest_day_is_shuffled(shop):
     assert not shop.night(log([200] * 8))
     wreck = joined(log([200] * 8), shuffled(edges(*purchases(8, 200)), share=1))

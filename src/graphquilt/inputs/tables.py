@@ -92,7 +92,7 @@ class Table:
     name: str | None = None
     kind: Literal["log", "state"] = "log"
     feed: str | None = None
-    keep: str | timedelta | None = None
+    keep: Annotated[str | timedelta | None, SkipValidation] = None  # Pydantic would take 90 for seconds.
     closed: bool = False
     src: str | None = None
     dst: str | None = None
