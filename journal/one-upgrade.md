@@ -15,6 +15,8 @@
 
 **Raising the format was not enough to shut 0.5 out,** as [its entry](keeping-older-releases-out.md) had promised. Reading its code showed two ways in. Its `restore` reads only the pointers, and passes over the decoys that it knows, so five more lead it to a dead end. In a cluster its readers take a refused hold for a lack of rights, and read on, so the stores now refuse their reads. The first dead end began with a letter, and a folder lists only names that begin with a digit.
 
+**Founding a catalog with its bolt showed a bug of 0.5.** A member took the bolt for a catalog that was still forming, since they share a key, and so did not wait for its volume. Every cluster with a leader had the bolt, and the test's had none.
+
 **Left.** Two runs of 0.5 that took different axes keep them, if the runs of 0.4 that they continued are gone. An export of changes between them is refused. A run that 0.3 rolled back to the same input stays unmarked if it is over fifty runs old and has no open export, since 0.4 trimmed its list of runs. A plain `rollback` still asks for a name there.
 
 ## Tests that were replaced

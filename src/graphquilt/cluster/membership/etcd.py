@@ -259,9 +259,6 @@ class Admin:
         """Pass an entry through the log. Deleting a key that is not there works even in a full catalog."""
         self.delete(_PROBE_KEY)
 
-    def has(self, key: str) -> bool:
-        return "kvs" in self.call("kv/range", key=_text(key))
-
     def awaited(self) -> list[str]:
         """The members that a new catalog began with, until it has formed."""
         value = self.get(FORMING)

@@ -26,7 +26,6 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
 from graphquilt.storage.catalog import disk_list
-from graphquilt.storage.catalog.etcd import FORMING
 from graphquilt.storage.catalog.etcd_members import Json
 from graphquilt.storage.catalog.ownership import Epoch
 from graphquilt.storage.durable import sync_folder
@@ -153,7 +152,7 @@ class Member:
         """An empty folder may be a bare mount point. A catalog that is being formed takes no write-off."""
         if self.disk.slot():
             return None
-        return self._volume.awaited(self._last_mount(leader) if leader and not leader.has(FORMING) else "")
+        return self._volume.awaited(self._last_mount(leader) if leader and not leader.awaited() else "")
 
     def _last_mount(self, member: Admin) -> str:
         return member.get(disk_list.member_mount_key(self._node.name))
