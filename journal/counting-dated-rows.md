@@ -39,7 +39,16 @@ A lost day in the 65th relation passed, and so did a day that was loaded again, 
 
 ## Sound nights
 
-RESULTS
+All were whole runs, with no declaration and no `--window`. In the real logs one customer was erased each night, a fiftieth of the rows came up to five days late, and 28 days were kept.
+
+| Nights | Held |
+|---|---|
+| `synth --lake --edges 5e4`, nights 0 to 60, through `embed`. Night 38 forgot | 0 of 61 |
+| The last 30 of each of Online Retail by the day and by the minute, Beauty, Ta-Feng and Amazon's office reviews | 0 of 150 |
+| `benchmarks replays` of Online Retail, with `--window 14 --by-arrival --nights 30` | 1 of 26, at its start, before any run had seen a day leave |
+
+That replay held all 28 nights of seven kinds of wreck, and none of the four whose newest day alone was shuffled. Of 15 more such nights this design held one, and 0.5 none.
+The others had under 12 known customers, but for one that kept a third of its lead. So kn5 is closed only where there are enough to tell.
 
 ## Tests that were replaced
 
