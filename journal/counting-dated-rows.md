@@ -35,6 +35,7 @@ A lost day in the 65th relation passed, and so did a day that was loaded again, 
 - The first sampler looked for distinct keys among all the rows, and took 2.0 µs a row on a busy machine. Lowering the limits on every third key first took that to 0.5, for 500,000 rows of one day and three relations. Only new splits pay it.
 - One sample for the events of both ends missed 16 replaced ids of 800 in four shapes. Each end now has its own.
 - A night of `synth --lake` was held on a dozen or so new rows of its smallest relation. A verdict now takes 20 rows, as it did before, and the spread that earlier nights had.
+- `synth --times` replaces a few per cent of every day's pairs each night, so one small day lost 16% by chance. A day's loss must now stand out from those of the feed's other days.
 - A placeholder date in 2099 made a table seem to have moved on by decades, so that an old copy passed as expired.
 
 ## Sound nights

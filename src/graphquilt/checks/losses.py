@@ -26,6 +26,8 @@ _LATEST_DAYS: Final = 14
 """A lake that goes by arrival keeps the late rows of a day for up to so long after the others."""
 _MOST_LEFT_BEHIND: Final = 1 / 4
 """As a share of a usual day's rows."""
+_BEYOND_CHANCE: Final = 4.5
+"""In standard errors. Every day of every relation is tried, on every night."""
 _WORST_DAYS: Final = 32
 """Only so many of a feed's days are searched for erased nodes."""
 
@@ -180,8 +182,10 @@ class Losses:
         days = self._before.pairs
         is_kept = self._is_judged & (self._pairs.times >= self._horizon)
         is_gone = is_kept & self._is_short & (self._now.rows == 0)
-        kept = days.by_day(is_kept)
-        for place in _worst(_shares(days.by_day(is_gone), kept) * (days.by_day(is_gone) >= FEWEST_NODES)):
+        kept, left = days.by_day(is_kept), days.by_day(is_gone)
+        # If every day loses a few pairs, some small one loses a tenth by chance.
+        usual = kept * _shares(left.sum() - left, kept.sum() - kept).clip(max=_NOTABLE)
+        for place in _worst(_shares(left, kept) * (2 * (np.sqrt(left) - np.sqrt(usual)) > _BEYOND_CHANCE)):
             gone = self._pairs.where(is_gone & (days.places == place))
             is_erased = self._are_erased(gone)
             lost, among = int((~is_erased).sum()), kept[place] - is_erased.sum()
