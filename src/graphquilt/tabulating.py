@@ -134,7 +134,10 @@ def tabulate(
             caller = Caller(home, ledger, blobs, say, run_id=run.id, scheduler=scheduler, workers=workers)
             stack.callback(caller.close)
         space = stack.enter_context(_new_space(ledger, blobs))
-        of_edges, of_stock = (given and _pin(given, ledger, blobs, space, say) for given in (edges, only))
+        of_edges, of_stock = (
+            _pin(given, ledger, blobs, space, say) if given and not given.is_empty else None
+            for given in (edges, only)
+        )
         if exact is None and of_stock:
             _check_cost(wanted.source.nodes, min(of_stock.node_rows, wanted.target.nodes))
         inputs = TableInputs(
@@ -152,7 +155,7 @@ def tabulate(
             with_bias=wanted.with_bias,
             excluded_edges=of_edges.content if of_edges else "",
             excluded_relations=wanted.relations.chosen,
-            only=of_stock.content if of_stock else "",
+            only=of_stock.content if of_stock else "nothing" if only else "",
             screen=wanted.screen,
             exact=exact is not False,
             code_version=str(load_pipeline().CODE_VERSION),

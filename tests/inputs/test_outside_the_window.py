@@ -323,6 +323,13 @@ def test_the_next_days_unfinished_write_stops_no_run_in_new_york(graph, rows_of)
     assert len(rows_of(graph, until="2027-01-04T00:00-05:00")) == 2
 
 
+def test_a_whole_write_of_the_same_day_does_not_hide_what_its_eve_shows(graph, rows_of):
+    write(graph / "2027-01-03/whole.parquet", at("2027-01-03T06:00", "2027-01-03T23:30"))
+    write(graph / "2027-01-04/morning.parquet", at("2027-01-04T08:00"))
+    write(graph / "2027-01-04/a-00001-of-00003.parquet", at("2027-01-04T09:00"))
+    assert len(rows_of(graph, **DAYS_2_AND_3)) == 2
+
+
 def test_the_next_hours_unfinished_write_stops_no_run(graph, rows_of):
     write(graph / "day=2027-01-03/hour=06/a.parquet", rows_of_day(3)[1:2])
     write(graph / "day=2027-01-03/hour=12/a-00001-of-00003.parquet", rows_of_day(3)[2:3])

@@ -236,6 +236,34 @@ def test_no_list_is_taken_that_is_plainly_half_written(in_stock, name):
             in_stock(content, name)
 
 
+def test_a_count_is_checked_however_it_is_spelled_and_vouches_for_no_half_row(in_stock):
+    for count in b"# 1,000 rows", b"#  3 Rows,", b'"# 3 rows"', b"# of today\n\n# 3 rows", b"# 0 rows":
+        with pytest.raises(BadInputError, match="rows, but has 2"):
+            in_stock(count + b"\n1\n2\n")
+    with pytest.raises(BadInputError, match="cut within its last row"):
+        in_stock(b"# 2 rows\n1\n2")
+
+
+def test_only_a_count_says_that_nothing_is_in_stock(in_stock):
+    assert in_stock(b"# 0 rows\n") == in_stock(b"# 0 rows\nid,qty\n", among="lamp") == set()
+    for content in b"\n", b"(0 rows)\n", b"# 2 rows\n":
+        with pytest.raises(BadInputError, match="'# 0 rows'"):
+            in_stock(content)
+
+
+def test_the_server_offers_nothing_while_nothing_is_in_stock(home, file):
+    def offered():
+        answer = client.post("/v1/similar", json={"type": "product", "ids": [1]}).json()
+        return [item["id"] for item in answer["results"][0]["items"]]
+
+    with serving(home, only={"product": file("# 0 rows\n")}) as client:
+        assert offered() == []
+        file("2\n")
+        eventually(lambda: offered() == ["2"])
+        file("# 0 rows\n")
+        eventually(lambda: offered() == [])
+
+
 def test_a_failed_writer_shows_among_strings_and_is_never_skipped(in_stock):
     for message in b"ERROR: the query took too long", b"Killed", b"the server has gone away", b"<html>":
         for among, sound in ("lamp", b"PAR16\n"), ("product", b"1\n"):
@@ -243,8 +271,17 @@ def test_a_failed_writer_shows_among_strings_and_is_never_skipped(in_stock):
                 in_stock(sound + message, among=among, allowed=5)
 
 
-def test_a_failed_writer_shows_in_exclusions_though_its_message_has_two_fields(offered, file):
-    edges = file("src,dst\n1,PAR16\nERROR 3024: interrupted, too slow\n")
+def test_a_message_of_one_word_or_of_several_lines_shows_among_strings(in_stock):
+    lost = b"server closed the connection unexpectedly\n\tThis probably means that it ended\nconnection lost"
+    for message in lost, b"MemoryError", b'{"error":"timeout"}', b"__exception__":
+        with pytest.raises(BadInputError, match=r"as if its writer had failed.*count"):
+            in_stock(b"PAR16\n" + message, among="lamp")
+    assert "PAR16" in in_stock(b"# 2 rows\nPAR16\nMission: Failed\n", among="lamp")
+
+
+@pytest.mark.parametrize("rows", ["src,dst\n1,PAR16", "dst,src\nPAR16,1"])
+def test_a_failed_writer_shows_in_exclusions_though_its_message_has_two_fields(offered, file, rows):
+    edges = file(rows + "\nERROR 3024: interrupted, too slow\n")
     with pytest.raises(BadInputError, match="as if its writer had failed"):
         offered("--exclude-edges", edges, "--max-bad-rows=5", among="lamp")
 
@@ -346,6 +383,32 @@ def test_a_matrix_is_not_taken_for_lists_of_ids(tmp_path):
                 run.recommend("shopper", [1, 2], "product", exclude=exclude)
         with pytest.raises(UsageError, match="matrix"):
             run.recommend("shopper", [1], "product", only=counts[0])
+
+
+def test_python_takes_no_amounts_or_raw_lines_for_ids(tmp_path):
+    publish(tmp_path, random_nodes(shopper=[1, 2], product=range(40), lamp=LAMPS))
+    orders = pd.DataFrame({"product": [5, 7, 9], "qty": [1, 2, 3]})
+    doubtful = [
+        ("product", {5: 2, 7: 0}, "a dict that has 0 for 7"),
+        ("product", {5: True, 7: False}, "a dict"),
+        ("lamp", {"id": LAMPS}, "a dict"),
+        ("product", orders["product"].value_counts(), "index or its values"),
+        ("product", orders.set_index("product")["qty"], "index or its values"),
+        ("product", np.arange(40).clip(max=1), "a mask"),
+        ("lamp", ["PAR16\n", "PAR17"], "line breaks"),
+        ("lamp", ['"PAR16"', "PAR17"], "quotes"),
+    ]
+    with graphquilt.open(tmp_path) as run:
+        for among, ids, reason in doubtful:
+            for given in {"only": ids}, {"exclude": [ids]}:
+                with pytest.raises(UsageError, match=reason):
+                    run.recommend("shopper", [1], among, **given)
+            with pytest.raises(UsageError, match=reason):
+                run.recommend_all("shopper", among, tmp_path / "out", only=ids, **QUIETLY)
+        with pytest.raises(UsageError, match="no order"):
+            run.recommend("shopper", [1, 2], "product", exclude={(5,), (7,)})
+        for ids in {5: 1, 7: "tea", 9: None}, orders["product"], np.array([5, 7, 9], ">i8"):
+            assert {each.id for each in run.recommend("shopper", [1], "product", only=ids)[0]} == {5, 7, 9}
 
 
 MIXED = """src,dst,relation,dst_type

@@ -26,15 +26,15 @@ from tests.runs.commands import toy_environment
 from tests.table.market import PRODUCTS, orders_of, publish_market
 
 
-@pytest.fixture(scope="module")
-def calm(tmp_path_factory):
+@pytest.fixture(scope="module", params=[[], ["--approximate"]], ids=["exact", "approximate"])
+def calm(tmp_path_factory, request):
     """The command's words, and what they write on one machine."""
     folder = tmp_path_factory.mktemp("calm")
     publish_market(folder / "home")
     with graphquilt.open(folder / "home") as run:
         orders_of(run).to_parquet(folder / "orders.parquet")
     (folder / "stock.txt").write_text("\n".join(map(str, PRODUCTS[5000:])))
-    words = ["recommend", "shopper", "--all", "--among=product", "-k20"]
+    words = ["recommend", "shopper", "--all", "--among=product", "-k20", *request.param]
     words += [f"--exclude-edges={folder}/orders.parquet", f"--only={folder}/stock.txt", "--out"]
     Commands(folder / "home").do(*words, folder / "out", "--workers=1")
     return words, contents(folder / "out")
@@ -60,6 +60,11 @@ def interruptible():
 def reach(gate, client):
     eventually(lambda: (gate / "waiting").exists() or client.poll() is not None)
     assert client.poll() is None, client.communicate()
+
+
+def steps(words):
+    """How many the table has. The last but one writes the lists."""
+    return 12 if "--approximate" in words else 11
 
 
 def leftovers(home):
@@ -91,7 +96,7 @@ def test_two_workers_lose_their_disks_and_a_store_dies(gate, s3_url, cluster, ca
         (gate / "go").touch()
         _, errors = client.communicate()
     assert client.returncode == 0, errors
-    assert re.search(r"step \d+ of 11, \w+: \d+ of \d+ task", errors) and "alone" not in errors
+    assert re.search(rf"step \d+ of {steps(words)}, \w+: \d+ of \d+ task", errors) and "alone" not in errors
     assert starts(cluster.home, "name_nodes") > before, "the lost scratch was made again"
     assert contents(s3_url) == expected
 
@@ -107,7 +112,7 @@ def test_the_next_leader_finishes_a_table_whose_client_has_died_too(gate, cluste
         client.communicate()
     clean_up(cluster.home)
     with commands.start(*words, tmp_path / "out") as joiner:
-        assert "write_lists" in next(line for line in joiner.stderr if "step 10" in line)
+        assert "write_lists" in next(line for line in joiner.stderr if f"step {steps(words) - 1}" in line)
         joiner.send_signal(signal.SIGINT)
         joiner.communicate()
     cluster.kill(cluster.leader())
@@ -168,7 +173,7 @@ def test_on_someone_elses_dask_workers_die_and_then_the_driver(gate, s3_url, cal
             client.kill()
         assert "_SUCCESS" not in contents(s3_url)
         with commands.start(*words) as client:
-            assert "write_lists" in next(line for line in client.stderr if "step 10" in line)
+            assert "write_lists" in next(line for line in client.stderr if f"step {steps(words) - 1}" in line)
             dask.kill("a", "b")
             (gate / "go").touch()
             _, errors = client.communicate()

@@ -154,7 +154,7 @@ def is_write_outside(parts: Sequence[BoundFile], whole: Sequence[BoundFile]) -> 
     named = [
         (own, times) for file in whole if (own := period_in(file.source.name)) and (times := _span_of(file))
     ]
-    least = min([_NEAR_SECONDS, *(abs(own.earliest - period.earliest) for own, _ in named)])
+    least = min([_NEAR_SECONDS, *(abs(own.earliest - period.earliest) for own, _ in named if own != period)])
     nearest = [(own, times) for own, times in named if abs(own.earliest - period.earliest) <= least]
     zones = [zone for zone in _ZONES if _is_within(span, _in_zone(period, zone))]
     shown = [zone for zone in zones if all(_is_within(times, _in_zone(own, zone)) for own, times in nearest)]

@@ -5,9 +5,11 @@ So is whatever has two readings.
 """
 
 import re
-from collections.abc import Callable, Iterable, Sequence, Set
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from decimal import Decimal
 from functools import partial
-from typing import Final, NamedTuple, TypeAlias
+from numbers import Real
+from typing import Any, Final, NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -21,7 +23,7 @@ from graphquilt.kernels.columns import Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.published import lookup
 from graphquilt.published.format import NodeType
-from graphquilt.published.ids import Id, Ids, id_array, id_column, id_from_text
+from graphquilt.published.ids import Id, Ids, id_array, id_column, id_from_text, is_single
 from graphquilt.published.lookup import Published
 
 Knows: TypeAlias = Callable[[NodeType, pa.Array], Mask]
@@ -29,14 +31,16 @@ Knows: TypeAlias = Callable[[NodeType, pa.Array], Mask]
 
 ANY: Final = "any"
 """The relation of a table that names none. To choose it is to choose them all."""
-SPACES: Final = " \t\N{NO-BREAK SPACE}\N{BYTE ORDER MARK}"
+SPACES: Final = " \t\r\n\N{NO-BREAK SPACE}\N{BYTE ORDER MARK}"
+_PADDING: Final = SPACES + '"'
 _FEWEST_CELLS: Final = 16
 _ALARM: Final = r"(Error|Exception|(?i:\b(error|exception|fatal|failed|timed? ?out|denied|refused|killed)))\b"
 MESSAGE: Final = (
     rf"{_ALARM}.*: |: .*{_ALARM}|^ORA-\d+: |^(Killed|Terminated|Aborted|Segmentation fault)( \(.*)?$"
     r"|^Traceback \(|(?i:^<(html|!doctype|\?xml))"
 )
-_SENTENCE: Final = re.compile(r"\S+( +\S+){2}")
+_LAST_WORDS: Final = rf"{_ALARM}|__exception__|^KeyboardInterrupt|^Broken pipe|\^C$"
+_SENTENCE: Final = r"\S+( +\S+){2}"
 
 
 class Relations(NamedTuple):
@@ -88,10 +92,10 @@ def ids_in(rows: CheckedRows, kinds: Sequence[NodeType], relations: Relations, k
     ends = ENDS[rows.excerpt.file.holds]
     if len(ends) != len(kinds):
         return UsableIds([id_array(kind, []) for kind in kinds], id_array(kinds[-1], []), rows.tally)
-    if rows.excerpt.delimiter and "src" in rows.columns:  # Edges are too many to search them all.
-        refuse_messages(
-            rows.excerpt.file.name, kinds[0], rows.columns["src"][-1:].cast(pa.large_string()), knows
-        )
+    if rows.excerpt.delimiter and len(ends) > 1:  # Edges are too many to search them all.
+        for end, kind in zip(ends, kinds, strict=True):
+            last = rows.columns[end][-1:].cast(pa.large_string())
+            refuse_messages(rows.excerpt.file.name, kind, last, knows)
     table = pa.table(rows.columns)
     for label, kind in zip(ends.values(), kinds, strict=True):
         table = _labelled(table, label, [kind.name])
@@ -119,15 +123,25 @@ def _labelled(table: pa.Table, label: str, names: Sequence[str]) -> pa.Table:
 
 
 def refuse_messages(name: str, kind: NodeType, ids: pa.Array, knows: Knows) -> None:
-    """A writer that failed may have left words of alarm, or a sentence after ids that have no space.
+    """A writer that failed may have left words of alarm, or sentences after ids that have no space.
 
     That is never skipped as a bad row, since it stands for all the rows that did not come.
     """
     is_odd = np.array(pc.match_substring_regex(ids, MESSAGE), np.bool_)
-    if len(ids) > 1 and _SENTENCE.match(ids[-1].as_py()):
-        is_odd[-1] |= not pc.match_substring(ids[:-1], " ").true_count
+    if len(ids) > 1:
+        is_odd[-1] |= bool(re.search(_LAST_WORDS, ids[-1].as_py()))
+        spaced = np.flatnonzero(pc.match_substring(ids, " "))
+        if (
+            len(spaced)
+            and 0 < spaced[0] == len(ids) - len(spaced)
+            and not knows(kind, ids[spaced[0] :]).any()
+        ):
+            is_odd[spaced] |= np.array(pc.match_substring_regex(ids[spaced[0] :], _SENTENCE), np.bool_)
     if len(odd := ids.filter(is_odd)) and len(messages := odd.filter(~knows(kind, odd))):
-        raise BadInputError(f"{name}: found {messages[0].as_py()[:80]!r}, as if its writer had failed")
+        raise BadInputError(
+            f"{name}: found {messages[0].as_py()[:80]!r}, as if its writer had failed. If that is an id, "
+            "write Parquet, or begin a list with a count such as '# 160 rows'"
+        )
 
 
 def refuse_bad_rows(tallies: Iterable[Tally]) -> None:
@@ -139,14 +153,35 @@ def refuse_bad_rows(tallies: Iterable[Tally]) -> None:
 
 def listed_ids(run: Published, kind: NodeType, given: Ids) -> pa.Array:
     """Those that a program passes one by one. A missing value, such as None, names no node."""
+    _refuse_amounts(kind, given)
     ids = id_column(kind, given)
     is_long = not kind.textual and len(ids) >= max(_FEWEST_CELLS, kind.nodes // 2)
-    if is_long and 2 * pc.equal(ids, 0).true_count > len(ids):
+    if is_long and 2 * pc.is_in(ids, pa.array([0, 1])).true_count > len(ids):
         raise UsageError(
-            f"expected ids of {kind.name}, found mostly zeros, as in a row of a matrix. Pass its nonzero()"
+            f"expected ids of {kind.name}, found mostly zeros and ones, as in a mask or a row of a matrix. "
+            "Pass the ids that it stands for, such as its numpy.flatnonzero()"
         )
     _refuse_respelled(kind, ids, partial(are_known, run))
     return ids
+
+
+def _refuse_amounts(kind: NodeType, given: Any) -> None:
+    """A dict would give its keys, though some are sold out. A Series would give its values."""
+    if isinstance(given, Mapping) and not hasattr(given, "nnz"):
+        for id, amount in given.items():
+            if not is_single(amount) or (
+                isinstance(amount, Real | Decimal | np.bool_) and not float(amount) > 0
+            ):
+                raise UsageError(
+                    f"expected ids of {kind.name}, found a dict that has {amount!r:.40} for {id!r}. "
+                    "Pass a list of the ids that are meant"
+                )
+    elif hasattr(given, "iloc") and given.ndim == 1 and not kind.textual:
+        is_by_id = given.index.name == kind.name and len(given) > 1 and given.index.is_unique
+        if (is_by_id or given.name in ("count", "proportion")) and given.tolist() != given.index.tolist():
+            raise UsageError(
+                f"the ids of {kind.name} may be this Series' index or its values. Pass .index or .values"
+            )
 
 
 def ids_from_text(kind: NodeType, texts: Iterable[str]) -> list[Id]:
@@ -166,13 +201,13 @@ def _refuse_respelled(kind: NodeType, ids: pa.Array, knows: Knows) -> None:
     """Among strings, as in a run's input, padding and a float's point are part of an id."""
     if not kind.textual:
         return
-    odd = ids.filter(pc.or_(pc.not_equal(ids, pc.utf8_trim(ids, SPACES)), pc.ends_with(ids, ".0")))
+    odd = ids.filter(pc.or_(pc.not_equal(ids, pc.utf8_trim(ids, _PADDING)), pc.ends_with(ids, ".0")))
     if len(odd):
-        plain = pc.replace_substring_regex(pc.utf8_trim(odd, SPACES), r"^(-?\d+)\.0$", r"\1")
+        plain = pc.replace_substring_regex(pc.utf8_trim(odd, _PADDING), r"^(-?\d+)\.0$", r"\1")
         if len(lost := odd.filter(knows(kind, plain) & ~knows(kind, odd))):
             raise BadInputError(
-                f"the run has the {kind.name} {lost[0].as_py()!r} only without the spaces around it, or the "
-                "'.0' after it. Remove those"
+                f"the run has the {kind.name} {lost[0].as_py()!r} only without the spaces, line breaks or "
+                "quotes around it, or the '.0' after it. Remove those"
             )
 
 

@@ -71,6 +71,8 @@ class Given(NamedTuple):
 
     def read(self, blobs: Blobs | None = None, catalog: Catalog | None = None) -> Iterator[UsableIds]:
         """In this process. A mistake may be raised only after the last."""
+        if self.is_empty:
+            return iter(())
         rows = read_rows(self.graph, self.settings, blobs, catalog, self._assumed, keeps_undated=True)
         return self._judged(rows, enough=math.inf)
 
@@ -84,6 +86,11 @@ class Given(NamedTuple):
         """Refuse what `read` would. Of many edges, the first will do once one is seen to be the run's."""
         for _ in self._judged(all_rows, enough=_MOST_EDGES_CHECKED if len(self.kinds) > 1 else math.inf):
             pass
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether it says that it has no rows, and has none."""
+        return self.text is not None and self.text.rows == 0 and not self.graph
 
     @property
     def may_be_cut(self) -> bool:
@@ -221,7 +228,9 @@ def given_ids(
 
     def just(listed: pa.Array) -> Table:
         if not len(listed):
-            raise EmptyListError(f"{name} is empty: it has no rows")
+            raise EmptyListError(
+                f"{name} is empty: it has no rows. If that is meant, give a file with the line '# 0 rows'"
+            )
         return FlaggedTable(
             memory_file(pa.table({column: listed}), f"{name}, as a list", "nodes", given.settings),
             id=column,
@@ -241,7 +250,10 @@ def given_ids(
                 raise BadInputError(
                     f"{name} has rows of several fields, such as {row[:60]!r}. {_HOW_TO_NAME_IDS}"
                 )
-            table = just(rows_among(text.lines, knows, textual=kind.textual, count=text.rows))
+            listed = rows_among(text.lines, knows, textual=kind.textual, count=text.rows)
+            if text.rows == len(listed) == 0:
+                return given._replace(text=text)
+            table = just(listed)
     elif hasattr(ids, "columns") or isinstance(ids, pa.RecordBatchReader):
         table = Table(ids, id=column)
     else:
@@ -253,9 +265,10 @@ def read_ids(given: Given, say: Callable[[str], None], *, as_written: bool = Fal
     """A whole list, in this process."""
     parts = list(given.read())
     warn_of_skipped([part.tally for part in parts], say)
-    return pa.concat_arrays(
-        [part.written.cast(pa.large_string()) if as_written else part.columns[0] for part in parts]
-    )
+    ids = [part.written if as_written else part.columns[0] for part in parts] or [
+        id_array(given.kinds[0], [])
+    ]
+    return pa.concat_arrays([some.cast(pa.large_string()) if as_written else some for some in ids])
 
 
 def read_sources(

@@ -3,7 +3,7 @@
 import math
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from decimal import Decimal
 from itertools import islice
@@ -28,10 +28,10 @@ def is_single(given: object) -> bool:
 
 def listed(ids: Any) -> list[Any]:
     """The ids as Python's own values."""
-    if is_single(ids):
-        raise UsageError(f"expected a list of ids, found {ids!r}; for a single node, pass [{ids!r}]")
     if hasattr(ids, "columns"):  # Iterating over it would give the columns, or their names.
         raise UsageError("expected one column, found a table")
+    if is_single(ids):
+        raise UsageError(f"expected a list of ids, found {ids!r}; for a single node, pass [{ids!r}]")
     if hasattr(ids, "nnz"):  # Iterating over it would give its cells, which are counts.
         raise UsageError("expected ids, found a sparse matrix; for each of its rows, pass the `indices`")
     if isinstance(ids, pa.ChunkedArray):
@@ -83,7 +83,7 @@ def plain_ids(kind: NodeType, ids: Ids) -> list[Id]:
 def id_column(kind: NodeType, ids: Ids) -> pa.Array:
     """`plain_ids` as an array. Millions that are in an array already never become Python's values."""
     if isinstance(ids, np.ndarray) and ids.dtype.kind == "i" and ids.ndim == 1:
-        ids = pa.array(ids)
+        ids = pa.array(ids.astype(np.int64, copy=False))
     usual = (pa.large_string(), pa.string()) if kind.textual else (pa.int64(), pa.int32())
     if isinstance(ids, pa.Array | pa.ChunkedArray) and ids.type in usual:
         return pa.chunked_array(ids).cast(usual[0]).drop_null().combine_chunks()
@@ -106,6 +106,8 @@ def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
         lists = _by_index(kind, sources, lists)
     if isinstance(lists, Mapping) and not hasattr(lists, "nnz"):
         lists = _by_key(kind, sources, lists)
+    if isinstance(lists, Set) and len(lists) > 1:
+        raise UsageError("exclude needs a list for each source, in their order, and a set has no order")
     in_order = [() if _is_missing(some) else some for some in listed(lists)]
     if len(in_order) != len(sources):
         raise UsageError(

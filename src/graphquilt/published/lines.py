@@ -29,9 +29,10 @@ _NULL: Final = r"^\\\\?N$"
 _GZIP: Final = b"\x1f\x8b"
 _MOST_BYTES_UNDER_A_HEADER: Final = 1 << 26
 """A larger file of one column is read as a table, which needs less memory."""
-_COUNT: Final = rb"(?:\(|# ?)(\d+) rows?(?: affected)?\)? *"
-_FIRST_COUNT: Final = re.compile(rb"(?:\xef\xbb\xbf)?%b(?:[\r\n]+|\Z)" % _COUNT)
-_ENDING: Final = re.compile(rb"(?<=[\r\n])(?:%b)?[\s\x1a]*\Z" % _COUNT)
+_COUNT: Final = rb'"?(?:\(|# *)(\d+(?:,\d{3})*) (?i:rows?(?: affected)?)\)?"?[ \t,;]*'
+_FIRST_COUNT: Final = re.compile(rb"(?:\xef\xbb\xbf)?(?:#[^\r\n]*+|\s)*?(?=\"?#)%b(?:[\r\n]+|\Z)" % _COUNT)
+"""Only comments and blank lines may stand before it."""
+_ENDING: Final = re.compile(rb"(?<![^\r\n])(?:%b)?[\s\x1a]*\Z" % _COUNT)
 _NO_ROW: Final = r"^\s*#|^[\s\x1a]*$|^[\s=+-]{3,}$"
 """A comment, a blank line or a rule."""
 _HEADER: Final = re.compile(r"[^\W\d]\w*([ .]\w+){0,2}")
@@ -60,25 +61,28 @@ def text_of(given: str | SourceFile, column: str) -> Text | None:
     if any(_tail(each).endswith(bytes(8)) and not _top(each).startswith(_GZIP) for each in (stored, file)):
         raise BadInputError(f"{location} ends in zeros, as if it were only half written")
     first, last = _FIRST_COUNT.match(_top(file)), _ENDING.search(_tail(file))
-    counts = [int(found[1]) for found in (first, last) if found and found[1]]
+    counts = [int(found[1].replace(b",", b"")) for found in (first, last) if found and found[1]]
+    rows = max(counts) if first or any(counts) else None  # A query that finds nothing may have failed.
+    if rows and not last:
+        raise BadInputError(f"{location} may be cut within its last row. End that with a line break")
     if first or (last and last[0].strip(b"\r\n")):
         start = first.end() if first else 0
         content = file.read(start, max(start, file.size - (len(last[0]) if last else 0)))
         name = location.rpartition(".")[0] if Path(location).suffix.lower() in CODECS else location
         given = file = replace(SourceFile.of_bytes(name, "nodes", memoryview(content)), is_declared_text=True)
-    return Text(given, None if column.isdigit() else _lines_of(file, column), max(counts, default=None))
+    return Text(given, None if column.isdigit() else _lines_of(file, column, rows), rows)
 
 
-def _lines_of(file: SourceFile, column: str) -> pa.Array | None:
+def _lines_of(file: SourceFile, column: str, rows: int | None) -> pa.Array | None:
     """Unless it is a table that has this column."""
     first_line = re.split(rb"[\r\n]", _top(file), maxsplit=1)[0].decode("utf-8-sig", "replace")
     header = _DELIMITERS.split(first_line.strip('"'))
-    if column in header and (len(header) > 1 or file.size > _MOST_BYTES_UNDER_A_HEADER):
+    if column in header and rows != 0 and (len(header) > 1 or file.size > _MOST_BYTES_UNDER_A_HEADER):
         return None
     with as_bad_input(file.name):
         content = bytes(file.read(0, file.size)).decode("utf-8-sig")
     lines = pa.array(re.findall(r"[^\r\n]+", content), pa.large_string())
-    if column in header and len(lines) == 1:  # A table without a row is a mistake, unlike an empty list.
+    if column in header and rows != 0 and len(lines) == 1:  # A table without a row is a mistake.
         return None
     return lines[1:] if column in header else lines
 
