@@ -17,8 +17,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, WriterProperties, write_deltalake
+from pyiceberg.avro.file import AvroOutputFile
 from pyiceberg.catalog import load_catalog
-from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestWriter
 from pyiceberg.table import DataScan
 from pyiceberg.typedef import Record
 from pyroaring import BitMap64
@@ -314,12 +315,15 @@ def position_deletes(path, positions):
     return file.getvalue().to_pybytes()
 
 
-def puffin_file(path, positions):
-    framed = bitmap_of(positions)
-    blob = {"type": "deletion-vector-v1", "fields": [], "snapshot-id": -1, "sequence-number": -1}
-    blob |= {"offset": 4, "length": len(framed), "properties": {"referenced-data-file": path}}
-    footer = json.dumps({"blobs": [blob]}).encode()
-    return b"PFA1" + framed + b"PFA1" + footer + struct.pack("<II", len(footer), 0) + b"PFA1"
+def puffin_file(path, positions, *others):
+    content, blobs = b"PFA1", []
+    for named, rows in (path, positions), *others:
+        framed = bitmap_of(rows)
+        blob = {"type": "deletion-vector-v1", "fields": [], "snapshot-id": -1, "sequence-number": -1}
+        blob |= {"offset": len(content), "length": len(framed), "properties": {"referenced-data-file": named}}
+        content, blobs = content + framed, [*blobs, blob]
+    footer = json.dumps({"blobs": blobs}).encode()
+    return content + b"PFA1" + footer + struct.pack("<II", len(footer), 0) + b"PFA1"
 
 
 @pytest.mark.parametrize(("form", "encode"), [("PARQUET", position_deletes), ("PUFFIN", puffin_file)])
@@ -356,6 +360,31 @@ def test_no_flipped_bit_of_icebergs_deletion_vector_brings_a_row_back(iceberg, r
     for at in 7, sound.index(b"PFA1", 4) - 6, sound.index(b".parquet"), sound.index(b"referenced"):
         with pytest.raises(BadInputError, match=r"deletes\.puffin is damaged"):
             rows_with(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :])
+
+
+def test_each_vector_that_a_manifest_of_format_3_names_must_be_in_its_file(iceberg, rows_of, monkeypatch):
+    def rows_with(*vectors):
+        with iceberg.io.new_output(location).create(overwrite=True) as file:
+            file.write(puffin_file(*vectors[0], *vectors[1:]))
+        return rows_of(iceberg.metadata_location)
+
+    def of_format_3(writer):
+        schema = writer._with_partition(3)
+        return AvroOutputFile(writer._output_file, schema, "manifest_entry", metadata=writer._meta)
+
+    tasks = sorted(iceberg.scan().plan_files(), key=lambda task: task.file.record_count)
+    small, large = (task.file.file_path for task in tasks)
+    location = f"{iceberg.location()}/data/deletes.puffin"
+    deletes = {"content": DataFileContent.POSITION_DELETES, "file_format": FileFormat.PUFFIN}
+    deletes |= {"file_path": location, "record_count": 1, "file_size_in_bytes": 1}
+    monkeypatch.setattr(ManifestWriter, "new_writer", of_format_3)
+    with iceberg.transaction() as change, change.update_snapshot().fast_append() as append:
+        for file in (task.file for task in tasks):
+            named = {"partition": file.partition, "referenced_data_file": file.file_path}
+            append.append_data_file(DataFile.from_args(3, **deletes, **named))
+    assert rows_with((small, [0]), (large, [1]), ("a file that was rewritten", [5])) == [ROWS[1]]
+    with pytest.raises(BadInputError, match="lacks a vector"):
+        rows_with((small, [0]), (large + "x", [1]))
 
 
 def test_position_deletes_are_found_through_icebergs_manifests_and_add_up(iceberg, rows_of):
