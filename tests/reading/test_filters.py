@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import os
 from unittest.mock import Mock
 
 import numpy as np
@@ -269,6 +270,27 @@ def test_a_failed_writer_shows_among_strings_and_is_never_skipped(in_stock):
         for among, sound in ("lamp", b"PAR16\n"), ("product", b"1\n"):
             with pytest.raises(BadInputError, match="as if its writer had failed"):
                 in_stock(sound + message, among=among, allowed=5)
+
+
+def test_a_failed_writer_is_not_skipped_as_a_line_with_too_few_fields(offered, file):
+    for option, rows in ("--only", "id,qty\n1,5\n"), ("--exclude-edges", "src,dst\n1,1\n"):
+        with pytest.raises(BadInputError, match="as if its writer had failed"):
+            offered(option, file(rows + "Killed\n"), "--max-bad-rows=5")
+
+
+def test_a_type_or_a_relation_that_is_nearly_the_wanted_one_is_refused(offered, file):
+    for labels in "Bought,product", "bought ,product", "bought,PRODUCT":
+        edges = file(f"src,dst,relation,dst_type\n1,1,bought,product\n1,2,{labels}\n")
+        with pytest.raises(BadInputError, match="which may mean"):
+            offered("--exclude-edges", edges, "--exclude-relation=bought")
+
+
+def test_a_stock_table_may_come_through_a_pipe(offered):
+    reading, writing = os.pipe()
+    os.write(writing, b"id,qty\n1,5\n2,5\n")
+    os.close(writing)
+    with os.fdopen(reading):
+        assert offered("--only", f"/dev/fd/{reading}") == {1, 2}
 
 
 def test_a_message_of_one_word_or_of_several_lines_shows_among_strings(in_stock):

@@ -78,7 +78,7 @@ class Edges(NamedTuple):
         tallies = []
         strings = {name for name, kind in self.types.items() if kind.textual}
         with connected(self.home) as (ledger, blobs):
-            for excerpt, columns, tally, _ in read_rows(
+            for excerpt, columns, tally, *_ in read_rows(
                 self.graph, self.settings, blobs, ledger.catalog, self.assumed, published_strings=strings.copy
             ):
                 tallies.append(tally)

@@ -27,7 +27,6 @@ from graphquilt.cli.searching import (
     ExactOption,
     OutOption,
     TypeArgument,
-    parsed_ids,
     warn_of_overlap,
 )
 
@@ -115,8 +114,10 @@ def explain(
     reading = input_settings(
         home.config.input, column, default, time_unit=time_unit, max_bad_rows=max_bad_rows, **text
     )
+    from graphquilt.published.ids import id_from_text
+
     with graphquilt.open(home.location, run_id) as run:
-        first, second = ([*parsed_ids(run.kind(type), [id]), id][0] for id in (a, b))
+        first, second = (id_from_text(run.kind(type), id) for id in (a, b))
         found = run.explain(type, first, second, edges, k, reading=reading)
     if as_json:
         echo(json.dumps(_plain(found)))

@@ -30,7 +30,6 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
     from graphquilt.published.filters import Given
-    from graphquilt.published.format import NodeType
     from graphquilt.published.ids import Id
     from graphquilt.published.rankings import Rankings
     from graphquilt.reader import Run
@@ -128,12 +127,13 @@ def recommend(
             return _print_report(report, place_named(out, run.id), as_json=as_json)
         from graphquilt.published.filter_rule import Relations, ids_from_text
         from graphquilt.published.filters import given_edges
+        from graphquilt.published.ids import id_from_text
 
         targets = run.kind(among)
         sources = _sources(run, type, ids, ids_file, reading)
         for name in exclude or []:
             is_file = os.path.isfile(name)  # noqa: PTH113  A Path would raise for a long id.
-            if is_file and not run.find(among, parsed_ids(targets, [name])).known.any():
+            if is_file and not run.find(among, [id_from_text(targets, name)]).known.any():
                 raise UsageError(f"--exclude takes an id; for a file, say --exclude-edges {name}")
         excluded = {source: ids_from_text(targets, exclude or []) for source in sources}
         if exclude_edges is not None:
@@ -268,12 +268,6 @@ def _edges_from(edges: "Given", sources: "Sequence[Id]", home: Home) -> "Iterato
 
 def _warn(warning: str) -> None:
     echo(warning, err=True)
-
-
-def parsed_ids(kind: "NodeType", texts: Sequence[str]) -> "list[Id]":
-    from graphquilt.published.ids import id_from_text
-
-    return [id_from_text(kind, text) for text in texts if text or kind.textual]
 
 
 def warn_of_overlap(overlap: float) -> None:

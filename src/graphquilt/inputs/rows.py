@@ -52,6 +52,8 @@ class CheckedRows(NamedTuple):
     tally: Tally
     times: Span | None
     """Of the excerpt's rows, within the window or not."""
+    malformed: Sequence[text.Malformed]
+    """The lines that were skipped for their number of fields."""
 
 
 def read_split(
@@ -107,7 +109,7 @@ def checked_rows(read: ReadRange, excerpt: Excerpt, *, keeps_undated: bool = Fal
     for column, field in excerpt.binding.items():
         with as_bad_input(name, field.name):
             columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
-    return CheckedRows(excerpt, columns, tally, times)
+    return CheckedRows(excerpt, columns, tally, times, malformed)
 
 
 def _as_written(read: ReadRange, excerpt: Excerpt) -> dict[InputColumn, pa.ChunkedArray]:
@@ -121,7 +123,7 @@ def _choose_rows(
     excerpt: Excerpt,
     given: dict[InputColumn, pa.ChunkedArray],
     usable: dict[InputColumn, pa.ChunkedArray],
-    malformed: Sequence[str],
+    malformed: Sequence[text.Malformed],
 ) -> tuple[NDArray[np.bool_], Tally]:
     """Leave out the rows that are deleted or outside the window, and refuse or skip the other bad ones."""
     wanted = excerpt.present_rows()[len(malformed) :]
@@ -129,7 +131,7 @@ def _choose_rows(
         wanted &= ~values.outside_window(usable["time"], excerpt.settings)
     rows = int(np.count_nonzero(wanted)) + len(malformed)
     kept = wanted.copy()
-    example = f"{excerpt.file.name}: {malformed[0]}" if malformed else None
+    example = f"{excerpt.file.name}: {malformed[0].complaint}" if malformed else None
     for column, field in excerpt.binding.items():
         if column not in usable or not usable[column].null_count:
             continue

@@ -51,6 +51,11 @@ _NUMERAL = re.compile(r" *-?[\d.]+([eE][+-]?\d+)? *")
 _NUMBER = re.compile(r"-?[\d.]+")
 
 
+class Malformed(NamedTuple):
+    line: str
+    complaint: str
+
+
 class _Layout(NamedTuple):
     """What the top of a file shows."""
 
@@ -247,7 +252,7 @@ def _is_header(file: SourceFile, fields: Sequence[str], settings: InputSettings,
     )
 
 
-def read_lines(read: ReadRange, excerpt: Excerpt) -> tuple[pa.Table, list[str]]:
+def read_lines(read: ReadRange, excerpt: Excerpt) -> tuple[pa.Table, list[Malformed]]:
     """The excerpt's rows, and apart from them, what is wrong with each of its malformed lines.
 
     In a block, those are counted after the rows.
@@ -270,7 +275,7 @@ def read_lines(read: ReadRange, excerpt: Excerpt) -> tuple[pa.Table, list[str]]:
 
 def _parse(
     name: str, lines: bytes | memoryview, delimiter: str, columns: Sequence[str], settings: InputSettings
-) -> tuple[pa.Table, list[str]]:
+) -> tuple[pa.Table, list[Malformed]]:
     """Parse every column as bytes. Few unquoted fields are null, so "NA" may be an ordinary id.
 
     If bad rows may be skipped, the lines with the wrong number of fields are left out, and described.
@@ -279,9 +284,8 @@ def _parse(
 
     def set_aside(row: pyarrow.csv.InvalidRow) -> str:
         fault = "fields are missing" if row.actual_columns < len(columns) else "there are too many fields"
-        malformed.append(
-            f"{fault} in {row.text[:60]!r}. Expected {len(columns)} columns, got {row.actual_columns}"
-        )
+        complaint = f"{fault} in {row.text[:60]!r}. Expected {len(columns)} columns, got {row.actual_columns}"
+        malformed.append(Malformed(row.text, complaint))
         return "skip"
 
     if bytes(lines[: len(BOM_UTF8)]) == BOM_UTF8:  # Arrow would drop it, but this is not the file's start.
@@ -300,7 +304,7 @@ def _parse(
             ),
         )
     if malformed and not settings.max_bad_rows:
-        raise BadInputError(f"{name}: {malformed[0]}. {values.HOW_TO_SKIP}")
+        raise BadInputError(f"{name}: {malformed[0].complaint}. {values.HOW_TO_SKIP}")
     return table, malformed
 
 

@@ -5,7 +5,8 @@ So is whatever has two readings.
 """
 
 import re
-from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+import unicodedata
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
 from decimal import Decimal
 from functools import partial
 from numbers import Real
@@ -68,6 +69,7 @@ class Relations(NamedTuple):
     def check(self, found: Set[str], of_the_run: Sequence[str]) -> None:
         """Once all the rows are read. A mistyped name would exclude nothing."""
         self.refuse_mixed(found)
+        _refuse_misspelled(found, self.chosen, of_the_run)
         lacking = [name for name in self.chosen if self.matter and name not in found]
         if lacking and (len(lacking) == len(self.chosen) or set(lacking) - set(of_the_run)):
             raise BadInputError(
@@ -87,17 +89,25 @@ class UsableIds(NamedTuple):
     """Those that the rows of these types name, be they chosen or not."""
 
 
-def ids_in(rows: CheckedRows, kinds: Sequence[NodeType], relations: Relations, knows: Knows) -> UsableIds:
-    """From those of the rows that have these types, of which a list has one and edges have two."""
+def ids_in(
+    rows: CheckedRows, kinds: Sequence[NodeType], relations: Relations, knows: Knows, types: Collection[str]
+) -> UsableIds:
+    """From those of the rows that have these types, of which a list has one and edges have two.
+
+    `types` are all those of the run.
+    """
     ends = ENDS[rows.excerpt.file.holds]
     if len(ends) != len(kinds):
         return UsableIds([id_array(kind, []) for kind in kinds], id_array(kinds[-1], []), rows.tally)
-    if rows.excerpt.delimiter and len(ends) > 1:  # Edges are too many to search them all.
+    if rows.excerpt.delimiter:
+        starts = [each.line.partition(rows.excerpt.delimiter)[0] for each in rows.malformed]
         for end, kind in zip(ends, kinds, strict=True):
-            last = rows.columns[end][-1:].cast(pa.large_string())
-            refuse_messages(rows.excerpt.file.name, kind, last, knows)
+            # Edges are too many to search them all.
+            last = rows.columns[end][-1:].cast(pa.string()).to_pylist() if len(ends) > 1 else []
+            refuse_messages(rows.excerpt.file.name, kind, pa.array(starts + last, pa.large_string()), knows)
     table = pa.table(rows.columns)
     for label, kind in zip(ends.values(), kinds, strict=True):
+        _refuse_misspelled(rows.columns[label].dictionary.to_pylist(), [kind.name], types)
         table = _labelled(table, label, [kind.name])
     named: frozenset[str] = frozenset()
     if relations.matter:
@@ -122,21 +132,30 @@ def _labelled(table: pa.Table, label: str, names: Sequence[str]) -> pa.Table:
     return table.filter(pc.is_in(labels.dictionary, pa.array(names)).take(labels.indices))
 
 
-def refuse_messages(name: str, kind: NodeType, ids: pa.Array, knows: Knows) -> None:
-    """A writer that failed may have left words of alarm, or sentences after ids that have no space.
+def _refuse_misspelled(found: Iterable[str], meant: Collection[str], of_the_run: Collection[str]) -> None:
+    """The rows of such a type or relation would be left out."""
+    spellings = {_letters(name): name for name in meant}
+    for name in sorted(set(found) - {*meant, *of_the_run}):
+        if alike := spellings.get(_letters(name)):
+            raise BadInputError(f"some of a filter's rows have {name!r}, which may mean {alike}. Spell it so")
+
+
+def _letters(name: str) -> str:
+    return re.sub(r"\W", "", unicodedata.normalize("NFKC", name)).casefold()
+
+
+def refuse_messages(name: str, kind: NodeType, ids: pa.Array, knows: Knows, *, is_list: bool = False) -> None:
+    """A writer that failed may have left words of alarm, or have ended a list without spaces in sentences.
 
     That is never skipped as a bad row, since it stands for all the rows that did not come.
     """
     is_odd = np.array(pc.match_substring_regex(ids, MESSAGE), np.bool_)
-    if len(ids) > 1:
+    if is_list and len(ids) > 1:
         is_odd[-1] |= bool(re.search(_LAST_WORDS, ids[-1].as_py()))
         spaced = np.flatnonzero(pc.match_substring(ids, " "))
-        if (
-            len(spaced)
-            and 0 < spaced[0] == len(ids) - len(spaced)
-            and not knows(kind, ids[spaced[0] :]).any()
-        ):
-            is_odd[spaced] |= np.array(pc.match_substring_regex(ids[spaced[0] :], _SENTENCE), np.bool_)
+        end = ids[len(ids) - len(spaced) :]
+        if len(end) and 0 < spaced[0] == len(ids) - len(end) and not knows(kind, end).any():
+            is_odd[spaced] |= np.array(pc.match_substring_regex(end, _SENTENCE), np.bool_)
     if len(odd := ids.filter(is_odd)) and len(messages := odd.filter(~knows(kind, odd))):
         raise BadInputError(
             f"{name}: found {messages[0].as_py()[:80]!r}, as if its writer had failed. If that is an id, "

@@ -133,10 +133,10 @@ class Given(NamedTuple):
             self._refuse_doubtful_types(rows)
             if self.may_be_cut if self.text else rows.excerpt.delimiter:
                 ids = rows.columns["id"].cast(pa.large_string())
-                refuse_messages(self.name, self.kinds[0], ids, self.knows)
+                refuse_messages(self.name, self.kinds[0], ids, self.knows, is_list=True)
         if self.text:
             rows = rows._replace(tally=rows.tally.model_copy(update={"table": self.name}))
-        return ids_in(rows, self.kinds, self.relations, self.knows)
+        return ids_in(rows, self.kinds, self.relations, self.knows, self.run.manifest.type_names)
 
     def _refuse_doubtful_types(self, rows: CheckedRows) -> None:
         """A column `type` may hold a shop's own kinds of product, or a type of node that the run lacks."""

@@ -70,6 +70,8 @@ def text_of(given: str | SourceFile, column: str) -> Text | None:
         content = file.read(start, max(start, file.size - (len(last[0]) if last else 0)))
         name = location.rpartition(".")[0] if Path(location).suffix.lower() in CODECS else location
         given = file = replace(SourceFile.of_bytes(name, "nodes", memoryview(content)), is_declared_text=True)
+    elif isinstance(given, str) and Path(given).is_fifo():  # It cannot be read again.
+        given = file
     return Text(given, None if column.isdigit() else _lines_of(file, column, rows), rows)
 
 

@@ -211,7 +211,7 @@ def _concatenated(parts: list[Any], dtype: type) -> NDArray[Any]:
 
 
 def _type_uses(split: list[CheckedRows]) -> Iterator[TypeUse]:
-    for excerpt, columns, _, _ in split:
+    for excerpt, columns, *_ in split:
         for ids, label in ENDS[excerpt.file.holds].items():
             field = excerpt.binding[ids]
             for name in columns[label].dictionary.to_pylist():

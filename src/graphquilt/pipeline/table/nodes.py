@@ -86,7 +86,10 @@ def read_filters(task: Task, job: TableJob) -> Filters:
         ([job.source, job.target], _relations(job)) if has_edges else ([job.target], Relations())
     )
     run = cache(lambda: _Run(task.blobs, Manifest.read(task.blobs, job.inputs.manifest)))
-    found = [ids_in(rows, kinds, relations, lambda kind, ids: are_known(run(), kind, ids)) for rows in files]
+    found = [
+        ids_in(rows, kinds, relations, lambda kind, ids: are_known(run(), kind, ids), job.type_names)
+        for rows in files
+    ]
 
     def by_shard(*kinds: NodeType) -> tuple[Shuffle[Keys], I32]:
         keys = Keys.joined(
