@@ -10,4 +10,4 @@
 
 **Cost.** A table with vectors has its manifests read twice.
 
-**Test.** `test_no_flipped_bit_of_icebergs_deletion_vector_brings_a_row_back`. PyIceberg writes no manifest of format 3, so no test has an entry that names its data file.
+**Test.** `test_no_flipped_bit_of_icebergs_deletion_vector_brings_a_row_back`. `test_each_vector_that_a_manifest_of_format_3_names_must_be_in_its_file` has entries that name their data files.
