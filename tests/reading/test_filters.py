@@ -375,6 +375,18 @@ def test_the_server_keeps_its_list_if_the_next_looks_cut_until_that_proves_its_e
         eventually(lambda: size() == 50)
 
 
+def test_a_sound_list_that_looks_cut_is_taken_once_the_next_ends_alike(tmp_path, file):
+    def served(ids):
+        watcher._take("".join(f"{id}\n" for id in ids).encode(), run, 0)
+        return len(watcher.latest.value)
+
+    publish(tmp_path / "home", random_nodes(product=range(400)))
+    with graphquilt.open(tmp_path / "home") as run:
+        watcher = StockWatcher("product", file(""), Mock())
+        assert served(range(400)) == served(range(300)) == served(range(300)) == served(range(280)) == 400
+        assert served(range(1, 280)) == 279
+
+
 def test_an_excluded_id_is_read_as_in_a_file_or_is_refused(home):
     def served(among, *exclude):
         asked = {"type": "shopper", "ids": [1], "among": among, "exclude": [exclude]}
@@ -480,5 +492,5 @@ def test_the_fleet_refuses_what_the_client_has_not_read(home, file, tmp_path, mo
     options = {"exclude_edges": edges, "relation": "bought", **QUIETLY}
     with graphquilt.open(home) as run, pytest.raises(graphquilt.GraphquiltError, match=reason) as raised:
         run.recommend_all("shopper", among, tmp_path / "out", **options)
-    assert raised.value.exit_code == 2
+    assert raised.value.exit_code == 2 and f"delete {tmp_path}/out" in str(raised.value)
     assert not [*tmp_path.glob("out/**/*.parquet"), *tmp_path.glob("out/**/_SUCCESS")]

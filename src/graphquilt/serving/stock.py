@@ -61,6 +61,8 @@ class StockWatcher(Watcher[pa.Array]):
         self._reading = InputSettings.model_construct(max_bad_rows=max_bad_rows)
         self._is_rewritten = False
         """Whether the file that is being judged was written over the last, and not renamed over it."""
+        self._doubted: pa.Array | None = None
+        """The last list that was read, if it looked cut."""
         self._settling: _Settling | None = None
         self._changes = 0
         self._judged: tuple[_Stamp, str] | tuple[()] = ()
@@ -193,9 +195,11 @@ class StockWatcher(Watcher[pa.Array]):
         except BadInputError as error:
             advice = f"The server takes no option for it but --max-bad-rows, so change {self._path} itself"
             raise BadInputError(f"{error}. {advice}") from error
-        old = self.latest.value if self.latest else texts
-        new, old = (as_ids_of(given.kinds[0], pa.chunked_array([each])) for each in (texts, old))
-        if given.may_be_cut and _looks_cut(new, old, self._is_rewritten):
+        lists = texts, self.latest.value if self.latest else texts, self._doubted or texts
+        new, old, doubted = (as_ids_of(given.kinds[0], pa.chunked_array([each])) for each in lists)
+        self._doubted = None
+        if given.may_be_cut and _looks_cut(new, old, self._is_rewritten) and not _confirms(new, doubted):
+            self._doubted = texts
             raise BadInputError(
                 f"{self._path} has {len(texts):,} rows, and looks like a longer list that was cut short: the "
                 f"last had {len(old):,}. If it is whole, give it the first line "
@@ -223,6 +227,16 @@ def _looks_cut(new: pa.ChunkedArray, old: pa.ChunkedArray, is_rewritten: bool) -
     lacks_the_end = lost_end >= max(_FEWEST_LOST, len(old) / 100)
     by_chance = min((1 - lost_end / len(old)) ** len(kept), (1 - len(kept) / len(old)) ** lost_end)
     return bool(lacks_the_end and by_chance < _BY_CHANCE) or (is_rewritten and 2 * len(new) < len(old))
+
+
+def _confirms(new: pa.ChunkedArray, doubted: pa.ChunkedArray) -> bool:
+    """Whether the stock has changed again, and still ends as it did. Writers seldom fail twice in one place.
+
+    Otherwise one withdrawal would keep all that sells out later on offer for ever.
+    """
+    is_as_long = abs(len(new) - len(doubted)) < max(_FEWEST_LOST, len(doubted) / 10)
+    ends_alike = not (_looks_cut(new, doubted, False) or _looks_cut(doubted, new, False))
+    return is_as_long and ends_alike and new.sort() != doubted.sort()
 
 
 def _is_open_for_writing(file: BinaryIO) -> bool:

@@ -4,7 +4,8 @@ Only names travel between the later steps, and the ids are fetched for those tha
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cache
 from typing import Annotated, Final
@@ -13,6 +14,7 @@ import numpy as np
 import pyarrow as pa
 
 from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
+from graphquilt.errors import BadInputError
 from graphquilt.inputs.rows import Tally, by_table
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Width
 from graphquilt.kernels.grouping import bounds_of, paired, ranges
@@ -69,6 +71,18 @@ def _relations(job: TableJob) -> Relations:
     return Relations(job.claim.relation, job.options.excluded_relations)
 
 
+@contextmanager
+def _saying_how_to_go_on(job: TableJob) -> Iterator[None]:
+    """The place is claimed by now. A task cannot free it, since one that ran late would free another's."""
+    try:
+        yield
+    except BadInputError as error:
+        error.args = (
+            f"{error}. Then delete {job.place}, which is claimed for these filters, or choose another",
+        )
+        raise
+
+
 class Filters(Outputs):
     ends: Shuffle[Keys]
     pairs: Pairs
@@ -80,16 +94,17 @@ class Filters(Outputs):
 def read_filters(task: Task, job: TableJob) -> Filters:
     """Read a split of the exclusions or of the stock list, and send each distinct key to its shard."""
     snapshot = task.spec.snapshot
-    files = rows_of_split(task.blobs, snapshot, task.index) if snapshot.splits else []
     has_edges = task.index < job.inputs.edge_splits
     kinds, relations = (
         ([job.source, job.target], _relations(job)) if has_edges else ([job.target], Relations())
     )
     run = cache(lambda: _Run(task.blobs, Manifest.read(task.blobs, job.inputs.manifest)))
-    found = [
-        ids_in(rows, kinds, relations, lambda kind, ids: are_known(run(), kind, ids), job.type_names)
-        for rows in files
-    ]
+    with _saying_how_to_go_on(job):
+        files = rows_of_split(task.blobs, snapshot, task.index) if snapshot.splits else []
+        found = [
+            ids_in(rows, kinds, relations, lambda kind, ids: are_known(run(), kind, ids), job.type_names)
+            for rows in files
+        ]
 
     def by_shard(*kinds: NodeType) -> tuple[Shuffle[Keys], I32]:
         keys = Keys.joined(
@@ -116,8 +131,9 @@ def judge_filters(task: Task, job: TableJob, seen: Sequence[Seen]) -> Counts:
     """The client has judged the stock list, but perhaps only the first of the exclusions."""
     of_edges = seen[: job.inputs.edge_splits]
     relations = {name for each in of_edges for name in each.relations}
-    _relations(job).check(relations, Manifest.read(task.blobs, job.inputs.manifest).relations)
-    refuse_bad_rows(tally for each in of_edges for tally in each.tallies)
+    with _saying_how_to_go_on(job):
+        _relations(job).check(relations, Manifest.read(task.blobs, job.inputs.manifest).relations)
+        refuse_bad_rows(tally for each in of_edges for tally in each.tallies)
     return Counts(skipped=sum(tally.skipped for each in seen for tally in each.tallies))
 
 
