@@ -112,7 +112,8 @@ SPOILS: dict[str, Callable[[F32], F32]] = {
 
 
 def spoiled(rows: Embedding, spoil: Callable[[F32], F32]) -> Embedding:
-    return Embedding(quantization.encode(spoil(quantization.decode(rows.codes))), rows.base_bias)
+    """As if the last round had made them so, and had passed them."""
+    return Embedding.sealed(quantization.encode(spoil(quantization.decode(rows.codes))), rows.base_bias)
 
 
 def spoiled_at_the_end(

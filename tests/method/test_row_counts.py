@@ -5,7 +5,7 @@ import pytest
 
 from graphquilt.kernels.grouping import group
 from graphquilt.kernels.randomness import hashes
-from graphquilt.method.expiry import Beginning, Reach
+from graphquilt.method.expiry import Reach, Stretch
 from graphquilt.method.recency import DAY, UNDATED
 from graphquilt.method.row_counts import Recount, RowCounts
 
@@ -32,9 +32,12 @@ def counted(some, relations=("a", "b"), parts=1):
     return RowCounts.merged(each, np.tile(np.arange(NODES, dtype=np.int32), parts), NODES)
 
 
-def reach(*tables, **others):
-    found = [Beginning(name="", is_state=False, by_relation=table) for table in tables]
-    return Reach(tables=found, **others)
+def reach(*tables, end, kept_from=None, **others):
+    found = [
+        Stretch(name="", is_state=False, end=table.pop("end", end), by_relation=table, kept_from=kept_from)
+        for table in tables
+    ]
+    return Reach(tables=found, end=end, **others)
 
 
 def reach_of(some):
@@ -85,6 +88,15 @@ def test_rows_without_times_never_expire_and_no_gain_hides_their_loss():
     assert losers(before, after[:, 30:]) == sorted(set(before[0, :30]))
 
 
+def test_gains_seldom_hide_a_busy_nodes_loss_of_a_row_without_a_time():
+    before = rows(6000, 0, 0)
+    after = np.hstack([before, rows(60, 0, 0, seed=1)])
+    assert counted(before).stamp_counts[0] <= 2 * 1024
+    assert losers(before, after) == []
+    erased = np.flatnonzero(before[0] == 0)[:50]
+    assert sum(losers(before, np.delete(after, row, axis=1)) == [0] for row in erased) >= 48
+
+
 def test_relations_are_known_by_name_as_others_come_and_go():
     before = rows(2000, 0, 0)
     after = before[:, before[2] == 1] * [[1], [1], [0], [1]]
@@ -94,15 +106,28 @@ def test_relations_are_known_by_name_as_others_come_and_go():
     assert set(np.flatnonzero(lost)) == set(before[0, before[2] == 0])
 
 
-def in_days(*tables, end, since=None):
-    tables = [{name: day * DAY for name, day in table.items()} for table in tables]
-    return reach(*tables, end=end * DAY, since=UNDATED if since is None else since * DAY)
+def in_days(*tables, **times):
+    tables = [{name: round(day * DAY) for name, day in table.items()} for table in tables]
+    return reach(*tables, **{name: day * DAY for name, day in times.items()})
 
 
 EXPIRIES = {
     "no time has passed": (in_days({"a": 0}, end=9), in_days({"a": 1}, end=9), {}),
-    "but a window has moved": (in_days({"a": 0}, end=9), in_days({"a": 2}, end=9, since=1), {"a": [(0, 2)]}),
-    "a week leaves at once": (in_days({"a": 0}, end=30), in_days({"a": 7}, end=31), {"a": [(0, 7)]}),
+    "but a window has moved": (
+        in_days({"a": 0}, end=9, since=0),
+        in_days({"a": 2}, end=9, since=1),
+        {"a": [(0, 2)]},
+    ),
+    "a holiday": (in_days({"a": 0}, end=9, stated=9), in_days({"a": 1}, end=9, stated=10), {"a": [(0, 1)]}),
+    "a week leaves in a day": (in_days({"a": 0}, end=30), in_days({"a": 7}, end=31), {"a": [(0, 2)]}),
+    "as declared": (in_days({"a": 0}, end=30), in_days({"a": 7}, end=31, kept_from=7), {"a": [(0, 7)]}),
+    "as a week comes": (in_days({"a": 0, "end": 24}, end=30), in_days({"a": 7}, end=31), {"a": [(0, 7)]}),
+    "it is kept for longer": (in_days({"a": 0}, end=30), in_days({"a": 1}, end=31, kept_from=-9), {}),
+    "the first of two begins to roll": (
+        in_days({"a": 0}, {"a": 0.5}, end=30),
+        in_days({"a": 1}, {"a": 0.5}, end=31),
+        {"a": [(0, 1)]},
+    ),
     "a relation is kept less long": (
         in_days({"a": 0, "b": 20}, end=30),
         in_days({"a": 0, "b": 21}, end=31),
@@ -124,8 +149,8 @@ EXPIRIES = {
         {"a": [(20, 21)]},
     ),
     "a table for each day": (
-        in_days(*({"a": day} for day in range(3)), end=2),
-        in_days(*({"a": day} for day in range(1, 4)), end=3),
+        in_days(*({"a": day, "end": day + 1 - 1 / DAY} for day in range(3)), end=3),
+        in_days(*({"a": day, "end": day + 1 - 1 / DAY} for day in range(1, 4)), end=4),
         {"a": [(0, 1)]},
     ),
     "a table joins": (in_days({"a": 0}, end=30), in_days({"a": 0}, {"a": 20}, end=31), {}),

@@ -1,11 +1,19 @@
 """Promise 5 is about what is published: damage after the stitch, or in last night's run, is not."""
 
+import itertools
+from unittest import mock
+
 import numpy as np
 import pytest
 
+from graphquilt.dataflow import Lookup
 from graphquilt.inputs.snapshot import take_snapshot
+from graphquilt.kernels import quantization
+from graphquilt.kernels.linalg import unit
 from graphquilt.method import gate, handles
 from graphquilt.pipeline.publish.inspection import ProbeCounts
+from graphquilt.pipeline.publish.turning import Turn
+from graphquilt.pipeline.train import stitch
 from graphquilt.settings import InputSettings
 from support.damages import SPOILS, spoiled_at_the_end
 from support.inprocess import run
@@ -65,6 +73,51 @@ def test_a_partition_that_is_spoiled_after_the_last_stitch_is_tried_again(sound)
 def test_each_further_attempt_is_another_and_can_be_published(sound, times):
     mended = spoiled_at_the_end(sound, DAMAGED, SPOILS["noise"], times)
     assert_mended(mended, sound, is_to_the_bit=times == 1)
+
+
+def nudged(codes):
+    """The last one moves to a cosine of 0.98."""
+    vectors = unit(quantization.decode(codes[-1:]))
+    codes[-1:] = quantization.encode(vectors + np.float32(0.2) * unit(SPOILS["noise"](vectors)))
+
+
+def swapped(codes):
+    codes[[0, -1]] = codes[[-1, 0]]
+
+
+@pytest.fixture(scope="module")
+def continued(sound):
+    return run(sound.spec.model_copy(update={"previous": sound.manifest}), sound.blobs)
+
+
+@pytest.mark.parametrize(("spoil", "nodes"), [(nudged, 1), (swapped, 2)])
+def test_one_vector_that_is_damaged_as_it_is_turned_is_not_published(continued, spoil, nodes):
+    apply = Turn.apply
+
+    def spoiling(turn, codes, has_edges):
+        apply(turn, codes, has_edges)
+        spoil(codes)
+
+    with mock.patch.object(Turn, "apply", spoiling):
+        assert f"{nodes} node(s) were not written as they passed" in continued.again("publish").refusal
+
+
+@pytest.mark.parametrize("times", [1, 4])
+def test_one_vector_that_is_damaged_as_it_leaves_the_last_round_is_not_published(sound, times):
+    turns = itertools.count()
+
+    def last_stitch(task, *given):
+        finished = stitch.last_stitch.function(task, *given)
+        if task.index != DAMAGED or next(turns) >= times:
+            return finished
+        nudged((rows := finished.read()).codes)
+        return Lookup.write(task, rows)
+
+    again = sound.again("last_stitch", {"last_stitch": last_stitch})
+    if times == 1:
+        assert again.manifest == sound.manifest
+    else:
+        assert again.refusal.startswith(f"partition {DAMAGED} does not align as it would be published")
 
 
 def assert_mended(mended, sound, *, is_to_the_bit):

@@ -23,7 +23,7 @@ def test_one_node_without_a_vector_or_a_bias_stops_the_run(sound, column, value)
         rows = Lookup(task.blobs, [part], Embedding).read()
         columns = {"codes": rows.codes.copy(), "base_bias": rows.base_bias.copy()}
         columns[column][7] = value
-        return Lookup.write(task, Embedding(**columns))
+        return Lookup.write(task, Embedding.sealed(**columns))
 
     with pytest.raises(BrokenPromiseError, match="sound vectors"):
         sound.again("last_stitch", {"last_stitch": spoiled})

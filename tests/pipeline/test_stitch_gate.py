@@ -128,6 +128,17 @@ def test_one_wrecked_node_is_enough_to_refuse_the_last_round(sound, wreck, durin
         assert "left 1 node(s) far from their places" in sound.perform("last_stitch", 1).refusal
 
 
+def test_a_community_that_is_wrecked_as_one_does_not_vouch_for_itself(tmp_path):
+    def spoil(vectors):
+        rows = np.argsort(vectors @ vectors[5])[-20:]
+        vectors[rows] = SPOILS["rotated"](vectors[rows])
+        return vectors
+
+    sound = embed(tmp_path, edge_table(*communities(4000, size=20, mixing=0.01)), partitions=2)
+    with while_training(spoil):
+        assert "left 20 node(s) far from their places" in sound.perform("last_stitch", 1).refusal
+
+
 @pytest.mark.parametrize("attempt", stitch.ATTEMPTS[2:], ids=lambda attempt: attempt.name)
 def test_the_later_attempts_give_vectors_that_can_be_published(sound, attempt):
     with mock.patch.object(stitch, "ATTEMPTS", [attempt]):

@@ -6,6 +6,7 @@ import time
 from unittest import mock
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 import graphquilt
@@ -172,6 +173,31 @@ def test_a_rolling_window_makes_nothing_due_and_hides_no_erasure(tmp_path, windo
     assert [night(last) for last in (6, 9)] == [ORDINARY] * 2
     erased = np.flatnonzero(DAYS == 5)[:1]
     assert [night(last, erased) for last in (10, 11)] == [(False, 11), FORGOT]
+
+
+@pytest.mark.parametrize(
+    ("keep", "window", "days_before"), [("forever", None, 0), (None, "90d", 0), (None, None, 20)]
+)
+def test_the_oldest_rows_do_not_pass_for_expired_before_their_time(tmp_path, keep, window, days_before):
+    def night(last, oldest):
+        times = np.datetime64(FIRST, "s") - np.array([days_before * DAY + 3600, days_before * DAY // 2 + 1])
+        rows = pa.concat_tables([log(0, last), edge_table([1, 2], [3, 4], time=times)[:oldest]])
+        return shop.night(last, graphquilt.Table(rows, keep=keep), window=window)
+
+    shop = Shop(tmp_path)
+    assert [night(9, 2), night(10, 0)] == [ORDINARY, (False, 40)]
+
+
+def test_a_person_who_is_wholly_erased_is_noticed_though_a_busy_neighbour_gains_others(tmp_path):
+    def night(number, people):
+        """The first hundred are fans since the first day, which leaves the window."""
+        times = np.datetime64(FIRST, "s") + 8 * DAY * (people >= 100)
+        fans = edge_table(NODES + people, np.zeros_like(people), time=times, relation="likes")
+        return shop.night(number, log(0, number), fans, window="9d")
+
+    shop, people = Shop(tmp_path), np.arange(1600)
+    assert [night(8, people[:1500]), night(9, people[:1550])] == [ORDINARY] * 2
+    assert night(10, np.delete(people, 700)) == (False, 40)
 
 
 LOST = FULL.model_copy(update={"has_lost_rows": True})

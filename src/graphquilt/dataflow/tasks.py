@@ -61,7 +61,7 @@ class RunSpec(Frozen):
     """
     debt: Debt = Debt()
     stated: int | None = None
-    """The time that its date or `until` asks it to reach. Only the checks go by this."""
+    """The time that its date or `until` asks it to reach. Only the checks and expiry go by this."""
     previous_end: int | None = None
     """The time of the previous run's newest edge. A graph that ends well before it does not continue it."""
     previous_is_later: bool = False

@@ -135,7 +135,6 @@ def take_snapshot(
         kept_strings=tuple(sorted(kept_strings)),
         has_times=bool(timed),
         since=_widest([settings.since for settings in timed], min),
-        later_starts=tuple(sorted({math.ceil(each.since.timestamp()) for each in timed if each.since})[1:]),
         until=_widest([settings.until for settings in timed], max),
     )
 

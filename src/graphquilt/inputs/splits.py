@@ -73,8 +73,6 @@ class Snapshot(Frozen):
     since: int | None = None
     until: int | None = None
     """No table keeps an edge with a time before the first, or from the second on. Both count from 1970."""
-    later_starts: tuple[int, ...] = ()
-    """The `since` of each table that begins after that."""
 
 
 class Declared(Frozen):

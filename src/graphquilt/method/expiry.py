@@ -8,54 +8,70 @@ from graphquilt.method.recency import DAY, UNDATED
 from graphquilt.settings import Frozen
 
 
-class Beginning(Frozen):
-    """Of one table that has times."""
+class Stretch(Frozen):
+    """The times of one table that has any."""
 
     name: str
     """As it was declared, if it was."""
     is_state: bool
-    """If so, its rows expire only by a stated window."""
+    """If so, its rows expire only by `since`."""
     by_relation: dict[str, int]
     """The time of the earliest row."""
+    end: int
+    since: int = UNDATED
+    """No earlier row is read."""
+    kept_from: int | None = None
+    """If it has a `keep` or a window, it should have all its rows from then on."""
 
     @property
-    def time(self) -> int:
+    def first(self) -> int:
         return min(self.by_relation.values())
-
-    def successor(self, tables: Sequence[Self]) -> Self | None:
-        """The same table among those of a later run. Paths may change, so only a declared name counts."""
-        named = [table for table in tables if self.name and table.name == self.name]
-        alike = [table for table in named or tables if table.by_relation.keys() & self.by_relation.keys()]
-        later = (table for table in alike if table.time >= self.time)
-        return min(later, key=lambda table: table.time, default=None)
 
 
 class Reach(Frozen):
     """The times that a run's rows cover."""
 
-    tables: Sequence[Beginning] = ()
+    tables: Sequence[Stretch] = ()
     since: int = UNDATED
-    later_starts: tuple[int, ...] = ()
-    """Both are as in the `Snapshot`."""
+    """As in the `Snapshot`."""
     end: int = UNDATED
+    stated: int | None = None
+    """The time that the run was asked to reach."""
 
     def expired_since(self, before: Self) -> dict[str, list[tuple[int, int]]]:
-        """For each relation, the times of the rows that have left a window, whether or not one is stated.
-
-        Those are the ones before a table's new beginning, if time has passed. A relation may keep its rows
-        for less long than its table, but then its beginning moves no faster than the end.
-        """
+        """For each relation, the times of the rows that have left a window, whether or not one is stated."""
+        passed = max(self.end - before.end, self.since - before.since if before.since != UNDATED else 0)
+        if self.stated is not None and before.stated is not None:
+            passed = max(passed, self.stated - before.stated)
         spans = defaultdict[str, list[tuple[int, int]]](list)
-        has_rolled = (
-            self.end > before.end or self.since > before.since or self.later_starts > before.later_starts
-        )
         for table in before.tables:
-            now = table.successor(self.tables) if has_rolled and not table.is_state else None
+            now = self._successor(table, before)
             for relation, first in table.by_relation.items():
-                stop = self.since
-                if now:
-                    own = now.by_relation.get(relation, now.time)
-                    stop = max(stop, own if own - first <= self.end - before.end + DAY else now.time)
+                stop = max(self.since, now.since if now else UNDATED)
+                if now and passed > 0 and not table.is_state:
+                    stop = max(stop, min(_rolled_to(table, now, relation, passed), table.end + 1))
                 if first < stop:
                     spans[relation].append((first, stop))
         return spans
+
+    def _successor(self, table: Stretch, before: Self) -> Stretch | None:
+        """Paths may change, so only a declared name counts. One that begins as another did is that other."""
+        named = [each for each in self.tables if table.name and each.name == table.name]
+        alike = [each for each in named or self.tables if each.by_relation.keys() & table.by_relation.keys()]
+        taken = {each.first for each in before.tables if each is not table}
+        later = (each for each in alike if each.first >= table.first)
+        return min(later, key=lambda each: (each.first in taken, each.first), default=None)
+
+
+def _rolled_to(table: Stretch, now: Stretch, relation: str, passed: int) -> int:
+    """Only a table's oldest rows expire: those that it need not keep, or else no faster than time passes.
+
+    A relation may be kept for less long than its table. Lakes go by the day, so each limit has one to spare.
+    """
+    first = now.by_relation.get(relation)
+    if now.kept_from is not None:
+        return min(now.kept_from + DAY, now.end if first is None else first)
+    pace = max(passed, now.end - table.end) + DAY
+    if first is not None and first - table.by_relation[relation] <= pace:
+        return first
+    return min(now.first, table.first + pace)

@@ -2,8 +2,8 @@
 
 A stamp is a row's *slot* of time, followed by a few bits of a hash of its ends. So a row that comes hides
 none that goes, and the rows that have only expired are known by their slots, however far a window has moved.
-The rows of a *busy* node are counted by day alone, which keeps its entries few. Most of them have another
-end that is not busy.
+The rows of a *busy* node are counted by day alone, or by a shorter hash if they have no times, which keeps
+its entries few. Most of them have another end that is not busy.
 """
 
 from collections.abc import Sequence
@@ -28,6 +28,9 @@ _STAMP_BITS: Final = 44
 _WHOLE_DAYS: Final = -1 << _HASH_BITS + _SLOT_BITS
 _MOST_ROWS: Final = 1024
 """A node with more is busy."""
+_SHORT_HASHES: Final = -(1 << _HASH_BITS) // _MOST_ROWS
+GONE: Final = -1
+"""Stands for a node that tonight lacks."""
 _FEW: Final = 48
 
 
@@ -129,7 +132,9 @@ def _stamps(bounds: I64, stamps: I64, kinds: I32, times: I64, of_tails: I64, see
 
 @inline
 def _key(relation: int, stamp: int, kept_bits: int) -> int:
-    return relation * (1 << _STAMP_BITS) | stamp & kept_bits
+    """Rows without times are on the first day."""
+    kept = kept_bits if stamp & _WHOLE_DAYS else kept_bits | _SHORT_HASHES
+    return relation * (1 << _STAMP_BITS) | stamp & kept
 
 
 @inline
@@ -203,7 +208,7 @@ def _have_lost_rows(
     has_lost = np.zeros(len(nodes), np.bool_)
     for at, node in enumerate(nodes):
         first, stop = last_bounds[places[at]], last_bounds[places[at] + 1]
-        ours, our_stop = bounds[node], bounds[node + 1]
+        ours, our_stop = (0, 0) if node == GONE else (bounds[node], bounds[node + 1])
         was_busy = _is_busy(last_rows, first, stop)
         kept_bits = _WHOLE_DAYS if was_busy or _is_busy(rows, ours, our_stop) else -1
         wanted = 0

@@ -23,6 +23,9 @@ _MOST_WITNESSES = 1024
 _CLEARLY_NEARER = 0.4
 _ASTRAY_BY_CHANCE = 3
 """So many do not count, or one odd node would fail a tiny partition."""
+_FEW_ADRIFT = 8
+_SHARE_ADRIFT = 0.001
+"""So many nodes may have moved together: a sound pair or a chain's end may, in a huge graph."""
 
 
 class Witnesses(NamedTuple):
@@ -76,11 +79,21 @@ def wrecked(before: I8, after: I8, model: Model, nodes: I64, arcs: Arcs, among: 
     """Those of these rows that are now near neither their own vectors nor their neighbours in the model.
 
     A sound node stays, or moves towards its neighbours. A random vector is so near to either once in 10^9.
+    Nodes that were wrecked alike are near one another. So all but a few must have followed one that stayed.
     """
+
+    def far_from_neighbours(rows: I32, ignored: I32) -> I32:
+        theirs = arcs.of_nodes(rows).normalised(handles.damping(nodes))
+        around = unit(theirs.where(~np.isin(theirs.heads, ignored)).sums(model.table))
+        return rows[~(row_dots(unit(fixed_point.as_floats(after[rows])), around) > tuning.NEAR_ENOUGH)]
+
     has_stayed = row_dots(before, after) > tuning.NEAR_ENOUGH * lengths(before) * lengths(after)
-    moved = among[~has_stayed[among]]
-    around = unit(arcs.of_nodes(moved).normalised(handles.damping(nodes)).sums(model.table))
-    return moved[~(row_dots(unit(fixed_point.as_floats(after[moved])), around) > tuning.NEAR_ENOUGH)]
+    adrift = moved = among[~has_stayed[among]]
+    while len(adrift) > max(_FEW_ADRIFT, _SHARE_ADRIFT * len(among)):
+        if len(left := far_from_neighbours(adrift, ignored=adrift)) == len(adrift):
+            return adrift
+        adrift = left
+    return far_from_neighbours(moved, ignored=moved[:0])
 
 
 def distance(vectors: F32, before: F32) -> float:

@@ -11,10 +11,11 @@ from typing import Annotated, TypeVar
 import numpy as np
 
 from graphquilt.dataflow import Facts, Lookup
-from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Weights, Width
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Weights, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.kernels.quantization import Codes4, Codes8
+from graphquilt.kernels.randomness import mix
 from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import LINKS
@@ -79,6 +80,27 @@ class Embedding(Columns):
 
     codes: Codes8
     base_bias: F32
+    seals: I32
+    """A checksum of each direction and bias as they were made, by which any later damage shows."""
+
+    @staticmethod
+    def sealed(codes: U8, base_bias: F32) -> "Embedding":
+        return Embedding(codes, base_bias, _seals(codes.view(np.int32), base_bias.view(np.int32)))
+
+    def are_intact(self) -> Mask:
+        return np.asarray(self.seals == self.sealed(self.codes, self.base_bias).seals)
+
+
+@kernel("i4[::1](i4[:, ::1], i4[::1])")
+def _seals(codes: I32, biases: I32) -> I32:
+    """The last word of a code is its scale, which is set anew when it is published."""
+    seals = np.empty(len(codes), np.int32)
+    for row in range(len(codes)):
+        seal = np.int64(biases[row])
+        for word in codes[row, :-1]:
+            seal = mix(seal, np.int64(word))
+        seals[row] = seal >> 32
+    return seals
 
 
 class Links(Columns):

@@ -206,7 +206,7 @@ class Census(Facts):
     has_churned: bool = False
     """Whether too much was new to keep the cut. The next night then cuts anew at once, with no replan."""
     has_lost_rows: bool = False
-    """Whether a node that stays has lost a row other than by expiry, or the previous run cannot tell."""
+    """Whether a row has gone other than by expiry, or the previous run cannot tell."""
     may_be_another_graph: bool = False
     """Whether it forgets, and its edges do not show that it has the previous run's graph."""
     other_kind_of_id: list[str] = Field(default_factory=list)

@@ -17,7 +17,7 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures, tuning
 from graphquilt.method.arcs import MOST_ARCS
 from graphquilt.method.degrees import Degrees
-from graphquilt.method.row_counts import Recount, RowCounts
+from graphquilt.method.row_counts import GONE, Recount, RowCounts
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
@@ -112,7 +112,7 @@ class Changes(Frozen):
     without_checksums: int
     """The nodes that last night had, if it was made by a version up to 0.3."""
     lost_rows: int
-    """Those that have lost a row other than by expiry. Any may have, after a run of 0.5 or earlier."""
+    """Those that have lost a row other than by expiry, or have gone with one. Any may have, after 0.5."""
 
     @property
     def are_few(self) -> bool:
@@ -203,7 +203,7 @@ def compare_with_last_run(
 ) -> tuple[History, Changes]:
     """For the nodes of one shard, which have these degrees and signatures tonight."""
     degrees = by_relation.of()
-    before = _find(task, keys, types, survey, recount)
+    before, erased = _find(task, keys, types, survey, recount)
     new = before.rows == NEW
     rewired = new | (degrees != before.degrees)
     rewired |= signatures.have_other_edges(before.checksums, signed.checksums)
@@ -241,7 +241,7 @@ def compare_with_last_run(
         lost_all_edges=(with_edges & (degrees == 0)).sum(),
         agreeing_lanes=agreeing[with_edges].sum(),
         without_checksums=before.lacks_checksum.sum(),
-        lost_rows=before.lost_rows.sum(),
+        lost_rows=before.lost_rows.sum() + erased,
     )
     history = History(
         tables=before.tables,
@@ -275,11 +275,16 @@ def _controls(task: Task, unchanged: I64) -> I64:
     return unchanged[np.arange(count) * len(unchanged) // max(count, 1)]
 
 
-def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey, recount: Recount) -> _Before:
-    """Look the keys up in the last run. Only its shards that cover the same hashes as this one are read."""
-    found = _Before.of_new_nodes(len(keys))
+def _find(
+    task: Task, keys: Keys, types: dict[str, bool], survey: Survey, recount: Recount
+) -> tuple[_Before, int]:
+    """Look the keys up in the last run. Only its shards that cover the same hashes as this one are read.
+
+    Also count the nodes that have gone before their rows expired, which a busy neighbour may not notice.
+    """
+    found, erased = _Before.of_new_nodes(len(keys)), 0
     if task.spec.previous is None:
-        return found
+        return found, erased
     manifest = last_run(task)
     relations = read_relations(task.blobs, task.spec.previous)
     survey.compare_with(manifest.types, relations)
@@ -317,9 +322,16 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey, recoun
                 found.baselines[known] = np.frombuffer(summed[2], np.int64)[rows]
             if summed[3:]:
                 found.timings[known] = np.frombuffer(summed[3], np.int32)[rows]
-            found.lost_rows[known] = not summed[4:] or recount.have_lost_rows(
-                known, unpack_sections(RowCounts, summed[4:5]).rows, rows, relations, manifest.reach
-            )
+            gone = np.delete(np.arange(len(entries.keys), dtype=np.int32), rows)
+            names = [kind.name for kind in manifest.types]
+            gone = gone[entries.keys.take(gone).hash_ranges(names, shards) == task.index]
+            nodes, places = np.append(known, np.full(len(gone), GONE)), np.append(rows, gone)
+            have_lost = np.ones(len(nodes), np.bool_)
+            if summed[4:]:
+                counts = unpack_sections(RowCounts, summed[4:5]).rows
+                have_lost = recount.have_lost_rows(nodes, counts, places, relations, manifest.reach)
+            found.lost_rows[known] = have_lost[: len(known)]
+            erased += int(have_lost[len(known) :].sum())
             is_first = number * shards // count == task.index
             survey.add(entries.keys.types, degrees, known=known, rows=rows, is_first=is_first)
             if is_first:
@@ -329,7 +341,7 @@ def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey, recoun
         is_lost = np.isin(found.tables, [at for at, ref in enumerate(tables) if not task.spec.can_use(ref)])
         for values, blank in zip(found, _Before.of_new_nodes(1), strict=True):
             np.asarray(values)[is_lost] = blank
-    return found
+    return found, erased
 
 
 def last_codes(task: Task, tables: I32, rows: I32) -> U8:

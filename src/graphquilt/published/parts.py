@@ -108,6 +108,7 @@ class WrittenPart(NamedTuple):
     vectors: BlobRef
     order: I32
     """Which of the given nodes each row holds."""
+    codes: U8
 
 
 def write_part(
@@ -151,6 +152,7 @@ def write_part(
         nodes=blobs.put_sections(space, sections, partition),
         vectors=blobs.put_table(space, codes, partition),
         order=order,
+        codes=codes,
     )
 
 

@@ -8,12 +8,13 @@ from typing import Annotated
 import numpy as np
 
 from graphquilt.dataflow import Cached, Outputs, Task, cache, step
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.errors import BadInputError
 from graphquilt.inputs.rows import Tally, by_table, check_tallies
-from graphquilt.inputs.splits import Snapshot, read_identities
+from graphquilt.inputs.splits import read_identities
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, RaggedBy
 from graphquilt.kernels.grouping import take
-from graphquilt.method.expiry import Beginning, Reach
+from graphquilt.method.expiry import Reach, Stretch
 from graphquilt.method.recency import UNDATED
 from graphquilt.method.weights import Moments
 from graphquilt.pipeline.history import Night
@@ -160,16 +161,32 @@ def _undated_relations(split: SplitFacts) -> list[str]:
     return [name for name in counts if is_mixed or name not in split.dated_relations]
 
 
-def _reach(snapshot: Snapshot, splits: Sequence[SplitFacts], end: int) -> Reach:
-    tables: dict[str, Beginning] = {}
+def _reach(spec: RunSpec, splits: Sequence[SplitFacts], starts: dict[str, int], period: Period) -> Reach:
+    keeps = {each.feed: each.keep for split in splits if (each := split.tally.declared).feed and each.keep}
+    dated = defaultdict[str, list[SplitFacts]](list)
     for split in splits:
-        declared = split.tally.declared
-        for relation, time in split.first_times.items():
-            empty = Beginning(name=declared.name, is_state=declared.is_state, by_relation={})
-            firsts = tables.setdefault(split.tally.table, empty).by_relation
-            firsts[relation] = min(time, firsts.get(relation, time))
-    since = UNDATED if snapshot.since is None else snapshot.since
-    return Reach(tables=list(tables.values()), since=since, later_starts=snapshot.later_starts, end=end)
+        if split.first_times:
+            dated[split.tally.table].append(split)
+
+    def stretch(table: str, its: list[SplitFacts]) -> Stretch:
+        declared, firsts = its[0].tally.declared, dict[str, int]()
+        for split in its:
+            firsts |= {name: min(time, firsts.get(name, time)) for name, time in split.first_times.items()}
+        kept_from = starts.get(table) if spec.snapshot.until else None
+        if keep := declared.keep or keeps.get(declared.feed):
+            kept_from = (spec.stated or period.now) - keep
+        return Stretch(
+            name=declared.name,
+            is_state=declared.is_state,
+            by_relation=firsts,
+            end=min(max(time for split in its for time in split.marks.times), period.end),
+            since=starts.get(table, UNDATED),
+            kept_from=kept_from,
+        )
+
+    since = UNDATED if spec.snapshot.since is None else spec.snapshot.since
+    tables = [stretch(table, its) for table, its in dated.items()]
+    return Reach(tables=tables, since=since, end=period.end, stated=spec.stated)
 
 
 @step("index", per="run")
@@ -218,7 +235,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         leads_to=sorted({pair for split in splits for pair in split.leads_to}),
         reserve=reserve,
         period=period,
-        reach=_reach(task.spec.snapshot, splits, period.end),
+        reach=_reach(task.spec, splits, starts, period),
         table_of_origin=[table_of.get(origin, -1) for origin in origins],
         last_types=list(last.types),
         last_relations=list(last.relations),

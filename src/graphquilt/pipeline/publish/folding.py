@@ -26,6 +26,7 @@ class Placed(Embedding):
         """Write them into the partition's finished vectors, scale all to unit length, and check them."""
         finished.codes[self.rows] = self.codes
         finished.base_bias[self.rows] = self.base_bias
+        finished.seals[self.rows] = self.seals
         is_sound = quantization.normalise(finished.codes) & np.isfinite(finished.base_bias)
         if not is_sound.all():
             counts = f"{is_sound.sum()} sound vectors for {len(is_sound)} nodes"
@@ -69,4 +70,4 @@ def _means(task: Task, ties: Ties, heads: Embedding) -> Embedding:
     means = np.zeros((len(nodes), vectors.shape[1]), np.float32)
     np.add.at(means, rows, shares.astype(np.float32)[:, None] * vectors)
     base_bias = handles.confidence(nodes) * np.bincount(rows, shares * crowding)
-    return Embedding(quantization.encode(unit(means)), base_bias.astype(np.float32))
+    return Embedding.sealed(quantization.encode(unit(means)), base_bias.astype(np.float32))

@@ -1,28 +1,56 @@
-"""Judging every partition once more, by a sample of its arcs and the vectors that are about to be published.
+"""Judging every partition once more, by the vectors that are about to be published.
 
-Each partition has judged its own vectors, and has tried again if they failed. But it cannot see what befalls
-them as they are turned and written, or the vectors that an incremental run keeps. If it fails here, all that
-follows the saved partitions is done again: to the bit, then with that one retrained, and then with it re-cut.
+Each partition has judged its own vectors, and has tried again if they failed. So every vector that is written
+must be the one that passed, but for the turn. A sample of arcs also judges the partitions together, with the
+vectors that an incremental run keeps. If one fails here, all that follows the saved partitions is done again:
+to the bit, then with that one retrained, and then with it re-cut.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Self
 
 import numpy as np
+from pydantic import Field
 
 from graphquilt.dataflow import Lookup, Refused, Replan, Task, step
-from graphquilt.kernels.columns import I32, U8
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import I32, U8, Mask
+from graphquilt.kernels.linalg import multiply, row_dots, unit
 from graphquilt.method import gate
-from graphquilt.pipeline.common import Addresses, look_up
+from graphquilt.method.model import in_blocks
+from graphquilt.pipeline.common import Addresses, Embedding, look_up
 from graphquilt.pipeline.cut.assignment import Probes
 from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.sharing import BasePart, shared_parts
+from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.published.format import gather_codes
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
 _ATTEMPTS = ("training", "repeating that", "retraining", "re-cutting")
+_THE_SAME = 0.99
+"""The least cosine of a vector with itself. To round it to eight bits leaves 0.999 at the very worst."""
+_OF_A_DAMAGED_NODE = 1.0
+
+
+class Damage(Frozen):
+    nodes: dict[int, int] = Field(default_factory=dict)
+    """For each partition that has any, how many were not written as they passed the gate."""
+
+    @classmethod
+    def of(
+        cls, task: Task, passed: Embedding, turn: Turn | None, has_edges: Mask, written: U8, rows: I32
+    ) -> Self:
+        """Each node is listed at its row of what was `written`, or has a negative one if it was not."""
+        is_sound = passed.are_intact()
+        for nodes in in_blocks(np.flatnonzero(rows >= 0).astype(np.int32)):
+            vectors = quantization.decode(written[rows[nodes]])
+            if turn:
+                back = multiply(vectors, np.ascontiguousarray(turn.rotation.T))
+                vectors = np.where(has_edges[nodes, None], back, vectors)
+            is_sound[nodes] &= row_dots(unit(vectors), quantization.decode(passed.codes[nodes])) > _THE_SAME
+        return cls(nodes={} if is_sound.all() else {task.index: (~is_sound).sum()})
 
 
 class ProbeCounts(Frozen):
@@ -51,14 +79,17 @@ class ProbeCounts(Frozen):
         errors = gate.published_errors(np.array(self.probes), np.array(self.misses), np.array(self.tails))
         return {partition: round(error, 4) for partition, error in enumerate(errors) if error is not None}
 
-    def failures(self, task: Task) -> dict[int, float]:
+    def failures(self, task: Task, damaged: Iterable[int] = ()) -> dict[int, float]:
         threshold = gate.limit_after_training(task.spec.settings.max_alignment_error)
-        return {partition: error for partition, error in self.errors().items() if error > threshold}
+        errors = self.errors()
+        errors |= {partition: max(errors.get(partition, 0), _OF_A_DAMAGED_NODE) for partition in damaged}
+        return {partition: error for partition, error in errors.items() if error > threshold}
 
-    def objection(self, task: Task) -> Replan | Refused | None:
+    def objection(self, task: Task, damage: Damage) -> Replan | Refused | None:
         """Another attempt for each partition that has failed, unless one has had them all."""
         before = task.spec.failed_inspections
-        failed = {number: (*before.get(number, ()), error) for number, error in self.failures(task).items()}
+        failures = self.failures(task, damage.nodes)
+        failed = {number: (*before.get(number, ()), error) for number, error in failures.items()}
         if not failed:
             return None
         partition = max(failed, key=lambda number: (len(failed[number]), failed[number][-1]))
@@ -68,6 +99,8 @@ class ProbeCounts(Frozen):
             f"partition {partition} does not align as it would be published: its error was {tried}, "
             f"and the threshold is {gate.limit_after_training(task.spec.settings.max_alignment_error)}"
         )
+        if partition in damage.nodes:
+            reason += f". {damage.nodes[partition]:,} node(s) were not written as they passed the gate"
         if len(errors) < len(_ATTEMPTS):
             spec = task.spec.model_copy(update={"failed_inspections": before | failed})
             return Replan(spec, reason, keeps_saved=True)

@@ -13,7 +13,7 @@ from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import Catalogues
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import Likeness
-from graphquilt.pipeline.publish.inspection import ProbeCounts
+from graphquilt.pipeline.publish.inspection import Damage, ProbeCounts
 from graphquilt.pipeline.publish.judges import Judges
 from graphquilt.pipeline.publish.sharing import BasePart, require_present, shared_parts
 from graphquilt.pipeline.publish.unsold import Needs, fit_lifts
@@ -57,6 +57,7 @@ def write_manifest(
     extent: Extent,
     statistics: Frozen,
     inspected: ProbeCounts,
+    damage: Damage,
     proposals: Proposals | None,
     night: Night,
     last_axes: Axes | None,
@@ -78,7 +79,7 @@ def write_manifest(
     counts = {"in partitions": trained.nodes, "published": rows}
     if set(counts.values()) != {total}:
         raise BrokenPromiseError(f"the graph has {total} nodes, but the counts of vectors are {counts}")
-    if objection := inspected.objection(task):
+    if objection := inspected.objection(task, damage):
         return objection
     require_present(task, bases)
     now = labels.period.now if task.spec.snapshot.has_times else None

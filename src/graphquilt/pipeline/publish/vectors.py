@@ -32,6 +32,7 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import DriftSample, Likeness
 from graphquilt.pipeline.publish.edges import DatedEdges
 from graphquilt.pipeline.publish.folding import Placed
+from graphquilt.pipeline.publish.inspection import Damage
 from graphquilt.pipeline.publish.judges import Judges
 from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
@@ -62,6 +63,7 @@ class Published(Outputs):
     places: Lookup[Addresses]
     """Each member's part, and its row there."""
     likeness: Likeness
+    damage: Damage
     tried: Lookup[BestScores]
 
 
@@ -88,7 +90,7 @@ def publish(
     """Write the partition's vectors in search cells, with their keys, degrees, popularity and queries."""
     own = members.rows
     embedding = placed.among(task, finished.read())
-    codes = embedding.codes
+    codes = embedding.codes.copy()
     if len(codes) != len(own.numbers):
         raise BrokenPromiseError(
             f"partition {task.index} has {len(codes)} vectors for {len(own.numbers)} nodes"
@@ -99,8 +101,9 @@ def publish(
     nodes = PartNodes.of(keys.rows, embedding.base_bias, own.degrees, popularity)
     unsold = are_unsold(own.types, own.degrees, labels)
     tried = BestScores.of(judges, nodes, own.numbers, codes, unsold, ranking, labels)
+    has_edges = own.relation_counts > 0
     if turn:
-        turn.apply(codes, has_edges=own.relation_counts > 0)
+        turn.apply(codes, has_edges)
     likeness = drift.compare(codes, labels.types) if drift else Likeness()
 
     shared = base.part if base else None
@@ -142,10 +145,11 @@ def publish(
     if latest:
         edges = latest.rows
         sources = own.rows_of(edges.sources)
-        turned = make_queries(codes[part.order], rows[sources], edges, fetch, turn.rotation if turn else None)
+        turned = make_queries(part.codes, rows[sources], edges, fetch, turn.rotation if turn else None)
         if unchanged:
             turned[rows[unchanged.members[~unchanged.is_shared]]] = unchanged.queries
         queries = task.blobs.put_table(task.space, turned, task.index)
+    own_rows = np.where(tables == earlier_parts + task.index, rows, -1)
     listings = Listings(**vars(popularity), tables=tables, rows=rows, base_bias=embedding.base_bias)
     return Published(
         nodes=part.nodes,
@@ -156,6 +160,7 @@ def publish(
         listings=Shuffle(listings, members.bounds),
         places=Lookup.write(task, Addresses(tables, rows)),
         likeness=likeness,
+        damage=Damage.of(task, embedding, turn, has_edges, part.codes, own_rows),
         tried=Lookup.write(task, tried),
     )
 

@@ -167,7 +167,7 @@ def last_stitch(
     biases = base_bias(model.log_z)
     if task.spec.is_incremental and flags:
         biases = np.where(flags.rows.touched, biases, flags.rows.base_bias)
-    return Lookup.write(task, Embedding(codes, biases))
+    return Lookup.write(task, Embedding.sealed(codes, biases))
 
 
 def _objective(
