@@ -96,9 +96,9 @@ def _seals(codes: I32, biases: I32) -> I32:
     """The last word of a code is its scale, which is set anew when it is published."""
     seals = np.empty(len(codes), np.int32)
     for row in range(len(codes)):
-        seal = np.int64(biases[row])
+        seal = mix(0, biases[row])
         for word in codes[row, :-1]:
-            seal = mix(seal, np.int64(word))
+            seal = mix(seal, word)
         seals[row] = seal >> 32
     return seals
 
