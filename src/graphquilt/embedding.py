@@ -125,6 +125,9 @@ def carried_out(
         yield Outcome(record, current, wait_for_export=lambda: exports.wait(exported) if exported else None)
     if not record.exit_code:
         require_noted_end(home)
+    elif not home.cluster:
+        with suppress(GraphquiltError):  # The run's own failure matters more.
+            home.storage.mend_the_logs_end()
 
 
 def _leave_to_its_version(ledger: Ledger, run_id: str) -> None:

@@ -3,8 +3,10 @@
 import time
 
 import pytest
+from typer.testing import CliRunner
 
 import graphquilt
+from graphquilt.cli import app
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
@@ -12,6 +14,7 @@ from graphquilt.runs.retention import sweeper
 from graphquilt.storage.blobs import BlobRef, late_deletions
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.formats import seal_sections
+from tests.earlier_releases import Release
 from tests.runs.test_backups import command, contents, copy_of, delete_all
 
 VECTORS = seal_sections("run-0-publish", [b"vectors"])
@@ -62,7 +65,6 @@ def test_notes_go_once_no_request_can_be_that_late(scene, s3_url, monkeypatch):
 def copy_back(s3_url, tmp_path, monkeypatch):
     """Removes a graph. The call puts the bucket back, and returns one that lets the request arrive."""
     (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
-    Home(s3_url).catalog_identity()
     command(s3_url, "upload", graph, "store://first")
     saved, delayed = contents(s3_url), []
     with monkeypatch.context() as patch:
@@ -103,6 +105,49 @@ def test_a_bucket_that_a_late_deletion_reached_first_never_passes(s3_url, copy_b
         command(s3_url, "graphs")
     with pytest.raises(GraphquiltError, match="not sound"):
         command(s3_url, "verify")
+    with pytest.raises(UsageError, match="Keep what you copied from"):
+        command(s3_url, "graphs")
+
+
+@pytest.mark.parametrize("how", ["emptied first", "synced, but for the note"])
+def test_blobs_that_are_copied_back_after_verify_has_failed_get_spares_too(s3_url, copy_back, how):
+    arrive = copy_back(how)
+    blobs = {name: data for name, data in contents(s3_url).items() if name.startswith("blobs/")}
+    Bucket(s3_url).delete(list(blobs))
+    with pytest.raises(GraphquiltError):
+        command(s3_url, "verify", "--accept-cut")
+    for name, data in blobs.items():
+        Bucket(s3_url).put(name, data)
+    command(s3_url, "verify")
+    arrive()
+    command(s3_url, "verify")
+
+
+@pytest.mark.parametrize("last", ["a restore", "a night that failed", "the copy was verified"])
+def test_a_bucket_that_was_copied_back_is_refused_whichever_command_came_last(s3_url, tmp_path, last):
+    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    command(home := f"{s3_url}/home", "upload", graph, "store://first")
+    if last == "a restore":
+        command(home, "backup", tmp_path / "backup")
+        command(home, "restore", tmp_path / "backup")
+    if last == "a night that failed":
+        graph.write_text("src,dst,weight\n1,2,heavy\n")
+        night = ["run", str(graph), "--run-id=bad", "--partitions=1", "--workers=1", "--home", home]
+        assert CliRunner().invoke(app, night).exit_code and "bad" in command(home, "runs")
+    copy = copy_of(home, f"{s3_url}/copy")
+    if last == "the copy was verified":
+        command(copy, "verify")
+    time.sleep(1.1)
+    delete_all(home)
+    with pytest.raises(UsageError, match="copied back to its old names"):
+        command(copy_of(copy, home), "graphs")
+
+
+def test_the_first_removal_from_a_catalog_that_has_no_identity_yet_works(s3_url, tmp_path):
+    (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
+    assert Release("0.5", tmp_path).command(s3_url, "upload", graph, "store://first")[0] == 0
+    command(s3_url, "graphs", "--remove", "store://first")
+    assert not any(name.startswith("blobs/") for name in contents(s3_url))
 
 
 def test_a_bucket_that_was_copied_to_other_names_is_used_at_once_and_gets_no_spares(s3_url, tmp_path):

@@ -282,7 +282,8 @@ def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = F
     if not home.cluster:
         if accept_cut:
             home.storage.accept_cut()
-        home.storage.guard_if_put_back()
+        if run_id is None:
+            home.storage.guard_if_put_back()
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
         has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()
         record = None if has_only_graphs else chosen_run(ledger, run_id)

@@ -44,6 +44,8 @@ class OwnStorage:
         self.is_reader = is_reader
         self._log: BucketCatalog | None = None
         """The client of the catalog, which is shared because each replays the log. It outlasts `close`."""
+        self._is_guarded = False
+        """Whether we have given spares to a bucket that was put back."""
 
     def files(self) -> "Bucket":
         """This generation as plain files, whether it is in a bucket or a folder."""
@@ -149,20 +151,23 @@ class OwnStorage:
     def mend_the_logs_end(self) -> None:
         if self._log:
             self._log.mend_its_end()
-            if self._bucket:
-                with suppress(AccessDeniedError):  # A reader's keys may not write.
-                    put_back.record(self.files())
+            self.record_the_notes_time()
+
+    def record_the_notes_time(self) -> None:
+        if self._bucket:
+            with suppress(AccessDeniedError):  # A reader's keys may not write.
+                put_back.record(self.files(), is_guarded=self._is_guarded)
 
     def require_whole(self) -> None:
         cuts.require_whole(self._log_files(), self.new_log().peek)
 
-    def guard_if_put_back(self, *, is_cut: bool = False) -> None:
-        """A bucket whose note of the log's end was not copied back with the rest shows only as a cut."""
-        if self._bucket and (put_back.was_here if is_cut else put_back.is_exposed)(self.files()):
+    def guard_if_put_back(self) -> None:
+        """`mend_the_logs_end` then lets others in. Check the blobs first, since a missing one got no spare."""
+        if self._bucket and put_back.is_exposed(self.files()):
             from graphquilt.storage.blobs import bucket_blobs, late_deletions
 
             late_deletions.guard_all(self.files(), bucket_blobs.FOLDER)
-            put_back.record(self.files(), is_guarded=True)
+            self._is_guarded = True
 
     def accept_cut(self) -> None:
         """From now on, the catalog counts as whole as it is."""
@@ -170,8 +175,10 @@ class OwnStorage:
             self.require_whole()
         except GraphquiltError:  # The note may also be unreadable.
             state = self.new_log().peek()
-            self.guard_if_put_back(is_cut=True)
-            log_end.LogEnd(self._log_files()).write(log_end.End(state.revision, state.log))
+            end = log_end.End(state.revision, state.log)
+            if self._bucket:
+                put_back.expose(self.files(), end)
+            log_end.LogEnd(self._log_files()).write(end)
 
     def _log_files(self) -> "Bucket | FolderFiles":
         return self.files() if self._bucket else FolderFiles(Path(self.root))
@@ -199,7 +206,7 @@ class OwnStorage:
         self.require_whole()
         if logs.needs_the_command(self._log_files()):
             raise UpgradeNeededError(self._location)
-        if self._bucket:
+        if self._bucket and not self._is_guarded:
             put_back.require_unexposed(self.files())
         return self.new_log()
 

@@ -119,9 +119,11 @@ def restore(
             )
         say(found)
     home.storage.make_top()
-    return _copy_and_switch(
-        backup, home, generations.lineage(home.top()), _never_copied, allow_missing=allow_missing
-    )
+    earlier = generations.lineage(home.top())
+    copied = _copy_and_switch(backup, home, earlier, _never_copied, allow_missing=allow_missing)
+    with generations.after_the_switch():
+        Home(home.location, generation=copied.generation).storage.record_the_notes_time()
+    return copied
 
 
 def _how_far_it_goes(copy: Home, state: State) -> str:

@@ -1,8 +1,8 @@
 """Ties a deletion to the catalog whose records allowed it, which may be replaced or restored meanwhile."""
 
 from graphquilt.errors import UnavailableError
-from graphquilt.storage.catalog import Catalog, value_of
-from graphquilt.storage.catalog.ownership import IDENTITY_KEY, check_same_catalog
+from graphquilt.storage.catalog import Catalog
+from graphquilt.storage.catalog.ownership import IDENTITY_KEY, catalog_identity, check_same_catalog
 
 
 class Decision:
@@ -10,7 +10,7 @@ class Decision:
 
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
-        self._identity = value_of(catalog, IDENTITY_KEY).decode()
+        self._identity = catalog_identity(catalog)
         self._leaps = _leaps(catalog)
 
     def confirm(self, identity: str) -> None:

@@ -1,7 +1,8 @@
 """Tells a bucket that was copied back by hand to the names that it had, where a late deletion may yet arrive.
 
 Such a copy has the bytes of the home as it once was, but not the times that the store gave its objects. So
-each command ends by recording the time of the note of `log_end`, with the URL, which a move changes.
+each command ends by recording the time of the note of `log_end`, with the URL, which a move changes. The
+records of other URLs are kept, since a copy may be verified where it lies, and then come back.
 """
 
 import time
@@ -25,9 +26,10 @@ class _Sighting(NamedTuple):
     written: bytes
 
     @classmethod
-    def recorded(cls, bucket: Bucket) -> Self | None:
+    def recorded(cls, bucket: Bucket) -> dict[bytes, Self]:
+        """By URL."""
         lines = bytes(bucket.get(_FILE) or b"").splitlines()
-        return cls(*lines) if len(lines) == len(cls._fields) and lines[0] == bucket.url.encode() else None
+        return {each[0]: cls(*each) for each in zip(lines[::3], lines[1::3], lines[2::3], strict=False)}
 
     @classmethod
     def now(cls, bucket: Bucket) -> Self | None:
@@ -40,18 +42,25 @@ class _Sighting(NamedTuple):
 
 def record(bucket: Bucket, *, is_guarded: bool = False) -> None:
     """The time of a note is recorded once, and again only when no late deletion can do harm."""
-    then, now = _Sighting.recorded(bucket), _Sighting.now(bucket)
-    if now and (is_guarded or not then or then.note != now.note):
-        bucket.put(_FILE, b"\n".join(now))
+    recorded, now = _Sighting.recorded(bucket), _Sighting.now(bucket)
+    if now and (is_guarded or now.url not in recorded or recorded[now.url].note != now.note):
+        _write(bucket, recorded | {now.url: now})
 
 
-def was_here(bucket: Bucket) -> bool:
-    """Whether the log was written under these very names, and not copied to them from others."""
-    return _Sighting.recorded(bucket) is not None
+def expose(bucket: Bucket, end: log_end.End) -> None:
+    """Call this before noting the end of a cut log. If it was written here, it may have been copied back."""
+    recorded, url = _Sighting.recorded(bucket), bucket.url.encode()
+    if url in recorded:
+        _write(bucket, recorded | {url: _Sighting(url, end.encode().strip(), b"never")})
+
+
+def _write(bucket: Bucket, sightings: dict[bytes, _Sighting]) -> None:
+    bucket.put(_FILE, b"\n".join(line for each in sightings.values() for line in each))
 
 
 def is_exposed(bucket: Bucket) -> bool:
-    if not ((then := _Sighting.recorded(bucket)) and (now := _Sighting.now(bucket))):
+    then = _Sighting.recorded(bucket).get(bucket.url.encode())
+    if not (then and (now := _Sighting.now(bucket))):
         return False
     return then.note == now.note and then != now and time.time() - float(now.written) < LATE_SECONDS
 
