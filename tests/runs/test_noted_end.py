@@ -211,6 +211,29 @@ def test_a_client_that_looked_before_a_cut_copy_arrived_refuses_it_too(home, cut
         early.existing_catalog()
 
 
+def test_the_holds_of_a_copys_readers_do_not_stand_in_for_commits_that_it_lacks(home, cut_copy):
+    copy = cut_copy()
+    for _ in range(5):
+        graphquilt.open(copy).close()
+    command(home, "rollback")
+    copy_of(home, copy, lambda name: name == log_end.FILE)
+    with pytest.raises(UsageError, match=CUT):
+        graphquilt.open(copy)
+
+
+def test_an_opening_fetches_each_commit_once(places, graph, monkeypatch):
+    def counted(get):
+        return lambda files, name, *rest: fetched.append(name) or get(files, name, *rest)
+
+    command(home := f"{places}/new", "upload", graph, "store://first")
+    fetched = []
+    for files in Bucket, FolderFiles:
+        monkeypatch.setattr(files, "get", counted(files.get))
+    Home(home, is_reader=True).existing_catalog()
+    commits = [name for name in fetched if name.startswith("catalog/0")]
+    assert commits and len(commits) == len(set(commits))
+
+
 def test_a_home_may_be_moved_or_copied(home, cut_copy, graph, places):
     command(home, "rollback")
     command(copy := copy_of(home, f"{places}/elsewhere"), "upload", graph, "store://second")

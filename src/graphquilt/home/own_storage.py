@@ -203,12 +203,13 @@ class OwnStorage:
         return log
 
     def _open_log(self) -> BucketCatalog:
-        self.require_whole()
+        log = self.new_log()
+        cuts.require_whole(self._log_files(), log.peek)
         if logs.needs_the_command(self._log_files()):
             raise UpgradeNeededError(self._location)
         if self._bucket and not self._is_guarded:
             put_back.require_unexposed(self.files())
-        return self.new_log()
+        return log
 
     def new_log(self) -> BucketCatalog:
         if self._bucket:

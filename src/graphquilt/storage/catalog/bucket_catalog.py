@@ -164,8 +164,13 @@ class BucketCatalog:
         return self._state
 
     def peek(self) -> State:
-        """Like `latest`, but this writes nothing at all."""
-        return BucketCatalog(ReadOnly(self._files)).latest()
+        """Like `latest`, but this writes nothing at all. A new client goes on from what it read."""
+        other = BucketCatalog(ReadOnly(self._files))
+        state = other.latest()
+        if self._listed_at == -math.inf and not other._mends_after:  # What needs mending is read again.
+            self._use(state, other._anchor)
+            self._checkpoint = other._checkpoint
+        return state
 
     def get(self, key: str) -> Entry | None:
         asked = time.monotonic()
@@ -217,7 +222,7 @@ class BucketCatalog:
             return commit
 
         if revision := self._transact(decide_and_say_so, compacts=False):
-            end.note(End(revision, self._state.log))
+            end.note(End(revision, self._state.log, is_lasting=self._state.last_to_note >= revision))
             with self._lock.held():
                 self._compact_if_due()
         return revision
@@ -226,7 +231,7 @@ class BucketCatalog:
         """See that the commits which we know of are noted. Their writer may have failed to, or have died."""
         state = self._state
         if self._end and state.last_to_note:
-            self._end.mend(End(state.last_to_note, state.log))
+            self._end.mend(End(state.last_to_note, state.log, is_lasting=True))
 
     def shut_out_older_releases(self) -> None:
         """This comes before any change to the catalog or its blobs. A run that one of them drives may end."""

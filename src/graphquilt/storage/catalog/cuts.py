@@ -37,5 +37,7 @@ def _lack(noted: End | None, state: State) -> str | None:
         return f"a sound {FILE}" if state.notes_its_end else None
     if noted == RESTORED:
         return "its home's last restore, and all that came after"
-    # The note of another log came late, to a home that had been emptied.
-    return "its last commits" if noted.log == state.log and noted.revision > state.revision else None
+    if noted.log != state.log:  # It came late, to a home that had been emptied.
+        return None
+    reached = state.last_to_note if noted.is_lasting else state.revision
+    return "its last commits" if noted.revision > reached else None

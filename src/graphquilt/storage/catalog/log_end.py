@@ -20,22 +20,24 @@ if TYPE_CHECKING:
     from obstore import UpdateVersion
 
 FILE: Final = f"{FOLDER}/last-commit"
-_NOTE: Final = re.compile(rb"([0-9]+) (\w*)\n")
+_NOTE: Final = re.compile(rb"([0-9]+) (\w*)( lasting)?\n")
 _TRIES: Final = 8
 
 
 class End(NamedTuple):
     revision: int
     log: str
+    is_lasting: bool = False
+    """Whether that commit is known to be a lasting one. In a copy, a reader's hold may have its number."""
 
     @classmethod
     def parse(cls, noted: memoryview | None) -> Self | None:
         """None unless the note is there, up to its last byte."""
         found = _NOTE.fullmatch(noted or b"")
-        return cls(int(found[1]), bytes(found[2]).decode()) if found else None
+        return cls(int(found[1]), bytes(found[2]).decode(), bool(found[3])) if found else None
 
     def encode(self) -> bytes:
-        return f"{self.revision} {self.log}\n".encode()
+        return f"{self.revision} {self.log}{' lasting' * self.is_lasting}\n".encode()
 
 
 RESTORED: Final = End(int(FENCE), "")
