@@ -22,7 +22,7 @@ A backup by 0.4 has no seal, verified or not.
 
 **A cluster's backup** is one gzip file, whose length and checksum come last. That is its seal, and `test_a_file_that_is_no_whole_backup_is_refused_before_any_member_stops` already cuts one.
 
-**Cost.** An opening replays the log twice. In a folder with 400 files of it, on a busy machine, the check took 43 to 57 ms of the 93 to 151 that a reader needed to open and close. A bucket's opening also makes four more requests, and the end of a command four.
+**Cost.** An opening replayed the log twice, at first. In a folder with 400 files of it, on a busy machine, the check took 43 to 57 ms of the 93 to 151 that a reader needed to open and close. A bucket's opening also makes four more requests, and the end of a command four.
 
 **Tried** on 250 copies of a home with a restore and a rollback, each cut at a random point in one of four orders. A reader got the right run from 151, an error from 99, and the rejected run from none.
 
@@ -58,3 +58,24 @@ So the test had raced that limit. It now deletes once, with a client that waits,
 | uc7, rd4 | `test_a_copy_that_lacks_every_commit_since_a_restore_by_0_4_is_not_restored`, `test_a_copy_that_lacks_its_homes_last_restore_is_refused` |
 
 The tests that put a log back by hand now put `last-commit` back with it.
+
+## Tried by an outside test
+
+**False refusals: none.** Two writers committed, compacted every 8 commits and were killed about once a second, while a third process opened the home, a fifth of the times with `--accept-cut`. All 1,429 openings of a folder and 359 of a bucket passed.
+No power was cut. But a note is written after its commit is synced, and by a rename in the same folder. A night whose note was deleted 20 times a second still published and exported.
+
+Backups kept their seals through `cp -r`, `cp -al`, `tar`, a move, a link and keys that only read. Those of 0.5 needed `--is-whole`, and were continued. A copy of a home whose restore was killed after its switch, if it lacks just the fence, passes for the home before that restore until something writes. It has that one's bytes.
+
+| Found | Mend |
+|---|---|
+| The rest of rd2: readers' holds in a copy reached the number in a later note, and a reader got the wrong run | The note says that its commit is a lasting one, which no hold is. The few notes that cannot say so are judged as before |
+| A `verify` that failed let a put-back bucket in. Blobs that were copied afterwards got no spare, and the next `verify` passed | Only a `verify` that passes does |
+| A put-back bucket was not refused if its copy had been verified, or was taken after a restore or a failed night | Each URL keeps its record, and those two make one |
+| The first `graphs --remove` in a bucket exited 1 | A decision to delete gives the catalog its identity |
+| Each opening replayed the log twice | The client goes on from the check's replay, unless something needs mending |
+
+**The proof of kn19 holds** for the time before `verify`. Its second half, that the bucket never passes first, failed in the two ways above. It still does not cover a copy that was changed elsewhere, or taken after a killed command, and the limits say so.
+
+**Refusing a home without its note is right.** A second note would keep it open, but would also pass a copy that lacks a rollback and one of the notes. The price is a command, and in a bucket a spare of each blob.
+
+**The replaced tests are as strict,** with one exception that the rule implies: an unreadable note now stops an opening. The deletion's test waits longer for a store, but asserts more, and what it proves does not rest on that wait.

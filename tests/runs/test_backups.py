@@ -59,11 +59,17 @@ def places(kind, request, tmp_path):
     return request.getfixturevalue("s3_url") if kind == "bucket" else str(tmp_path)
 
 
+UPGRADED = {}
+"""The files of each kind of home. An upgrade waits for the killed run's lease, so it is made once."""
+
+
 @pytest.fixture
 def home(kind, old, places):
-    for name, content in contents(str(old / kind)).items():
+    if kind not in UPGRADED:
+        UPGRADED[kind] = contents(upgraded(copy_of(str(old / kind), f"{places}/upgraded")))
+    for name, content in UPGRADED[kind].items():
         Bucket(places).put(f"home/{name}", content)
-    return upgraded(f"{places}/home")
+    return f"{places}/home"
 
 
 def contents(place):

@@ -223,7 +223,7 @@ def test_the_holds_of_a_copys_readers_do_not_stand_in_for_commits_that_it_lacks(
 
 def test_an_opening_fetches_each_commit_once(places, graph, monkeypatch):
     def counted(get):
-        return lambda files, name, *rest: fetched.append(name) or get(files, name, *rest)
+        return lambda files, name, *rest, **named: fetched.append(name) or get(files, name, *rest, **named)
 
     command(home := f"{places}/new", "upload", graph, "store://first")
     fetched = []
