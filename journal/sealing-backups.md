@@ -64,7 +64,7 @@ The tests that put a log back by hand now put `last-commit` back with it.
 **False refusals: none.** Two writers committed, compacted every 8 commits and were killed about once a second, while a third process opened the home, a fifth of the times with `--accept-cut`. All 1,429 openings of a folder and 359 of a bucket passed.
 No power was cut. But a note is written after its commit is synced, and by a rename in the same folder. A night whose note was deleted 20 times a second still published and exported.
 
-Backups kept their seals through `cp -r`, `cp -al`, `tar`, a move, a link and keys that only read. Those of 0.5 needed `--is-whole`, and were continued. A copy of a home whose restore was killed after its switch, if it lacks just the fence, passes for the home before that restore until something writes. It has that one's bytes.
+A home of 0.4 was backed up before its upgrade, and restored whole. A cut copy of one was refused by `upgrade` too. Backups kept their seals through `cp -r`, `cp -al`, `tar`, a move, a link and keys that only read. Those of 0.5 needed `--is-whole`, and were continued. A copy of a home whose restore was killed after its switch, if it lacks just the fence, passes for the home before that restore until something writes. It has that one's bytes.
 
 | Found | Mend |
 |---|---|

@@ -162,7 +162,7 @@ class OwnStorage:
         cuts.require_whole(self._log_files(), self.new_log().peek)
 
     def guard_if_put_back(self) -> None:
-        """`mend_the_logs_end` then lets others in. Check the blobs first, since a missing one got no spare."""
+        """`mend_the_logs_end` then lets others in. Check the blobs first: a missing one got no spare."""
         if self._bucket and put_back.is_exposed(self.files()):
             from graphquilt.storage.blobs import bucket_blobs, late_deletions
 
