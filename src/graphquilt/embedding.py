@@ -23,7 +23,7 @@ from graphquilt.home import Config, Home
 from graphquilt.progress import say, showing_progress
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import forgetting
-from graphquilt.runs.copies import SNAPSHOT_LOST
+from graphquilt.runs.copies import SNAPSHOT_LOST, warn_of_missing_extras
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportStatus
 from graphquilt.runs.ledger import Ledger
@@ -119,6 +119,8 @@ def carried_out(
                 say(line)
         for line in forgetting.news(record.id, forgot=record.forgot, due=forgetting.due_date(record)):
             say(line)
+        if home.cluster and record.has_vectors:
+            warn_of_missing_extras(blobs, partial(ledger.kept, record), say)
         if scheduler:  # This machine may have begun a run alone, and retention now sees only the workers.
             sweep_local_scratch(ledger, blobs)
         current = submitter.current()

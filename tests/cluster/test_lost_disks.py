@@ -20,7 +20,7 @@ def test_four_stores_keep_three_copies_unless_the_file_says_otherwise(stores, st
     assert ClusterDescription.model_validate({"nodes": nodes, **stated}).copies == copies
 
 
-def test_two_disks_that_are_lost_together_lose_nothing_and_stop_no_night(tmp_path):
+def test_two_disks_that_are_lost_together_lose_nothing_and_stop_no_night(tmp_path, capfd):
     def night(run_id):
         graphquilt.embed(tmp_path / "graph", home=home, run_id=run_id)
 
@@ -51,7 +51,10 @@ def test_two_disks_that_are_lost_together_lose_nothing_and_stop_no_night(tmp_pat
         for name in lost:
             cluster.wipe(name)
         assert vectors() == published
+        assert "fewer than 3 copies" not in capfd.readouterr().err
         night("two")
+        assert "fewer than 3 copies" in capfd.readouterr().err
+        assert "fewer than 3 copies" in command(home, "upload", tmp_path / "graph", "store://graph").output
         with graphquilt.open(home) as run:
             assert run.id == "two"
         assert command(home, "cluster", "lost").stdout == ""

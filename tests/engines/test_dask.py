@@ -205,6 +205,16 @@ def test_cancelling_kills_the_tasks(cli, dask):
     assert_nothing_is_left(dask)
 
 
+def test_cancel_names_the_workers_of_a_killed_driver_and_clears_them_if_given_the_scheduler(cli, dask):
+    (driver := run_until_saved(cli, dask)).kill()
+    cli.finish(driver, -signal.SIGKILL)
+    assert "3 machine(s)" in " ".join(cli.call("cancel", "a", expect=1).split())
+    assert list(dask.folder.rglob("run-*/*"))
+    cli.call("cancel", "a", "--scheduler", dask.address)
+    assert_nothing_is_left(dask)
+    cli.call("cancel", "a")
+
+
 def test_workers_that_cannot_take_part_are_named(cli, dask, gate):
     dask.start_worker("newer", TOY_VERSION="next")
     dask.start_worker("diskless")

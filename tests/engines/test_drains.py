@@ -131,5 +131,5 @@ def test_cancel_frees_what_a_killed_driver_has_parked(cli, dask):
         assert (parked := blobs.spaces() - before)
         driver.kill()
         cli.finish(driver, -signal.SIGKILL)
-        cli.finish(cli.start("cancel", "a"))
+        assert "may have its scratch" in " ".join(cli.call("cancel", "a", expect=1).split())
         assert not parked & blobs.spaces()

@@ -116,6 +116,17 @@ def test_a_lost_node_and_a_killed_driver_cost_only_time(cli, ray, tmp_path, faul
     assert train_starts(cli) == starts
 
 
+def test_cancel_clears_the_nodes_of_a_killed_driver_if_it_is_given_the_scheduler(cli, ray):
+    driver = cli.start_run("a", "--scheduler", address := f"ray://{ray.head}")
+    eventually(lambda: len(cli.receipted("a", "train")) == PARTITIONS)
+    driver.kill()
+    cli.finish(driver, -signal.SIGKILL)
+    assert "may have its scratch" in " ".join(cli.call("cancel", "a", expect=1).split())
+    assert any(ray.folder.glob("graphquilt-*/run-*/*"))
+    cli.call("cancel", "a", "--scheduler", address)
+    assert not any(ray.folder.glob("graphquilt-*/run-*/*"))
+
+
 def test_a_node_that_is_paused_as_a_run_ends_keeps_no_scratch(cli, ray, tmp_path):
     def scratch():
         return [file for file in ray.folder.glob("graphquilt-*/**/*") if file.is_file()]

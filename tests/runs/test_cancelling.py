@@ -2,6 +2,9 @@
 
 from contextlib import closing
 
+import pytest
+
+from graphquilt.home import Home
 from graphquilt.runs import completion
 from graphquilt.storage.catalog.holds import LIVE
 from tests.local_cluster import LocalCluster, eventually
@@ -13,11 +16,45 @@ def test_cancel_says_that_it_keeps_the_work_of_a_driver_that_died_as_it_publishe
     work = write(nights, run := nights.submit("monday"))
     completion.store(nights.blobs, run)
     cancelled = nights.command("cancel", "monday")
-    assert cancelled.exit_code == 1 and "adopt --delete-unknown" in str(cancelled.exception)
+    assert cancelled.exit_code == 1 and "--unpublished" in str(cancelled.exception)
     assert is_there(nights, work) and nights.ledger.run("monday").state == "cancelled"
     assert nights.command("adopt", "--delete-unknown").exit_code == 0
     assert nights.command("cancel", "monday").exit_code == 0
     assert not any(map(run.owns, nights.blobs.spaces()))
+
+
+def test_an_operator_gives_up_the_work_of_one_run_by_its_name(nights):
+    work = {}
+    for run_id in ("monday", "tuesday"):
+        work[run_id] = write(nights, run := nights.submit(run_id))
+        completion.store(nights.blobs, run)
+    nights.ledger.cancel("monday")
+    assert nights.command("cancel", "tuesday", "--unpublished").exit_code == 0
+    assert not any(map(run.owns, nights.blobs.spaces()))
+    nights.clean_up(keep=5)
+    assert is_there(nights, work["monday"])
+
+
+@pytest.mark.parametrize("end", ["it is cleared there", "it has gone", "its driver lives"])
+def test_cancel_names_another_machine_that_ran_it_for_a_bucket(tmp_path, s3_url, end):
+    (there := tmp_path / "there").mkdir()
+    cli = Commands(tmp_path, Home(s3_url))
+    driver = cli.start_run("a", "--workers=1", TOY_STITCH_AFTER=tmp_path / "never", TMPDIR=there)
+    eventually(lambda: any(there.glob("*/scratch/run-*/*")))
+    if end == "its driver lives":
+        cli.call("cancel", "a")
+        assert not any(there.glob("*/scratch/run-*/*"))
+        cli.finish(driver, 1)
+        return
+    driver.kill()
+    cli.finish(driver, -9)
+    assert str(there) in cli.call("cancel", "a", expect=1)
+    if end == "it has gone":
+        cli.call("cancel", "a", "--machines-gone")
+    else:
+        cli.call("cancel", "a", TMPDIR=there)
+        assert not any(there.glob("*/scratch/run-*/*"))
+    cli.call("cancel", "a")
 
 
 def test_cancel_deletes_the_snapshot_of_a_run_that_was_never_queued(tmp_path):

@@ -8,7 +8,9 @@ import pytest
 from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import UnavailableError
 from graphquilt.runs import unknown
-from support.services import NODE, Stores, eventually
+from graphquilt.storage.transport import surplus
+from graphquilt.storage.transport.survey import survey as real_survey
+from support.services import NODE, Stores, eventually, flip_byte
 from tests.storage.test_zones import FULL, client, put_some
 
 SMALL_DISK = """
@@ -102,6 +104,28 @@ def test_third_copies_leave_a_margin_and_give_way_when_it_is_used_up(four):
     for _ in range(3):
         blobs.trim(refs, lambda: True)
     assert counts(four, refs) == {2}, "however full the disks are"
+
+
+@pytest.mark.parametrize("others", ["are rotten", "are lost", "cannot be read in time"])
+def test_a_copy_gives_way_only_once_two_others_have_been_read(four, others, monkeypatch):
+    ref = client(four, "", 3).put_sections("run", [b"precious" * 100])
+    cramped, *rest = four.holders(ref)
+    for node in rest:
+        if others == "are lost":
+            node.file(ref).unlink()
+        else:
+            flip_byte(node.file(ref), 100)
+    if others == "cannot be read in time":
+
+        def survey(*args, deep, without=(), **options):
+            slow = [node.folder.name for node in rest if deep]
+            return real_survey(*args, deep=deep, without=[*without, *slow], **options)
+
+        monkeypatch.setattr(surplus, "survey", survey)
+    blobs = client(four, "", 3)
+    in_the_way = {ref: cramped.folder.name}
+    surplus.trim(blobs._stores, blobs._ring, [ref], in_the_way, blobs._catalog_identity(), lambda: True)
+    assert cramped.file(ref).exists()
 
 
 def test_a_full_disks_copies_are_moved_if_another_has_room(four):

@@ -98,9 +98,15 @@ def upload(
     home: HomeOption,
 ) -> None:
     """Copy a graph into storage, so that runs of store://NAME start at once."""
+    from graphquilt.progress import say
+    from graphquilt.runs.copies import warn_of_missing_extras
+
     with _stored_graphs(home, to_write=True) as stored:
         stored.upload(graph, url)
         echo(_describe(stored, url))
+        if home.cluster:
+            with closing(home.blobs()) as blobs:
+                warn_of_missing_extras(blobs, lambda: stored.blobs(url), say)
 
 
 def graphs(

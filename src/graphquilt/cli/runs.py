@@ -209,16 +209,49 @@ def metrics(home: HomeOption) -> None:
     echo(generate_latest(run_metrics), nl=False)
 
 
-def cancel(run_id: RunArgument, home: HomeOption) -> None:
+def cancel(
+    run_id: RunArgument,
+    home: HomeOption,
+    scheduler: Annotated[
+        str | None, Option(help="Also clear the workers of this Dask or Ray, on which it ran.")
+    ] = None,
+    # Lets `cancel` exit 0 once machines have left for good; nothing was measured. Off, because their disks
+    # may still have the scratch. Give it for spot machines that have gone. See journal/losses-by-name.md.
+    machines_gone: Annotated[
+        bool, Option("--machines-gone", help="The disks of the machines that it cannot reach are gone.")
+    ] = False,
+    # Frees the work of a driver that died as it published; nothing was measured. Off, because readers may
+    # have been given it. Give it unless the catalog has been put back. See journal/losses-by-name.md.
+    unpublished: Annotated[
+        bool, Option("--unpublished", help="No reader was ever given this run, so delete its vectors too.")
+    ] = False,
+) -> None:
     """End a run that is queued, under way or failed. Exits 0 only once all its blobs are deleted."""
-    from graphquilt.runs import cancelling
+    from graphquilt.children import has_ended
+    from graphquilt.driver.election import leader
+    from graphquilt.progress import say
+    from graphquilt.runs import cancelling, keepers
     from graphquilt.runs.noted_end import require_noted_end
     from graphquilt.runs.patience import until_answered
 
+    def has_driver() -> bool:
+        return bool((driver := leader(ledger.catalog)) and not has_ended(driver.name))
+
+    if scheduler is not None:
+        from graphquilt.driver.caller import Caller, check_scheduler
+
+        check_scheduler(home, scheduler)
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
         record = until_answered(lambda: None if ledger.cancel_submission(run_id) else ledger.cancel(run_id))
         echo(f"run {run_id} is cancelled")
-        cancelling.free(ledger, blobs, run_id, record)
+        if record and scheduler and keepers.of(ledger, record):
+            with closing(Caller(home, ledger, blobs, say, run_id=run_id, scheduler=scheduler)) as caller:
+                caller.with_fleet(lambda _: None)  # A turn ends by clearing the workers.
+        if record and machines_gone:
+            keepers.strike_off(ledger, record, keepers.of(ledger, record))
+        if record and unpublished:
+            cancelling.give_up_work(ledger, blobs, record)
+        cancelling.free(ledger, blobs, run_id, record, has_driver)
     require_noted_end(home)
 
 

@@ -15,7 +15,7 @@ from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.exports import export_while_due
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.giving_way import GivingWay
-from graphquilt.driver.guest import Scheduler, join, look_after
+from graphquilt.driver.guest import Scheduler, join, look_after, serving
 from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
@@ -23,9 +23,9 @@ from graphquilt.driver.recorder import deadline_reason
 from graphquilt.driver.turns import Turns
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
-from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
-from graphquilt.runs import retention
+from graphquilt.runs import keepers, retention
 from graphquilt.runs.exporting.exporter import end_due, in_this_process
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, run_key
@@ -281,8 +281,13 @@ class Caller:
         self._turn.callback(term.lease.release)
         if not self._processes:
             return self._join(term)
+        self._turn.callback(self._clear_this_machine)  # By then our tasks have been stopped.
         engine = self._turn.enter_context(closing(LocalEngine(self._processes, self._workers)))
         return Fleet(engine, self._ledger, self._blobs, Permits(self._home), term, Health())
+
+    def _clear_this_machine(self) -> None:
+        with suppress(GraphquiltError):
+            keepers.clear_here(self._ledger, self._blobs)
 
     def _join(self, term: Term) -> Fleet:
         fleet = join(
@@ -359,7 +364,16 @@ class Caller:
             if not self._is_running():
                 fleet.is_leaving = True
 
+        noted: set[str] = set()
+
+        def note_keepers() -> None:
+            if names := (serving(fleet) if self._scheduler else keepers.here(self._blobs)) - noted:
+                keepers.add(self._ledger, run, names)
+                noted.update(names)
+
+        patiently(note_keepers)
         with closing(Jobs()) as jobs:
+            jobs.repeat(note_keepers, POLL_SECONDS)
             if run.id != self._run_id:  # Ours may be cancelled meanwhile, or pass its deadline.
                 jobs.repeat(stop_if_ours_has_ended, WATCH_SECONDS)
             Driver(run, fleet).drive(as_stand_in=run.id != self._run_id)

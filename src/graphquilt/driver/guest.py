@@ -3,7 +3,7 @@
 import time
 from collections import Counter
 from collections.abc import Callable, Collection
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Final, TypeAlias
 
@@ -18,10 +18,10 @@ from graphquilt.driver.parking import Parking
 from graphquilt.driver.permits import Permits
 from graphquilt.engines import LEAVING, Engine, Machine
 from graphquilt.engines.task_processes import TaskProcesses
-from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.guest import Invitation, guest_blobs, invite
-from graphquilt.runs import retention
+from graphquilt.runs import keepers, retention
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.patience import patiently
 from graphquilt.storage.blobs import Blobs
@@ -58,8 +58,32 @@ def join(
     blobs = guest_blobs(invitation, here=None, catalog_identity=home.catalog_identity, fence=fence)
     turn.callback(blobs.close)
     engine = WithoutDeadLink(_connect(scheduler, invitation, term, is_rejoining=is_rejoining))
-    turn.callback(engine.close)
-    return Fleet(engine, ledger, blobs, Permits(home), term, Health(), parking=Parking(blobs))
+    fleet = Fleet(engine, ledger, blobs, Permits(home), term, Health(), parking=Parking(blobs))
+    turn.callback(_leave, fleet)
+    return fleet
+
+
+def serving(fleet: Fleet) -> set[str]:
+    """The workers that keep scratch now."""
+    return {name for name, machine in fleet.engine.machines().items() if machine.store_url}
+
+
+def _leave(fleet: Fleet) -> None:
+    """While our term lasts, closing the engine removes all scratch from the workers that hear of it."""
+    runs, hearing = [], set()
+    try:
+        with suppress(GraphquiltError):
+            if fleet.term.alive and (runs := keepers.runs_on(fleet.ledger, serving(fleet))):
+                fleet.note_stores()
+                hearing = serving(fleet).difference(fleet.blobs.unreachable(PING_SECONDS))
+    finally:
+        fleet.engine.close()
+    with suppress(GraphquiltError):
+        if hearing and fleet.term.alive:
+            # A store ends as its worker is cleared.
+            cleared = hearing.intersection(fleet.blobs.unreachable(PING_SECONDS))
+            for run in runs:
+                keepers.strike_off(fleet.ledger, run, cleared)
 
 
 def look_after(fleet: Fleet, jobs: Jobs, say_once: Callable[[str], None]) -> None:

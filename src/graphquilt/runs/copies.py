@@ -7,7 +7,7 @@ from itertools import compress
 from typing import Final, NamedTuple, cast
 
 from graphquilt.dataflow.tasks import Replan
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobLostError, GraphquiltError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs
@@ -16,7 +16,7 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
-from graphquilt.storage.formats import copies_wanted
+from graphquilt.storage.formats import copies_wanted, fewest_copies
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
@@ -171,6 +171,20 @@ def short_of_copies(blobs: Blobs, refs: list[BlobRef], *, quick: bool = False) -
     return [
         ref for ref, found in zip(refs, copies, strict=True) if found < copies_wanted(ref.space, blobs.copies)
     ]
+
+
+def warn_of_missing_extras(
+    blobs: Blobs, refs: Callable[[], list[BlobRef]], say: Callable[[str], None]
+) -> None:
+    """Nothing waits for an extra copy, so whoever has just been told that these blobs are saved must know."""
+    if blobs.copies > fewest_copies(blobs.copies):
+        with suppress(GraphquiltError):
+            if short := short_of_copies(blobs, refs()):
+                say(
+                    f"warning: {len(short):,} blob(s) have fewer than {blobs.copies} copies, so fewer lost "
+                    "disks would destroy them. The rest are made once stores are up and have room: "
+                    "see `graphquilt cluster status`"
+                )
 
 
 def in_need_of_repair(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:

@@ -22,6 +22,7 @@ scrub                          the seconds that leaders have counted since the l
 short                          how many precious blobs the leader could not bring back to all their copies
 awaited                        how many of those have no copy, and are not given up; see `losses`
 rosters                        which of someone else's workers keep each space; see `storage.guest_blobs`
+keepers/SPACE                  the machines that may have its scratch outside the home; see `keepers`
 callers/ID/TOKEN               a command that waits for the run, with no cluster; see `driver.turns`
 replaced/SPACE                 when the run last stopped being current, by the wall clock
 progress/SPACE                 the Progress
@@ -115,6 +116,10 @@ def past_key(run_id: str) -> str:
 
 def clock_key(run: RunRecord) -> str:
     return f"clock/{run.space}"
+
+
+def keepers_key(run: RunRecord) -> str:
+    return f"keepers/{run.space}"
 
 
 def timeline_key(run: RunRecord) -> str:
@@ -569,7 +574,13 @@ class Ledger:
         self.catalog.commit(
             expect=expect,
             put=put,
-            delete=[key, progress_key(record), timeline_key(record), _replaced_key(record)],
+            delete=[
+                key,
+                progress_key(record),
+                timeline_key(record),
+                _replaced_key(record),
+                keepers_key(record),
+            ],
         )
 
     def delete_earlier_receipts(self, run: RunRecord, fence: Mapping[str, int]) -> None:

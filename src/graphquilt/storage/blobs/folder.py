@@ -38,6 +38,10 @@ class FolderBlobs(Blobs):
         self._denied: set[str] = set()
         """The spaces whose last sweep lacked the rights."""
 
+    @property
+    def folder(self) -> Path:
+        return self._disk.root
+
     def put(self, blob: Sealed) -> BlobRef:
         ref = blob.ref
         try:

@@ -488,13 +488,13 @@ class ReplicatedBlobs(Blobs):
     def _repair(self, surveyed: Sequence[Findings], leaving: Collection[str]) -> list[BlobRef]:
         damaged = [findings for findings in surveyed if findings.lacking(self._ring) > 0 or findings.corrupt]
         wants_extras = any(blob.lacking(self._ring) > 0 and blob.is_saved(self._ring) for blob in damaged)
-        allowances = room.allowances(self._stores, self._ring) if wants_extras else {}
+        allowances = room.allowances(self._stores, self._ring) if wants_extras else room.Allowances({})
         mend = functools.partial(self._repair_one, leaving=leaving, allowances=allowances)
         with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
             alive = list(pool.map(mend, damaged))
         return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
 
-    def _repair_one(self, findings: Findings, leaving: Collection[str], allowances: dict[str, int]) -> bool:
+    def _repair_one(self, findings: Findings, leaving: Collection[str], allowances: room.Allowances) -> bool:
         """Replace a blob's missing and corrupt copies. Returns False if no sound one can be read.
 
         A copy that has failed once may be readable again, so one is tried even if there is no other.
@@ -509,26 +509,29 @@ class ReplicatedBlobs(Blobs):
         spares = [node for node in ring.order(ref) if node not in unfit]
         if len(sound) >= copies_wanted(ref.space, ring.copies):
             spares = [node for node in spares if ring.zone_of(node) not in ring.zones_of(sound)]
+        reserved: list[str] = []
+        added: set[str] = set()
         if findings.is_saved(ring):
-            spares = [node for node in spares if allowances.get(node, ref.size) >= ref.size]
+            spares = list(reserved := allowances.reserve(spares, ref.size))
         is_short = findings.lacking(ring) > 0
         # A store that has just refused to replace a copy is left alone for a while, unless it is needed.
         corrupt = findings.corrupt - (set() if is_short and not spares else self._stores.suspects())
-        if (sound or leaving) and not corrupt and not (is_short and spares):
-            return True
         try:
+            if (sound or leaving) and not corrupt and not (is_short and spares):
+                return True
             # It may have been freed since. A wider search would wait for a silent node, blob after blob.
             self.read(whole := Whole([ref]), among=sound and sound | findings.corrupt | set(leaving))
             blob = Sealed(ref, whole.data)
             mended = findings._replace(sound=sound | self._overwrite(blob, corrupt))
             if (lacking := mended.lacking(ring)) > 0:
-                for node in self._store(blob, spares, lacking, besides=mended.sound) & allowances.keys():
-                    allowances[node] -= ref.size
+                added = self._store(blob, spares, lacking, besides=mended.sound)
         except BlobLostError:
             return False
         except UnavailableError as error:
             log.warning("cannot yet repair %s/%s: %s", ref.space, ref.digest, error)
             return bool(sound)
+        finally:
+            allowances.settle(reserved, ref.size, added)
         return True
 
     def _overwrite(self, blob: Sealed, nodes: Collection[str]) -> set[str]:

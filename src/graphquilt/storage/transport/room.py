@@ -4,7 +4,9 @@ A repair makes an extra copy only while its disk keeps a *margin* free. Once a d
 left, the leader moves or removes enough of its extra copies to win the margin back.
 """
 
-from collections.abc import Sequence
+import threading
+from collections import Counter
+from collections.abc import Collection, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -41,9 +43,36 @@ def _ask(stores: StoreConnections, ring: Ring) -> dict[str, _Room]:
     return {node: room for node, room in rooms.items() if room.total}
 
 
-def allowances(stores: StoreConnections, ring: Ring) -> dict[str, int]:
-    """How many more bytes of extra copies each store may take."""
-    return {node: room.free - room.margin for node, room in _ask(stores, ring).items()}
+class Allowances:
+    """How many more bytes of extra copies each store may take. Safe to share between threads."""
+
+    def __init__(self, left: dict[str, int]) -> None:
+        self._left = left
+        self._reserved = Counter[str]()
+        self._changed = threading.Condition()
+
+    def reserve(self, nodes: Sequence[str], size: int) -> list[str]:
+        """Those of the stores that have room for it. If that hangs on a copy under way, this waits for it."""
+
+        def is_decided(node: str) -> bool:
+            return not size <= self._left.get(node, 0) < size + self._reserved[node]
+
+        with self._changed:
+            self._changed.wait_for(lambda: all(map(is_decided, nodes)))
+            roomy = [node for node in nodes if self._left.get(node, size) >= size]
+            self._reserved.update(dict.fromkeys(roomy, size))
+        return roomy
+
+    def settle(self, reserved: Sequence[str], size: int, used: Collection[str]) -> None:
+        with self._changed:
+            self._reserved.subtract(dict.fromkeys(reserved, size))
+            for node in self._left.keys() & used:
+                self._left[node] -= size
+            self._changed.notify_all()
+
+
+def allowances(stores: StoreConnections, ring: Ring) -> Allowances:
+    return Allowances({node: room.free - room.margin for node, room in _ask(stores, ring).items()})
 
 
 def shortages(stores: StoreConnections, ring: Ring) -> dict[str, int]:

@@ -55,10 +55,16 @@ def trim(
     listed = survey(stores, ring, refs, deep=False, quick=True)
     find_strays(stores, ring, listed, deep=False, skipping=stores.silent())
     plentiful = [blob.ref for blob in listed if blob.lacking(ring) < 0]
+
+    def is_plentiful(blob: Findings) -> bool:
+        if node := in_the_way.get(blob.ref):
+            return blob._replace(sound=blob.sound - {node}).is_saved(ring)
+        return blob.lacking(ring) < 0
+
     surplus = [
         (in_the_way.get(blob.ref) or _least_needed(ring, blob), blob.ref)
         for blob in survey(stores, ring, [*in_the_way, *plentiful], deep=True, patient=False)
-        if blob.ref in in_the_way or blob.lacking(ring) < 0
+        if is_plentiful(blob)
     ]
 
     def can_spare(blob: Findings, node: str) -> bool:

@@ -1,0 +1,66 @@
+"""A run's *keepers* are the machines that may have its scratch where the home does not show it.
+
+They are the workers of someone else's Dask or Ray, and any machine that ran it alone for a bucket. A driver
+notes them as it goes, and whoever clears one strikes it off. So `cancel` can tell what it has not reached.
+"""
+
+import json
+import socket
+from collections.abc import Callable, Collection
+
+from graphquilt.runs.ledger import Ledger, keepers_key
+from graphquilt.runs.local_scratch import sweep_local_scratch
+from graphquilt.runs.records import RunRecord
+from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs.folder import FolderBlobs
+from graphquilt.storage.blobs.split import SplitBlobs
+from graphquilt.storage.catalog import ABSENT, value_of
+
+
+def of(ledger: Ledger, run: RunRecord) -> set[str]:
+    return set(json.loads(value_of(ledger.catalog, keepers_key(run), b"[]")))
+
+
+def add(ledger: Ledger, run: RunRecord, names: Collection[str]) -> None:
+    _change(ledger, run, lambda noted: noted.union(names))
+
+
+def strike_off(ledger: Ledger, run: RunRecord, names: Collection[str]) -> None:
+    _change(ledger, run, lambda noted: noted.difference(names))
+
+
+def runs_on(ledger: Ledger, names: Collection[str]) -> list[RunRecord]:
+    """The runs that have one of these keepers, and have been or may yet be cancelled."""
+    runs = (run for run, _ in ledger.records()[0] if not run.has_vectors)
+    return [run for run in runs if not of(ledger, run).isdisjoint(names)]
+
+
+def here(blobs: Blobs) -> set[str]:
+    """This machine, if it keeps scratch for a bucket. Each of its users has another folder."""
+    if isinstance(blobs, SplitBlobs) and isinstance(blobs.scratch, FolderBlobs):
+        return {f"{socket.gethostname()}:{blobs.scratch.folder}"}
+    return set()
+
+
+def clear_here(ledger: Ledger, blobs: Blobs) -> None:
+    """Sweep this machine's scratch, and strike it off for the ended runs of which it then has none."""
+    if not isinstance(blobs, SplitBlobs):
+        return
+    ended = [run for run in runs_on(ledger, here(blobs)) if not run.is_resumable]
+    if ended:
+        sweep_local_scratch(ledger, blobs)
+    for run in ended:
+        if not any(map(run.owns, blobs.scratch.spaces())):
+            strike_off(ledger, run, here(blobs))
+
+
+def _change(ledger: Ledger, run: RunRecord, change: Callable[[set[str]], set[str]]) -> None:
+    key = keepers_key(run)
+    while True:
+        entry = ledger.catalog.get(key)
+        noted = set(json.loads(entry.value)) if entry else set()
+        if (names := change(noted)) == noted:
+            return
+        put = {key: json.dumps(sorted(names)).encode()}
+        if ledger.catalog.commit(expect={key: entry.revision if entry else ABSENT}, put=put):
+            return
