@@ -93,8 +93,12 @@ def test_third_copies_leave_a_margin_and_give_way_when_it_is_used_up(four):
     blobs = client(four, "", 3)
     assert blobs.repair(refs, deep=False) == []
     assert counts(four, refs) == {2, 3} and not blobs.is_cramped()
+    free = [800_000 - sum(file.stat().st_size for file in node.folder.glob("run/*")) for node in four.nodes]
+    assert all(100_000 <= each < 100_000 + refs[0].size for each in free), "all is used but the margin"
 
-    take(four.nodes, 70_000)
+    take(four.nodes, min(free) - 50_000)
+    assert not blobs.is_cramped()
+    take(four.nodes, max(free) - 49_999)
     assert blobs.is_cramped()
     blobs.trim(refs, lambda: True)
     blobs.repair(refs, deep=False)
