@@ -28,7 +28,11 @@ The previous run's vectors cannot be, since they depend on every night before. T
 `cancel` exited 0 though two silent stores (wb2) or a completion (wb5) had made it keep everything. It now lists the spaces on every node after its sweep, for up to 5 s, and exits 1 unless all answer and none is the run's.
 That also showed that a run which was cancelled during its snapshot kept the copy of its input, since nothing tied that space to its ID. The submission now notes it.
 
-It still cannot see the scratch on Dask's or Ray's workers, for which it has no address.
+It has no address for the scratch on Dask's or Ray's workers, or on another machine that ran for a bucket. So a driver notes those *keepers* in the catalog, and whoever clears one strikes it off.
+`cancel` exits 1 while any is listed. `--scheduler` takes a turn, whose end clears the workers, and `--machines-gone` is the operator's word for those that have left.
+A worker counts as cleared if its store answered before the engine closed and not after. One that joined in the last quarter of a second of a killed driver is not listed.
+
+wb5 took `adopt --delete-unknown`, which gives up every unknown run at once. `cancel --unpublished` deletes the completion of the one that is named, and the ordinary rule then frees its work.
 
 ## The fault tests that were replaced
 
@@ -46,3 +50,40 @@ It still cannot see the scratch on Dask's or Ray's workers, for which it has no 
 | `test_a_graph_is_spared_while_the_stores_that_may_confirm_it_are_away` | The same, less the assertion that a dead upload also stays until the leader's pass |
 | wb2, wb5, and exit 0 in `test_unknown_runs.py` | `test_cancelling.py`, and exit 1 wherever work is kept |
 | Both checkers: a cancel exits 1 only without a catalog | Also during any fault, if it says that it took effect. It then counts as proof that the run is cancelled |
+
+## Tried by an outside test
+
+Each scene was run once on real processes, with a graph of 40,000 edges.
+
+| Scene | Result |
+|---|---|
+| Two stores are killed and wiped together, at six points from the snapshot to the completion: four times of four stores, and four times of six in three zones | Every night ended with the digest of an undisturbed one, and `verify` passed once they were replaced |
+| A cluster of 0.5 on four machines, each a member and a store, is started by this version | Every blob had three copies by the time that `cluster up` returned |
+| Two of those, one a coordinator, lose their disks during a night | Nothing was lost, and the digest was the same. The catalog waited for `cluster restore`, as two of four members must |
+| A night is published on two stores, which then fall silent. An older backup is restored, and three more nights pass | No blob of the forgotten nights was deleted |
+| Three of four disks go, the loss is accepted, and one disk returns | A fresh run waited for nobody. The continued night waited, and went on once the blobs were named. After the return `verify` passed, and a night continued the mended run |
+| `cancel` at three steps of a night of a million edges, once with the leader paused | Nothing reappeared in the next 8 s |
+
+**Found and mended:**
+
+- The keepers and `--unpublished`, above.
+- `run` and `upload` did not warn of missing third copies.
+- A copy that was in the way was removed although the other two had only been listed, if they were too slow to be read. Both might have been rotten.
+- Four parallel repairs each counted the same room, and overdrew the margin. The test of the margin passed only by that overdraft, and failed when it was too large. It now asserts the margin to within one blob, and both sides of the mark for being cramped.
+- A cancelled run's tasks got only 5 s to stop, so a busy machine could fail `cancel` with no fault. They get 30 s.
+
+**Left.** The workers that share a large repair each count the same room, so they may still overdraw a margin until the leader's next trim. `cancel` lists what is on the disks, and does not wait for a task that has yet to write. Retention deletes that.
+
+**Verdicts.**
+
+| On | Verdict |
+|---|---|
+| wb5's proof | It holds: the two histories leave the same bytes, so only an operator can tell |
+| kn29 | Mended with four stores. With three, two replaced ones still stop the night. Those vectors cannot be computed again, so waiting is the rule, and the limits say so |
+| Copies that are all corrupt wait too | Right, since a repair may have put another on a disk that is late. Only the previous run waits for a name. A saved partition still waits while a store is away, as it did |
+| `verify` exits 1 for a third copy that cannot be made | Right. It is the gate for taking a store out, and `copies = 2` ends it |
+| Both checkers allow exit 1 during a fault | As strict as the new promise allows. It takes the words that the run is cancelled, and counts as proof of that. The checker for Dask and Ray now does likewise, for scratch after a fault during that run |
+| The assertion that left `test_confirmations.py` | It held only until the test's own next line, and said that a dead upload stays. That the confirmed one stays is still asserted |
+| The four tests with no successor | They asked only that a loss be inferred, or that the list of starts be cheap. The issue forbids the first, and the list has gone |
+
+`test_cancel_frees_what_a_killed_driver_has_parked` now expects exit 1, since its workers have left with their disks. It asserts the same of the home.

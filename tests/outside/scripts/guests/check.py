@@ -154,9 +154,12 @@ def commands(h):
         if e["exit"] == 0 and e["marked"] is not None and q["run"] not in e["marked"] and not q.get("no-promote"):
             h.bad("Q115 exit 0 means exported", e["end"], f"{e['kind']} {q['run']}: {e['output'][-200:]!r}")
     for e in h.of("cancel", "promote", "rollback", "table", "changes", "backup", "verify"):
-        if e["exit"] != 0 and not e["signalled"] and not (e["exit"] == 2 and e["kind"] == "cancel" or e["exit"] == 1 and h.no_bucket(e)):
+        # A machine that failed while the run lasted may have kept its scratch.
+        left = e["exit"] == 1 and "may have its scratch" in " ".join(e["output"].split()) and any(
+            f["start"] < e["end"] and h.asked[e["request"]["run"]]["at"] < f["healed"] for f in h.faults)
+        if e["exit"] != 0 and not e["signalled"] and not left and not (e["exit"] == 2 and e["kind"] == "cancel" or e["exit"] == 1 and h.no_bucket(e)):
             h.bad("Q8 Q122 Q130 Q140 commands succeed", e["end"], f"{e['kind']} exited {e['exit']}: {e['output'][-300:]!r}")
-        if e["kind"] == "cancel" and e["exit"] == 0 and (h.first(e["request"]["run"], "published", "held") < math.inf or h.last(e["request"]["run"], "running") > e["end"]):
+        if e["kind"] == "cancel" and (e["exit"] == 0 or left) and (h.first(e["request"]["run"], "published", "held") < math.inf or h.last(e["request"]["run"], "running") > e["end"]):
             h.bad("Q69 cancel", e["end"], e["request"]["run"])
         if e["kind"] in ("table", "changes") and e["exit"] == 0 and e["marked"] == []:
             h.bad("Q115 exit 0 means exported", e["end"], e["kind"])
