@@ -34,8 +34,15 @@ def counted(some, relations=("a", "b"), parts=1):
 
 def reach(*tables, end, kept_from=None, **others):
     found = [
-        Stretch(name="", is_state=False, end=table.pop("end", end), by_relation=table, kept_from=kept_from)
-        for table in tables
+        Stretch(
+            number=at,
+            name="",
+            is_state=False,
+            end=table.pop("end", end),
+            by_relation=table,
+            kept_from=kept_from,
+        )
+        for at, table in enumerate(tables)
     ]
     return Reach(tables=found, end=end, **others)
 

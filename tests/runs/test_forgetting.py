@@ -65,7 +65,7 @@ def log(first, last, without=()):
 
 
 LENIENT = "[run]\npartitions = 4\n[checks]\nmax_shrink = 1\nmax_drift = 2\nmax_hub_gain = 2"
-"""The erasures below take nearly all of a relation."""
+"""The erasures below take nearly all of a relation. The night that is due passes the usual checks."""
 
 
 def after_the_night_that_is_due(folder, kept, secret, incremental=False):
@@ -85,6 +85,7 @@ def after_the_night_that_is_due(folder, kept, secret, incremental=False):
     shop.night(0, *tables(scene.purchases(secret, 0)))
     before = shop.vectors(count)
     assert shop.night(1, *tables(), incremental=incremental) == (False, 31)
+    (shop.home / "graphquilt.toml").write_text(LENIENT.partition("[checks]")[0])
     assert shop.night(31, *tables()) == FORGOT
     return before, shop.vectors(count)
 
@@ -186,6 +187,20 @@ def test_the_oldest_rows_do_not_pass_for_expired_before_their_time(tmp_path, kee
 
     shop = Shop(tmp_path)
     assert [night(9, 2), night(10, 0)] == [ORDINARY, (False, 40)]
+
+
+def test_a_day_that_leaves_one_table_hides_no_erasure_in_another(tmp_path):
+    """Both have the same relation, and neither has a name. The short one is cut at noon."""
+
+    def night(last, without=()):
+        short = log(0, last, np.arange(0, len(DAYS), 2))
+        short = short.filter(short["time"].to_numpy() >= np.datetime64(f"{day(last - 6)}T12"))
+        return shop.night(last, short, log(0, last, [*range(1, len(DAYS), 2), *without]))
+
+    shop = Shop(tmp_path)
+    assert [night(last) for last in (5, 6, 7, 9)] == [ORDINARY] * 4
+    in_the_morning = (DAYS == 4) & (np.arange(len(DAYS)) * 7919 % DAY < 9 * 3600)
+    assert night(10, np.flatnonzero(in_the_morning)[:1]) == (False, 40)
 
 
 def test_a_person_who_is_wholly_erased_is_noticed_though_a_busy_neighbour_gains_others(tmp_path):

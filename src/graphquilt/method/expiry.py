@@ -1,8 +1,8 @@
 """Telling which of the last run's rows have expired, from where its logs began and where tonight's do."""
 
 from collections import defaultdict
-from collections.abc import Sequence
-from typing import Self
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple, Self
 
 from graphquilt.method.recency import DAY, UNDATED
 from graphquilt.settings import Frozen
@@ -11,6 +11,8 @@ from graphquilt.settings import Frozen
 class Stretch(Frozen):
     """The times of one table that has any."""
 
+    number: int
+    """Among all the run's tables."""
     name: str
     """As it was declared, if it was."""
     is_state: bool
@@ -28,6 +30,15 @@ class Stretch(Frozen):
         return min(self.by_relation.values())
 
 
+class Expiry(NamedTuple):
+    """One of the last run's tables need no longer have its rows of a relation from before `stop`."""
+
+    table: Stretch
+    successor: Stretch | None
+    relation: str
+    stop: int
+
+
 class Reach(Frozen):
     """The times that a run's rows cover."""
 
@@ -40,10 +51,15 @@ class Reach(Frozen):
 
     def expired_since(self, before: Self) -> dict[str, list[tuple[int, int]]]:
         """For each relation, the times of the rows that have left a window, whether or not one is stated."""
+        spans = defaultdict[str, list[tuple[int, int]]](list)
+        for table, _, relation, stop in self.expiries(before):
+            spans[relation].append((table.by_relation[relation], stop))
+        return spans
+
+    def expiries(self, before: Self) -> Iterator[Expiry]:
         passed = max(self.end - before.end, self.since - before.since if before.since != UNDATED else 0)
         if self.stated is not None and before.stated is not None:
             passed = max(passed, self.stated - before.stated)
-        spans = defaultdict[str, list[tuple[int, int]]](list)
         for table in before.tables:
             now = self._successor(table, before)
             for relation, first in table.by_relation.items():
@@ -51,8 +67,7 @@ class Reach(Frozen):
                 if now and passed > 0 and not table.is_state:
                     stop = max(stop, min(_rolled_to(table, now, relation, passed), table.end + 1))
                 if first < stop:
-                    spans[relation].append((first, stop))
-        return spans
+                    yield Expiry(table, now, relation, stop)
 
     def _successor(self, table: Stretch, before: Self) -> Stretch | None:
         """Paths may change, so only a declared name counts. One that begins as another did is that other."""

@@ -1,18 +1,21 @@
 """Merging the splits' counts of their dated rows, and setting them against the last run's."""
 
+from collections import Counter
 from dataclasses import replace
 from itertools import islice
 from typing import Final
 
 import numpy as np
 
-from graphquilt.checks.counts import Counts
+from graphquilt.checks.counts import HEAD, NO_DAY, PAIRS, Counts, hash_of
 from graphquilt.checks.feeds import Scope, feeds_of
 from graphquilt.checks.findings import Log, Overlap
 from graphquilt.checks.overlap import Night, compare, log_of, new_rows
 from graphquilt.checks.sample_of_0_5 import SECTIONS_IN_0_5, night_of_0_5
 from graphquilt.dataflow import Cached, Kept, Outputs, Shuffle, Task, cache, step
 from graphquilt.dataflow.transport import pack_sections, read_columns, unpack_sections
+from graphquilt.method.expiry import Expiry
+from graphquilt.method.recency import DAY
 from graphquilt.pipeline.facts import largest_that_fit, short_name, with_short_names
 from graphquilt.pipeline.history import last_run
 from graphquilt.pipeline.index.foresight import NewRows
@@ -30,10 +33,11 @@ _MOST_LOSSES: Final = 64
 
 
 class Findings(Frozen):
-    """Both are as in the `Census`."""
+    """All are as in the `Census`."""
 
     logs: dict[str, Log]
     overlaps: dict[str, Overlap]
+    has_lost_rows: bool
 
 
 class Compared(Outputs):
@@ -70,11 +74,33 @@ def compare_days(task: Task, labels: Labels, new: Counts) -> Compared:
             codes = np.full(len(sources), labels.dated_relations.index(name), np.int32)
             new_ends.append(NewRows(codes, sources, targets))
     sizes = with_short_names(labels.rows)
-    findings = Findings(logs=_fitting_logs(logs), overlaps=_fitting_overlaps(overlaps, sizes))
+    expiries = list(labels.reach.expiries(last_run(task).reach)) if last else []
+    findings = Findings(
+        logs=_fitting_logs(logs),
+        overlaps=_fitting_overlaps(overlaps, sizes),
+        has_lost_rows=last is not None and _has_lost_rows(tonight.counts, last.counts, expiries),
+    )
     scope = tonight.scope.model_copy(update={"fronts": {name: each for name, each in fronts.items() if each}})
     [packed] = pack_sections(Shuffle(tonight.counts, np.array([0, len(tonight.counts.keys)])))
     counts = task.blobs.put_sections(task.space, [scope.model_dump_json().encode(), packed])
     return Compared(counts, by_split, findings, NewRows.concatenated(new_ends))
+
+
+def _has_lost_rows(tonight: Counts, before: Counts, expiries: list[Expiry]) -> bool:
+    """On a day that is leaving one table and stays in another. A node's own counts cannot tell them apart."""
+
+    def staying(counts: Counts, stops: dict[tuple[int, int], int]) -> Counter[tuple[int, int]]:
+        heads = counts.where((counts.keys == HEAD) & (counts.kinds == PAIRS) & (counts.days != NO_DAY))
+        found = Counter[tuple[int, int]]()
+        columns = heads.tables, heads.relations, heads.days, heads.rows
+        for table, relation, day, rows in np.column_stack(columns).tolist():
+            if day * DAY >= stops.get((table, relation), 0):
+                found[relation, day] += rows
+        return found
+
+    then = {(each.table.number, hash_of(each.relation)): each.stop for each in expiries}
+    now = {(each.successor.number, hash_of(each.relation)): each.stop for each in expiries if each.successor}
+    return not staying(before, then) <= staying(tonight, now)
 
 
 def _scope(task: Task, labels: Labels) -> Scope:

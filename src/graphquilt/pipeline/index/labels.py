@@ -163,12 +163,12 @@ def _undated_relations(split: SplitFacts) -> list[str]:
 
 def _reach(spec: RunSpec, splits: Sequence[SplitFacts], starts: dict[str, int], period: Period) -> Reach:
     keeps = {each.feed: each.keep for split in splits if (each := split.tally.declared).feed and each.keep}
-    dated = defaultdict[str, list[SplitFacts]](list)
+    dated: dict[str, list[SplitFacts]] = {split.tally.table: [] for split in splits}
     for split in splits:
         if split.first_times:
             dated[split.tally.table].append(split)
 
-    def stretch(table: str, its: list[SplitFacts]) -> Stretch:
+    def stretch(number: int, table: str, its: list[SplitFacts]) -> Stretch:
         declared, firsts = its[0].tally.declared, dict[str, int]()
         for split in its:
             firsts |= {name: min(time, firsts.get(name, time)) for name, time in split.first_times.items()}
@@ -176,6 +176,7 @@ def _reach(spec: RunSpec, splits: Sequence[SplitFacts], starts: dict[str, int], 
         if keep := declared.keep or keeps.get(declared.feed):
             kept_from = (spec.stated or period.now) - keep
         return Stretch(
+            number=number,
             name=declared.name,
             is_state=declared.is_state,
             by_relation=firsts,
@@ -185,7 +186,7 @@ def _reach(spec: RunSpec, splits: Sequence[SplitFacts], starts: dict[str, int], 
         )
 
     since = UNDATED if spec.snapshot.since is None else spec.snapshot.since
-    tables = [stretch(table, its) for table, its in dated.items()]
+    tables = [stretch(number, table, its) for number, (table, its) in enumerate(dated.items()) if its]
     return Reach(tables=tables, since=since, end=period.end, stated=spec.stated)
 
 

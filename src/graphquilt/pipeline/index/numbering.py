@@ -233,7 +233,7 @@ def census(
         return Replan(afresh, "the record of what last night's vectors were trained on is lost")
     if task.spec.is_incremental and (reason := _reason_for_a_full_night(counts.changes)):
         return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
-    has_lost_rows = bool(counts.changes.lost_rows or task.spec.lost)
+    has_lost_rows = bool(counts.changes.lost_rows or task.spec.lost or (dated and dated.has_lost_rows))
     if _must_forget(task.spec, labels, has_lost_rows):
         return Replan(
             task.spec.model_copy(update={"continuation": "forget"}), "it is time to forget erased rows"
