@@ -30,8 +30,19 @@ The sampled tests stay: a whole partition that turns keeps each node near its ne
 | One vector moved to a cosine of .6 | 0 of 50 |
 | Two vectors swapped | 38 of 40, and 0 of 10 on the graph in which every node has 400 arcs |
 
-So what passes is a vector that keeps a cosine of over 0.5 with its own or its neighbours'. What befalls the vectors after the round, as they are turned and written, is still judged by a sample.
+So what passes is a vector that keeps a cosine of over 0.5 with its own or its neighbours'.
 
 **Sound graphs.** None of those 54 runs had a second attempt in its last round, nor did two continued nights of a lake of 4 M rows have a wrecked node.
 
 **Cost.** .055 of 29 CPU s, on a continued night of a lake of 4 M rows, and up to 256 bytes for each of a partition's own nodes. The digests are the same.
+
+## Tried by an outside test
+
+**A tight community vouched for itself.** With 1% of the edges between communities, one of 20 or 100 nodes that was rotated, reversed or collapsed in training passed six times of six, which is up to 5% of a partition.
+Each node was near its neighbours, which were wrecked alike. Now a node that has moved is excused only by neighbours that stayed or were excused, and all six are caught.
+In 63 sound runs, of the 15 shapes and six erasures, 39 nodes had moved and all were excused so. That is too few to speak for a huge graph, so eight nodes or a thousandth may be left over.
+
+**What follows the round was only sampled.** Now the round seals each vector with a checksum, and each row that is written is turned back and compared with its node's. One vector at a cosine of .98 is caught, as are two that are swapped.
+That takes a second product with the rotation and a copy of the partition's codes. We did not time it.
+
+**The bar of 0.5 stays.** Sound nodes go down to .86 on small graphs, a huge one will have lower, and a bar that they cross refuses a sound night.

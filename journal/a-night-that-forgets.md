@@ -16,8 +16,8 @@ Such a night has a cosine of .7 to .8 with the one before, so it cannot be every
 
 These were weighed on paper, and only the last was built. A node with over 1,024 rows is counted by day, or a giant's rows would swamp its shard. The count is `method/row_counts.py`, and gives a flag for each node, which a night that trains only near changes can use too.
 
-What has expired is read from where each table begins (`method/expiry.py`). We set no limit to how fast a table's beginning may move, since lakes that drop a week at once would forget for nothing.
-So an erasure of only the very oldest rows passes for expiry, from which nothing can tell it. A relation within a table does have a limit, or the erasure of a rare relation's first row would pass too.
+What has expired is read from where each table begins (`method/expiry.py`). At first we set no limit to how fast that may move, since lakes that drop a week at once would forget for nothing. [That hid erasures](#tried-by-an-outside-test).
+A relation within a table has a limit of its own, or the erasure of a rare relation's first row would pass for expiry.
 
 **Cost,** on nights 1 and 2 of `synth --lake --edges 4e6`, in one process, one run each on a busy machine. The digests are the same.
 
@@ -60,3 +60,25 @@ That is dear, and the first place to save: counting only at the rows' sources wo
 Those of the very next night, in `tests/pipeline/test_erasure.py`, are as they were.
 
 **What failed.** Numba could not type a comparison with a variable that a later branch of the same loop assigns. The kernel that compares two runs now sums each group of entries first.
+
+## Tried by an outside test
+
+**Erasures that made no night due,** each now with a test that fails without its fix:
+
+| What was erased | Why it passed | Now |
+|---|---|---|
+| A whole person, whose only neighbours were busy and gained others | Only the nodes that stay were counted | A node that goes with unexpired rows has lost them |
+| A row between busy nodes, with no times | All such rows were one day, so any gain hid it | They keep 10 bits of the hash, which is as many entries as any other node may have. The small test sees 48 of 50 or more |
+| A table's oldest rows, though its `keep` or window covered them, or they spanned weeks | A beginning could move at any speed | It goes by `keep` or the window, and else by the pace of time, as in the checks. So a lake that drops a week at once must declare its `keep`, which the checks ask anyway |
+| A row of a long table, on the day that was leaving a short one of the same relation | Stamps know no table | The checks' counts by table and day decide |
+
+Two plain windows could make a night due for nothing: one that rolled on a dated day with no rows, and the first roll of one of two unnamed tables that began together. Both are mended.
+
+**The proofs.** "Nothing can tell the oldest rows from expiry" held only with no declaration, and within the pace of time. That stays, with the 45 minutes at a window's start: a night later those rows would have expired, and left the same trace.
+A hash that collides at both ends stays too, as any doubt about a gain would make every growing graph forget. For dated rows between two busy nodes that both gain on that day, **there is a fix, and it is not built:** stamps that are spread over the shards by the hash of the pair. Finer stamps at the node would swamp a giant's shard.
+
+**What held.** A forgetting night gave one digest alone after a kill and a retry, and on a cluster that lost a worker. After two rollbacks, to before the erasure, the next night forgot, and so did one after a restore.
+Exports of changes have every row across it, and reduced ones keep their axes. A lost day, shuffled targets, a repeated day, permuted ids and doubled rows each held it, and a drift over the limit did not.
+Ten nights of `synth --lake --edges 1e5` became due with night 8's erasure and no sooner. Online Retail, rolling by 20 days over Christmas with dates and no window, made nothing due. A refresh that becomes a full night does forget, which the docs now say.
+
+**The ported tests** have the scenes and the limits of ni13 and ni14. Their home loosened three checks for all three nights, where only the erasure needs that. The night that is due now passes the usual ones.
