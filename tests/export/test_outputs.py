@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 from base64 import b64decode, b64encode
+from unittest.mock import Mock
 
 import pytest
 from typer.testing import CliRunner
@@ -16,11 +17,13 @@ import graphquilt
 from graphquilt import UsageError
 from graphquilt.cli import app
 from graphquilt.cluster.backup import Backup, Key
+from graphquilt.home import Home
 from graphquilt.published.export import places
-from graphquilt.runs import retention
+from graphquilt.runs import backups, retention
 from graphquilt.runs.exporting import outputs
 from tests.export.looking import contents, exported_run
 from tests.export.test_exporter import fleet, out_of_reach  # noqa: F401
+from tests.export.test_reused_places import empty
 from tests.export.test_rollbacks import before_the_mark, run  # noqa: F401
 
 
@@ -184,13 +187,16 @@ def test_the_records_of_version_0_5_are_understood(fleet, tmp_path, is_complete)
         assert latest(fleet) == str(place)
 
 
-def test_a_clusters_restore_keeps_the_writers_of_both_catalogs(fleet, tmp_path):
-    def dump(**values):
-        encoded = [
-            [b64encode(text).decode() for text in (key.encode(), value)] for key, value in values.items()
-        ]
-        return Backup(keys=tuple(Key(1, name, value, 0) for name, value in encoded))
+def dump(**values):
+    encoded = [[b64encode(text).decode() for text in (key.encode(), value)] for key, value in values.items()]
+    return Backup(keys=tuple(Key(1, name, value, 0) for name, value in encoded))
 
+
+def states(backup, prefix):
+    return [json.loads(b64decode(value))["state"] for value in backup.values(prefix).values()]
+
+
+def test_a_clusters_restore_keeps_the_writers_of_both_catalogs(fleet, tmp_path):
     export = fleet.request("mon", tmp_path / "place")
     later = outputs.Output.of(export, place="/later", claimed=1).model_dump_json().encode()
     restored = dump(**export.entry()).with_holds_of(dump(**{"outputs/later": later}))
@@ -199,3 +205,62 @@ def test_a_clusters_restore_keeps_the_writers_of_both_catalogs(fleet, tmp_path):
     assert {each["place"]: each["state"] for each in found} == dict.fromkeys(
         ["/later", f"{tmp_path}/place"], "marking"
     )
+
+
+def test_a_clusters_restore_that_may_lose_commits_takes_each_unfinished_writer_to_be_marking(fleet, tmp_path):
+    export = fleet.request("mon", tmp_path / "place")
+    writing = outputs.Output.of(export, place="/other", claimed=1).model_dump_json().encode()
+    restored = dump(**export.entry(), **{"outputs/other": writing}).with_writers_in_doubt()
+    assert states(restored, "outputs/") == ["marking"] * 2 and states(restored, "exports/") == ["waiting"]
+
+
+def test_the_export_of_a_run_that_was_never_promoted_does_not_come_to_life_when_that_is_deleted(
+    fleet, tmp_path
+):
+    fleet.publish("mon")
+    fleet.publish("held", state="held")
+    with graphquilt.open(fleet.home, "held") as held:
+        held.export(tmp_path / "a-look")
+    for day in "abc":
+        fleet.publish(day)
+    retention.clean_up(fleet.ledger, fleet.blobs, fleet.elect(), keep_runs=1)
+    assert fleet.ledger.stored("held") is None
+    assert listed(fleet, "state", "live", "rolled_back") == [("complete", False, False)]
+
+
+def test_an_output_stays_replaced_while_the_next_one_in_its_place_is_repeated(
+    fleet, run, tmp_path, monkeypatch
+):
+    with graphquilt.open(fleet.home, "mon") as earlier:
+        earlier.export(place := tmp_path / "place")
+    shutil.rmtree(place)
+    for step in "draft_mark", "take":
+        monkeypatch.setattr(places, step, Mock(side_effect=UsageError("it fails")))
+        with pytest.raises(UsageError, match="it fails"):
+            run.export(place)
+        assert listed(fleet, "run_id", "state") == [("mon", "replaced"), ("tue", "stopped")]
+
+
+def test_the_latest_output_is_no_place_that_a_lost_catalog_gave_to_another_run(fleet, place, tmp_path):
+    fleet.request("mon", place)
+    fleet.end_due()
+    backups.back_up(Home(fleet.home), Home(tmp_path / "backup"))
+    empty(place)
+    fleet.request("tue", place)
+    fleet.end_due()
+    backups.restore(Home(tmp_path / "backup"), Home(tmp_path / "new"))
+    said = command("outputs", "--latest", "vectors", "--home", tmp_path / "new")
+    assert (said.exit_code, said.stdout) == (1, "") and "run tue" in str(said.exception)
+
+
+def test_a_rollback_that_finds_an_export_whole_notes_that_it_replaced_the_last(fleet, place, tmp_path):
+    fleet.request("mon", place)
+    fleet.end_due()
+    empty(place)
+    fleet.request("tue", place)
+    backups.back_up(Home(fleet.home), Home(tmp_path / "backup"))
+    fleet.end_due()
+    backups.restore(Home(tmp_path / "backup"), Home(tmp_path / "new"))
+    fleet.home = tmp_path / "new"
+    assert command("rollback", "--home", fleet.home).exit_code == 0
+    assert listed(fleet, "run_id", "state") == [("mon", "replaced"), ("tue", "complete")]

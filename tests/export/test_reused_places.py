@@ -167,13 +167,44 @@ def test_a_large_file_that_came_in_time_spares_the_next_export(runs, named, larg
     assert visible(named) == confirmed
 
 
-def test_a_client_that_cannot_be_recorded_uploads_no_file_that_is_too_large_to_copy(
-    runs, named, large_files, monkeypatch
+def test_a_client_that_may_only_read_exports_a_file_that_is_too_large_to_copy_and_keeps_its_place(
+    runs, named, tmp_path, large_files, monkeypatch
 ):
-    monkeypatch.setattr(Outputs, "put", Mock(side_effect=AccessDeniedError("a reader may only read")))
-    with pytest.raises(UsageError, match="credentials that may change the catalog"):
+    with monkeypatch.context() as reading:
+        reading.setattr(Outputs, "put", Mock(side_effect=AccessDeniedError("a reader may only read")))
         runs["a"].export(named, format="npy")
-    assert not {"_SUCCESS", "product/vectors.npy"} & visible(named).keys()
+    runs["a"].export(tmp_path / "calm", format="npy")
+    assert contents(named) == contents(tmp_path / "calm")
+    empty(named)
+    with pytest.raises(UsageError, match="upload may yet arrive"):
+        runs["b"].export(named, format="npy")
+    assert not visible(named)
+    runs["a"].export(named, format="npy")
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_in_a_store_that_will_not_copy_no_silence_frees_the_place_of_an_unfinished_export(
+    runs, s3_url, monkeypatch, is_rolled_back
+):
+    """Nothing could keep its late `_SUCCESS` from the next export's half-written files."""
+
+    def use_again():
+        empty(s3_url)
+        if is_rolled_back:
+            known = Outputs(runs["a"]._pin.ledger)
+            known.change(*known.recorded(s3_url), state="stopped")
+        monkeypatch.setattr(outputs, "SILENT_HOURS", 0)
+        with pytest.raises(UsageError, match="holds the export of run a, or did"):
+            runs["b"].export(s3_url)
+
+    monkeypatch.setattr(S3Store, "copy", refuse)
+    before_the_mark(monkeypatch, s3_url, use_again)
+    with pytest.raises(UsageError, match="does not see"):
+        runs["a"].export(s3_url)
+    give_up(runs, s3_url)
+    for run in "ba":
+        empty(s3_url)
+        runs[run].export(s3_url)
 
 
 def test_a_writer_whose_file_came_in_time_takes_nothing_back(runs, s3_url, monkeypatch):

@@ -20,6 +20,7 @@ from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.outputs import Outputs
 from graphquilt.runs.exporting.records import ExportRecord
+from graphquilt.storage.catalog import generations
 from tests.export.looking import contents, exported_run
 from tests.export.test_exporter import LeaderDied, fleet, out_of_reach, raising  # noqa: F401
 
@@ -354,3 +355,33 @@ def test_a_rollback_after_a_restore_stops_the_paused_export_of_a_night(fleet, pl
     with suppress(LeaderDied):
         fleet.end_due()
     assert done and "_SUCCESS" not in contents(place)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_rollback_stops_an_export_that_began_just_before_a_restores_switch(
+    fleet, place, tmp_path, monkeypatch, is_killed
+):
+    def stop_at_the_mark(task):
+        if isinstance(task.action, tasks.Mark):
+            paused.append(task)
+            raise LeaderDied
+        return task
+
+    def late(*arguments, switch=generations.switch):
+        fleet.client.request_with(night, ExportOptions(place=place))
+        with suppress(LeaderDied):
+            fleet.end_due()
+        assert switch(*arguments)
+        if is_killed:
+            raise SystemExit
+        return True
+
+    fleet.publish("sun")
+    night, paused, fleet.before = fleet.publish("mon"), [], stop_at_the_mark
+    backups.back_up(Home(fleet.home), Home(tmp_path / "backup"))
+    monkeypatch.setattr(generations, "switch", late)
+    with suppress(SystemExit):
+        backups.restore(Home(tmp_path / "backup"), Home(fleet.home))
+    rollback(Home(fleet.home))
+    tasks.perform(fleet.blobs, *paused)
+    assert "_SUCCESS" not in contents(place)

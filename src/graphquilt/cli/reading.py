@@ -74,7 +74,7 @@ def outputs(
 ) -> None:
     """List the exports, tables and groups that the catalog knows of, oldest first, and say which are live."""
     from graphquilt.cli.status import print_table
-    from graphquilt.runs.exporting.outputs import Outputs, latest_of
+    from graphquilt.runs.exporting.outputs import Outputs, latest_of, require_not_replaced
 
     if abandon is not None:
         if latest is not None or as_json:
@@ -89,6 +89,7 @@ def outputs(
         if not found:
             whose = f"run {current.id} has" if current else "no run is current, so there is"
             raise GraphquiltError(f"{whose} no complete output named {latest!r}")
+        require_not_replaced(found.output)
         listed = [found]
     rows = [
         {

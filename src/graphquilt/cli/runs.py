@@ -283,10 +283,12 @@ def rollback(
 ) -> None:
     """Make an earlier run the current one, atomically. Name the outputs of those that it leaves."""
     from graphquilt.progress import say
+    from graphquilt.runs.exporting import restores
     from graphquilt.runs.exporting.rollbacks import refuse_unfinished_rollback, stop_rolled_back
     from graphquilt.runs.noted_end import require_noted_end
 
     with open_ledger(home) as ledger:
+        restores.after_the_switch(home, ledger.catalog)
         if run_id is None:
             refuse_unfinished_rollback(ledger)
         is_repeat = [run_id] == ledger.succession()[-1:]

@@ -201,16 +201,25 @@ class Backup(Frozen):
 
     def with_exports_left_to_clients(self) -> Self:
         """A client that is waiting writes its export. Otherwise that takes a repeat of its command."""
-        from graphquilt.runs.exporting.outputs import OF_WRITERS, in_a_copy  # A supervisor must stay light.
+        from graphquilt.runs.exporting.restores import in_a_copy  # A supervisor must stay light.
 
-        found = self.values("exports/", *OF_WRITERS).items()
-        put = in_a_copy({name.decode(): b64decode(value) for name, value in found}, _ELSEWHERE)
+        told = {} if self.get(_ELSEWHERE_KEY) else {_ELSEWHERE_KEY: _ELSEWHERE.encode()}
+        return self._with(told | in_a_copy(self._of_outputs(), _ELSEWHERE))
+
+    def with_writers_in_doubt(self) -> Self:
+        from graphquilt.runs.exporting.restores import in_doubt  # A supervisor must stay light.
+
+        return self._with(in_doubt(self._of_outputs()))
+
+    def _of_outputs(self) -> dict[str, bytes]:
+        found = self.values("exports/", "outputs/").items()
+        return {name.decode(): b64decode(value) for name, value in found}
+
+    def _with(self, put: dict[str, bytes]) -> Self:
         changed = {_text(name): _text(value.decode()) for name, value in put.items()}
         keys = [key._replace(value=changed.pop(key.name, key.value)) for key in self.keys]
-        keys[:0] = (Key(0, name, value, 0) for name, value in changed.items())
-        if not self.get(_ELSEWHERE_KEY):
-            keys.insert(0, Key(0, _text(_ELSEWHERE_KEY), _text(_ELSEWHERE), 0))
-        return self.model_copy(update={"keys": tuple(keys)})
+        added = (Key(0, name, value, 0) for name, value in changed.items())
+        return self.model_copy(update={"keys": (*added, *keys)})
 
     def values(self, *prefixes: str) -> dict[bytes, str]:
         wanted = tuple(prefix.encode() for prefix in prefixes)

@@ -62,6 +62,8 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
             chosen = chosen.in_our_format()
         if best:
             chosen = chosen.with_holds_of(best.with_readers_of(folders.values()))
+        if accept_loss:
+            chosen = chosen.with_writers_in_doubt()
         steps.enter(epoch, chosen.with_exports_left_to_clients() if is_a_copy else chosen)
     _await_forming(home, present, epoch)
     _fence(home, epoch)

@@ -100,6 +100,10 @@ class OwnStorage:
         """What the catalog holds, even if it has yet to be upgraded. This writes nothing."""
         return logs.peek(self._log_files())
 
+    def peek_when_fenced(self) -> commit_log.State:
+        """What the catalog held when a restore ended this generation."""
+        return BucketCatalog(commit_log.WithoutFence(self._log_files())).latest()
+
     def upgrade(self) -> bool:
         """Returns whether there was anything to do."""
         self.require_whole()

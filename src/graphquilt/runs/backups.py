@@ -9,7 +9,7 @@ import hashlib
 import secrets
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from datetime import UTC, datetime
 from functools import partial
 from itertools import compress
@@ -20,7 +20,7 @@ from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError,
 from graphquilt.home import SETTINGS_FILE, Home
 from graphquilt.runs import seals, sharing
 from graphquilt.runs.copies import Inventory
-from graphquilt.runs.exporting.outputs import OF_WRITERS, in_a_copy
+from graphquilt.runs.exporting import restores
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed, bucket_blobs, is_scratch
 from graphquilt.storage.blobs.disk import DAMAGED
@@ -121,8 +121,10 @@ def restore(
     home.storage.make_top()
     earlier = generations.lineage(home.top())
     copied = _copy_and_switch(backup, home, earlier, _never_copied, allow_missing=allow_missing)
-    with generations.after_the_switch():
-        Home(home.location, generation=copied.generation).storage.record_the_notes_time()
+    restored = Home(home.location, generation=copied.generation)
+    with generations.after_the_switch(), closing(restored.storage.new_log()) as catalog:
+        restores.after_the_switch(restored, catalog)
+        restored.storage.record_the_notes_time()
     return copied
 
 
@@ -218,7 +220,7 @@ def _copy(source: Home, target: Home, replaced: Home, excused: Excused, *, allow
     state.entries.pop(_LACKED_KEY, None)
     if lacked := sorted(missing - needed):
         state.entries[_LACKED_KEY] = Entry(" ".join(lacked).encode(), state.revision)
-    _hand_over_writers(state, replaced)
+    restores.before_the_switch(state, replaced)
     log.begin_with(state)
     current = ledger.current()
     return Copied(current.id if current else None, len(sound), len(missing), target.generation, state)
@@ -281,18 +283,6 @@ def _fresh_start(state: State) -> State:
     entries[IDENTITY_KEY] = Entry(secrets.token_hex(8).encode(), revision)
     nonce = secrets.token_hex(8)
     return State(revision=revision, nonce=nonce, log=nonce, entries=entries, changed=state.changed)
-
-
-def _hand_over_writers(state: State, replaced: Home) -> None:
-    """The writers of outputs outlast a catalog, so the copy gets their records from the one it replaces."""
-    with suppress(GraphquiltError):
-        earlier = _read_catalog(replaced).entries.items()
-        state.entries |= {
-            key: Entry(each.value, state.revision) for key, each in earlier if key.startswith(OF_WRITERS)
-        }
-    values = {key: entry.value for key, entry in state.entries.items()}
-    put = in_a_copy(values, "the home was copied by a backup or a restore")
-    state.entries |= {key: Entry(value, state.revision) for key, value in put.items()}
 
 
 def _precious_files(files: Bucket, blobs: Blobs) -> dict[str, tuple[str, BlobRef]]:

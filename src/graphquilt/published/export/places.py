@@ -186,6 +186,9 @@ class Folder:
     def tag_of(self, name: str) -> str | None:
         return None
 
+    def will_copy(self) -> bool:
+        return True
+
     def remove(self, name: str) -> None:
         with self._our_errors():
             (self._path / name).unlink(missing_ok=True)
@@ -415,6 +418,14 @@ class Bucket:
                 if not is_in_use:
                     self.remove(partial)
 
+    def will_copy(self) -> bool:
+        """Whether a file can get its name from a hidden one. This needs a claim."""
+        try:
+            return self._copy(CLAIM, trial := f"{_PARTIAL}{uuid.uuid4().hex}")
+        finally:
+            with suppress(OutOfReachError, UnavailableError):
+                self.remove(trial)
+
     def _require_own_place(self, name: str, run_id: str) -> None:
         """A late upload could spoil the next export there, if that is another home's."""
         if not re.search(rf"(?<![^\W_]){re.escape(run_id)}(?![^\W_])", self._prefix):
@@ -590,9 +601,40 @@ def take(place: Place, claim: Claim) -> None:
         _stop_earlier_writers(place)
     if find_claim(place) is None:
         refuse_nesting(place)
+        _refuse_if_reserved(place, claim)
         place.write_if_absent(CLAIM, claim.model_dump_json(indent=1).encode())
     require_claim(place, claim)
     refuse_nesting(place)  # An export around this one that is claimed any later will see our claim.
+    _refuse_if_reserved(place, claim)
+
+
+def reserve(place: Place, claim: Claim) -> None:
+    """Before a direct upload that no catalog records. The note is beside the place, to outlast its files."""
+    above, note = _reservation(place)
+    try:
+        above.write_if_absent(note, claim.tag.encode())
+    except OutOfReachError as error:
+        raise OutOfReachError(
+            f"{error}. A file is too large for the store to copy, so we must keep other exports from "
+            f"{place.name}. That takes the right to write {note} beside it, or to change the catalog"
+        ) from None
+    _refuse_if_reserved(place, claim)
+
+
+def _reservation(place: Place) -> tuple[Place, str]:
+    above, _, name = place.name.rpartition("/")
+    return open_place(above), f".graphquilt-upload-to-{name}"
+
+
+def _refuse_if_reserved(place: Place, claim: Claim) -> None:
+    if isinstance(place, Bucket) and place.parents():
+        above, note = _reservation(place)
+        with suppress(OutOfReachError):  # We may have no rights outside our own place.
+            if above.read(note) not in (None, claim.tag.encode()):
+                raise UsageError(
+                    f"{place.name} has had another export, whose upload may yet arrive. Choose a new place "
+                    f"beside it. Or, once that writer has surely ended, delete {above.name}/{note}"
+                )
 
 
 def _stop_earlier_writers(place: Place) -> None:

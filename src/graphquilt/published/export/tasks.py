@@ -42,7 +42,7 @@ class Given(Frozen):
     data: bytes
 
 
-Action: TypeAlias = Literal["claim", "draft"] | File | Given | TableJob | Mark
+Action: TypeAlias = Literal["claim", "reserve", "draft"] | File | Given | TableJob | Mark
 
 
 class ExportTask(Frozen):
@@ -61,6 +61,7 @@ class Written(Frozen):
     is_too_large: bool = False
     claimed: int = 0
     """When the claim was made."""
+    will_not_copy: bool = False
     draft: str = ""
     is_marked: bool = False
     report: TableReport | None = None
@@ -93,7 +94,10 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
             if not (is_meant or place.has(CLAIM)):
                 raise OutOfReachError(f"this machine does not see the {task.place} that the client named")
             places.take(place, task.claim)
-            return Written(claimed=_time_of_claim(place, task.claim))
+            return Written(will_not_copy=not place.will_copy(), claimed=_time_of_claim(place, task.claim))
+        case "reserve":
+            places.reserve(place, task.claim)
+            return Written()
         case File() as file:
             if not places.require_claim(place, task.claim).has_run_column:
                 file = file.model_copy(update={"run_id": None})

@@ -3,6 +3,8 @@
 outputs    the catalog's record of each writer, which says what is live
 writer     the one way to write an output, whoever performs its tasks
 rollbacks  how a rollback names a run's outputs, and stops the unfinished ones
+readers    the writer of a client that asks no leader, and may be unable to record itself
+restores   how a copy of a catalog allows for the writers that outlast the original
 records    the exports that were asked of a leader
 exporter   the leader's duty to end every one of those that is due
 client     how a client asks for one and waits for it, or writes it when the fleet cannot

@@ -12,10 +12,11 @@ from typing import Final, Literal, NamedTuple, Self, TypeAlias
 from pydantic import ValidationError
 
 from graphquilt import children
-from graphquilt.errors import UsageError
+from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.published.export import places
 from graphquilt.published.export.options import ExportOptions, Kind
 from graphquilt.published.export.stamps import Stamp
-from graphquilt.runs.exporting.records import EXPORTS, OPEN, ExportRecord, Exports, hashed
+from graphquilt.runs.exporting.records import ExportRecord, Exports, hashed
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen
@@ -25,9 +26,9 @@ OutputState: TypeAlias = Literal["waiting", "writing", "marking", "complete", "s
 """A writer cannot go from writing to marking once its run is rolled back. After that, only its place can
 stop it. The first and the last state are never stored."""
 
-_OUTPUTS: Final = "outputs/"
+OUTPUTS: Final = "outputs/"
 _DELIVERIES: Final = "deliveries/"
-OF_WRITERS: Final = (_OUTPUTS, _DELIVERIES)
+OF_WRITERS: Final = (OUTPUTS, _DELIVERIES)
 """A restore takes these keys from the catalog that it replaces, since their writers outlast that."""
 REMEMBERED: Final = 500
 """So many finished outputs of deleted runs stay in the catalog."""
@@ -57,6 +58,10 @@ class Output(Frozen):
     stamp: Stamp | None = None
     has_uploaded: bool = False
     """Whether it has begun an upload that nothing can stop, which may arrive at any later time."""
+    writes_directly: bool = False
+    """Whether its store will not copy, so that nothing stops any of its files, nor its mark."""
+    run_was_held: bool = False
+    """Whether its run was still waiting for `promote` when retention deleted it."""
     run_has_expired: bool = False
     """Whether retention has deleted its run, which had not been rolled back."""
 
@@ -86,16 +91,20 @@ class Output(Frozen):
         return self.state in ("writing", "marking")
 
     @property
+    def is_unstoppable(self) -> bool:
+        return self.has_uploaded or (self.writes_directly and self.state != "complete")
+
+    @property
     def keeps_its_place(self) -> bool:
         """If two race for a place, the claim decides. So one that has made none keeps nobody out."""
         is_recent = abs(time.time() - self.changed) < SILENT_HOURS * 3600
         may_wake = self.is_unfinished and self.claimed > 0 and is_recent
-        return self.has_uploaded or (may_wake and not children.has_ended(self.writer))
+        return self.is_unstoppable or (may_wake and not children.has_ended(self.writer))
 
     @property
     def may_be_dropped(self) -> bool:
         """Once its run has gone."""
-        return not self.has_uploaded and (self.state != "marking" or self.run_has_expired)
+        return not self.is_unstoppable and (self.state != "marking" or self.run_has_expired)
 
     def is_left(self, run: RunRecord | None) -> bool:
         """Whether a rollback has left its run, or a restore has. `run` is None if the catalog lacks that."""
@@ -114,7 +123,7 @@ class Listed(NamedTuple):
 
     @property
     def is_live(self) -> bool:
-        is_held = self.run is not None and self.run.awaits_decision
+        is_held = self.run.awaits_decision if self.run else self.output.run_was_held
         return self.output.state == "complete" and not (self.output.is_left(self.run) or is_held)
 
 
@@ -125,12 +134,20 @@ def latest_of(listed: list[Listed], name: str, run: RunRecord) -> Listed | None:
     return next((each for each in reversed(own or named) if each.is_live), None)
 
 
+def require_not_replaced(output: Output) -> None:
+    """The catalog does not know every writer. If we cannot look at the place, its word must do."""
+    with suppress(UnavailableError, places.OutOfReachError):
+        claim = places.read_claim(places.open_place(output.place))
+        if claim and (claim.run_id != output.run_id or output.digest not in ("", claim.digest)):
+            raise GraphquiltError(f"{output.place} has since been given to an output of run {claim.run_id}")
+
+
 def asked(options: ExportOptions, run_id: str) -> str:
     return hashed(f"{run_id} {options.model_dump_json()}")
 
 
 def output_key(token: str) -> str:
-    return _OUTPUTS + token
+    return OUTPUTS + token
 
 
 class Outputs:
@@ -208,7 +225,7 @@ class Outputs:
 
     def change(self, found: Recorded, **fields: object) -> None:
         """Nothing happens if its writer has been first, as after someone has returned to its run."""
-        key = found.key if found.key.startswith(_OUTPUTS) else output_key(hashed(found.key))
+        key = found.key if found.key.startswith(OUTPUTS) else output_key(hashed(found.key))
         self.put(key, found.output.model_copy(update=fields), [found], {})
 
     def drop(self, some: Iterable[Recorded]) -> None:
@@ -218,11 +235,11 @@ class Outputs:
     def abandon(self, place: str) -> int:
         """Take the user's word that no writer is left there. Returns how many there were."""
         found = [
-            each for each in self.recorded(place) if each.output.is_unfinished or each.output.has_uploaded
+            each for each in self.recorded(place) if each.output.is_unfinished or each.output.is_unstoppable
         ]
         for each in found:
             state = "stopped" if each.output.is_unfinished else each.output.state
-            self.change(each, state=state, has_uploaded=False)
+            self.change(each, state=state, has_uploaded=False, writes_directly=False)
         return len(found)
 
     def outlast(self, run: RunRecord) -> None:
@@ -231,7 +248,7 @@ class Outputs:
         self.drop(each for each in self.recorded() if each not in standing and each.output.space == run.space)
         for each in standing:
             if each.output.space == run.space and each.output.run_has_expired == run.rolled_back:
-                self.change(each, run_has_expired=not run.rolled_back)
+                self.change(each, run_has_expired=not run.rolled_back, run_was_held=run.awaits_decision)
         spaces = self._ledger.spaces()
         over = [each for each in standing if each.output.space not in spaces and each.output.may_be_dropped]
         over.sort(key=lambda each: each.output.changed)
@@ -239,36 +256,8 @@ class Outputs:
 
 
 def _parsed(key: str, value: bytes) -> Output:
-    if key.startswith(_OUTPUTS):
+    if key.startswith(OUTPUTS):
         return Output.model_validate_json(value)
     run_id, place = value.decode().split(" ", 1)
     space = key.split("/")[1]
     return Output(name="vectors", kind="vectors", run_id=run_id, space=space, place=place, state="marking")
-
-
-def in_a_copy(values: Mapping[str, bytes], reason: str) -> dict[str, bytes]:
-    """What to put in a copy of a catalog. The original's writers go on, and may have begun to mark since.
-
-    Their places are the original's too, which may have rolled their runs back. So no leader writes there.
-    """
-    outputs: dict[str, Output] = {}
-    exports: dict[str, ExportRecord] = {}
-    for key, value in values.items():
-        with suppress(ValidationError):
-            if key.startswith(_OUTPUTS):
-                outputs[key] = _parsed(key, value)
-            elif key.startswith(EXPORTS):
-                exports[key] = ExportRecord.model_validate_json(value)
-    put: dict[str, Frozen] = {
-        key: each.model_copy(update={"state": "marking"})
-        for key, each in outputs.items()
-        if each.state == "writing"
-    }
-    complete = [each for each in outputs.values() if each.state == "complete"]
-    for key, export in exports.items():
-        if export.state in OPEN:
-            put[key] = export.model_copy(update={"state": "left to the client", "reason": reason})
-            doubted = Output.of(export, state="marking", stamp=export.whole_stamp)
-            if not (export.options.is_for_suspects or any(map(doubted.is_twin_of, complete))):
-                put[output_key(doubted.asked)] = doubted
-    return {key: record.model_dump_json().encode() for key, record in put.items()}

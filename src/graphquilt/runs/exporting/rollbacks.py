@@ -53,8 +53,10 @@ def stop_rolled_back(ledger: Ledger, current: str, kept: Collection[str], say: C
 
 
 def stop(outputs: Outputs, found: Recorded) -> None:
-    is_whole = found.output.state == "marking" and _stop_marking(found.output)
-    outputs.change(found, state="complete" if is_whole else "stopped")
+    if found.output.state == "marking" and (claimed := _stop_marking(found.output)):
+        outputs.change(found, state="complete", claimed=claimed)
+    else:
+        outputs.change(found, state="stopped")
 
 
 def _to_be_stopped(outputs: Outputs) -> list[Recorded]:
@@ -64,8 +66,8 @@ def _to_be_stopped(outputs: Outputs) -> list[Recorded]:
     return [each for each in left if not each.output.after_rollback]
 
 
-def _stop_marking(output: Output) -> bool:
-    """Returns whether its `_SUCCESS` is there already. If it is not, that now needs a new draft."""
+def _stop_marking(output: Output) -> int:
+    """If its `_SUCCESS` is there already, returns the time of its claim. Otherwise that needs a new draft."""
     place = places.open_place(output.place)
     claim, claimed = places.read_claim(place), place.time_of(places.CLAIM)
     is_the_claim = claim is not None and output.claimed in (0, claimed)
@@ -73,7 +75,7 @@ def _stop_marking(output: Output) -> bool:
     if not (is_seen or (output.stamp and stamps.is_in_sight(output.place, output.stamp))):
         raise places.OutOfReachError(f"this machine does not see the {places.CLAIM} that its writer made")
     is_whole = places.stop_marking(place)
-    return is_whole and is_the_claim and claim is not None and claim.run_id == output.run_id
+    return claimed if is_whole and is_the_claim and claim and claim.run_id == output.run_id else 0
 
 
 def _fate(output: Output) -> str:

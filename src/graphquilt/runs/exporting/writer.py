@@ -19,7 +19,6 @@ from graphquilt.errors import (
     BlobLostError,
     GraphquiltError,
     UnavailableError,
-    UsageError,
 )
 from graphquilt.published.export import formats
 from graphquilt.published.export.options import TableReport
@@ -39,6 +38,8 @@ T = TypeVar("T")
 
 _DRAFTS: Final = 3
 _TWINS_AT_ONCE: Final = 50
+_INHERITED: Final = ("claimed", "has_uploaded", "writes_directly", "with_run")
+"""A writer answers for the twins whose records it replaces."""
 
 
 class Exported(NamedTuple):
@@ -88,7 +89,7 @@ class Writer:
             self._begin()
             if may_claim:
                 [claimed] = self._perform(["claim"], stamp=stamp)
-                self._note_claim(claimed.claimed)
+                self._note_claim(claimed)
             written = self._perform([table]) if table else self._write_files(files)
             crash_point("before-marking-export")
             sizes: dict[str, int | None] = dict.fromkeys(table.names if table else ())
@@ -135,22 +136,20 @@ class Writer:
     def _require_free(self) -> None:
         self._outputs.require_free(self._export.options, self._run.id, self._claim.digest)
 
-    def _note_claim(self, claimed: int) -> None:
+    def _note_claim(self, found: Written) -> None:
         """A twin that was complete under another claim has been deleted since."""
         self._patiently(self._require_free)  # An earlier writer may have begun an upload since we looked.
         self._record(
-            claimed=claimed, replacing=lambda twin: twin.state == "complete" and twin.claimed != claimed
+            claimed=found.claimed,
+            writes_directly=found.will_not_copy or self._output.writes_directly,
+            replacing=lambda twin: twin.state == "complete" and twin.claimed != found.claimed,
         )
 
     def _write_files(self, files: Sequence[formats.File | Given]) -> list[Written]:
         written = self._perform(files)
         if large := [at for at, each in enumerate(written) if each.is_too_large]:
             if not self.is_recorded:
-                raise UsageError(
-                    f"the store will not copy a file as large as {files[large[0]].name}, and a late upload "
-                    "could spoil the next export there. Give credentials that may change the catalog, "
-                    "or export to a folder"
-                )
+                self._perform(["reserve"])
             self._record(has_uploaded=True)
             for at, each in zip(
                 large, self._perform([files[at] for at in large], may_upload=True), strict=True
@@ -219,9 +218,10 @@ class Writer:
             output = self._output.model_copy(update=fields | {"changed": time.time()})
             if self.is_recorded:
                 twins = self._twins(replacing) if replacing else []
-                for flag in "has_uploaded", "with_run":  # We answer for them from now on.
-                    if any(getattr(each.output, flag) for each in twins):
-                        output = output.model_copy(update={flag: True})
+                for field in _INHERITED:
+                    if twins and not getattr(output, field):
+                        most = max(getattr(each.output, field) for each in twins)
+                        output = output.model_copy(update={field: most})
                 if not self._outputs.put(self._key, output, twins, expect):
                     return False
             self._output = output

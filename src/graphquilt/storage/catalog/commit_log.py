@@ -88,6 +88,11 @@ class ReadOnly:
         raise AccessDeniedError(f"{self.url} is only being read")
 
 
+class WithoutFence(ReadOnly):
+    def list(self, folder: str, *, after: str = "") -> dict[str, Listed]:
+        return {name: each for name, each in super().list(folder, after=after).items() if name != FENCE}
+
+
 class Document(BaseModel):
     model_config = ConfigDict(ser_json_bytes="base64", val_json_bytes="base64")
 

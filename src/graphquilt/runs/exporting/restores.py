@@ -1,0 +1,95 @@
+"""The writers of outputs outlast the catalog that recorded them, so a copy or a restore must allow for them.
+
+writers-of/GENERATION  the revision up to which we have the records of a generation that was replaced
+"""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from typing import Final, TypeVar
+
+from pydantic import ValidationError
+
+from graphquilt.errors import GraphquiltError
+from graphquilt.home import Home
+from graphquilt.runs.exporting.outputs import OF_WRITERS, OUTPUTS, Output, output_key
+from graphquilt.runs.exporting.records import EXPORTS, OPEN, ExportRecord
+from graphquilt.settings import Frozen
+from graphquilt.storage.catalog import ABSENT, Catalog, Entry
+from graphquilt.storage.catalog.commit_log import State
+
+Record = TypeVar("Record", bound=Frozen)
+
+_REPLACED: Final = "writers-of/"
+
+
+def in_doubt(values: Mapping[str, bytes]) -> dict[str, bytes]:
+    """What to put in a catalog that may lack later commits, by which any writer may have begun to mark."""
+    outputs = _parsed(values, OUTPUTS, Output)
+    put = {
+        key: each.model_copy(update={"state": "marking"})
+        for key, each in outputs.items()
+        if each.state == "writing"
+    }
+    complete = [each for each in outputs.values() if each.state == "complete"]
+    for export in _parsed(values, EXPORTS, ExportRecord).values():
+        doubted = Output.of(export, state="marking", stamp=export.whole_stamp)
+        is_over = export.state not in OPEN or any(map(doubted.is_twin_of, complete))
+        if not (is_over or export.options.is_for_suspects):
+            put[output_key(doubted.asked)] = doubted
+    return {key: output.model_dump_json().encode() for key, output in put.items()}
+
+
+def in_a_copy(values: Mapping[str, bytes], reason: str) -> dict[str, bytes]:
+    """A copy's places are the original's too, which may have rolled their runs back. So no leader writes."""
+    left = {"state": "left to the client", "reason": reason}
+    return in_doubt(values) | {
+        key: export.model_copy(update=left).model_dump_json().encode()
+        for key, export in _parsed(values, EXPORTS, ExportRecord).items()
+        if export.state in OPEN
+    }
+
+
+def _parsed(values: Mapping[str, bytes], prefix: str, model: type[Record]) -> dict[str, Record]:
+    found = {}
+    for key, value in values.items():
+        if key.startswith(prefix):
+            with suppress(ValidationError):
+                found[key] = model.model_validate_json(value)
+    return found
+
+
+def before_the_switch(copy: State, replaced: Home) -> None:
+    """Give the copy of a folder's or a bucket's catalog the records of the one that it is to replace."""
+    for key in [key for key in copy.entries if key.startswith(_REPLACED)]:
+        del copy.entries[key]
+    note = _REPLACED + replaced.generation
+    try:
+        last = replaced.storage.peek()
+    except GraphquiltError:
+        taken = {note: b"0"}
+    else:
+        taken = {
+            key: entry.value
+            for key, entry in last.entries.items()
+            if key.startswith((*OF_WRITERS, _REPLACED))
+        }
+        if last.revision != ABSENT:
+            taken[note] = str(last.revision).encode()
+    values = {key: entry.value for key, entry in copy.entries.items()} | taken
+    taken |= in_a_copy(values, "the home was copied by a backup or a restore")
+    copy.entries |= {key: Entry(value, copy.revision) for key, value in taken.items()}
+
+
+def after_the_switch(home: Home, catalog: Catalog) -> None:
+    """Take what writers recorded just before the switch. A rollback does too, as a restore may be killed."""
+    for note, known in catalog.scan(_REPLACED).items():
+        late = {}
+        with suppress(GraphquiltError):  # It may be damaged, which must stop neither command.
+            last = Home(home.location, generation=note.removeprefix(_REPLACED)).storage.peek_when_fenced()
+            late = {
+                key: entry.value
+                for key, entry in last.entries.items()
+                if key.startswith(OF_WRITERS) and entry.revision > int(known.value)
+            }
+        if late:
+            catalog.commit(expect={note: known.revision}, put=late | in_doubt(late), delete=[note])
