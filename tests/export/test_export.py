@@ -253,7 +253,7 @@ def test_a_place_with_other_files_is_refused_and_left_alone(opened, out, name, w
 
 
 def test_an_export_to_s3_is_sent_in_parts_and_spares_its_neighbours(opened, out, s3_url, monkeypatch):
-    monkeypatch.setattr(places, "_PART_BYTES", 5 << 20)
+    monkeypatch.setattr(places.bucket, "PART_BYTES", 5 << 20)
     opened(TEXT).export(f"{s3_url}/vectors-old")
     newer = random_nodes(1, **{"product": [*range(60_000)], "../a b%": [7]})
     opened(newer).export(f"{s3_url}/vectors/")

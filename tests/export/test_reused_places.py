@@ -121,8 +121,8 @@ def large_files(monkeypatch):
         yield bytes(6 << 20) if file.name.endswith(("vectors.npy", "biases.tsv")) else b""
 
     monkeypatch.setattr(File, "chunks", padded)
-    for limit in "_LARGEST_CREATE", "_PART_BYTES":
-        monkeypatch.setattr(places, limit, 5 << 20)
+    for limit in "_LARGEST_CREATE", "PART_BYTES":
+        monkeypatch.setattr(places.bucket, limit, 5 << 20)
     monkeypatch.setattr(S3Store, "copy", refuse)
 
 

@@ -29,7 +29,7 @@ def copy_like_azure(monkeypatch, seconds):
         if seconds is not None and not target.endswith("_SUCCESS"):
             threading.Timer(seconds, fill).start()
 
-    monkeypatch.setattr(places, "_COPIES_SLOWLY", ("s3://",))
+    monkeypatch.setattr(places.bucket, "_COPIES_SLOWLY", ("s3://",))
     monkeypatch.setattr(S3Store, "copy", copy)
 
 
@@ -42,7 +42,7 @@ def test_an_export_waits_for_copies_that_the_store_finishes_later(run, s3_url, t
 
 def test_a_copy_that_never_ends_is_not_marked(run, s3_url, monkeypatch):
     copy_like_azure(monkeypatch, None)
-    monkeypatch.setattr(places, "_COPY_SECONDS", 0)
+    monkeypatch.setattr(places.bucket, "_COPY_SECONDS", 0)
     for _ in range(2):
         with pytest.raises(UnavailableError, match="has yet to fill"):
             run.export(s3_url)

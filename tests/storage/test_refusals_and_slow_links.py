@@ -124,7 +124,7 @@ def test_a_deletion_may_fail_within_an_answer_of_success(server, code, error):
 def impatient(monkeypatch):
     """Each first gets one second."""
     monkeypatch.setattr(files, "locate", partial(object_stores.locate, timeout=1))
-    monkeypatch.setattr(places, "_UPLOAD_SECONDS", 1)
+    monkeypatch.setattr(places.bucket, "_UPLOAD_SECONDS", 1)
     monkeypatch.setattr(bucket, "FIRST_TIMEOUT_SECONDS", 1)
     monkeypatch.setattr(bucket, "_TRIES", 2)
     monkeypatch.setattr(object_stores, "_PROBE_SECONDS", 2)

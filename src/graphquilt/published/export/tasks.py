@@ -94,7 +94,8 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
             if not (is_meant or place.has(CLAIM)):
                 raise OutOfReachError(f"this machine does not see the {task.place} that the client named")
             places.take(place, task.claim)
-            return Written(will_not_copy=not place.will_copy(), claimed=_time_of_claim(place, task.claim))
+            will_not_copy = isinstance(place, places.Bucket) and not place.will_copy()
+            return Written(will_not_copy=will_not_copy, claimed=_time_of_claim(place, task.claim))
         case "reserve":
             places.reserve(place, task.claim)
             return Written()
@@ -147,7 +148,8 @@ def write_file(
         check()
         if size is None:
             raise UnavailableError(f"waiting to export to {place.name}: {name} was deleted as it was written")
-    places.refuse_late_file(place, name, claim.tag)
+    if isinstance(place, places.Bucket):
+        place.refuse_late_file(name, claim.tag)
     _require_sound(place, name, chunks)
     return size
 
