@@ -399,7 +399,7 @@ def test_no_mark_appears_after_a_rollback_wherever_its_writer_is_paused(fleet, p
         nonlocal countdown
         countdown = step if name == "before-marking-export" else countdown
 
-    for name in vars(kind).keys() & {"read", "has", "sizes", "write", "mark", "tidy"}:
+    for name in ("read", "has", "sizes", "write", "mark", "tidy"):
         monkeypatch.setattr(kind, name, pausing(getattr(kind, name)))
     monkeypatch.setattr(writer, "crash_point", mark_point)
     for step in itertools.count():

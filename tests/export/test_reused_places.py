@@ -40,9 +40,9 @@ def runs(exporters):  # noqa: F811
     return exporters.runs
 
 
-@pytest.mark.parametrize("format", ["npy", "parquet"])
+@pytest.mark.parametrize(("format", "is_abandoned"), [("npy", True), ("parquet", True), ("parquet", False)])
 def test_a_writer_that_wakes_at_any_step_leaves_the_next_export_as_it_was(
-    runs, place, tmp_path, monkeypatch, format
+    runs, place, tmp_path, monkeypatch, format, is_abandoned
 ):
     interleaver = Interleaver(monkeypatch, tmp_path / "home")
     # This is the step between reading the claim and acting on it.
@@ -51,7 +51,10 @@ def test_a_writer_that_wakes_at_any_step_leaves_the_next_export_as_it_was(
 
     def use_again():
         empty(out)
-        give_up(runs, out)
+        if is_abandoned:
+            give_up(runs, out)
+        else:
+            monkeypatch.setattr(outputs, "SILENT_HOURS", 0)
         runs["b"].export(out, format=format)
         confirmed.append(visible(out))
 
@@ -182,29 +185,39 @@ def test_a_client_that_may_only_read_exports_a_file_that_is_too_large_to_copy_an
     runs["a"].export(named, format="npy")
 
 
-@pytest.mark.parametrize("is_rolled_back", [False, True])
-def test_in_a_store_that_will_not_copy_no_silence_frees_the_place_of_an_unfinished_export(
-    runs, s3_url, monkeypatch, is_rolled_back
+@pytest.mark.parametrize("meanwhile", ["nothing", "it is stopped", "it is repeated"])
+def test_in_a_store_that_will_not_copy_only_the_users_word_frees_a_place_whose_mark_is_on_its_way(
+    runs, s3_url, monkeypatch, meanwhile
 ):
-    """Nothing could keep its late `_SUCCESS` from the next export's half-written files."""
+    """Nothing could keep that `_SUCCESS` from the next export's half-written files."""
 
     def use_again():
-        empty(s3_url)
-        if is_rolled_back:
+        if meanwhile == "it is stopped":
             known = Outputs(runs["a"]._pin.ledger)
             known.change(*known.recorded(s3_url), state="stopped")
+        elif meanwhile == "it is repeated":
+            runs["a"].export(s3_url)
+        empty(s3_url)
         monkeypatch.setattr(outputs, "SILENT_HOURS", 0)
         with pytest.raises(UsageError, match="holds the export of run a, or did"):
             runs["b"].export(s3_url)
 
     monkeypatch.setattr(S3Store, "copy", refuse)
     before_the_mark(monkeypatch, s3_url, use_again)
-    with pytest.raises(UsageError, match="does not see"):
+    with suppress(UsageError):
         runs["a"].export(s3_url)
     give_up(runs, s3_url)
     for run in "ba":
         empty(s3_url)
         runs[run].export(s3_url)
+
+
+def test_claims_of_one_second_can_be_told_apart(s3_url):
+    """They may be on two servers that have one URL."""
+    some = [places.Bucket(f"{s3_url}/{number}") for number in range(10)]
+    for each in some:
+        each.write_if_absent(places.CLAIM, b"the same")
+    assert len({each.time_of(places.CLAIM) for each in some}) == len(some)
 
 
 def test_a_writer_whose_file_came_in_time_takes_nothing_back(runs, s3_url, monkeypatch):

@@ -21,6 +21,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.object_stores import is_object_url
 
 OutputState: TypeAlias = Literal["waiting", "writing", "marking", "complete", "stopped", "replaced"]
 """A writer cannot go from writing to marking once its run is rolled back. After that, only its place can
@@ -89,6 +90,11 @@ class Output(Frozen):
     @property
     def is_unfinished(self) -> bool:
         return self.state in ("writing", "marking")
+
+    @property
+    def leaves_an_upload(self) -> bool:
+        """If someone else ends it now. A direct mark may arrive late, like a large file."""
+        return self.has_uploaded or (self.writes_directly and self.state == "marking")
 
     @property
     def is_unstoppable(self) -> bool:
@@ -190,7 +196,7 @@ class Outputs:
             if state != "dropped" and not any(map(output.is_twin_of, outputs)):
                 outputs.append(output)
         outputs.sort(key=lambda each: each.changed)
-        owners = sorted(outputs, key=lambda each: each.claimed)
+        owners = sorted(outputs, key=lambda each: each.claimed // (10**9 if is_object_url(each.place) else 1))
         last = {each.place: each for each in owners if each.claimed or each.state == "complete"}
 
         def shown(output: Output) -> Output:

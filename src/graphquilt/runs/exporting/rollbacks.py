@@ -54,7 +54,7 @@ def stop_rolled_back(ledger: Ledger, current: str, kept: Collection[str], say: C
 
 def stop(outputs: Outputs, found: Recorded) -> None:
     if found.output.state == "marking" and (claimed := _stop_marking(found.output)):
-        outputs.change(found, state="complete", claimed=claimed)
+        outputs.change(found, state="complete", claimed=claimed, has_uploaded=found.output.leaves_an_upload)
     else:
         outputs.change(found, state="stopped")
 

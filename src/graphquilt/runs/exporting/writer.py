@@ -38,7 +38,7 @@ T = TypeVar("T")
 
 _DRAFTS: Final = 3
 _TWINS_AT_ONCE: Final = 50
-_INHERITED: Final = ("claimed", "has_uploaded", "writes_directly", "with_run")
+_INHERITED: Final = ("claimed", "writes_directly", "with_run")
 """A writer answers for the twins whose records it replaces."""
 
 
@@ -218,6 +218,8 @@ class Writer:
             output = self._output.model_copy(update=fields | {"changed": time.time()})
             if self.is_recorded:
                 twins = self._twins(replacing) if replacing else []
+                if any(each.output.leaves_an_upload for each in twins):
+                    output = output.model_copy(update={"has_uploaded": True})
                 for field in _INHERITED:
                     if twins and not getattr(output, field):
                         most = max(getattr(each.output, field) for each in twins)

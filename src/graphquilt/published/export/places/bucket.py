@@ -2,6 +2,7 @@
 
 import math
 import re
+import secrets
 import tempfile
 import time
 import uuid
@@ -36,6 +37,7 @@ from graphquilt.storage.object_stores import (
 
 _TAG: Final = "graphquilt"
 """A file that is not copied has its claim's tag in this attribute."""
+_FRACTION: Final = "graphquiltfraction"
 _MOST_PARTS: Final = 10_000
 """S3 takes no more for one object."""
 _LARGEST_CREATE: Final = 1 << 29
@@ -72,9 +74,13 @@ class Bucket(BasePlace):
         return [name for name in names if name.startswith(PARTIAL)]
 
     def time_of(self, name: str) -> int:
-        """When the file was written, in nanoseconds, or 0 if it is not there."""
+        """When the claim was made, in nanoseconds, or 0 if it is not there.
+
+        A store tells only the second. The rest is random, so that two servers' claims never look alike.
+        """
         with self._our_errors(), suppress(FileNotFoundError):
-            return max(round(self._store.head(self._prefix + name)["last_modified"].timestamp()) * 10**9, 1)
+            second = round(self._store.head(self._prefix + name)["last_modified"].timestamp())
+            return max(second * 10**9 + int(self._attribute(name, _FRACTION) or 0), 1)
         return 0
 
     def remove(self, name: str) -> None:
@@ -111,14 +117,14 @@ class Bucket(BasePlace):
 
     def refuse_late_file(self, name: str, tag: str) -> None:
         """Even if it has our bytes, its writer may yet take it back."""
-        if self._tag_of(name) not in (None, tag):
+        if self._attribute(name, _TAG) not in (None, tag):
             raise UsageError(
                 f"{self.name} holds an earlier export's {name}: delete it, and repeat the command"
             )
 
-    def _tag_of(self, name: str) -> str | None:
+    def _attribute(self, name: str, attribute: str) -> str | None:
         with self._our_errors(), suppress(FileNotFoundError):
-            return self._store.get(self._prefix + name, options={"head": True}).attributes.get(_TAG)
+            return self._store.get(self._prefix + name, options={"head": True}).attributes.get(attribute)
         return None
 
     def is_claimed(self) -> bool:
@@ -143,7 +149,9 @@ class Bucket(BasePlace):
 
     def write_if_absent(self, name: str, content: bytes) -> None:
         with self._our_errors():
-            create_object(self._store, self._prefix + name, content)
+            create_object(
+                self._store, self._prefix + name, content, {_FRACTION: str(secrets.randbelow(10**9))}
+            )
 
     def add(self, name: str, content: Content) -> None:
         if content.may_upload:
@@ -226,7 +234,7 @@ class Bucket(BasePlace):
         try:
             content.check()
         except TakenError:
-            if self._tag_of(name) == content.tag:  # Otherwise ours came in time, and has been deleted since.
+            if self._attribute(name, _TAG) == content.tag:  # Otherwise ours came in time, and was deleted.
                 for each in spoilt:
                     self.remove(each)
             raise
