@@ -67,10 +67,11 @@ On real processes, with a folder and with a cluster of ten nodes: a restore paus
 | `cluster restore --accept-loss` trusted a record that said "writing", though the commit to mark may be among those lost | It takes such writers to be marking |
 | Two servers' claims of one second looked alike | The random fraction |
 
-What stays, and why no fix exists:
+What stays, and why:
 
 - A writer that only a lost catalog knew. Nothing that is left names its place.
 - A late upload, after a wrong `--abandon` or into another home's export. Only the place is shared, and emptying it erases any note there. The next export then loses its `_SUCCESS`, unless the late writer dies just then.
+- In a store that will not copy, a paused worker's `_SUCCESS` can land in a reused place after another worker has finished its task. Refusing every such place for good would end that, and with it every fixed place in such a store. That was not done, so this one is a choice.
 - A reader's export to a bucket waits for the catalog, which 0.5 did not. Only the catalog knows of a recorded upload, so waiting is the safe default.
 
 The replaced tests are as strict as the old ones. The five without a successor tried only the code that listed uploads. The interleaver still stops before every operation on the place.
