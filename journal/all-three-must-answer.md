@@ -51,3 +51,10 @@ Rejoining, rot and a crash at each step still run on three. The outside recorder
 | `test_a_snapshot_from_just_before_a_commit_is_known_to_be_old` | The same, asking the members that must hear, and not the stores |
 | `test_a_client_that_lists_three_of_four_members_is_told_to_update_its_file` | The same for four of five. A client that lists three now needs all three, which is a quorum of four |
 | kn10, zb1, qb1; the zones' tests of three members | None, since three no longer outlast a loss. The warning is tested, and six members outlast a zone |
+
+## Tried by an outside test
+
+**The proof holds.** The model of 0.5 gave the lost commit again for three members and three stores, and four members pass the same faults, and a resumed member beside an emptied store. Three that must all answer pass with three commits too.
+On real processes, one of three was resumed with its memory while a second came back empty, in either order of waking. No answer was given, and `cluster restore` kept every commit. A fourth was added as the warning says, on a new machine and beside an empty disk, and the catalog then outlasted a loss.
+
+The successors above were read against their originals, and ease no limit. `test_idle_callers.py` had been kept on three members because it once failed on four. That was [a bug of the proxy](bug-x10b-strangers-crowd-etcd.md), and it runs on four now.

@@ -16,6 +16,9 @@ It is a process of its own, because readers can keep the supervisor's threads bu
 
 With the same crowd, on a busy machine, no commit failed and no etcd ended. A new client's commit and read took 1.7 s, and 5.6 s if each stranger also began a handshake.
 
+**A busy member still shut everyone out.** With all nodes and the crowd on one core, etcd took over a tenth of a second to greet. So each caller was dropped first, etcd greeted only those who had gone, and nobody got in for a minute, in two tries of two.
+Now nobody is dropped between a whole hello and etcd's greeting, and the stay then grows by twice that wait. The same scene took about 4 s, and passed four times of four.
+
 **The tests.** `tests/cluster/test_idle_callers.py`.
 
 **The cost.** One more process on a member's machine. A commit and a read took 22 ms and not 17, and 105 ms and not 96 if it was a lasting one, on that busy machine.

@@ -4,6 +4,7 @@ import selectors
 import socket
 import ssl
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
@@ -15,10 +16,10 @@ from graphquilt.cluster import reports
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.home import Port
 from graphquilt.storage.transport import wire
-from tests.cluster.members import A, assert_whole, disk_of, three_with_stores, write
+from tests.cluster.members import A, assert_whole, disk_of, etcd_of, members, write
 from tests.local_cluster import LocalCluster, eventually
 
-__all__ = ["three_with_stores"]
+__all__ = ["members"]
 DESCRIPTORS = 256
 CROWD = 400
 
@@ -72,15 +73,15 @@ def crowding(port: int, words: bytes) -> Iterator[list[int]]:
     ids=["silent", "greeting", "at the peers"],
 )
 def test_a_crowd_that_keeps_reconnecting_keeps_nobody_out(
-    three_with_stores: LocalCluster, whose: str, words: bytes
+    members: LocalCluster, whose: str, words: bytes
 ) -> None:
-    node = three_with_stores.description.node(A)
-    service = Port.CATALOG if whose == "clients" else SLOTS[disk_of(three_with_stores, A).slot()]
-    children = psutil.Process(three_with_stores.pgid(A)).children()
+    node = members.description.node(A)
+    service = Port.CATALOG if whose == "clients" else SLOTS[disk_of(members, A).slot()]
+    children = psutil.Process(members.pgid(A)).children()
     for child in children:
         child.rlimit(psutil.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
     with ExitStack() as stack:
-        tls = three_with_stores.home.credentials.client_context()
+        tls = members.home.credentials.client_context()
         known = stack.enter_context(
             tls.wrap_socket(socket.create_connection((node.host, node.port_of(service))))
         )
@@ -89,13 +90,32 @@ def test_a_crowd_that_keeps_reconnecting_keeps_nobody_out(
 
         calls = stack.enter_context(crowding(node.port_of(service), words))
         eventually(lambda: len(calls) > CROWD, 60)
-        with reports.client(three_with_stores.home, 60) as http:
+        with reports.client(members.home, 60) as http:
             eventually(lambda: answers(http, node.url(service)), 60)
-        write(three_with_stores, "meanwhile", through=A)
+        write(members, "meanwhile", through=A)
         if whose == "clients":  # etcd itself drops a peer that is idle.
             known.sendall(b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n")
             assert b"200 OK" in known.recv(1 << 16)
     assert all(child.is_running() for child in children)
+
+
+def test_a_crowd_does_not_push_out_a_caller_whom_a_busy_etcd_keeps_waiting(members: LocalCluster) -> None:
+    node = members.description.node(A)
+    port, (etcd,) = node.port_of(Port.CATALOG), etcd_of(members, A)
+    for child in psutil.Process(members.pgid(A)).children():
+        child.rlimit(psutil.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
+    tls = members.home.credentials.client_context()
+    etcd.suspend()
+    with tls.wrap_socket(socket.create_connection((node.host, port)), do_handshake_on_connect=False) as ours:
+        ours.setblocking(False)
+        with pytest.raises(ssl.SSLWantReadError):
+            ours.do_handshake()
+        with crowding(port, client_hello()):
+            time.sleep(3)
+            etcd.resume()
+            ours.settimeout(60)
+            ours.sendall(b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n")
+            assert b"200 OK" in ours.recv(1 << 16)
 
 
 def answers(http: httpx.Client, url: str) -> bool:
@@ -104,11 +124,11 @@ def answers(http: httpx.Client, url: str) -> bool:
     return False
 
 
-def test_a_member_whose_proxy_dies_starts_again(three_with_stores: LocalCluster) -> None:
-    children = {child.name(): child for child in psutil.Process(three_with_stores.pgid(A)).children()}
+def test_a_member_whose_proxy_dies_starts_again(members: LocalCluster) -> None:
+    children = {child.name(): child for child in psutil.Process(members.pgid(A)).children()}
     etcd = children.pop("etcd")
     (proxy,) = children.values()
     proxy.kill()
     eventually(lambda: not etcd.is_running())
-    write(three_with_stores, "afterwards", through=A)
-    assert_whole(three_with_stores, {"afterwards"})
+    write(members, "afterwards", through=A)
+    assert_whole(members, {"afterwards"})

@@ -9,6 +9,7 @@ the clients' port passes nothing on for a caller whose handshake did not say tha
 """
 
 import asyncio
+import math
 import os
 import resource
 import socket
@@ -44,7 +45,7 @@ class Proxy:
         self._etcds_port = etcds_port
         self._calls: set[asyncio.Task[None]] = set()
         self._strangers: dict[socket.socket, float] = {}
-        """When each caller came whom etcd has not admitted, the oldest first."""
+        """From when each caller may be dropped whom etcd has not admitted, the oldest first."""
 
     async def serve(self, listener: socket.socket) -> None:
         loop = asyncio.get_running_loop()
@@ -56,7 +57,7 @@ class Proxy:
                 await asyncio.sleep(0.01)
                 continue
             await self._make_room()
-            self._strangers[caller] = time.monotonic()
+            self._strangers[caller] = time.monotonic() + _SHORTEST_STAY_SECONDS
             call = loop.create_task(self._put_through(caller))
             self._calls.add(call)
             call.add_done_callback(self._calls.discard)
@@ -66,11 +67,15 @@ class Proxy:
         """A caller takes two descriptors, and there are two proxies. A third is left for the others."""
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         while len(self._strangers) >= min(descriptors // 6, _MOST_STRANGERS):
-            oldest, came_at = next(iter(self._strangers.items()))
-            if time.monotonic() - came_at < _SHORTEST_STAY_SECONDS:
-                await asyncio.sleep(0.005)
-            else:
+            now = time.monotonic()
+            if oldest := next((caller for caller, until in self._strangers.items() if until < now), None):
                 self._drop_if_stranger(oldest)
+            else:
+                await asyncio.sleep(0.005)
+
+    def _let_stay(self, caller: socket.socket, seconds: float) -> None:
+        if caller in self._strangers:
+            self._strangers[caller] = time.monotonic() + seconds
 
     def _drop_if_stranger(self, caller: socket.socket) -> None:
         if self._strangers.pop(caller, None) is not None:
@@ -79,35 +84,49 @@ class Proxy:
     async def _put_through(self, caller: socket.socket) -> None:
         loop = asyncio.get_running_loop()
         deadline = loop.call_later(HANDSHAKE_SECONDS, self._drop_if_stranger, caller)
-        said, hello = 0, b""
+        said, hello, came_at = 0, b"", time.monotonic()
 
         def caller_says(data: bytes) -> None:
-            """Its hello is in the clear, and ends before etcd answers. It may have come before the bolt."""
+            """Its hello is in the clear, and ends before etcd answers. It may have come before the bolt.
+
+            If those who wait for etcd were dropped, a busy one would greet only callers who have gone.
+            """
             nonlocal hello
             if not said:
                 hello = (hello + data)[:_CHUNK_BYTES]
+                if _is_whole(hello):
+                    self._let_stay(caller, math.inf)
             elif self._bolted and _HEEDS_THE_BOLT not in hello and os.access(self._bolted, os.F_OK):
                 raise ConnectionRefusedError
 
         def etcd_says(data: bytes) -> None:
             """After its greeting, etcd sends a stranger nothing but a refusal, and then hangs up."""
             nonlocal said
+            if not said:  # The caller's reply, and etcd's to that, may each take as long again.
+                self._let_stay(caller, _SHORTEST_STAY_SECONDS + 2 * (time.monotonic() - came_at))
             if said > _GREETING_BYTES:
                 self._strangers.pop(caller, None)
             said += len(data)
 
         with caller, suppress(OSError):
-            if hello := await loop.sock_recv(caller, _CHUNK_BYTES):
+            if first := await loop.sock_recv(caller, _CHUNK_BYTES):
+                caller_says(first)
                 with socket.socket() as etcd:
                     _tune(caller)
                     _tune(etcd)
                     await asyncio.wait_for(loop.sock_connect(etcd, (LOOPBACK, self._etcds_port)), 5)
-                    await loop.sock_sendall(etcd, hello)
+                    await loop.sock_sendall(etcd, first)
                     await asyncio.gather(
                         _pass_on(caller, etcd, caller_says), _pass_on(etcd, caller, etcd_says)
                     )
         self._strangers.pop(caller, None)
         deadline.cancel()
+
+
+def _is_whole(hello: bytes) -> bool:
+    """Whether it is one record of TLS with one message of a handshake, which etcd must answer."""
+    record, message = int.from_bytes(hello[3:5]), int.from_bytes(hello[6:9])
+    return hello.startswith(b"\x16") and len(hello) == 5 + record == 9 + message
 
 
 async def _pass_on(source: socket.socket, target: socket.socket, note: Callable[[bytes], None]) -> None:
