@@ -26,3 +26,14 @@ But a plain `mkdir` opens it to everyone, so the blobs that hold input are close
 
 A token by default would have broken every documented `curl`. So the server asks the kernel who owns the other end, once for each connection. `/proc/net/tcp` tells that too, but lists every socket of the machine for each question.
 A closed socket passes for root's, and a missing one is answered with a listener, so the inode and both ports are checked. If the kernel does not tell, the request is refused.
+
+## Tried by an outside test
+
+42 files of pandas, Polars, DuckDB and Arrow, and 1,500 drawn files of odd text, gave the same rows or the same refusal as in 0.5. They had nested columns, page indexes, Bloom filters, empty row groups, and several encodings and compressions.
+
+| Found | Now |
+|---|---|
+| The footer kept the bounds of an unread column of places, and the writer's notes, which repeat them | Both are overwritten. Arrow's own note stays, since it decides the types of the columns that are read |
+| To a user who may only read, `verify` called the home sound and its cache gone, or a stored graph lost. `backup` said that it was waiting | Both refuse at once, and say why |
+
+Two users of a group verified and backed up each other's blobs, and a third could read no stored graph.

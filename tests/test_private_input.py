@@ -4,14 +4,18 @@ import gzip
 import os
 import random
 import stat
+import struct
+import tempfile
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
+from graphquilt.errors import AccessDeniedError
 from graphquilt.home import Home
 from graphquilt.inputs import files
 from graphquilt.inputs.rows import read_split
@@ -19,6 +23,7 @@ from graphquilt.inputs.snapshot import read_rows, take_snapshot
 from graphquilt.runs.backups import back_up, restore
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs.folder import FolderBlobs
+from tests.earlier_homes import command
 from tests.earlier_releases import Release
 from tests.inputs.reading import all_rows
 
@@ -56,6 +61,19 @@ def test_a_snapshot_has_no_value_of_a_column_that_is_not_read(tmp_path, name):
     plain = take_snapshot(ORDERS.select(["src", "dst"]), blobs, "run", InputSettings())
     assert all_rows(blobs, snapshot) == all_rows(blobs, plain)
     assert not with_secrets(tmp_path / "blobs")
+
+
+def test_nor_does_its_footer_tell_where_the_places_of_such_a_column_lie(tmp_path):
+    """GeoParquet notes their bounds twice, as text and as floats."""
+    file, blobs = tmp_path / "visits.parquet", FolderBlobs(tmp_path / "blobs")
+    rows = "select 1 src, 2 dst, 'POINT(13.3777 52.5163)'::geometry address"
+    duckdb.sql(f"copy ({rows}) to '{file}' (geoparquet_version 'V2')")
+    snapshot = take_snapshot(str(file), blobs, "run", InputSettings())
+    [rows] = read_split(blobs, snapshot, 0)
+    copy = bytes(rows.excerpt.file.reader(blobs)(0, file.stat().st_size))
+    for latitude in b"52.5163", struct.pack("<d", 52.5163):
+        assert latitude in file.read_bytes()
+        assert latitude not in copy
 
 
 def test_nor_has_that_of_a_table_in_memory_whose_edges_have_a_column_of_nodes(tmp_path):
@@ -134,6 +152,24 @@ def test_a_new_home_is_closed_and_its_input_opens_only_to_those_who_may_write(tm
     assert input_among(open_to(shared, stat.S_IRWXG))
     assert not input_among(for_all := open_to(shared, stat.S_IRWXO))
     assert set(shared.glob("blobs/*-publish/*")) < set(for_all)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
+@pytest.mark.usefixtures("usual_umask")
+def test_a_user_who_may_only_read_is_not_told_that_what_is_closed_is_sound_or_gone(tmp_path):
+    with tempfile.TemporaryDirectory(dir="/tmp") as home:
+        Path(home).chmod(0o755)
+        graphquilt.embed(write_orders(tmp_path / "orders.csv"), home=home, run_id="a").close()
+        command(home, "verify")  # Our own modules may be closed to another user.
+        os.seteuid(65534)
+        try:
+            assert "is sound" in command(home, "verify", "--run", "a")
+            with pytest.raises(AccessDeniedError, match="only those who may write"):
+                command(home, "verify")
+            with pytest.raises(AccessDeniedError, match="only those who may write"):
+                back_up(Home(home), Home(f"{home}-backup"))
+        finally:
+            os.seteuid(0)
 
 
 @pytest.mark.parametrize("incremental", [False, True])

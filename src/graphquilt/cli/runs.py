@@ -318,6 +318,7 @@ def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = F
         if accept_cut:
             home.storage.accept_cut()
         if run_id is None:
+            home.storage.require_readable()
             home.storage.guard_if_put_back()
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
         has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()

@@ -1,9 +1,11 @@
 """The catalog and the blobs that lie in a home itself, be it a folder or a bucket."""
 
+import os
 import secrets
 import stat
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import filterfalse
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -164,6 +166,18 @@ class OwnStorage:
 
     def require_whole(self) -> None:
         cuts.require_whole(self._log_files(), self.new_log().peek)
+
+    def require_readable(self) -> None:
+        """For a command that reads every blob, and must not take one that is closed to us for a lost one."""
+        from graphquilt.storage.formats import holds_input, is_scratch
+
+        spaces = [] if self._bucket else filterfalse(is_scratch, filter(holds_input, self.blobs().spaces()))
+        for path in (path for space in spaces for path in Path(self.root, "blobs", space).glob("*")):
+            if not os.access(path, os.R_OK, effective_ids=True) and path.exists():
+                raise AccessDeniedError(
+                    f"{path} holds input, which only those who may write to the home can read: "
+                    "give this command as one of them"
+                )
 
     def guard_if_put_back(self) -> None:
         """`mend_the_logs_end` then lets others in. Check the blobs first: a missing one got no spare."""

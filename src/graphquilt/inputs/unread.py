@@ -6,7 +6,7 @@ Their bytes are overwritten on the way. The others keep their places, so the cop
 import io
 import re
 from codecs import BOM_UTF8
-from collections.abc import Set
+from collections.abc import Iterator, Set
 from dataclasses import replace
 from functools import cached_property, partial
 
@@ -22,7 +22,9 @@ from graphquilt.inputs.schema import as_bad_input
 from graphquilt.inputs.text import BLOCK_BYTES
 
 # The fields of Parquet's footer that lead to a chunk's name, and to its least and greatest values.
-_ROW_GROUPS, _CHUNKS, _DESCRIPTION, _PATH, _STATISTICS = 4, 1, 3, 3, 12
+_ROW_GROUPS, _CHUNKS, _DESCRIPTION, _PATH, _STATISTICS, _BOUNDING_BOX = 4, 1, 3, 3, 12, 17
+# And to the writer's notes, which may repeat those. Only Arrow's own bears on how a column is read.
+_NOTES, _KEY, _TEXT, _ARROWS_NOTE = 5, 1, 2, b"ARROW:schema"
 
 
 def without_unread(file: BoundFile) -> SourceFile:
@@ -45,12 +47,12 @@ class _ParquetCensor:
 
     def __call__(self, start: int, data: memoryview) -> memoryview:
         with as_bad_input(self._file.name):
-            kept, statistics = self._ranges
+            kept, telling = self._ranges
         copy = memoryview(bytearray(len(data)))
         for each in kept:
             place = _within(each, start)
             copy[place] = data[place].cast("B")
-        for each in statistics:
+        for each in telling:
             place = _within(each, start)
             copy[place] = bytes(len(copy[place]))
         return copy
@@ -62,16 +64,29 @@ class _ParquetCensor:
         length = int.from_bytes(file.read(file.size - TRAILER_BYTES, file.size)[:4], "little")
         start = file.size - TRAILER_BYTES - length
         footer = bytes(file.read(start, file.size))
-        kept, statistics = [range(start, file.size)], []
-        for index, group in enumerate(thrift.struct(io.BytesIO(footer))[_ROW_GROUPS]):
-            for position, chunk in enumerate(group[_CHUNKS]):
-                name = chunk[_DESCRIPTION][_PATH][0]
-                if footer[name.start : name.stop] in self._read:
+        fields = thrift.struct(io.BytesIO(footer))
+
+        def text(place: range) -> bytes:
+            return footer[place.start : place.stop]
+
+        kept = [range(start, file.size)]
+        telling = [note.get(_TEXT) for note in fields.get(_NOTES, ()) if text(note[_KEY]) != _ARROWS_NOTE]
+        for index, group in enumerate(fields[_ROW_GROUPS]):
+            for position, chunk in enumerate(each[_DESCRIPTION] for each in group[_CHUNKS]):
+                if text(chunk[_PATH][0]) in self._read:
                     kept.append(range(*bounds_of_chunk(described.row_group(index).column(position))))
-                    continue
-                values = chunk[_DESCRIPTION].get(_STATISTICS, {}).values()
-                statistics += [range(start + v.start, start + v.stop) for v in values if isinstance(v, range)]
-        return kept, statistics
+                else:
+                    telling += chunk.get(_STATISTICS), chunk.get(_BOUNDING_BOX)
+        places = (place for each in telling for place in _places_in(each))
+        return kept, [range(start + place.start, start + place.stop) for place in places]
+
+
+def _places_in(value: object) -> Iterator[range]:
+    if isinstance(value, range):
+        yield value
+    elif isinstance(value, dict):
+        for each in value.values():
+            yield from _places_in(each)
 
 
 def _within(place: range, start: int) -> slice:

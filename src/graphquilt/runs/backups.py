@@ -76,6 +76,7 @@ class _Moment:
 def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
     """The backup is itself a home. Runs and readers may go on meanwhile."""
     _require_no_cluster(home, backup)
+    home.storage.require_readable()
     backup.storage.make_top()
     begun = (
         Home(backup.location, generation=name) for name in backup.storage.files().folders(generations.FOLDER)
