@@ -9,7 +9,7 @@
 | Where to mend | In each command: there are a dozen, and the next would forget. In the ledger: it reads one record at a time, and two mends need all | A wrapper around the catalog, which every command gets from its home. It edits JSON, so today's models can drop old fields |
 | How to know that it is done | By the format: a kill after the barrier would skip the mends. By looking each time: the hold on the next night would return after its `promote` | The key `mended`. It travels with every backup, so a restore needs no step of its own. A new catalog gets it with its identity |
 | One projection (qc4) | A new manifest: receipts, completions and specs name the old one. The matrix in the record: 87 kB in every task's spec for a night | The record names another run's manifest, and retention keeps that run meanwhile |
-| Rows that 0.3 rejected (yb4) | Counts of rows and nodes: their meaning changed between versions | Hold until one `promote`. Nothing that 0.3 stored can recognise those rows in other files |
+| Rows that 0.3 rejected (yb4) | Counts of rows and nodes: their meaning changed between versions | Hold until one `promote`. The outside test below added the counts |
 | The user's etcd (uc8) | Another prefix in `cluster.toml`: every machine needs the file, and the user's roles may not cover it | `catalog/` within the prefix. Clients follow by themselves, so 0.5 needs no command |
 | A client's write during a rolling upgrade | Shutting out at once stops a leader of 0.5 in mid-run. Not shutting out lets it ignore what was written | It waits while the leader's claim states an older format |
 
@@ -17,7 +17,7 @@
 
 **Founding a catalog with its bolt showed a bug of 0.5.** A member took the bolt for a catalog that was still forming, since they share a key, and so did not wait for its volume. Every cluster with a leader had the bolt, and the test's had none.
 
-**Left.** Two runs of 0.5 that took different axes keep them, if the runs of 0.4 that they continued are gone. An export of changes between them is refused. A run that 0.3 rolled back to the same input stays unmarked if it is over fifty runs old and has no open export, since 0.4 trimmed its list of runs. A plain `rollback` still asks for a name there.
+**Left.** A run that 0.3 rolled back to the same input stays unmarked if it is over fifty runs old and has no open export, since 0.4 trimmed its list of runs. A plain `rollback` still asks for a name there.
 
 ## Tests that were replaced
 

@@ -241,12 +241,13 @@ class Run(Analyses):
                         f"the ids of type {name!r} have changed between integers and strings since run "
                         f"{other.id}, so load a whole export of it"
                     )
-            # Before the upgrade that gave it another run's axes, it was exported by its own.
-            was_turned = dimensions < DIMENSION and other.chosen.record.axes_from
-            if was_turned or not np.array_equal(self.projection(dimensions), other.projection(dimensions)):
-                raise UsageError(f"run {other.id} is in another space, so load a whole export of this one")
             record = other._pin.record
             assert record.manifest
+            theirs = [other.projection(dimensions)]
+            if dimensions < DIMENSION and record.axes_from:  # Before an upgrade, it was exported by its own.
+                theirs.append(Axes.read(other.blobs, record.manifest).directions[:dimensions].T)
+            if not all(np.array_equal(self.projection(dimensions), each) for each in theirs):
+                raise UsageError(f"run {other.id} is in another space, so load a whole export of this one")
             since = Baseline(run_id=record.id, space=record.space, manifest=record.manifest)
             options = options.model_copy(update={"changed_since": since})
             return self._export(options, here=here, say=say)

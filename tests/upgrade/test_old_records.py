@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import sqlite3
+import tarfile
 from contextlib import closing
 from itertools import count
 from pathlib import Path
@@ -13,8 +14,10 @@ import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
-from graphquilt.errors import HeldError, UsageError
+from graphquilt.errors import GraphquiltError, HeldError, UsageError
 from graphquilt.home import Home
+from graphquilt.published.axes import Axes
+from graphquilt.published.format import read_vector_tables
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from tests import earlier_homes
 from tests.earlier_homes import command
@@ -56,8 +59,13 @@ def made_by_0_3(tmp_path_factory):
     return folder
 
 
+@pytest.fixture(scope="module")
+def release_0_5(tmp_path_factory):
+    return Release("0.5", tmp_path_factory.mktemp("release"))
+
+
 @pytest.fixture(params=["the command", "a write of 0.5", "a restore"])
-def reached(request, tmp_path):
+def reached(request, release_0_5, tmp_path):
     """Brings a copy of an old folder to this version in one of these ways."""
 
     def reach(original):
@@ -69,7 +77,7 @@ def reached(request, tmp_path):
         if request.param == "the command":
             command(home, "upgrade")
         else:
-            given(Release("0.5", tmp_path), home, "upload", write_edges(tmp_path / "g.csv"), "store://g")
+            given(release_0_5, home, "upload", write_edges(tmp_path / "g.csv"), "store://g")
         return home
 
     return reach
@@ -104,6 +112,15 @@ def test_nights_are_held_until_a_promotion_if_0_3_rolled_back_rows(made_by_0_3, 
     command(home, "promote", "next")
     command(home, "upgrade")
     graphquilt.embed(write_edges(tmp_path / "last.csv", 2), home, **QUIETLY).close()
+
+
+def test_rows_that_0_3_rolled_back_are_held_in_other_files_after_that_promotion_too(made_by_0_3, tmp_path):
+    command(home := shutil.copytree(made_by_0_3 / "home", tmp_path / "home"), "upgrade")
+    with pytest.raises(HeldError):
+        graphquilt.embed(write_edges(tmp_path / "next.csv", 1), home, run_id="next", **QUIETLY)
+    command(home, "promote", "next")
+    with pytest.raises(HeldError, match="as many nodes and edges as a run that"):
+        graphquilt.embed(write_edges(tmp_path / "wreck.csv", 3, backwards=True), home, **QUIETLY)
 
 
 def test_an_upgrade_may_be_killed_at_any_write_and_repeated(made_by_0_3, tmp_path):
@@ -153,42 +170,99 @@ def projection(home, run_id=None):
         return run.projection(32)
 
 
-def test_the_runs_of_one_space_have_one_projection_for_as_long_as_they_are_kept(reached, tmp_path):
-    original, beside = earlier_homes.unpack(tmp_path)
-    home = reached(original)
+@pytest.fixture
+def of_0_4(tmp_path):
+    """Its runs `first` and `second` have no axes, unlike those of that version's last builds."""
+    with tarfile.open(Path(__file__).parents[1] / "fixtures/homes-0.4.tar.xz") as archive:
+        archive.extractall(tmp_path / "old", filter="data")
+    return tmp_path / "old/folder"
+
+
+def later(home, number=0):
+    """The next night's edges."""
+    (file := home.parent / f"later-{number}.csv").write_text(
+        (home.parent / "later.csv").read_text() + f"shopper,new{number},bought,product,0\n"
+    )
+    return file
+
+
+def own_projection(home, run_id):
+    with graphquilt.open(home, run_id) as run:
+        return Axes.read(run.blobs, run.chosen.record.manifest).directions[:32].T
+
+
+def test_the_runs_of_one_space_have_one_projection_for_as_long_as_they_are_kept(of_0_4, reached, tmp_path):
+    home = reached(of_0_4)
     shared = projection(home)
-    assert all(np.array_equal(projection(home, run_id), shared) for run_id in earlier_homes.RUNS)
-    command(home, "rollback", "night")
+    assert np.array_equal(projection(home, "first"), shared)
+    assert not np.allclose(own_projection(home, "first"), shared, atol=0.01)
+    command(home, "rollback", "first")
     (home / "graphquilt.toml").write_text("keep_runs = 2\n")
-    (beside / "edges/3.csv").write_text("src,dst\nnew3,p3\n")
-    graphquilt.embed(beside / "edges", home, **QUIETLY).close()
-    assert np.array_equal(projection(home), shared) and np.array_equal(projection(home, "night"), shared)
-    with graphquilt.open(home, "night") as run:
+    graphquilt.embed(later(of_0_4), home, **QUIETLY).close()
+    assert np.array_equal(projection(home), shared) and np.array_equal(projection(home, "first"), shared)
+    with graphquilt.open(home, "first") as run:
+        run.export(tmp_path / "whole")
         run.export(tmp_path / "reduced", dimensions=32)
-        _, ids, vectors = earlier_homes.exported(beside, "night")
-    rows = pq.read_table(tmp_path / "reduced").to_pydict()
-    expected = (reduced := vectors @ shared) / np.linalg.norm(reduced, axis=1, keepdims=True)
-    assert rows["id"] == ids and np.allclose(rows["vector"], expected, atol=1e-4)
+    whole, rows = (pq.read_table(tmp_path / name).to_pydict() for name in ("whole", "reduced"))
+    expected = (reduced := np.array(whole["vector"]) @ shared) / np.linalg.norm(
+        reduced, axis=1, keepdims=True
+    )
+    assert rows["id"] == whole["id"] and np.allclose(rows["vector"], expected, atol=1e-4)
 
 
-def test_a_night_of_0_5_that_took_other_axes_gets_the_current_runs(tmp_path):
-    (home, beside), old = earlier_homes.unpack(tmp_path), Release("0.5", tmp_path)
-    Path(home, "graphquilt.toml").write_text("keep_runs = 9\n")
-    for number, run_id in enumerate(("left", "taken")):
-        (beside / "edges/3.csv").write_text(f"src,dst\nnew{number},p3\n")
-        given(old, home, "run", beside / "edges", "--run-id", run_id, *QUICKLY)
-        if run_id == "left":
-            given(old, home, "rollback", "night")
+def test_the_runs_of_0_3_have_one_projection_too(made_by_0_3, tmp_path):
+    command(home := shutil.copytree(made_by_0_3 / "home", tmp_path / "home"), "upgrade")
+    assert np.array_equal(projection(home, "wreck"), projection(home))
+    assert not np.array_equal(own_projection(home, "wreck"), projection(home))
+
+
+def test_runs_that_had_one_projection_all_along_are_left_as_they_are(release_0_5, tmp_path):
+    home, _ = earlier_homes.unpack(tmp_path)
+    export = "export", tmp_path / "out", "--run", "night", "--dimensions", 32
+    given(release_0_5, home, *export)
+    (tmp_path / "out/_SUCCESS").unlink()
+    command(home, "upgrade")
+    command(home, *export)
+    command(home, "export", tmp_path / "changes", "--dimensions", 32, "--changed-since", "night")
+    assert (tmp_path / "out/_SUCCESS").exists() and (tmp_path / "changes/_SUCCESS").exists()
+
+
+@pytest.mark.parametrize("lost", ["manifest", "vectors"])
+def test_a_night_goes_on_if_the_run_whose_projection_it_would_take_is_lost(of_0_4, tmp_path, lost):
+    command(home := of_0_4, "upgrade")
+    command(home, "rollback", "first")
+    with graphquilt.open(home) as run:
+        lent = run.chosen.record.axes_from
+        tables = read_vector_tables(run.blobs, lent)
+    for ref in [lent] if lost == "manifest" else tables:
+        Path(home, "blobs", ref.space, ref.digest).unlink(missing_ok=True)
+    with pytest.raises(GraphquiltError, match="not sound"):
+        command(home, "verify", "--run", "first")
+    with graphquilt.embed(later(home), home, **QUIETLY) as run:
+        assert run.chosen.record.builds_on == "first"
+        assert np.array_equal(run.projection(32), own_projection(home, "first"))
+
+
+@pytest.mark.parametrize("keep_runs", [9, 2])
+def test_a_night_of_0_5_that_took_other_axes_gets_the_current_runs(release_0_5, of_0_4, tmp_path, keep_runs):
+    """With two, the run of 0.4 that the first night continued is gone."""
+    home, old = of_0_4, release_0_5
+    (home / "graphquilt.toml").write_text("keep_runs = 9\n")
+    given(old, home, "run", later(home), "--run-id", "left", *QUICKLY)
+    given(old, home, "rollback", "first")
+    given(old, home, "cancel", "killed")
+    (home / "graphquilt.toml").write_text(f"keep_runs = {keep_runs}\n")
+    given(old, home, "run", later(home, 1), "--run-id", "taken", *QUICKLY)
+    assert ("runs/second" in Home(home).storage.peek().entries) == (keep_runs == 9)
     assert np.array_equal(projection(home, "left"), projection(home, "taken"))
     with graphquilt.open(home) as run, pytest.raises(UsageError, match="load a whole export"):
         run.export(tmp_path / "changes", dimensions=32, changed_since="left")
 
 
-def test_a_reduced_export_that_0_5_began_is_not_finished_with_other_axes(tmp_path):
-    home, _ = earlier_homes.unpack(tmp_path)
-    export = "export", tmp_path / "out", "--run", "night", "--dimensions", 32
-    given(Release("0.5", tmp_path), home, *export)
+def test_a_reduced_export_that_0_5_began_is_not_finished_with_other_axes(release_0_5, of_0_4, tmp_path):
+    export = "export", tmp_path / "out", "--run", "first", "--dimensions", 32
+    given(release_0_5, of_0_4, *export)
     (tmp_path / "out/_SUCCESS").unlink()
-    command(home, "upgrade")
+    command(of_0_4, "upgrade")
     with pytest.raises(UsageError, match="axes"):
-        command(home, *export)
+        command(of_0_4, *export)

@@ -101,7 +101,19 @@ def _lasting(ledger: Ledger, blobs: Blobs, run: RunRecord, *, saved_partitions: 
     refs = ledger.kept(run, saved_partitions=saved_partitions)
     with suppress(BlobLostError):
         refs += sharing.published_again(blobs, run)
-    return refs
+    return list(dict.fromkeys(refs + _giving_axes(blobs, run.axes_from)))
+
+
+def _giving_axes(blobs: Blobs, lent: BlobRef | None) -> list[BlobRef]:
+    """The blobs of another run from which the axes that it has lent are read."""
+    if not lent:
+        return []
+    from graphquilt.published.format import read_outline, read_vector_tables  # `cancel` has no need of Numba.
+
+    with suppress(BlobLostError):
+        if not read_outline(blobs, lent).has_axes:
+            return [lent, *read_vector_tables(blobs, lent)]
+    return [lent]
 
 
 def _kept_snapshot(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
@@ -255,6 +267,9 @@ def plan_without_lost_blobs(
         return None
     if run.spec.previous in lost or len(lost) > _MOST_LOST_BLOBS:
         return Replan(run.spec.model_copy(update={"previous": None}), "too much of the previous run is lost")
+    if not set(lost).isdisjoint(_giving_axes(blobs, run.spec.axes_from)):
+        reason = "the previous run's projection is lost, so load a whole reduced export"
+        return Replan(run.spec.model_copy(update={"axes_from": None}), reason)
     digests = tuple(sorted({*run.spec.lost, *(ref.digest for ref in lost)}))
     reason = f"{len(digests):,} blob(s) of the previous run are lost, and what they held is made anew"
     return Replan(run.spec.model_copy(update={"lost": digests}), reason)

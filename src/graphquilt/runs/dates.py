@@ -1,6 +1,5 @@
 """The date that a run stands for, and the edges that it keeps. Times are seconds since the epoch."""
 
-import re
 from datetime import UTC, datetime
 from typing import Final, NamedTuple
 
@@ -51,17 +50,6 @@ def date_of_id(run_id: str) -> Date | None:
     try:
         return parse_date(run_id) if run_id.startswith(("19", "20")) else None
     except UsageError:
-        return None
-
-
-def date_of_old_id(run_id: str) -> Date | None:
-    """Version 0.4 read whatever followed the day as Python does, so the 00 of T02-00 was a zone."""
-    if date := date_of_id(run_id):
-        return date
-    try:
-        is_a_moment = re.match(r"(\d{4}-\d\d-\d\d|\d{8})[Tt]", run_id)
-        return date_of_id(datetime.fromisoformat(run_id).isoformat()) if is_a_moment else None
-    except ValueError:
         return None
 
 

@@ -10,7 +10,7 @@ rollbacks/REVISION             the token of the rollback that moved `current` on
 past/ID                        a PastRun, from when the ID is first submitted
 repeats/ID                     what `order` became when the ID was last submitted again
 rejected/MARK                  present if a rollback rejected this input, until a run of it is current again
-doubt                          present if an input was rejected that cannot be recognised; see `upgrade`
+doubt, doubted-sizes/          present if 0.3 rejected an input; see `upgrade.doubts`
 queue/ID                       present while the run's state is "running"
 leader                         the elected driver, whose every commit expects this key's revision
 pulse                          rewritten while a cluster's leader makes progress; see `cluster.failover`
@@ -76,7 +76,7 @@ from graphquilt.runs.records import (
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Catalog, readable_values, value_of
 from graphquilt.storage.catalog.holds import FREED, Hold, Holds, space_key
-from graphquilt.upgrade.records import DOUBT, IN_DOUBT
+from graphquilt.upgrade.doubts import DOUBT, IN_DOUBT
 
 CURRENT: Final = "current"
 SUCCESSION: Final = "succession"

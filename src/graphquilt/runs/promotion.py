@@ -15,7 +15,7 @@ from graphquilt.runs.dates import DAY, moment, parse_date
 from graphquilt.runs.ledger import Ledger, Stored
 from graphquilt.runs.recall import Leads
 from graphquilt.runs.records import CENSUS_STEP, PastRun, RecordChanges, RunRecord
-from graphquilt.upgrade.records import DOUBT, IN_DOUBT
+from graphquilt.upgrade import doubts
 
 _CONCERNS_KEPT: Final = 10
 _AROUND_A_DATE: Final = DAY
@@ -202,8 +202,8 @@ def _why_input_is_old(
         return None
     if ledger.is_rejected(run):
         return "a rollback rejected a run of the same input"
-    if ledger.catalog.get(DOUBT):
-        return IN_DOUBT
+    if doubt := doubts.why_held(ledger.catalog, tonight, current.census):
+        return doubt
     if run.spec.snapshot.has_times and tonight is None:
         return None
     newest = tonight.end if tonight else None

@@ -15,9 +15,10 @@ from pydantic import Field, ValidationError
 from graphquilt.dataflow.tasks import Result, RunSpec, Stage
 from graphquilt.errors import brief
 from graphquilt.pipeline.facts import Census, Foreseen, RunFacts
-from graphquilt.runs.dates import Date, date_of_id, date_of_old_id, parse_date
+from graphquilt.runs.dates import Date, date_of_id, parse_date
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
+from graphquilt.upgrade import old_ids
 
 State: TypeAlias = Literal["running", "published", "held", "refused", "failed", "cancelled"]
 
@@ -25,7 +26,6 @@ CENSUS_STEP: Final = "census"
 """The step that counts the graph. It has one task, whose facts are a `Census`."""
 SPACE_PREFIX: Final = "run-"
 _CHECKSUM_DIGITS: Final = 16
-_LAST_CODE_OF_0_4: Final = 109
 
 
 class TaskId(NamedTuple):
@@ -275,8 +275,7 @@ class RunRecord(Frozen):
         """The date that was stated, by `--date` or by its ID, as the version that made the run read it."""
         if self.terms.date:
             return parse_date(self.terms.date)
-        is_old = self.code_version.isdecimal() and int(self.code_version) <= _LAST_CODE_OF_0_4
-        return date_of_old_id(self.id) if is_old else date_of_id(self.id)
+        return date_of_id(self.id) or date_of_id(old_ids.as_read_then(self.id, self.code_version))
 
     @property
     def axes(self) -> BlobRef:

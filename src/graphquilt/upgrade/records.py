@@ -12,18 +12,14 @@ from typing import Any, Final, NamedTuple, TypeAlias
 from graphquilt.errors import RefusedError
 from graphquilt.storage.catalog import ABSENT, Catalog, value_of
 from graphquilt.storage.catalog.versions import MENDED
+from graphquilt.upgrade import doubts
 
 Json: TypeAlias = dict[str, Any]
 
-DOUBT: Final = "doubt"
-"""While this key is there, a night may have rows that a rollback rejected, and nothing could tell."""
-IN_DOUBT: Final = (
-    "version 0.3 kept no checksum of the rows that a rollback rejected, so these could be the same: "
-    "if they are not, promote the run, which ends this check"
-)
-CONCERNED: Final = ("runs/", "queue/", DOUBT)
+CONCERNED: Final = ("runs/", "queue/", doubts.DOUBT, doubts.SIZES)
 """No other key is ever mended."""
-_LAST_CODE_OF_0_4: Final = 109
+_LAST_CODE_WITHOUT_AXES: Final = 100
+"""The last builds of 0.4 had them."""
 _SAVED: Final = "/saved"
 _BEYOND_FLOATS: Final = 2**1100
 """Once a run had a saved partition, version 0.4 added these to its key in the queue and to its `nodes`."""
@@ -68,8 +64,9 @@ def find_mends(catalog: Catalog) -> dict[str, Mend]:
         for key, was in were.items()
         if (run := runs[key.removeprefix("runs/")]) != was
     }
-    if rejected and catalog.get(DOUBT) is None and not rejected.isdisjoint(_without_checksum(catalog, runs)):
-        mends[DOUBT] = Mend(b"1", ABSENT)
+    for key in _doubts(catalog, runs, rejected) if rejected else ():
+        if catalog.get(key) is None:
+            mends[key] = Mend(b"1", ABSENT)
     queue = catalog.scan("queue/")
     for key, entry in queue.items():
         if (plain := key.removesuffix(_SAVED)) not in (key, "queue"):
@@ -113,15 +110,19 @@ def _fingerprint(run: Json) -> str:
     return str(run["spec"]["snapshot"]["fingerprint"])
 
 
-def _without_checksum(catalog: Catalog, runs: dict[str, Json]) -> Iterator[str]:
-    """The fingerprints of the inputs that are known by their files alone, and not by their rows."""
+def _doubts(catalog: Catalog, runs: dict[str, Json], rejected: set[str]) -> Iterator[str]:
+    """The keys for the rejected inputs that are known by their files alone, and not by their rows."""
     for run in runs.values():
-        if run.get("facts") and not (run["facts"].get("census") or {}).get("checksum"):
-            yield _fingerprint(run)
+        census = (run.get("facts") or {}).get("census") or {}
+        if run.get("facts") and _fingerprint(run) in rejected and not census.get("checksum"):
+            yield doubts.DOUBT
+            if census:
+                yield doubts.size_key(census["nodes"], census["edges"])
     for key, entry in catalog.scan("past/").items():
         past = _parsed(entry.value)
-        if key.removeprefix("past/") not in runs and past.get("published", True) and not past.get("rows"):
-            yield past.get("fingerprint", "")
+        is_gone = key.removeprefix("past/") not in runs and past.get("published", True)
+        if is_gone and past.get("fingerprint") in rejected and not past.get("rows"):
+            yield doubts.DOUBT
 
 
 def _share_axes(runs: dict[str, Json], current: str) -> None:
@@ -130,13 +131,13 @@ def _share_axes(runs: dict[str, Json], current: str) -> None:
     So each space now goes by one run's: the current one's, or else its latest's. That run is kept meanwhile.
     """
 
-    def source(run: Json) -> Json | None:
-        """The run of 0.4 to which its axes were fitted, if that is still known."""
-        while not _has_no_axes(run):
-            if not (_follows_on(run) and run.get("continues") in runs):
+    def source(run_id: str) -> str | None:
+        """The run of 0.4 to which its axes were fitted, or a run that is gone, and may have been of 0.4."""
+        while (run := runs.get(run_id)) and not _has_no_axes(run):
+            if not _follows_on(run):
                 return None
-            run = runs[run["continues"]]
-        return run
+            run_id = run["continues"]
+        return run_id
 
     leads_to = {run["space"]: run.get("continued_lineage") for run in runs.values() if _follows_on(run)}
 
@@ -151,7 +152,7 @@ def _share_axes(runs: dict[str, Json], current: str) -> None:
     lenders = {space_of(run): run for run in complete}
     for run in complete:
         lender = lenders[space_of(run)]
-        if source(run) not in (None, source(lender)) and not lender.get("axes_from"):
+        if source(run["id"]) not in (None, source(lender["id"])) and not lender.get("axes_from"):
             run.setdefault("axes_from", lender["manifest"])
     for run in runs.values():
         if not run.get("manifest") and (axes := runs.get(run.get("continues", ""), {}).get("axes_from")):
@@ -159,7 +160,7 @@ def _share_axes(runs: dict[str, Json], current: str) -> None:
 
 
 def _has_no_axes(run: Json) -> bool:
-    return bool(run["code_version"].isdecimal() and int(run["code_version"]) <= _LAST_CODE_OF_0_4)
+    return bool(run["code_version"].isdecimal() and int(run["code_version"]) <= _LAST_CODE_WITHOUT_AXES)
 
 
 def _follows_on(run: Json) -> bool:

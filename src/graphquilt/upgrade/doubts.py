@@ -1,0 +1,34 @@
+"""Holds the nights that may have rows which 0.3 rolled back. It kept no checksum to know them by."""
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Final
+
+from graphquilt.storage.catalog import Catalog
+
+if TYPE_CHECKING:
+    from graphquilt.pipeline.facts import Census
+
+DOUBT: Final = "doubt"
+"""While this key is there, every night with new input is held. Promoting one deletes it."""
+SIZES: Final = "doubted-sizes/"
+"""These stay for good. There is one for each rejected run whose record was still there at the upgrade."""
+IN_DOUBT: Final = (
+    "version 0.3 kept no checksum of the rows that a rollback rejected, so these could be the same: "
+    "if they are not, promote the run, which ends this check"
+)
+_SAME_SIZE: Final = (
+    "it has just as many nodes and edges as a run that version 0.3 rolled back, so it may have the same "
+    "rows: if it has not, promote it"
+)
+
+
+def size_key(nodes: Mapping[str, int], edges: Mapping[str, int]) -> str:
+    return f"{SIZES}{sum(nodes.values())}-{sum(edges.values())}"
+
+
+def why_held(catalog: Catalog, tonight: "Census | None", current: "Census | None") -> str | None:
+    """A size that the current run has too tells nothing, or a graph of a fixed size would always be held."""
+    if catalog.get(DOUBT):
+        return IN_DOUBT
+    ours, theirs = (size_key(each.nodes, each.edges) if each else "" for each in (tonight, current))
+    return _SAME_SIZE if ours and ours != theirs and catalog.get(ours) else None
