@@ -18,6 +18,7 @@ from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.status import status
 from graphquilt.runs.submission import Submission, Submitter
 from graphquilt.storage.catalog.holds import space_key
+from graphquilt.storage.catalog.versions import MENDED
 from tests.runs.nights import FULL, HALF
 from tests.runs.test_catalog_races import before_next_commit
 
@@ -348,10 +349,17 @@ def test_a_run_that_was_rolled_back_is_not_usable_but_one_that_was_succeeded_is(
         raise_unless_usable(nights.submit("wed"), Home(nights.folder / "home"))
 
 
+def upgrade_again(nights):
+    """Records are mended once, by the upgrade."""
+    nights.ledger.catalog.commit(expect={}, delete=[MENDED])
+    Home(nights.folder / "home").storage.upgrade()
+
+
 def test_a_run_that_an_earlier_version_rolled_back_is_not_usable_either(nights):
     nights.publish("mon", "tue")
     nights.roll_back()
     nights.ledger.change(nights.ledger.find("tue"), expect={}, rolled_back=False, exit_code=0)
+    upgrade_again(nights)
     assert nights.submit("tue").exit_code == 3
 
 
@@ -359,6 +367,7 @@ def test_a_run_that_an_earlier_version_returned_to_is_usable_again(nights):
     nights.publish("mon", "tue")
     nights.roll_back()
     nights.ledger.change(nights.ledger.find("tue"), expect={}, make_current=True)
+    upgrade_again(nights)
     assert nights.submit("tue").exit_code == 0
     assert nights.ledger.run("tue").is_accepted
 
