@@ -32,3 +32,21 @@
 | Two of readers and gateways of 0.4 beside this version's | `test_a_cluster_with_refreshes_and_a_stored_graph_opens_whole_and_is_continued`, which sees such a cluster refused |
 
 The tests that readers shut nobody out, and that a driver is left to end, now use a home of 0.5. A reader that gives no proof for another's hold is now refused, where it was ignored for the sake of 0.4. The hand-made request of `test_a_sweep_whose_sender_is_paused_halfway_takes_nothing_of_the_next_epoch` now states its format, as every client does: a new catalog has one from its founding, so the request was refused as 0.4's before it could be paused.
+
+## Tried by an outside test
+
+It gave ten commands of the real 0.5, `restore` and `adopt` among them, to a folder that this version had written: each failed and changed no byte. It killed `upgrade` on a bucket at every fourth write, and seven times on a cluster of 0.4, and repeated it. It gave it while a night of 0.4 ran, which was left to publish. It restored a `backup` and a `cluster backup` of 0.4. Dated nights of 0.3, 0.4, late 0.4 and 0.5 were each continued by a night and a refresh, and none was held. An open reader of 0.5 kept its hold through two nights, and read its run whole.
+
+| Found | Mended by |
+|---|---|
+| With the manifest of a run that lends its axes lost, every night failed one task again and again, and `verify --run` called the borrower sound | The blobs that give a run's axes count among its own. A night does without them, by the borrower's own axes, and says so |
+| The successors of qc4's test proved little. They used the last build of 0.4, whose runs had the same axes all along | They use 0.4.0, and check that a run's own axes differ |
+| Such late runs were lent axes for nothing. That refused a reduced export of changes, and one that 0.5 had begun | Only code versions up to 100 lack axes. An export of changes compares the matrices |
+| qc4 stayed under the default `keep_runs = 2`, which deletes the run of 0.4 at once | A run that is gone may have been of 0.4, so a branch from another one takes the current run's axes. If they were the same, that costs one kept run, and an unfinished reduced export of the branch must begin again |
+| yb4: the proof was wrong. 0.3 kept the counts of nodes and edges, and on two graphs this version counted the same. Its sketch of the edges differed on the typed one, so that is no use | A night of just that size is held for good, unless the current run has it too |
+
+**What stays of yb4.** Of a run that 0.3 had deleted there is only a hash of its files, so the one safe default would be to hold every night for ever.
+
+**The other replaced tests** of shutting out are as strict. Two in `test_order.py` forged records of 0.3 in a current home. They now upgrade it, and assert the same.
+
+**Outside the package** stay `cluster/upgrades.py`, which starts nodes and so lies above it, and two guards of the ledger that a mend cannot replace without rewriting every checksum of 0.4.
