@@ -1,9 +1,11 @@
 """Nights that the checks misjudge."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from graphquilt import Table
+from support.nights import shuffled
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.runs.chain import Chain
 from tests.runs.test_wrecks_and_sound_changes import (
@@ -12,6 +14,24 @@ from tests.runs.test_wrecks_and_sound_changes import (
     log,
     purchases,
 )
+
+
+@open_bug("kn5")
+def test_a_shuffled_day_of_a_few_large_baskets_is_held(tmp_path):
+    """Each shopper keeps to one group of products, so the 220 rows are enough to tell."""
+
+    def baskets(day, count):
+        random = np.random.default_rng(day)
+        shoppers = random.choice(500, count, replace=False).repeat(20)
+        products = random.integers(20, size=len(shoppers)) * 20 + shoppers % 20
+        return edges(shoppers, products, np.full(len(shoppers), day + 0.5))
+
+    chain, past = Chain(tmp_path), log([300] * 20)
+    sound = pa.concat_tables([past, baskets(20, 30)])
+    assert chain.held([past], [sound]) == [False, False]
+    reason = chain.night(pa.concat_tables([sound, shuffled(baskets(21, 11), share=1)]))
+    with where_it_shows():
+        assert reason
 
 
 @open_bug("ue3")

@@ -1,5 +1,6 @@
 """A night is held if a day that should be kept has gone, if a day comes twice, or if a feed has stopped."""
 
+import tracemalloc
 from itertools import count
 
 import numpy as np
@@ -10,9 +11,11 @@ import pytest
 import graphquilt
 from graphquilt import Table
 from graphquilt.errors import HeldError, UsageError
+from support.inprocess import run
 from support.nights import shuffled
 from tests.earlier_homes import command
 from tests.earlier_releases import Release
+from tests.runs.chain import Chain
 from tests.runs.test_wrecks_and_sound_changes import FIRST_DAY, edges, log, purchases
 
 
@@ -20,10 +23,12 @@ class Shop:
     def __init__(self, home):
         self.home, self.ids, self.last = home, count(), None
 
-    def night(self, *tables, day=None, **options):
+    def night(self, *tables, day=None, hour=None, **options):
         """Why it is held, or an empty string. Its `day` is the last that it has."""
         self.last = f"n{next(self.ids)}"
         date = None if day is None else str(np.datetime64(FIRST_DAY + day, "D"))
+        if hour is not None:
+            date = str(np.datetime64(24 * (FIRST_DAY + day) + hour, "h").astype("M8[m]"))
         try:
             graphquilt.embed(
                 list(tables),
@@ -108,6 +113,59 @@ def test_a_day_of_a_large_log_may_lose_a_few_of_its_pairs_but_not_a_fifth(shop):
     assert not shop.night(rows.filter(draws > 0.04))
 
 
+def test_days_that_each_lose_a_sixth_do_not_explain_each_other(shop):
+    shoppers, products, days = rows_of(range(21), 240)
+    rows = edges(shoppers, products, days)
+    assert not shop.night(rows.filter(days < 20))
+    assert "% of its pairs" in shop.night(rows.filter((days >= 11) | (np.arange(len(days)) % 6 > 0)))
+
+
+def test_a_small_table_beside_hundreds_of_splits_may_not_lose_its_last_hours(tmp_path, monkeypatch):
+    *ends, days = rows_of(range(70), 100)
+    small = edges(*ends, days, relation="returned")
+    large = joined(*[log([0] * 60 + [70] * 10)] * 3)
+    chain = Chain(tmp_path)
+    monkeypatch.setattr("graphquilt.checks.counts._KEYS_OF_ALL_SPLITS", 1 << 11)  # As if they were hundreds.
+    assert not chain.night(large, small)
+    assert "is it an old copy" in chain.night(large, small.filter(days < 69.75))
+
+
+def test_files_that_mix_many_days_get_the_same_verdicts_kept_or_read_again(shop, tmp_path):
+    """The small tasks make several shards, each of which merges the counts of some days."""
+    *ends, days = rows_of(range(41), 120)
+    rows, parts = edges(*ends, days), np.arange(len(days)) % 6
+
+    def night(is_kept, **options):
+        for part in range(6):
+            pq.write_table(rows.filter((parts == part) & is_kept), tmp_path / f"{part}.parquet")
+        return shop.night(*(Table(tmp_path / f"{part}.parquet", feed="web") for part in range(6)), **options)
+
+    shop.home.mkdir()
+    (shop.home / "graphquilt.toml").write_text("[run]\ntask_memory_gib = 0.0003")
+    assert not night(days < 40)
+    wreck = (days < 40) & ((days // 1 != 9) | (parts > 1))
+    for reread in (False, True):
+        assert "has lost 33% of its pairs of relation 'bought' of 2023-12-18" in night(wreck, reread=reread)
+    assert not night((days < 40) | (parts < 2))
+
+
+def test_a_few_nodes_may_be_hubs_of_a_thousand_relations(tmp_path):
+    def graph(today):
+        rows = [edges(*rows_of(range(today), 3), relation="")] * 1000
+        names = pa.array(np.arange(1000).astype(str).repeat(3 * today))
+        return joined(*rows).drop_columns("relation").append_column("relation", names)
+
+    chain = Chain(tmp_path)
+    assert not chain.night(graph(2))
+    spec = chain.latest.spec.model_copy(update={"previous": chain.current.manifest})
+    tracemalloc.start()
+    try:
+        run(spec, chain.blobs, until="number")
+        assert tracemalloc.get_traced_memory()[1] < 100e6
+    finally:
+        tracemalloc.stop()
+
+
 @pytest.mark.parametrize(
     ("keep", "is_held"), [("forever", True), ("14d", True), ("13d", False), ("5d", False)]
 )
@@ -120,6 +178,19 @@ def test_a_day_may_leave_only_once_it_is_older_than_its_tables_keep(shop, keep, 
 def test_a_keep_counts_back_from_the_runs_date_while_the_shop_is_closed(shop):
     assert not shop.night(Table(log([300] * 7), keep="7d"), day=6)
     assert not shop.night(Table(log([0, 0] + [300] * 5), keep="7d"), day=8)
+
+
+@pytest.mark.parametrize("by_day", [False, True])
+def test_hourly_refreshes_may_not_each_lose_the_oldest_day(shop, by_day):
+    *ends, days = rows_of(range(12))
+
+    def refresh(first, hour):
+        rows = edges(*ends, days // 1 if by_day else days).filter((days >= first) & (days < 10 + hour / 24))
+        return shop.night(rows, day=10, hour=hour, incremental=hour > 1)
+
+    assert not any(refresh(*each) for each in [(0, 1), (1, 3)])
+    assert "give the table a keep" in refresh(2, 4)
+    assert not any(refresh(*each) for each in [(1.4, 7), (1.7, 12)] * (not by_day) + [(2, 26)])
 
 
 def test_a_lake_that_goes_by_arrival_rolls_after_one_promotion(shop):

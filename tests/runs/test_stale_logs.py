@@ -120,7 +120,7 @@ class Shop:
         ):
             snapshot = take_snapshot(graph, blobs, "input", InputSettings())
             done = Run(RunSpec(snapshot=snapshot, settings=RunSettings()), blobs)
-            for step in ("parse", "list_labels", "compare_days"):
+            for step in ("parse", "list_labels", "merge_days", "compare_days"):
                 work = partial(labels_that_end, end) if step == "list_labels" else None
                 done.results[step] = [done.perform(step, at, work) for at in range(done.steps[step].tasks)]
         return done

@@ -35,7 +35,8 @@ _FEWEST_OF_A_SPLITS_DAY: Final = 16
 _KEYS_OF_A_NIGHT: Final = 1 << 16
 _KEYS_OF_A_SPLIT: Final = 1 << 18
 _KEYS_OF_ALL_SPLITS: Final = 1 << 20
-"""Of each kind. One task merges them, so a split gives fewer if there are many, which then share each day."""
+_KEYS_OF_ALL_SHARDS: Final = 1 << 18
+"""Of each kind. A split gives fewer if there are many, which then share each day."""
 _ROWS_AT_ONCE: Final = 1 << 19
 _THINNING: Final = 3
 
@@ -85,12 +86,19 @@ class Counts(Columns):
             others=found.sums(self.others),
         )
 
+    def of_a_shard(self, shards: int) -> Self:
+        """Merged, and so small that one task can take those of all the shards. Each has whole days."""
+        return self._within(_KEYS_OF_ALL_SHARDS // shards)
+
     def of_a_night(self) -> Self:
         """Merged, as small as a run keeps them, and in order of relation."""
+        found = self._within(_KEYS_OF_A_NIGHT)
+        return found.take(np.lexsort((found.keys, found.days, found.tables, found.kinds, found.relations)))
+
+    def _within(self, keys: int) -> Self:
         is_head = (self.keys == HEAD) & (self.kinds == PAIRS)
         days, _ = distinct(combined(self.tables[is_head], self.relations[is_head], self.days[is_head]))
-        found = self.merged(_share_out(_KEYS_OF_A_NIGHT, len(days), _FEWEST_OF_A_DAY))
-        return found.take(np.lexsort((found.keys, found.days, found.tables, found.kinds, found.relations)))
+        return self.merged(_share_out(keys, len(days), _FEWEST_OF_A_DAY))
 
     def of_relation(self, name: str) -> Self:
         """These must be in order of relation."""
@@ -161,8 +169,9 @@ def blocks_of(rows: int) -> Iterator[slice]:
     return (slice(first, first + _ROWS_AT_ONCE) for first in range(0, rows, _ROWS_AT_ONCE))
 
 
-def count(blocks: Iterable[Edges], table: int, splits: int = 1) -> Counts:
-    """The counts of one of so many splits."""
+def count(blocks: Iterable[Edges], table: int, splits: int = 1, of_its_table: int = 1) -> Counts:
+    """The counts of one of so many splits. Those of a small table each give more of a day."""
+    fewest = max(_FEWEST_OF_A_DAY // of_its_table, _FEWEST_OF_A_SPLITS_DAY)
     keys = min(_KEYS_OF_ALL_SPLITS >> splits.bit_length(), _KEYS_OF_A_SPLIT)
     found = Counts.empty()
     days = np.empty(0, np.int64)
@@ -170,7 +179,7 @@ def count(blocks: Iterable[Edges], table: int, splits: int = 1) -> Counts:
         of_edges = combined(edges.relations + edges.days)
         firsts, places = distinct(of_edges)
         days = np.union1d(days, of_edges[firsts])
-        most = _share_out(keys, len(days), _FEWEST_OF_A_SPLITS_DAY)
+        most = _share_out(keys, len(days), fewest)
         found = Counts.concatenated([found, *_samples(edges, firsts, places, most)]).merged(most)
     return replace(found, tables=np.full_like(found.tables, table))
 

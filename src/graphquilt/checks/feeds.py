@@ -25,6 +25,9 @@ class Scope(Frozen):
     """The bounds of the input's times, if both were given."""
     fronts: dict[str, dict[int, int]] = Field(default_factory=dict)
     """By relation and table, the day before which the days have left, but perhaps for their late rows."""
+    moves: dict[str, dict[int, int]] = Field(default_factory=dict)
+    """For each of those, the `stated` time of the run that saw the last day leave."""
+    stated: int | None = None
 
     def seconds_since(self, earlier: Self) -> int:
         """On a holiday no edge comes, and only the bounds of a window show that time has passed."""

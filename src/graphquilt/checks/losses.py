@@ -73,8 +73,10 @@ class Relation:
 class Losses:
     """The arrays have a value for each day that the feed had, or for each pair that it sampled."""
 
-    def __init__(self, feed: Feed, before: Samples, tonight: Samples, relation: Relation, front: int) -> None:
-        """The days before the `front` have been seen to leave."""
+    def __init__(
+        self, feed: Feed, before: Samples, tonight: Samples, relation: Relation, front: int, *, is_soon: bool
+    ) -> None:
+        """The days before the `front` have been seen to leave. It `is_soon` if one did only hours ago."""
         self._feed, self._before, self._tonight, self._relation = feed, before, tonight, relation
         self._heads, self._pairs = before.pairs.heads, before.pairs.sampled
         self._end = int(
@@ -84,6 +86,7 @@ class Losses:
         has_history = dated.rows[dated.days < front - _LATEST_DAYS].sum() > _MOST_LEFT_BEHIND * np.median(
             dated.rows
         )
+        self._is_soon = is_soon and self._end - before.pairs.end < DAY // 2
         self._front = 0 if has_history else front
         self._now = tonight.pairs.find(self._pairs)
         self._is_judged = tonight.pairs.covers(self._pairs) & (self._pairs.days != NO_DAY)
@@ -141,7 +144,10 @@ class Losses:
         first = _late_days(rows, gone)
         if first == len(days) or not gone[first]:
             return int(days[first - 1] + 1) * DAY if first else UNDATED
-        horizon = self._first_time(int(days[first])) + self._seconds
+        start = self._first_time(int(days[first]))
+        horizon = start + self._seconds
+        if self._is_soon:  # A lake may roll by the hour, but not if it is dated by the day.
+            horizon = start + DAY // 2 * bool(self._heads.times[self._heads.days == days[first]] > start)
         if len(staying := days[first:][2 * gone[first:] <= rows[first:]]):
             horizon = min(horizon, (int(staying[0]) + 1) * DAY)
         end = self._before.pairs.end
@@ -183,8 +189,9 @@ class Losses:
         is_kept = self._is_judged & (self._pairs.times >= self._horizon)
         is_gone = is_kept & self._is_short & (self._now.rows == 0)
         kept, left = days.by_day(is_kept), days.by_day(is_gone)
-        # If every day loses a few pairs, some small one loses a tenth by chance.
-        usual = kept * _shares(left.sum() - left, kept.sum() - kept).clip(max=_NOTABLE)
+        # If the sound days each lose a few pairs, some small one loses a tenth by chance.
+        is_sound = left < _NOTABLE * kept
+        usual = kept * left[is_sound].sum() / max(kept[is_sound].sum(), 1)
         for place in _worst(_shares(left, kept) * (2 * (np.sqrt(left) - np.sqrt(usual)) > _BEYOND_CHANCE)):
             gone = self._pairs.where(is_gone & (days.places == place))
             is_erased = self._are_erased(gone)

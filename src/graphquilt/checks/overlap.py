@@ -1,6 +1,6 @@
 """Setting one relation's counts against those of the last run."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from typing import Final, NamedTuple, TypeVar
 
@@ -84,12 +84,11 @@ def new_rows(tonight: Night, before: Night) -> Counts:
 class Comparison(NamedTuple):
     overlap: Overlap
     fronts: dict[int, int]
-    """As in `Scope`."""
+    moves: dict[int, int]
+    """Both are as in `Scope`."""
 
 
-def compare(
-    tonight: Night, before: Night, all_feeds: Sequence[Feed], last_fronts: Mapping[int, int]
-) -> Comparison | None:
+def compare(tonight: Night, before: Night, all_feeds: Sequence[Feed], name: str) -> Comparison | None:
     """A row that was believed may be a stray tonight. It is still there, so all of tonight's are searched."""
     before = before.believed()
     if not (feeds := before.feeds_among(all_feeds, before=True)):
@@ -107,12 +106,20 @@ def compare(
     changed: list[LostDay] = []
     repeated: list[RepeatedDay] = []
     fronts: dict[int, int] = {}
+    moves: dict[int, int] = {}
+    stated = tonight.scope.stated or 0
     gone_back = None
     for feed in feeds:
         then, now = before.samples(feed.tables_before), believed.samples(feed.tables)
-        front = min(last_fronts.get(table, 0) for table in feed.tables_before)
-        losses = Losses(feed, then, tonight.samples(feed.tables), relation, front)
-        fronts |= dict.fromkeys(feed.tables, losses.front) if losses.front else {}
+        front, moved = (
+            min(each.get(name, {}).get(table, 0) for table in feed.tables_before)
+            for each in (before.scope.fronts, before.scope.moves)
+        )
+        is_soon = 0 < stated - moved < DAY // 2
+        losses = Losses(feed, then, tonight.samples(feed.tables), relation, front, is_soon=is_soon)
+        if losses.front:
+            fronts |= dict.fromkeys(feed.tables, losses.front)
+            moves |= dict.fromkeys(feed.tables, stated if losses.front > front else moved)
         is_its = np.isin(before.counts.tables, feed.tables_before)
         is_expired[is_its] = losses.have_expired(before.counts.where(is_its))
         newest += losses.lost_newest()
@@ -135,7 +142,7 @@ def compare(
         rewritten=_rewritten(tonight.counts, before.counts, is_expired),
         common=_common_days(believed, before, is_expired),
     )
-    return Comparison(overlap, fronts)
+    return Comparison(overlap, fronts, moves)
 
 
 def _is_known(feed: Feed, tonight: Scope, before: Scope) -> bool:

@@ -13,7 +13,7 @@ from graphquilt.inputs import attributes, parquet, text, values
 from graphquilt.inputs.files import ReadRange
 from graphquilt.inputs.schema import ENDS, as_bad_input, how_to_name
 from graphquilt.inputs.spans import Span, Window
-from graphquilt.inputs.splits import Declared, Excerpt, Snapshot, Split
+from graphquilt.inputs.splits import Declared, Excerpt, Snapshot, listed_split
 from graphquilt.settings import IGNORED, Frozen, InputColumn
 from graphquilt.storage.blobs import Blobs
 
@@ -60,8 +60,7 @@ def read_split(
     blobs: Blobs, snapshot: Snapshot, index: int, *, keeps_undated: bool = False
 ) -> list[CheckedRows]:
     """Read one split. Unusable or changed input raises a `BadInputError` that names its file and column."""
-    [section] = blobs.read_sections([(snapshot.listing, index)])
-    excerpts = Split.model_validate_json(bytes(section)).excerpts
+    excerpts = listed_split(blobs, snapshot, index).excerpts
     return [read_excerpt(blobs, each, keeps_undated=keeps_undated) for each in excerpts]
 
 

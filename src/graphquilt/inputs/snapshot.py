@@ -103,8 +103,12 @@ def take_snapshot(
         pin if file is original else _pin([original], put=None)[0]
         for file, original, pin in zip(files, given, pinned, strict=True)
     ]
+    of_tables = Counter(files[ranges[0].file].table.name for ranges in divided)
     splits = [
-        Split(excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges))
+        Split(
+            excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges),
+            of_its_table=of_tables[files[ranges[0].file].table.name],
+        )
         for ranges in divided
     ]
     copies = list(dict.fromkeys(extent.blob for file in pinned for extent in file.extents))

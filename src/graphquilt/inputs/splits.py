@@ -136,11 +136,13 @@ IDENTITIES = TypeAdapter(list[Identity])
 class Split(Frozen):
     excerpts: tuple[Excerpt, ...]
     """All are of one table."""
+    of_its_table: int = 1
+    """How many splits that has."""
 
     @property
     def identity(self) -> Identity:
         apart = {"settings": {"since", "until"}, "file": {"extents"}}
-        text = self.model_dump_json(exclude={"excerpts": {"__all__": apart}})
+        text = self.model_dump_json(exclude={"excerpts": {"__all__": apart}, "of_its_table": True})
         is_pinned = all(excerpt.file.checksum for excerpt in self.excerpts)
         texts = (excerpt.model_dump_json(exclude=apart).encode() for excerpt in self.excerpts)
         return Identity(
@@ -148,6 +150,11 @@ class Split(Frozen):
             Window.of(self.excerpts[0].settings),
             tuple(map(xxhash.xxh3_64_intdigest, texts)),
         )
+
+
+def listed_split(blobs: Blobs, snapshot: Snapshot, index: int) -> Split:
+    [section] = blobs.read_sections([(snapshot.listing, index)])
+    return Split.model_validate_json(bytes(section))
 
 
 def read_identities(blobs: Blobs, snapshot: Snapshot) -> list[Identity]:

@@ -73,12 +73,13 @@ class Survey:
     def _find_large(self, last: Degrees, known: I64, rows: I32) -> None:
         nodes = _nodes_of_entries(self._degrees)[self._large]
         places = np.flatnonzero(np.isin(nodes, known))
-        before = last.take(rows[np.searchsorted(known, nodes[places])])
-        for place, code, count in zip(
-            places.repeat(before.relation_counts), before.relations, before.edge_counts, strict=True
-        ):
-            if self._last_relations[code] == self._relations[self._degrees.relations[self._large[place]]]:
-                self._large_before[place] = count
+        each_once, of_places = np.unique(rows[np.searchsorted(known, nodes[places])], return_inverse=True)
+        before = last.take(each_once)
+        entries = zip(_nodes_of_entries(before), before.relations, before.edge_counts, strict=True)
+        counts = {(node, self._last_relations[code]): count for node, code, count in entries}
+        for place, node in zip(places, of_places, strict=True):
+            relation = self._relations[self._degrees.relations[self._large[place]]]
+            self._large_before[place] = counts.get((node, relation), 0)
 
     def hubs(self, edges: Mapping[str, int], shard: int) -> dict[str, dict[str, Hub]]:
         """For the relations that have so many `edges`. No other shard gives a hub the same key."""

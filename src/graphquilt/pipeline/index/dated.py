@@ -20,6 +20,7 @@ from graphquilt.pipeline.facts import largest_that_fit, short_name, with_short_n
 from graphquilt.pipeline.history import last_run
 from graphquilt.pipeline.index.foresight import NewRows
 from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
@@ -40,34 +41,44 @@ class Findings(Frozen):
     has_lost_rows: bool
 
 
+class Merged(Outputs):
+    by_split: Cached[Counts]
+    by_table: Counts
+
+
+@step("index", per="shard")
+def merge_days(task: Task, labels: Labels, new: Shuffle[Counts]) -> Merged:
+    """Merge the counts of the shard's days. If each split mixes many days, no one task could hold all."""
+    by_split = new.rows
+    if task.spec.cache:
+        kept = read_columns(task.blobs, Counts, [cache.left_for(task, "merge_days.by_split")])
+        by_split = Counts.concatenated([kept.where(labels.are_live(kept.tables)), by_split])
+    by_table = replace(by_split, tables=labels.tables_of(by_split.tables))
+    return Merged(by_split, by_table.of_a_shard(layout(task.spec).shards))
+
+
 class Compared(Outputs):
     counts: Kept[BlobRef]
-    by_split: Cached[Counts]
     findings: Findings
     new_rows: NewRows
 
 
 @step("index", per="run")
-def compare_days(task: Task, labels: Labels, new: Counts) -> Compared:
+def compare_days(task: Task, labels: Labels, merged: Counts) -> Compared:
     """Find what has become of the last run's dated rows, and keep tonight's counts for the next."""
-    by_split = new
-    if task.spec.cache:
-        kept = read_columns(task.blobs, Counts, [cache.left_for(task, "compare_days.by_split")])
-        by_split = Counts.concatenated([kept.where(labels.are_live(kept.tables)), new])
-    tonight = Night(
-        _scope(task, labels), replace(by_split, tables=labels.tables_of(by_split.tables)).of_a_night()
-    )
+    tonight = Night(_scope(task, labels), merged.of_a_night())
     last = _last_night(task)
     feeds = feeds_of(tonight.scope, (last or tonight).scope)
-    logs, overlaps, fronts, new_ends = {}, {}, {}, [NewRows.empty()]
+    logs, overlaps, fronts, moves, new_ends = {}, {}, {}, {}, [NewRows.empty()]
     most_new = np.clip(_NEW_ROWS // max(len(labels.dated_relations), 1), *_NEW_ROWS_OF_A_RELATION)
     for name in sorted(labels.relations_with_edges, key=lambda name: -labels.relations[name].count):
         ours, theirs = tonight.of_relation(name), last.of_relation(name) if last else None
         if log := log_of(ours, theirs, feeds):
             logs[short_name(name)] = log
-        if theirs and (found := compare(ours, theirs, feeds, theirs.scope.fronts.get(name, {}))):
+        if theirs and (found := compare(ours, theirs, feeds, name)):
             overlaps[short_name(name)] = _with_short_types(found.overlap)
-            fronts[name] = found.fronts
+            if found.fronts:
+                fronts[name], moves[name] = found.fronts, found.moves
         if log and theirs and sum(len(each.sources) for each in new_ends) < _NEW_ROWS:
             rows = new_rows(ours, theirs)
             sources, targets = rows.sources[:most_new], rows.targets[:most_new]
@@ -80,10 +91,10 @@ def compare_days(task: Task, labels: Labels, new: Counts) -> Compared:
         overlaps=_fitting_overlaps(overlaps, sizes),
         has_lost_rows=last is not None and _has_lost_rows(tonight.counts, last.counts, expiries),
     )
-    scope = tonight.scope.model_copy(update={"fronts": {name: each for name, each in fronts.items() if each}})
+    scope = tonight.scope.model_copy(update={"fronts": fronts, "moves": moves})
     [packed] = pack_sections(Shuffle(tonight.counts, np.array([0, len(tonight.counts.keys)])))
     counts = task.blobs.put_sections(task.space, [scope.model_dump_json().encode(), packed])
-    return Compared(counts, by_split, findings, NewRows.concatenated(new_ends))
+    return Compared(counts, findings, NewRows.concatenated(new_ends))
 
 
 def _has_lost_rows(tonight: Counts, before: Counts, expiries: list[Expiry]) -> bool:
@@ -111,6 +122,7 @@ def _scope(task: Task, labels: Labels) -> Scope:
         types=list(labels.types),
         end=labels.period.end,
         now=task.spec.stated or labels.period.now,
+        stated=task.spec.stated,
         window=(snapshot.since, snapshot.until) if snapshot.since and snapshot.until else None,
     )
 

@@ -7,12 +7,12 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from graphquilt.checks.counts import Counts, Edges, blocks_of, count, hashes_of
+from graphquilt.checks.counts import Counts, Edges, blocks_of, combined, count, hashes_of
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.inputs.rows import CheckedRows, by_table, read_split
+from graphquilt.inputs.rows import CheckedRows, by_table, read_excerpt
 from graphquilt.inputs.schema import ENDS
 from graphquilt.inputs.spans import Span
-from graphquilt.inputs.splits import ID_BYTES_PER_SPLIT, Split
+from graphquilt.inputs.splits import ID_BYTES_PER_SPLIT, Split, listed_split
 from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.keys import Keys, hash_ranges
@@ -74,20 +74,23 @@ class Parsed(Outputs):
     labels: SplitLabels
     keys: Shuffle[SplitKeys]
     edges: SplitEdges
-    counts: Counts
+    counts: Shuffle[Counts]
 
 
 @step("index", per="split")
 def parse(task: Task) -> Parsed:
     """Read one split, send each of its distinct keys to the shard that numbers it, and keep its edges."""
-    facts, keys, edges = _read(task, *matching(task).new[task.index])
+    index, origin = matching(task).new[task.index]
+    listed = listed_split(task.blobs, task.spec.snapshot, index)
+    facts, keys, edges = _read(task, listed, origin)
     reserve = Reserve.of(task)
     labels = _with_samples(task, facts, edges, reserve)
     summaries = summarize(edges.as_arcs(), edges.keys, list(facts.relations), task.spec.settings, reserve)
     sent = Shuffle(SplitKeys(**vars(keys.rows), **vars(summaries)), keys.bounds)
-    return Parsed(
-        labels, sent, edges, count(_to_count(facts, edges), facts.origin.number, task.spec.snapshot.splits)
-    )
+    counts = count(_to_count(facts, edges), origin, task.spec.snapshot.splits, listed.of_its_table)
+    shards = layout(task.spec).shards
+    by_day = Shuffle.by(counts, hash_ranges(combined(counts.relations, counts.days), shards), shards)
+    return Parsed(labels, sent, edges, by_day)
 
 
 def _to_count(facts: SplitFacts, edges: SplitEdges) -> Iterator[Edges]:
@@ -112,9 +115,9 @@ class _Read(NamedTuple):
     edges: SplitEdges
 
 
-def _read(task: Task, index: int, origin: int) -> _Read:
-    split = read_split(task.blobs, task.spec.snapshot, index)
-    identity = Split(excerpts=tuple(rows.excerpt for rows in split)).identity
+def _read(task: Task, listed: Split, origin: int) -> _Read:
+    split = [read_excerpt(task.blobs, each) for each in listed.excerpts]
+    identity = listed.identity
     [tally] = by_table(rows.tally for rows in split)
     types = reconcile(_type_uses(split))
     type_names = [use.name for use in types]
