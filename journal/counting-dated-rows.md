@@ -12,7 +12,7 @@ A lost day in the 65th relation passed, and so did a day that was loaded again, 
 | Exact counts, and the 256 lowest pairs of each day | In the same trial it held all 498 wrecks, and none of the sound nights. It was told the window |
 | The same, with three more samples of each day | Chosen. Pairs alone lost what older tests hold: see below |
 
-`parse` counts its split, and one task merges the counts with those of the kept splits. Each sample keeps the keys under a limit, which is halved until few enough are left, so it does not depend on how the rows are divided.
+`parse` counts its split, and each shard merges the counts of some days with those of the kept splits. Each sample keeps the keys under a limit, which is halved until few enough are left, so it does not depend on how the rows are divided.
 
 | The sample of | Shows |
 |---|---|
@@ -35,7 +35,7 @@ A lost day in the 65th relation passed, and so did a day that was loaded again, 
 - The first sampler looked for distinct keys among all the rows, and took 2.0 µs a row on a busy machine. Lowering the limits on every third key first took that to 0.5, for 500,000 rows of one day and three relations. Only new splits pay it.
 - One sample for the events of both ends missed 16 replaced ids of 800 in four shapes. Each end now has its own.
 - A night of `synth --lake` was held on a dozen or so new rows of its smallest relation. A verdict now takes 20 rows, as it did before, and the spread that earlier nights had.
-- `synth --times` replaces a few per cent of every day's pairs each night, so one small day lost 16% by chance. A day's loss must now stand out from those of the feed's other days.
+- `synth --times` replaces a few per cent of every day's pairs each night, so one small day lost 16% by chance. A day's loss must now stand out from those of the feed's days that lost under a tenth.
 - A placeholder date in 2099 made a table seem to have moved on by decades, so that an old copy passed as expired.
 
 ## Sound nights
@@ -53,7 +53,7 @@ The others had under 12 known customers, but for one that kept a third of its le
 
 ## Tests that were replaced
 
-Every night that a test held is still held. These sound nights now need their declaration, which each test gives:
+Every night that a test held is still held, but for the corrected zone below. These sound nights now need their declaration, which each test gives:
 
 | Test | Now |
 |---|---|
@@ -77,3 +77,23 @@ The others that changed:
 - The random logs of `test_lost_rows.py` have no habits, so it turns the check of recall off.
 - Tests that shrank the sample to 100 to 4,000 rows of a relation now shrink it to 256 keys of a day, or 512 in `test_every_shape.py`.
 - The expected failures of the eleven ids are in `test_dated_days.py`. Those of ze6 and qd6 declare their feed: undeclared, they have the same rows as a stopped feed.
+
+## Tried by an outside test
+
+These got the right verdict: unnamed tables that change places while they roll, missed nights, a table that is dropped, a lost and a shuffled day under `--forget`, and every day losing a third of its rows.
+`keep`, `--window` and `kind = "state"` each settled the night whose reason named them. These were wrong:
+
+| Found | Now |
+|---|---|
+| One task held every split's counts. A split that mixes a year of four relations has 108,000, so 1,000 such splits would take 9 GB | Each shard merges some days. The merged counts still grow with the number of days, tables and relations |
+| Beside hundreds of splits a small table had at most 16 pairs of a day, so it could lose its last six hours unseen | A table's own splits share 512 |
+| Eleven days that each lost a sixth explained each other's losses | Only days that lost under a tenth say what is usual |
+| One day could leave in every run, so hourly refreshes could drain a lake | If runs have dates, no second day leaves within twelve hours. Without dates that is also a closed shop, and passes |
+| The second night of 69 nodes that are hubs of 2,500 relations took over 10 GB, in code that 0.5 had too | It takes 0.5 GB, and a lost day in the last relation is held |
+
+**The proof for kn5 fails.** It said that a shuffled day of under a dozen known customers may be a sound one. So may any shuffled day, and the question is how likely that is.
+Eleven customers with twenty rows each, who have always kept to one group of twenty, are enough to tell, and passed. The check counts sources and not rows. kn5 is a known issue again.
+
+**The replaced tests.** The scenes of the five files of wrecks were compared with those of 0.5. No bad night was dropped, and those that need a `keep` are judged with it as strictly.
+One night that was held now passes, and its scene was changed: a log that is dated by the day, all of whose times move within their day. That follows from mending ze5.
+The successor of the test of the sample's size no longer bounds what the splits send, which is how the first finding got by.
