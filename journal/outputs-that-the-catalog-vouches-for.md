@@ -71,7 +71,9 @@ What stays, and why:
 
 - A writer that only a lost catalog knew. Nothing that is left names its place.
 - A late upload, after a wrong `--abandon` or into another home's export. Only the place is shared, and emptying it erases any note there. The next export then loses its `_SUCCESS`, unless the late writer dies just then.
-- In a store that will not copy, a paused worker's `_SUCCESS` can land in a reused place after another worker has finished its task. Refusing every such place for good would end that, and with it every fixed place in such a store. That was not done, so this one is a choice.
+- In a store that will not copy, a paused worker's `_SUCCESS` can land in a reused place after another worker has finished its task. Refusing every such place for good would end that, and with it every fixed place in such a store. That was not done, so this one is a choice, and it is the known issue ot1. A mark that is never given to a second worker would end it too, but then one dead worker would stop the export until `--abandon`.
 - A reader's export to a bucket waits for the catalog, which 0.5 did not. Only the catalog knows of a recorded upload, so waiting is the safe default.
 
 The replaced tests are as strict as the old ones. The five without a successor tried only the code that listed uploads. The interleaver still stops before every operation on the place.
+
+**A second reader checked** the successor of `test_a_client_that_cannot_be_recorded_uploads_no_file_that_is_too_large_to_copy`. It keeps the promise that no other export gets the place, but nothing tried a client that cannot leave the note either. `test_a_client_that_can_leave_neither_a_record_nor_a_note_uploads_no_file_that_is_too_large_to_copy` now has the old assertion.

@@ -185,6 +185,21 @@ def test_a_client_that_may_only_read_exports_a_file_that_is_too_large_to_copy_an
     runs["a"].export(named, format="npy")
 
 
+def test_a_client_that_can_leave_neither_a_record_nor_a_note_uploads_no_file_that_is_too_large_to_copy(
+    runs, named, large_files, monkeypatch
+):
+    def write_if_absent(place, name, content, write=places.Bucket.write_if_absent):
+        if place.name != named:
+            raise places.OutOfReachError("it was refused")
+        write(place, name, content)
+
+    monkeypatch.setattr(Outputs, "put", Mock(side_effect=AccessDeniedError("a reader may only read")))
+    monkeypatch.setattr(places.Bucket, "write_if_absent", write_if_absent)
+    with pytest.raises(UsageError, match="or to change the catalog"):
+        runs["a"].export(named, format="npy")
+    assert not {"_SUCCESS", "product/vectors.npy"} & visible(named).keys()
+
+
 @pytest.mark.parametrize("meanwhile", ["nothing", "it is stopped", "it is repeated"])
 def test_in_a_store_that_will_not_copy_only_the_users_word_frees_a_place_whose_mark_is_on_its_way(
     runs, s3_url, monkeypatch, meanwhile
