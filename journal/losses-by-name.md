@@ -87,3 +87,5 @@ Each scene was run once on real processes, with a graph of 40,000 edges.
 | The four tests with no successor | They asked only that a loss be inferred, or that the list of starts be cheap. The issue forbids the first, and the list has gone |
 
 `test_cancel_frees_what_a_killed_driver_has_parked` now expects exit 1, since its workers have left with their disks. It asserts the same of the home.
+
+**A second reader checked those three changes.** The margin's test is stricter: it takes 73,705 bytes where it took 70,000, and the overdraft was mended in the source. The parked driver's exit 1 is the new rule, and that test now also wants exit 0 with `--machines-gone`. The checker for Dask and Ray was too lax, since a past fault of the bucket alone excused scratch. It no longer does, and forged records try both sides.

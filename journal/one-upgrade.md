@@ -50,3 +50,5 @@ It gave ten commands of the real 0.5, `restore` and `adopt` among them, to a fol
 **The other replaced tests** of shutting out are as strict. Two in `test_order.py` forged records of 0.3 in a current home. They now upgrade it, and assert the same.
 
 **Outside the package** stay `cluster/upgrades.py`, which starts nodes and so lies above it, and two guards of the ledger that a mend cannot replace without rewriting every checksum of 0.4.
+
+**A second reader checked** the new tests of projections, which are stricter. They had dropped one assertion, that all runs of late 0.4 have one projection, and it is back.

@@ -79,3 +79,5 @@ A home of 0.4 was backed up before its upgrade, and restored whole. A cut copy o
 **Refusing a home without its note is right.** A second note would keep it open, but would also pass a copy that lacks a rollback and one of the notes. The price is a command, and in a bucket a spare of each blob.
 
 **The replaced tests are as strict,** with one exception that the rule implies: an unreadable note now stops an opening. The deletion's test waits longer for a store, but asserts more, and what it proves does not rest on that wait.
+
+**A second reader checked** that `test_backups.py` may upgrade its home once per process. Each test still gets a copy of its own, from the real command, and no assertion or limit changed. `test_late_deletions.py` lost only a line that hid the failure of a first removal.

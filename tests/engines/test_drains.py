@@ -133,3 +133,4 @@ def test_cancel_frees_what_a_killed_driver_has_parked(cli, dask):
         cli.finish(driver, -signal.SIGKILL)
         assert "may have its scratch" in " ".join(cli.call("cancel", "a", expect=1).split())
         assert not parked & blobs.spaces()
+        cli.call("cancel", "a", "--machines-gone")

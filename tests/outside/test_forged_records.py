@@ -71,6 +71,14 @@ def wrong_table(h):
     add(h, "table", request={"run": NIGHT}, answer="wrong")
 
 
+def scratch_is_left(h, after_a_fault_of=None):
+    new_run(h, "cancelled")
+    if after_a_fault_of:
+        healed = h.finish["end"] + 1003
+        add(h, "fault", 2, name="kill", node=after_a_fault_of, healed=healed, got_through=True)
+    add(h, "cancel", 500, request={"run": "x"}, exit=1, output="may have its scratch")
+
+
 FORGERIES = {
     "nodes and degrees are the window's": [
         lambda h: h.truth[NIGHT]["input"].update(degrees="other"),
@@ -118,7 +126,11 @@ FORGERIES = {
         lambda h: add(h, "promote", request={"run": NIGHT}, marked=[]),
         lambda h: add(h, "table", marked=[]),
     ],
-    "commands succeed": [lambda h: add(h, "verify", exit=1)],
+    "commands succeed": [
+        lambda h: add(h, "verify", exit=1),
+        scratch_is_left,
+        lambda h: scratch_is_left(h, "bucket"),
+    ],
     "Q69 cancel": [lambda h: add(h, "cancel", request={"run": NIGHT})],
     "no mark after a rollback": [mark_after_a_rollback],
     "tracebacks": [lambda h: add(h, "verify", output="Traceback (most recent call last):")],
@@ -147,6 +159,11 @@ def rule_of(words):
 
 def test_the_true_record_breaks_no_rule(record):
     assert broken(record) == {}
+
+
+def test_cancel_may_name_scratch_once_a_worker_has_failed(record):
+    scratch_is_left(record, "w0")
+    assert rule_of("commands succeed") not in broken(record)
 
 
 def test_every_rule_has_a_forgery():

@@ -222,6 +222,7 @@ def test_runs_that_had_one_projection_all_along_are_left_as_they_are(release_0_5
     given(release_0_5, home, *export)
     (tmp_path / "out/_SUCCESS").unlink()
     command(home, "upgrade")
+    assert all(np.array_equal(projection(home, run_id), projection(home)) for run_id in earlier_homes.RUNS)
     command(home, *export)
     command(home, "export", tmp_path / "changes", "--dimensions", 32, "--changed-since", "night")
     assert (tmp_path / "out/_SUCCESS").exists() and (tmp_path / "changes/_SUCCESS").exists()

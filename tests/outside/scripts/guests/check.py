@@ -156,7 +156,7 @@ def commands(h):
     for e in h.of("cancel", "promote", "rollback", "table", "changes", "backup", "verify"):
         # A machine that failed while the run lasted may have kept its scratch.
         left = e["exit"] == 1 and "may have its scratch" in " ".join(e["output"].split()) and any(
-            f["start"] < e["end"] and h.asked[e["request"]["run"]]["at"] < f["healed"] for f in h.faults)
+            f["node"] != "bucket" and f["start"] < e["end"] and h.asked[e["request"]["run"]]["at"] < f["healed"] for f in h.faults)
         if e["exit"] != 0 and not e["signalled"] and not left and not (e["exit"] == 2 and e["kind"] == "cancel" or e["exit"] == 1 and h.no_bucket(e)):
             h.bad("Q8 Q122 Q130 Q140 commands succeed", e["end"], f"{e['kind']} exited {e['exit']}: {e['output'][-300:]!r}")
         if e["kind"] == "cancel" and (e["exit"] == 0 or left) and (h.first(e["request"]["run"], "published", "held") < math.inf or h.last(e["request"]["run"], "running") > e["end"]):
