@@ -97,3 +97,6 @@ Eleven customers with twenty rows each, who have always kept to one group of twe
 **The replaced tests.** The scenes of the five files of wrecks were compared with those of 0.5. No bad night was dropped, and those that need a `keep` are judged with it as strictly.
 One night that was held now passes, and its scene was changed: a log that is dated by the day, all of whose times move within their day. That follows from mending ze5.
 The successor of the test of the sample's size no longer bounds what the splits send, which is how the first finding got by.
+
+**Sound nights.** Before these changes, `python -m benchmarks lake --edges 5e4 --nights 60` held 0 of 61 nights. After them, three nights and a refresh of that lake with a window passed, and so did four nights of `synth --times`.
+The sixty nights and the real logs were not run again.
