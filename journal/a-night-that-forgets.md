@@ -75,10 +75,37 @@ Those of the very next night, in `tests/pipeline/test_erasure.py`, are as they w
 Two plain windows could make a night due for nothing: one that rolled on a dated day with no rows, and the first roll of one of two unnamed tables that began together. Both are mended.
 
 **The proofs.** "Nothing can tell the oldest rows from expiry" held only with no declaration, and within the pace of time. That stays, with the 45 minutes at a window's start: a night later those rows would have expired, and left the same trace.
-A hash that collides at both ends stays too, as any doubt about a gain would make every growing graph forget. For dated rows between two busy nodes that both gain on that day, **there is a fix, and it is not built:** stamps that are spread over the shards by the hash of the pair. Finer stamps at the node would swamp a giant's shard.
+A hash that collides at both ends stays too, as any doubt about a gain would make every growing graph forget. For rows between two busy nodes that both gain, there is a fix, and [it is not built](#still-open-rows-between-busy-nodes).
 
 **What held.** A forgetting night gave one digest alone after a kill and a retry, and on a cluster that lost a worker. After two rollbacks, to before the erasure, the next night forgot, and so did one after a restore.
 Exports of changes have every row across it, and reduced ones keep their axes. A lost day, shuffled targets, a repeated day, permuted ids and doubled rows each held it, and a drift over the limit did not.
 Ten nights of `synth --lake --edges 1e5` became due with night 8's erasure and no sooner. Online Retail, rolling by 20 days over Christmas with dates and no window, made nothing due. A refresh that becomes a full night does forget, which the docs now say.
 
 **The ported tests** have the scenes and the limits of ni13 and ni14. Their home loosened three checks for all three nights, where only the erasure needs that. The night that is due now passes the usual ones.
+
+## Still open: rows between busy nodes
+
+This is ue5. We erased the one row between two nodes, through `embed`, once for each line:
+
+| Times | Each node's other rows of that relation | A night became due |
+|---|---|---|
+| All on one day | 1,100, and no gain | Yes |
+| All on one day | 900, then 910 | Yes |
+| All on one day | 1,100, then 1,110 | **No** |
+| None | 1,100, then 1,110 | Yes |
+| None | 10,000, then 14,000 | **No** |
+
+The two mends below were weighed on paper only.
+
+**Keeping 10 bits of the hash within each day** is a change of one line, and no mend. So many gains hide a loss at one end with a chance of 1 − exp(−gains / 1,024), which is 98% at 4,000: that is the table's last line.
+It would also let each split send a giant's shard 1,024 entries for every relation and day, where it now sends one.
+
+**Stamps by pair** would mend it, since no shard's load then depends on a degree:
+
+- `parse` and `survey_kept` send each row once, to the shard of its pair's hash, as a relation, a slot and some bits of that hash. A split cannot know which nodes are busy, so it sends all its rows.
+- The hash's leading bits choose the shard, as a key's do, so that two runs with different numbers of shards can be compared. Enough bits follow that a gain seldom meets a loss, however many rows there are.
+- The shard sorts and publishes its stamps, and tests that last night's lie among them, but for the slots of `Reach.expired_since`. So a rolling window and late rows still make nothing due.
+- These should replace the counts at the nodes, whose flags are today only summed. That is one entry for each row instead of up to two, and a node that has gone needs no case of its own.
+- A last run without such stamps counts as having lost rows, as one of 0.5 does.
+
+It takes a new shuffle, a new section of the published run, and new figures for a shard's memory and for `plan`.

@@ -1,22 +1,28 @@
 """Erasures that make no night that forgets due."""
 
 import numpy as np
+import pytest
 
 from support.shapes import edge_table
 from tests.known_bugs.expected import open_bug, where_it_shows
-from tests.runs.test_forgetting import FIRST, NODES, ORDINARY, Shop, log
+from tests.runs.test_forgetting import NODES, ORDINARY, Shop, day, log
 
 
 @open_bug("ue5")
-def test_a_dated_row_between_busy_nodes_is_noticed_though_both_gain_on_its_day(tmp_path):
+@pytest.mark.parametrize(
+    ("is_dated", "before", "after"), [(True, 1100, 1110), (False, 10_000, 14_000)], ids=["dated", "undated"]
+)
+def test_an_erasure_between_busy_nodes_is_noticed_though_both_gain(tmp_path, is_dated, before, after):
     def night(number, fans, *more):
-        ends = np.hstack([np.stack([NODES + np.arange(2 * fans), np.arange(2 * fans) % 2]), *more])
-        times = np.full(ends.shape[1], np.datetime64(FIRST, "s") + 5 * 86_400)
-        return shop.night(number, log(0, number), edge_table(*ends, time=times, relation="likes"))
+        """Nodes 0 and 1 each have so many fans."""
+        people = np.arange(2 * fans)
+        ends = np.hstack([np.stack([NODES + people, people % 2]), *more])
+        times = {"time": np.full(ends.shape[1], np.datetime64(day(5), "s"))} if is_dated else {}
+        return shop.night(number, log(0, number), edge_table(*ends, relation="likes", **times))
 
     shop = Shop(tmp_path)
-    assert night(8, 1100, [[0], [1]]) == ORDINARY
-    forgot, due = night(9, 1110)
+    assert night(8, before, [[0], [1]]) == ORDINARY
+    forgot, due = night(9, after)
     assert not forgot
     with where_it_shows():
         assert due == 39
