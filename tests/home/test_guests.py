@@ -376,7 +376,7 @@ def test_a_scratch_folder_that_another_user_could_have_prepared_is_passed_over(t
 def test_a_deposed_driver_commits_no_rosters(tmp_path, monkeypatch):
     home = Home(tmp_path / "home")
     catalog = home.catalog()
-    monkeypatch.setattr("graphquilt.driver.guest._connect", Mock())
+    monkeypatch.setattr("graphquilt.driver.guest._connect", lambda *_, **__: Mock(machines=dict))
     with closing(
         caller.Caller(home, Ledger(catalog), home.blobs(), print, run_id="a", scheduler="x")
     ) as first:

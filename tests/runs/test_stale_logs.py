@@ -101,7 +101,7 @@ class Shop:
         """What a table has that is loaded once a day."""
         return log.between(int(day) - self.window, int(day))
 
-    def compared(self, now, tables, blobs, last_sample=None):
+    def compared(self, now, tables, blobs, last=None):
         """A run as far as "compare_days". Only a part of a log's rows is sampled, as in a large one."""
         undated = Feed(np.arange(self.placeholders) % 100, np.full(self.placeholders, self.placeholder))
         named = [("clicked", self.clicks.between(0, now)), ("bought", tables[0] + undated)]
@@ -116,7 +116,12 @@ class Shop:
         with (
             patch("graphquilt.inputs.splits.split_rows", lambda rows: rows // self.splits + 1),
             patch("graphquilt.checks.counts._MOST_OF_A_DAY", 256),
-            patch.object(dated, "_last_blob", lambda _: last_sample),
+            patch.object(
+                dated, "_last_blob", lambda _: last and last.results["compare_days"][0].blobs["counts"]
+            ),
+            patch.object(
+                dated, "last_run", lambda _: last.output("list_labels", 0, "labels")
+            ),  # For its reach.
         ):
             snapshot = take_snapshot(graph, blobs, "input", InputSettings())
             done = Run(RunSpec(snapshot=snapshot, settings=RunSettings()), blobs)
@@ -130,8 +135,8 @@ class Shop:
         last = TODAY + 0.99 - self.random.random() / self.runs_a_day * 0.9
         with tempfile.TemporaryDirectory() as folder:
             blobs = FolderBlobs(folder)
-            sample = self.compared(last, usual(last), blobs).results["compare_days"][0].blobs["counts"]
-            done = self.compared(last + 1 / self.runs_a_day, tonight, blobs, sample)
+            before = self.compared(last, usual(last), blobs)
+            done = self.compared(last + 1 / self.runs_a_day, tonight, blobs, before)
             overlaps = done.output("compare_days", 0, "findings").overlaps
         counts = Census(nodes={}, edges={"clicked": 1, "bought": 1})
         ours = counts.model_copy(update={"overlaps": overlaps})
