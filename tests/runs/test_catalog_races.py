@@ -13,6 +13,7 @@ from graphquilt.runs.records import Progress, RunOptions
 from graphquilt.runs.retention import clean_up
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.catalog.folder_catalog import FolderCatalog
+from graphquilt.storage.catalog.ownership import catalog_identity
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.driver.simulation import Simulation
 
@@ -27,8 +28,9 @@ def ledger(tmp_path):
 
 
 @pytest.fixture
-def blobs(tmp_path):
-    return FolderBlobs(tmp_path / "blobs")
+def blobs(tmp_path, ledger):
+    identity = catalog_identity(ledger.catalog)
+    return FolderBlobs(tmp_path / "blobs", lambda: identity)
 
 
 @pytest.fixture
