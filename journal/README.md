@@ -182,6 +182,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The cold review](the-cold-review.md) | A stranger's verdict and six conditions; the driver's state and words; what we declined |
 | [The tests after the new engine](tests-after-the-new-engine.md) | Which tests went, what took their place, and what the restored ones found |
 | [A reference, and tests that notice](tests-that-notice.md) | The method in plain NumPy beside the pipeline; mutations; the quick tests |
+| [A quicker CI](a-quicker-ci.md) | A shared fork server; which tests still know the steps |
 | [Plainer storage, runs and nodes](plainer-storage-and-runs.md) | What could be deleted there, and why the rest stays |
 | [Deploying](deploying.md) | The image, the examples and the alerts; the oldest Dask and Ray |
 | [Docs that run](docs-that-run.md) | The guides and what they found; the site; a report without matplotlib |

@@ -89,3 +89,11 @@ Each scene was run once on real processes, with a graph of 40,000 edges.
 `test_cancel_frees_what_a_killed_driver_has_parked` now expects exit 1, since its workers have left with their disks. It asserts the same of the home.
 
 **A second reader checked those three changes.** The margin's test is stricter: it takes 73,705 bytes where it took 70,000, and the overdraft was mended in the source. The parked driver's exit 1 is the new rule, and that test now also wants exit 0 with `--machines-gone`. The checker for Dask and Ray was too lax, since a past fault of the bucket alone excused scratch. It no longer does, and forged records try both sides.
+
+## `verify` after a short pause
+
+The zones' fault test failed once with three copies. A zone was paused for 8 s, a blob went to three stores in the two other zones, and a `verify` that began 4 s after
+the pause called the home unsound. The leader had moved the copy 2 s after that `verify` ended. With two copies a pause had left nothing to repair.
+
+Counting two zones as enough would hide a blob that cannot outlast a zone and one more disk, and excusing it in the checker would ease the test. So `verify` now gives the leader up to 20 s,
+if every store answers and a blob is saved but lacks an extra copy. It then reads that blob's copies again, and still exits 0 only if all are there.

@@ -7,7 +7,7 @@ import pytest
 
 from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import UnavailableError
-from graphquilt.runs import unknown
+from graphquilt.runs import copies, unknown
 from graphquilt.storage.transport import surplus
 from graphquilt.storage.transport.survey import survey as real_survey
 from support.services import NODE, Stores, eventually, flip_byte
@@ -140,3 +140,22 @@ def test_a_full_disks_copies_are_moved_if_another_has_room(four):
     assert blobs.is_cramped()
     eventually(lambda: blobs.trim(refs, lambda: True) or not blobs.is_cramped())
     assert counts(four, refs) == {3}
+
+
+@pytest.mark.parametrize("is_repaired", [True, False])
+def test_verify_gives_the_leader_a_moment_to_make_a_third_copy(four, monkeypatch, is_repaired):
+    """As after a store's short pause, when nothing is wrong that anyone must see to."""
+    for node in four.nodes[:2]:
+        node.kill()
+    with closing(client(four, "", 3)) as blobs:
+        refs = put_some(blobs)
+    restart(four.nodes[:2])
+    with closing(client(four, "", 3)) as blobs:
+
+        def meanwhile(_seconds):
+            clock.monotonic.return_value += 1
+            if is_repaired and clock.monotonic() == 5:
+                blobs.repair(refs, deep=False)
+
+        monkeypatch.setattr(copies, "time", clock := Mock(sleep=meanwhile, monotonic=Mock(return_value=0)))
+        assert len(copies._problems(blobs, refs, absent=())) == (0 if is_repaired else len(refs))

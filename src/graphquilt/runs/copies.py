@@ -1,5 +1,6 @@
 """Checks that blobs have all their copies, and finds out what is lost."""
 
+import time
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from functools import partial
@@ -20,6 +21,7 @@ from graphquilt.storage.formats import copies_wanted, fewest_copies
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
+_REPAIR_WAIT_SECONDS: Final = 20.0
 SNAPSHOT_LOST: Final = "It is of the snapshot, which repeating the command puts back"
 _MOST_LOST_BLOBS: Final = 2000
 """The catalog could not hold a much longer list."""
@@ -163,8 +165,13 @@ def remarks(ledger: Ledger, blobs: Blobs, absent: Collection[str] = ()) -> list[
 
 def _problems(blobs: Blobs, refs: list[BlobRef], absent: Collection[str]) -> list[tuple[BlobRef, str]]:
     examined = dict(zip(refs, blobs.examine(refs, without=absent), strict=True))
-    short = [ref for ref in examined if examined[ref].sound < copies_wanted(ref.space, blobs.copies)]
-    crowded = blobs.crowded_zones(short, absent)
+
+    def short() -> list[BlobRef]:
+        return [ref for ref in examined if examined[ref].sound < copies_wanted(ref.space, blobs.copies)]
+
+    if not absent and (mended := _await_extra_copies(blobs, short())):
+        examined.update(zip(mended, blobs.examine(mended), strict=True))
+    crowded = blobs.crowded_zones(short(), absent)
     problems = []
     for ref, (sound, corrupt) in examined.items():
         name = name_of(ref)
@@ -175,6 +182,18 @@ def _problems(blobs: Blobs, refs: list[BlobRef], absent: Collection[str]) -> lis
         if corrupt:
             problems.append((ref, f"{name} has a corrupt copy"))
     return problems
+
+
+def _await_extra_copies(blobs: Blobs, short: list[BlobRef]) -> list[BlobRef]:
+    """A write goes on without a slow store, and the leader soon makes up for it. Returns the mended ones."""
+    if not short or blobs.copies == fewest_copies(blobs.copies):
+        return []
+    deadline = time.monotonic() + _REPAIR_WAIT_SECONDS
+    lacking = short
+    while lacking and len(blobs.unsaved(lacking)) < len(lacking) and time.monotonic() < deadline:
+        time.sleep(1)
+        lacking = short_of_copies(blobs, lacking)
+    return sorted(set(short).difference(lacking))
 
 
 def short_of_copies(blobs: Blobs, refs: list[BlobRef], *, quick: bool = False) -> list[BlobRef]:
