@@ -13,9 +13,10 @@ The whole suite is bound by the processors, at over 300 CPU minutes, so more tes
 |---|---|
 | Each test process forks its runs' fork servers from one that has loaded the pipeline | Saves those 2.7 s on each run by `embed` or `CliRunner`. A run in a process of its own still pays them. The tests of processes and faults do not share |
 | 16 test processes on 32 cores | Most cluster tests wait more than they compute |
-| Each test process is a session | Linux shares the cores between sessions. Tasks have the lowest priority, so in one session any other test starved them |
+| Each test process calls `setsid` | Linux then gives each an equal share of the cores. Tasks have the lowest priority, so before that any other test starved them |
 
-The three were not timed apart, and new tests came at the same time.
+The three were not timed apart, and about 260 tests came at the same time. One whole run then took 25 min 43 s, with a few other jobs on the machine, so **the aim is not met**.
+The clusters' tests took 6,300 of its 22,000 test seconds, and came last, when sixteen clusters at once filled the cores. Starting their processes more cheaply is the next thing to try.
 
 ## What failed, or was not done
 
