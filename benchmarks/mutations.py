@@ -171,7 +171,7 @@ MUTATIONS = {
     "a changed node starts where it was": Mutation(
         before="np.where(self.changed, np.int32(NEW), self.rows)",
         after="self.rows",
-        tests="pipeline/test_incremental.py::test_a_node_that_loses_its_edges_keeps_no_trace_of_them",
+        tests="pipeline/test_changes.py::test_a_node_that_loses_its_edges_keeps_no_trace_of_them",
     ),
     "held-out edges are trained on": Mutation(
         before="labels.reserve.unseen)] = 0",

@@ -159,7 +159,7 @@ class Run:
     def leave_cache(self) -> BlobRef | None:
         """What `prepare` takes, for a next night with the same shards and settings."""
         return write_index(
-            self.blobs, "cache", self.spec, [(step, self.results[name]) for name, step in self.steps.items()]
+            self.blobs, "cache", [(step, self.results[name]) for name, step in self.steps.items()]
         )
 
     def published(self) -> Published:

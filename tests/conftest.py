@@ -45,7 +45,7 @@ SLOW_AMONG_THE_QUICK = {
     "pipeline/test_drift.py",
     "pipeline/test_frame_in_pieces.py",
     "pipeline/test_hubs.py",
-    "pipeline/test_incremental.py",
+    "pipeline/test_changes.py",
     "pipeline/test_kept_cut.py",
     "pipeline/test_nights.py",
     "pipeline/test_odd_input.py",

@@ -30,8 +30,8 @@ def test_no_night_goes_back_beyond_its_last_checkpoint(tmp_path, monkeypatch):
     monkeypatch.setattr(retention, "clean_up", lambda *_, **__: None)  # It deletes the receipts.
     ends = np.random.default_rng(0).integers(0, 50, (2, 20_000)) + np.arange(20_000) % 20 * 50
     edges = pa.table({"src": ends[0], "dst": ends[1]})
-    for night in ("fresh", "continued", "refresh"):
-        options = {"partitions": 2, "workers": 2, "incremental": night == "refresh"}
+    for night in ("fresh", "continued"):
+        options = {"partitions": 2, "workers": 2}
         graphquilt.embed(edges, home=tmp_path, run_id=night, **options).close()
         with closing(Home(tmp_path).catalog()) as catalog:
             run = Ledger(catalog).run(night)

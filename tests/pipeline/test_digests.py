@@ -13,26 +13,24 @@ from support.shapes import communities, edge_table, star, write_graph
 
 PINNED = Path(__file__).with_name("digests.json")
 HOW_TO_PIN = (
-    "If the change is meant, raise CODE_VERSION in src/graphquilt/pipeline/plan.py, "
+    "If the change is meant, raise CODE_VERSION in src/graphquilt/pipeline/plan/__init__.py, "
     "and run `python -m tests.pipeline.test_digests` to pin the new digests."
 )
 
 
 def digests(folder: Path) -> dict[str, str]:
-    """Of a fresh run, the next night's, and an incremental one. Each has a few more edges and nodes.
+    """Of a fresh run, and of the next two nights. Each has a few more edges and nodes.
 
     Last comes a fresh run of a graph without times, in many partitions and shards.
     """
     edges = np.hstack([communities(2000), star(2100)])
     times = np.arange(edges.shape[1]).astype("datetime64[m]").astype("datetime64[s]")
     found, previous = {"code_version": CODE_VERSION}, None
-    for night, count in {"fresh": -150, "continued": -80, "incremental": None}.items():
+    for night, count in {"fresh": -150, "continued": -80, "third": None}.items():
         graph = write_graph(
             folder / night, edge_table(edges[0, :count], edges[1, :count], time=times[:count])
         )
-        continuation = "incremental" if night == "incremental" else "full"
-        done = run(*prepare(graph, folder / "blobs", previous, continuation, partitions=4))
-        assert done.spec.continuation == continuation
+        done = run(*prepare(graph, folder / "blobs", previous, partitions=4))
         [found[night]] = done.facts("write_manifest", "digest")
         previous = done.manifest
 

@@ -24,15 +24,11 @@ NIGHTS_A_RUN = 5
 """A month takes only six runs if each meets five nights' changes, which is also harder for them."""
 
 
-def embed(folder, night, last=None, partitions=4, continuation="full", seed=0):
+def embed(folder, night, last=None, partitions=4, seed=0):
     graph = folder / f"graph-{night}"
     if not graph.exists():
         write_graph(graph, Recipe(edges=400_000, night=night, rings=20), threads=1)
-    return run(
-        *prepare(
-            graph, folder / "blobs", last and last.manifest, continuation, partitions=partitions, seed=seed
-        )
-    )
+    return run(*prepare(graph, folder / "blobs", last and last.manifest, partitions=partitions, seed=seed))
 
 
 @pytest.fixture(scope="module")
@@ -40,22 +36,17 @@ def folder(tmp_path_factory):
     return tmp_path_factory.mktemp("drift")
 
 
-@pytest.fixture(scope="module", params=["full", "incremental"])
-def continuation(request):
-    return request.param
-
-
 @pytest.fixture(scope="module")
-def month(folder, continuation):
+def month(folder):
     runs = [embed(folder, 0)]
     for night in range(NIGHTS_A_RUN, 31, NIGHTS_A_RUN):
-        runs.append(embed(folder, night, runs[-1], continuation=continuation))
+        runs.append(embed(folder, night, runs[-1]))
     return runs
 
 
-def test_no_sound_night_is_held_replanned_or_retrained_and_the_space_stays_put(month, continuation):
+def test_no_sound_night_is_held_replanned_or_retrained_and_the_space_stays_put(month):
     for last, tonight in pairwise(month):
-        night = health(last, tonight, continuation)
+        night = health(last, tonight)
         assert night["trouble"] == ""
         assert night["cosine"] >= 0.9
 
@@ -75,7 +66,7 @@ def test_a_ring_member_is_nearest_to_its_fellows_fresh_and_after_a_month(folder,
         assert ring_recall(folder / "graph-0", done.published(), node_type) >= least
 
 
-def test_a_ring_that_arrives_whole_is_found_on_its_first_night(tmp_path, continuation):
+def test_a_ring_that_arrives_whole_is_found_on_its_first_night(tmp_path):
     """Its nodes have no vectors yet, so they can pull each other only if they share a partition."""
     write_graph(tmp_path / "graph-0", Recipe(edges=400_000, rings=20), threads=1)
     members = pq.read_table(tmp_path / "graph-0/truth/rings.parquet")["id"].combine_chunks()
@@ -88,8 +79,8 @@ def test_a_ring_that_arrives_whole_is_found_on_its_first_night(tmp_path, continu
         pq.write_table(table, copy)
     for seed in range(4):
         last = embed(tmp_path, 0, partitions=12, seed=seed)
-        tonight = embed(tmp_path, 1, last, partitions=12, continuation=continuation, seed=seed)
-        assert tonight.spec.continuation == continuation
+        tonight = embed(tmp_path, 1, last, partitions=12, seed=seed)
+        assert tonight.spec.continues
         assert ring_recall(tmp_path / "graph-1", tonight.published(), "shopper") >= 0.9
 
 

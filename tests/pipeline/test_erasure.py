@@ -56,45 +56,30 @@ KEPT = {
 }
 
 
-@pytest.mark.parametrize("continuation", ["incremental", "full"])
 @pytest.mark.parametrize("kept", KEPT)
-def test_private_neighbours_do_not_hand_the_old_vector_back(tmp_path, kept, continuation):
+def test_private_neighbours_do_not_hand_the_old_vector_back(tmp_path, kept):
     before = night(tmp_path, "before", KEPT[kept], secret=2)
-    after = night(tmp_path, "after", KEPT[kept], before.manifest, continuation)
-    assert after.spec.continuation == continuation
+    after = night(tmp_path, "after", KEPT[kept], before.manifest)
     later = night(tmp_path, "later", KEPT[kept], after.manifest)
     first, *others = (leaning(done, KEPT[kept]) for done in (before, after, later))
     assert max(others) < 0.1 * first
 
 
 @pytest.mark.parametrize("gained", [0, 3])
-def test_a_refresh_does_not_start_from_the_old_vector_of_one_who_has_lost_few_edges(tmp_path, gained):
-    kept = [purchases(30, 1), purchases(gained, 1)]
-    before = night(tmp_path, "before", kept[:1], secret=2)
-    after = night(tmp_path, "after", kept, before.manifest, "incremental")
-    assert after.spec.is_incremental
-    assert leaning(after, kept) < leaning(before, kept[:1]) / 3
-
-
-@pytest.mark.parametrize("gained", [0, 3])
-def test_a_refresh_forgets_erased_purchases_as_a_night_does(tmp_path, gained):
-    """Nor does a later one learn them back from the products, whose published vectors have not moved."""
+def test_a_night_forgets_a_few_erased_purchases(tmp_path, gained):
+    """Nor does a later one learn them back from the products."""
     kept = [purchases(30, 1), purchases(gained, 1)]
     before = night(tmp_path, "before", kept[:1], secret=2)
     last = before
     for name in "first", "second":
-        last = night(tmp_path, name, kept, last.manifest, "incremental")
-        assert last.spec.is_incremental
+        last = night(tmp_path, name, kept, last.manifest)
         assert leaning(last, kept) < leaning(before, kept[:1]) / 6
         kept.append(purchases(1, 1))
 
 
-@pytest.mark.parametrize("continuation", ["incremental", "full"])
-def test_one_who_is_cut_off_forgets_though_most_of_their_edges_and_every_relation_are_left(
-    tmp_path, continuation
-):
+def test_one_who_is_cut_off_forgets_though_most_of_their_edges_and_every_relation_are_left(tmp_path):
     before = night(tmp_path, "before", [SESSIONS, purchases(12, 0)])
-    after = night(tmp_path, "after", [SESSIONS], before.manifest, continuation)
+    after = night(tmp_path, "after", [SESSIONS], before.manifest)
     assert leaning(after, [SESSIONS]) < 0.1 * leaning(before, [SESSIONS])
 
 
@@ -103,30 +88,15 @@ def test_private_neighbours_do_not_outweigh_the_one_purchase_that_is_left(tmp_pa
     kept = [*private, purchases(1, 1)]
     before = night(tmp_path, "before", kept, secret=12)
     by_chance = leaning(night(tmp_path, "fresh", kept), kept)
-    for how in "incremental", "full":
-        after = night(tmp_path, how, kept, before.manifest, how)
-        assert leaning(after, kept) - by_chance < 0.1 * (leaning(before, kept) - by_chance)
+    after = night(tmp_path, "after", kept, before.manifest)
+    assert leaning(after, kept) - by_chance < 0.1 * (leaning(before, kept) - by_chance)
 
 
-@pytest.mark.parametrize("continuation", ["incremental", "full"])
-def test_private_nodes_two_hops_away_do_not_hand_the_old_vector_back(tmp_path, continuation):
+def test_private_nodes_two_hops_away_do_not_hand_the_old_vector_back(tmp_path):
     kept = [SESSIONS, DEVICES_OF_SESSIONS]
     before = night(tmp_path, "before", kept, secret=12, partitions=1)
-    after = night(tmp_path, "after", kept, before.manifest, continuation, partitions=1)
-    assert after.spec.continuation == continuation
+    after = night(tmp_path, "after", kept, before.manifest, partitions=1)
     assert leaning(after, kept) < 0.1 * leaning(before, kept)
-
-
-def test_refreshes_hand_on_the_same_baselines_whichever_pairs_were_erased(tmp_path):
-    def baselines(shift):
-        done = night(tmp_path / str(shift), "before", [purchases(1, shift)])
-        for name in "first", "second":
-            done = night(tmp_path / str(shift), name, [], done.manifest, "incremental")
-        published = done.published()
-        [section] = done.blobs.read_sections([(published.manifest.shards[0].signatures, 3)])
-        return np.frombuffer(section, np.int64)[published.keys.words >= NODES].tolist()
-
-    assert baselines(0) == baselines(1)
 
 
 def test_a_small_component_that_has_lost_only_a_few_of_its_edges_stays_where_it_was(tmp_path):

@@ -50,14 +50,14 @@ def carelessly(bids, prices, choose=partitioning.choose):
 @pytest.mark.parametrize(
     "shape", [guests, rings, *map(SHAPES.get, ["pairs", "stars", "star", "chain", "tree", "grid", "islands"])]
 )
-def test_on_a_fresh_night_in_a_refresh_and_on_the_next_night(tmp_path, shape):
+def test_on_a_fresh_night_and_on_the_next_two(tmp_path, shape):
     old, new = NODES + shape(200), NODES + 300 + shape(200)
     with mock.patch.object(partitioning, "choose", carelessly):
         fresh = night(tmp_path, "fresh", [old], listed=400)
-        refresh = night(tmp_path, "refresh", [old, new], fresh.manifest, "incremental", listed=400)
-        continued = night(tmp_path, "continued", [old, new], refresh.manifest, listed=400)
-    assert refresh.spec.is_incremental and continued.spec.continues
-    for name, done, edges in ("fresh", fresh, old), ("refresh", refresh, new), ("continued", continued, new):
+        second = night(tmp_path, "second", [old, new], fresh.manifest, listed=400)
+        continued = night(tmp_path, "continued", [old, new], second.manifest, listed=400)
+    assert second.spec.continues and continued.spec.continues
+    for name, done, edges in ("fresh", fresh, old), ("second", second, new), ("continued", continued, new):
         assert without_crowding(done) == [], name
         best = np.full(NODES + 600, -1.0)
         for ends in edges:
@@ -65,13 +65,13 @@ def test_on_a_fresh_night_in_a_refresh_and_on_the_next_night(tmp_path, shape):
         assert best[edges].min() > 0.6, name
 
 
-def test_a_refresh_puts_a_listed_node_where_its_first_edges_lead(tmp_path):
+def test_a_night_puts_a_listed_node_where_its_first_edges_lead(tmp_path):
     edges = NODES + guests(400)
     centres = NODES + np.arange(0, 400, 20)
     first = night(tmp_path, "first", [edges[:, ~np.isin(edges[1], centres)]], listed=400)
-    refresh = night(tmp_path, "refresh", [edges], first.manifest, "incremental", listed=400)
-    assert refresh.spec.is_incremental
-    vectors, _ = by_id(refresh)
+    second = night(tmp_path, "second", [edges], first.manifest, listed=400)
+    assert second.spec.continues
+    vectors, _ = by_id(second)
     means = vectors[:NODES].reshape(-1, 100, 128).mean(axis=1)
     fits = vectors[centres] @ (means / np.linalg.norm(means, axis=1, keepdims=True)).T
     assert fits.diagonal().min() > 0.6
@@ -79,5 +79,5 @@ def test_a_refresh_puts_a_listed_node_where_its_first_edges_lead(tmp_path):
 
 def test_a_market_that_was_only_listed_is_as_new_as_any(tmp_path):
     first = night(tmp_path, "first", [], listed=2000)
-    second = night(tmp_path, "second", [NODES + communities(2000)], first.manifest, "incremental")
-    assert not second.spec.is_incremental and not second.spec.keeps_cut
+    second = night(tmp_path, "second", [NODES + communities(2000)], first.manifest)
+    assert not second.spec.keeps_cut

@@ -33,18 +33,17 @@ def sound(tmp_path_factory):
     return embed(tmp_path_factory.mktemp("sound"), EDGES, shards=2, partitions=2)
 
 
-def next_night(sound, folder, continuation, **stop):
-    """A tenth of the nodes have gained two edges, so that an incremental run has nodes to train."""
+def next_night(sound, folder, **stop):
+    """A tenth of the nodes have gained two edges, so that a continued night has nodes to train."""
     active = np.arange(0, 3000, 10).repeat(2)
     graph = write_graph(folder, EDGES, edge_table(active, active + np.tile([3, 7], 300)))
     spec = RunSpec(
         snapshot=take_snapshot(str(graph), sound.blobs, "input", InputSettings()),
         settings=sound.spec.settings,
         previous=sound.manifest,
-        continuation=continuation,
     )
     tonight = run(spec, sound.blobs, **stop)
-    assert tonight.spec.continuation == continuation
+    assert tonight.spec.continues
     return tonight
 
 
@@ -67,18 +66,17 @@ def test_a_broken_partition_fails_every_attempt_and_is_never_saved(sound, damage
 
 
 @pytest.mark.parametrize("damage", DAMAGES)
-@pytest.mark.parametrize("continuation", ["incremental", "full"])
-def test_a_broken_partition_fails_on_a_continued_night_too(sound, tmp_path, damage, continuation):
-    tonight = next_night(sound, tmp_path, continuation, before="train")
+def test_a_broken_partition_fails_on_a_continued_night_too(sound, tmp_path, damage):
+    tonight = next_night(sound, tmp_path, before="train")
     assert first_error(tonight, 0) < THRESHOLD
     with DAMAGES[damage]():
         assert first_error(tonight, 0) > THRESHOLD
 
 
 def test_the_held_out_anchors_alone_show_scrambled_anchors(sound, tmp_path):
-    continued = [next_night(sound, tmp_path, kind, before="train") for kind in ("full", "incremental")]
+    continued = next_night(sound, tmp_path, before="train")
     with DAMAGES["scrambled anchors"](), without_seals():
-        assert all(first_error(night, 0) > THRESHOLD for night in (sound, *continued))
+        assert all(first_error(night, 0) > THRESHOLD for night in (sound, continued))
 
 
 def test_a_partition_fails_if_two_of_its_anchors_were_looked_up_under_each_others_names(sound):
@@ -251,11 +249,8 @@ def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_
     assert min(len(one_half), len(other_half)) > nodes / 3
 
 
-@pytest.mark.parametrize("continuation", ["incremental", "full"])
-def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_have(
-    sound, tmp_path, continuation
-):
-    tonight = next_night(sound, tmp_path, continuation, until="train")
+def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_have(sound, tmp_path):
+    tonight = next_night(sound, tmp_path, until="train")
     with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[-1:]):
         recut = tonight.perform("train", 0)
     assert mean_cosine(tonight, recut, tonight.results["train"][0]) > 0.9
@@ -449,8 +444,8 @@ def test_a_recut_does_not_pass_because_its_halves_are_too_small_to_probe(tmp_pat
 
 def three_nights(folder, graphs, **settings):
     previous = None
-    for graph, continuation in zip(graphs, ["full", "full", "incremental"], strict=True):
-        done = run(*prepare(graph, folder / "blobs", previous, continuation, **settings))
+    for graph in graphs:
+        done = run(*prepare(graph, folder / "blobs", previous, **settings))
         assert done.refusal is None
         previous = done.manifest
 
@@ -460,7 +455,7 @@ def three_nights(folder, graphs, **settings):
 def test_nodes_without_edges_do_not_get_a_star_refused(tmp_path, shape, nodes, unsold, seed):
     graph = write_graph(tmp_path, edge_table(*SHAPES[shape](nodes)), node_table(10**7 + np.arange(unsold)))
     first = run(*prepare(graph, tmp_path / "blobs", partitions=4, seed=seed))
-    second = run(*prepare(graph, tmp_path / "blobs", first.manifest, "incremental", partitions=4, seed=seed))
+    second = run(*prepare(graph, tmp_path / "blobs", first.manifest, partitions=4, seed=seed))
     assert second.refusal is None
 
 

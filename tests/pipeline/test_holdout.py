@@ -326,7 +326,7 @@ def test_a_graph_with_no_edge_to_spare_says_so(tmp_path):
     assert "spare" in found.note
 
 
-@pytest.mark.parametrize("continuation", [None, "full", "incremental"])
+@pytest.mark.parametrize("continuation", [None, "full"])
 def test_a_node_whose_only_edges_are_reserved_lies_at_its_neighbour(tmp_path, continuation):
     crowd = table(communities(4000), "knows", "member", "member")
     leaves = table([np.arange(200), np.arange(200) * 7], "follows", "visitor", "member")
@@ -338,7 +338,6 @@ def test_a_node_whose_only_edges_are_reserved_lies_at_its_neighbour(tmp_path, co
         before = first.manifest, continuation
     graph = write_graph(tmp_path / "graph", crowd, leaves, couples)
     done = run(*prepare(graph, tmp_path / "blobs", *before, **settings))
-    assert done.spec.is_incremental == (continuation == "incremental")
     loose, vectors = loose_nodes(done), vectors_by_key(done)
     tied = [(source, target) for source, _, target in rows_of([leaves, couples]) if source in loose]
     assert Counter(kind for (kind, _), _ in tied) >= Counter(visitor=30, hermit=3)
@@ -355,8 +354,7 @@ def test_a_node_whose_only_edges_are_reserved_lies_at_its_neighbour(tmp_path, co
 
 
 @pytest.mark.parametrize("second_type", ["member", "page"])
-@pytest.mark.parametrize("continuation", ["full", "incremental"])
-def test_a_node_that_was_folded_in_forgets_that_once_it_is_trained(tmp_path, continuation, second_type):
+def test_a_node_that_was_folded_in_forgets_that_once_it_is_trained(tmp_path, second_type):
     """A visitor's first pair says nothing of the second, so only a leak could find the first one again.
 
     The first has nearly all its edges, since a node that has changed noticeably starts anew in any case.
@@ -369,8 +367,7 @@ def test_a_node_that_was_folded_in_forgets_that_once_it_is_trained(tmp_path, con
     settings = {"partitions": 4, "holdout_share": 0.2, "holdout_edges": 100_000, "effort": 0.3}
     before = run(*prepare(write_graph(tmp_path / "1", crowd, *first), tmp_path / "blobs", **settings))
     graph = write_graph(tmp_path / "2", crowd, *first, second)
-    done = run(*prepare(graph, tmp_path / "blobs", before.manifest, continuation, **settings))
-    assert done.spec.continuation == continuation
+    done = run(*prepare(graph, tmp_path / "blobs", before.manifest, **settings))
     vectors = vectors_by_key(done)
     trained = [each for kind, each in loose_nodes(before) - loose_nodes(done) if kind == "visitor"]
     assert len(trained) > 200

@@ -11,7 +11,6 @@ from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import unit
 from graphquilt.method import gate, handles
-from graphquilt.pipeline.publish.inspection import ProbeCounts
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.train import stitch
 from graphquilt.settings import InputSettings
@@ -46,21 +45,6 @@ def test_a_partition_that_is_spoiled_after_the_last_stitch_is_refused(sound, spo
     refused = spoiled_at_the_end(sound, DAMAGED, SPOILS[spoil])
     assert refused.refusal.startswith(f"partition {DAMAGED} does not align as it would be published")
     assert not refused.results["write_manifest"][0].blobs
-
-
-@pytest.mark.parametrize("spoil", SPOILS)
-def test_an_incremental_run_becomes_a_full_night_to_mend_a_spoiled_partition(sound, spoil):
-    tonight = after_a_damaged_night(sound, spoil, "incremental")
-    full = after_a_damaged_night(sound, spoil, "full")
-    assert (tonight.spec.continuation, tonight.manifest) == ("full", full.manifest)
-
-
-@pytest.mark.parametrize("spoil", SPOILS)
-def test_an_incremental_run_does_not_pass_on_a_spoiled_partition(sound, spoil):
-    """Even if its own review has overlooked it."""
-    overlooking = {"inspect_last_night": lambda *_: ProbeCounts()}
-    refused = after_a_damaged_night(sound, spoil, "incremental", replace=overlooking)
-    assert refused.refusal.startswith(f"partition {DAMAGED} ")
 
 
 def test_a_partition_that_is_spoiled_after_the_last_stitch_is_tried_again(sound):
@@ -129,40 +113,40 @@ def assert_mended(mended, sound, *, is_to_the_bit):
 
 
 @pytest.fixture(scope="module")
-def refreshed(sound, tmp_path_factory):
-    """An incremental run in which every node is trained, since each weight has changed by one step."""
+def touched(sound, tmp_path_factory):
+    """A continued night on which every node is touched, since each weight has changed by one step."""
     graph = write_graph(tmp_path_factory.mktemp("graph"), edge_table(*EDGES, weight=1.03))
     snapshot = take_snapshot(str(graph), sound.blobs, "input", InputSettings())
-    changes = {"snapshot": snapshot, "previous": sound.manifest, "continuation": "incremental"}
+    changes = {"snapshot": snapshot, "previous": sound.manifest}
     done = run(sound.spec.model_copy(update=changes), sound.blobs)
-    assert done.spec.is_incremental
+    assert done.spec.continues
     assert done.output("number", 0, "history").touched.all()
     return done
 
 
 @pytest.mark.parametrize(("weight", "is_seen"), [(1.01, False), (1.02, True)])
-def test_a_refresh_overlooks_only_a_change_of_weights_that_a_fresh_run_does(sound, tmp_path, weight, is_seen):
+def test_a_night_overlooks_only_a_change_of_weights_that_a_fresh_run_does(sound, tmp_path, weight, is_seen):
     edges = edge_table(*EDGES, weight=np.where(np.arange(len(EDGES[0])) % 4, 1, weight))
     fresh = embed(tmp_path / "fresh", edges, shards=8, partitions=6)
     assert np.array_equal(by_id(fresh)[0], by_id(sound)[0]) != is_seen
 
     graph = write_graph(tmp_path / "graph", edges)
     snapshot = take_snapshot(str(graph), sound.blobs, "input", InputSettings())
-    changes = {"snapshot": snapshot, "previous": sound.manifest, "continuation": "incremental"}
-    refresh = run(sound.spec.model_copy(update=changes), sound.blobs)
-    assert refresh.spec.is_incremental
-    assert refresh.output("number", 0, "history").touched.any() == is_seen
+    changes = {"snapshot": snapshot, "previous": sound.manifest}
+    tonight = run(sound.spec.model_copy(update=changes), sound.blobs)
+    assert tonight.spec.continues
+    assert tonight.output("number", 0, "history").touched.any() == is_seen
 
 
 @pytest.mark.parametrize("times", [1, 2, 3])
-def test_an_incremental_run_tries_again_too(refreshed, times):
+def test_a_night_of_touched_nodes_tries_again_too(touched, times):
     assert_mended(
-        spoiled_at_the_end(refreshed, DAMAGED, SPOILS["shuffled"], times), refreshed, is_to_the_bit=times == 1
+        spoiled_at_the_end(touched, DAMAGED, SPOILS["shuffled"], times), touched, is_to_the_bit=times == 1
     )
 
 
-def test_an_incremental_run_is_refused_only_after_a_recut(refreshed):
-    assert "after re-cutting" in spoiled_at_the_end(refreshed, DAMAGED, SPOILS["shuffled"], times=4).refusal
+def test_a_night_of_touched_nodes_is_refused_only_after_a_recut(touched):
+    assert "after re-cutting" in spoiled_at_the_end(touched, DAMAGED, SPOILS["shuffled"], times=4).refusal
 
 
 @pytest.mark.parametrize("spoil", SPOILS)

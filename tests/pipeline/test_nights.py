@@ -46,13 +46,12 @@ def first(folder):
     return embed(folder)[0]
 
 
-@pytest.mark.parametrize(("incremental", "share_of_work"), [(False, 1.1), (True, 0.68)])
-def test_ten_nights_keep_the_space_and_the_quality(folder, first, incremental, share_of_work):
+def test_ten_nights_keep_the_space_and_the_quality(folder, first):
     last, fresh_work = first, sum(first.of_partitions("work"))
     for number in range(1, 11):
-        tonight, labels = embed(folder, last, number=number, incremental=incremental)
+        tonight, labels = embed(folder, last, number=number)
         assert cosine_of_stayers(last, tonight) >= 0.9
-        assert sum(tonight.of_partitions("work")) < fresh_work * share_of_work
+        assert sum(tonight.of_partitions("work")) < fresh_work * 1.1
         assert all(len(errors) == 1 for errors in tonight.of_partitions("errors"))
         arcs = tonight.of_partitions("edges")
         assert max(arcs) <= 1.2 * np.median(arcs)
@@ -85,8 +84,8 @@ def test_vectors_do_not_drift_one_way_as_the_nights_add_up(tmp_path):
     assert drift(last) < 0.5
 
 
-def test_in_an_incremental_run_most_nodes_stay_in_their_partition(folder, first):
-    after = embed(folder, first, number=1, incremental=True)[0]
+def test_most_nodes_stay_in_their_partition(folder, first):
+    after = embed(folder, first, number=1)[0]
     then, now = stayers(first, after)
     assert (first.partitions[then] == after.partitions[now]).mean() > 0.9
 
@@ -111,8 +110,7 @@ def test_an_unrelated_graph_with_the_same_ids_is_embedded_as_if_it_came_first(fo
     assert after.digest == fresh.digest
 
 
-@pytest.mark.parametrize("incremental", [False, True])
-def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path, incremental):
+def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path):
     """Each group of accounts, from all over the graph, suddenly has edges to the same few nodes."""
     nodes, random = 6000, np.random.default_rng(0)
     usual = shapes.communities(nodes)
@@ -120,36 +118,26 @@ def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path, in
     group, account, good = np.nonzero(random.random((10, 20, 10)) < 0.9)
     taken_over = np.hstack([usual, [accounts[group, account], goods[group, good]]])
 
-    def night_of(edges, last=None, incremental=False):
-        return night(
-            tmp_path, shapes.edge_table(*edges), after=last, incremental=incremental, partitions=PARTITIONS
-        )
+    def night_of(edges, last=None):
+        return night(tmp_path, shapes.edge_table(*edges), after=last, partitions=PARTITIONS)
 
     def likeness_of_fellows(done):
         members = done.vectors[accounts]
         return np.einsum("gid,gjd->", members, members) / accounts.size / 20
 
     before = night_of(usual)
-    tonight = likeness_of_fellows(night_of(taken_over, before, incremental))
+    tonight = likeness_of_fellows(night_of(taken_over, before))
     assert tonight > 0.8 * likeness_of_fellows(night_of(taken_over)) > 3 * likeness_of_fellows(before)
-    if incremental:
-        last, hours = before, np.append(np.zeros(usual.shape[1]), good)
-        for hour in range(10):
-            last = night_of(taken_over[:, hours <= hour], last, incremental)
-        assert last.spec.is_incremental
-        unaided = likeness_of_fellows(night_of(taken_over, before))
-        assert likeness_of_fellows(last) > 0.8 * unaided
-        assert likeness_of_fellows(night_of(taken_over, last)) > 0.97 * unaided
 
 
 def test_a_chain_of_nights_stays_in_the_space_of_the_first(tmp_path):
-    """Every fourth night is incremental. The unsold products never move, and must not be turned either."""
+    """The unsold products never move, and must not be turned either."""
     write_graph(tmp_path / "market", Recipe(edges=50_000), threads=1)
     market = pq.read_table(tmp_path / "market/edges")
     graph = shapes.write_graph(tmp_path / "graph", market, shapes.node_table(np.arange(500), "unsold"))
     first = last = night(tmp_path, graph, partitions=2)
-    for number in range(1, 13):
-        last = night(tmp_path, graph, after=last, incremental=number % 4 == 0, partitions=2)
+    for _ in range(12):
+        last = night(tmp_path, graph, after=last, partitions=2)
     for kind in ("shopper", "product", "unsold"):
         assert (first.of_type(kind) * last.of_type(kind)).sum(axis=1).mean() > 0.85, kind
     after_the_best_rotation = np.linalg.norm(first.vectors.T @ last.vectors, "nuc") / len(last.nodes)

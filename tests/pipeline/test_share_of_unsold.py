@@ -31,7 +31,7 @@ def embed(folder, orders, *tables, unsold=200, aisles=20, new_aisles=False, last
         edge_table(products, aisle, src_type="product", relation="in", dst_type="aisle"),
         *tables,
     )
-    previous = (last.manifest, "incremental", last.leave_cache()) if last else ()
+    previous = (last.manifest, "full", last.leave_cache()) if last else ()
     return run(*prepare(graph, folder / "blobs", *previous, partitions=partitions, **more))
 
 
@@ -103,22 +103,17 @@ def test_for_shoppers_who_have_had_hundreds_of_products(tmp_path):
     assert_fair(embed(tmp_path, orders, aisles=4), orders)
 
 
-def test_with_times_and_in_a_small_refresh_that_reads_the_cache(tmp_path, monkeypatch):
+def test_with_times_and_on_a_night_that_reads_the_cache(tmp_path, monkeypatch):
     monkeypatch.setattr("graphquilt.inputs.splits.split_rows", lambda _: 1500)
     orders = sales(rows=20_000)
     orders["time"] = pd.to_datetime(50 * YEAR + np.arange(len(orders)) * YEAR // len(orders), unit="s")
     night = embed(tmp_path, orders)
     assert are_new(night, orders).mean() == pytest.approx(0.01, rel=0.1)
-    refresh = embed(tmp_path, orders, unsold=400, last=night)
-    assert refresh.spec.cache.new_splits < refresh.spec.snapshot.splits / 4
-    assert_fair(refresh, orders)
-    reread = run(refresh.spec.model_copy(update={"cache": None}), refresh.blobs)
-    assert reread.summary["digest"] == refresh.summary["digest"]
-    borrower = embed(tmp_path, orders, unsold=400, last=refresh)
-    assert borrower.spec.borrows_cache
-    assert_fair(borrower, orders)
-    reread = run(borrower.spec.model_copy(update={"cache": None}), borrower.blobs)
-    assert reread.summary["digest"] == borrower.summary["digest"]
+    second = embed(tmp_path, orders, unsold=400, last=night)
+    assert second.spec.cache.new_splits < second.spec.snapshot.splits / 4
+    assert_fair(second, orders)
+    reread = run(second.spec.model_copy(update={"cache": None}), second.blobs)
+    assert reread.summary["digest"] == second.summary["digest"]
 
 
 def test_with_best_sellers_in_one_of_many_partitions(tmp_path):
@@ -147,12 +142,3 @@ def test_busy_shoppers_are_not_lowered_because_no_seller_has_blocked_them(tmp_pa
     manifest = embed(tmp_path, sales(), blocked).published().manifest
     lifts = BiasFormula.of(manifest, None).lifts
     assert [manifest.type_names[lift.type] for lift in lifts] == ["product"]
-
-
-def test_a_refresh_does_not_lift_best_sellers_by_their_share_of_an_outgrown_count(tmp_path):
-    orders = sales()
-    night = embed(tmp_path, orders, holdout_share=0.01)
-    refresh = embed(tmp_path, pd.concat([orders, orders[:20_000]]), last=night, holdout_share=0.01)
-    assert refresh.spec.is_incremental
-    assert night.published().manifest.ranking.edges_by_relation["r0"] == 66_000
-    assert refresh.published().manifest.ranking.edges_by_relation["r0"] == 86_000

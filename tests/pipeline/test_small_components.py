@@ -65,18 +65,10 @@ def test_even_if_the_cut_parts_them(tmp_path):
         assert_close(night(tmp_path, "scattered", OLD, max_alignment_error=100), OLD)
 
 
-@pytest.mark.parametrize(("continuation", "partitions"), [("incremental", 8), ("full", 7)])
-def test_on_a_continued_night_whether_they_are_old_or_new(first_night, continuation, partitions):
+@pytest.mark.parametrize("partitions", [8, 7])
+def test_on_a_continued_night_whether_they_are_old_or_new(first_night, partitions):
     folder, first = first_night
-    done = night(
-        folder,
-        continuation,
-        OLD,
-        NEW,
-        previous=first.manifest,
-        continuation=continuation,
-        partitions=partitions,
-    )
-    assert done.spec.continues and done.spec.continuation == continuation
+    done = night(folder, f"in-{partitions}", OLD, NEW, previous=first.manifest, partitions=partitions)
+    assert done.spec.continues
     assert_close(done, OLD)
     assert_close(done, NEW)

@@ -147,17 +147,17 @@ def test_the_later_attempts_give_vectors_that_can_be_published(sound, attempt):
 
 
 @pytest.mark.parametrize("wreck", WRECKS)
-def test_an_incremental_run_tests_the_vectors_that_it_would_publish(sound, wreck, tmp_path):
-    """Few nodes have a new edge, and the many that keep their vectors must not hide them."""
+def test_a_continued_night_tests_the_vectors_that_it_would_publish(sound, wreck, tmp_path):
+    """Few nodes have a new edge, and the many that hardly move must not hide them."""
     edges, _ = GRAPHS[sound.name]
     tables = (
         edge_table(*np.hstack([edges, edges[:, : edges.max() // 16]])),
         node_table(np.arange(edges.max() + 1)),
     )
     snapshot = take_snapshot(str(write_graph(tmp_path, *tables)), sound.blobs, "input", InputSettings())
-    changes = {"snapshot": snapshot, "previous": sound.manifest, "continuation": "incremental"}
+    changes = {"snapshot": snapshot, "previous": sound.manifest}
     tonight = run(sound.spec.model_copy(update=changes), sound.blobs, until="last_stitch")
-    assert (tonight.refusal, tonight.spec.continuation) == (None, "incremental")
+    assert (tonight.refusal, tonight.spec.continuation) == (None, "full")
     with while_smoothing(WRECKS[wreck]):
         assert "after re-cutting" in tonight.perform("last_stitch", 1).refusal
 

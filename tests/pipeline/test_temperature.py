@@ -70,11 +70,10 @@ def test_best_sellers_that_belong_to_one_community_are_trusted_and_show_it_bette
     assert cosine_in_a_community(done) > 1.2 * cosine_in_a_community(wary)
 
 
-@pytest.mark.parametrize("continuation", ["full", "incremental"])
-def test_the_next_run_starts_at_last_nights_temperature(tmp_path, continuation):
+def test_the_next_run_starts_at_last_nights_temperature(tmp_path):
     graph = write_graph(tmp_path / "graph", edge_table(*communities(2000, size=50, degree=10, mixing=0)))
     first = run(*prepare(graph, tmp_path / "blobs"))
     with mock.patch.object(training, "train", wraps=training.train) as train:
-        run(*prepare(graph, tmp_path / "blobs", first.manifest, continuation), until="train")
+        run(*prepare(graph, tmp_path / "blobs", first.manifest), until="train")
     assert temperature_of(first) != tuning.FIRST_TEMPERATURE
     assert {call.args[1].temperature for call in train.call_args_list} == {temperature_of(first)}

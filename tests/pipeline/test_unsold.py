@@ -73,17 +73,15 @@ def test_every_way_of_reading_has_the_lift(shop, tmp_path, monkeypatch):
         assert len(exact.merge(found[found.id >= SOLD], on=["source", "rank"])) > 0.95 * len(exact)
 
 
-def test_a_refresh_keeps_the_lifts_and_a_product_that_has_sold_loses_its_own(shop):
-    home, orders, night = shop
+def test_a_product_that_has_sold_loses_its_lift(shop):
+    home, orders, _ = shop
     sale = pd.DataFrame({"src": [0], "dst": [SOLD], "relation": ["bought"]})
     graph = graph_of(pd.concat([orders, sale], ignore_index=True), SOLD + UNSOLD + 1)
-    refresh = embed(graph, home, incremental=True)
-    assert refresh.manifest.lifts == night.manifest.lifts
-    [lift] = (each.amount for each in night.manifest.lifts if each.relation is None)
+    second = embed(graph, home)
+    [lift] = (each.amount for each in second.manifest.lifts if each.relation is None)
     some = [SOLD, SOLD + AISLES, SOLD + UNSOLD]
-    lifted = refresh.biases("product", some)
-    assert lifted[1] == night.biases("product", some[1:2])
-    plain = graphquilt.open(home, refresh.id)
+    lifted = second.biases("product", some)
+    plain = graphquilt.open(home, second.id)
     plain.manifest = plain.manifest.model_copy(update={"lifts": ()})
     assert lifted - plain.biases("product", some) == pytest.approx([0, lift, lift], abs=1e-6)
 
@@ -92,15 +90,14 @@ def test_nothing_is_lifted_if_everything_has_sold(shop, tmp_path):
     assert not embed(graph_of(shop[1], SOLD), tmp_path).manifest.lifts
 
 
-def test_a_refresh_fits_a_lift_anew_if_other_products_would_flood_the_lists_with_it(shop, tmp_path):
+def test_a_night_fits_a_lift_anew_if_other_products_would_flood_the_lists_with_it(shop, tmp_path):
     """The night's one unsold product is like no other, so it needs a great lift."""
     orders = shop[1]
     odd = graphquilt.Table(pd.DataFrame({"id": [-1], "aisle": [-1]}), type="product", attributes=["aisle"])
     night = embed([*graph_of(orders, SOLD), odd], tmp_path / "home")
-    refresh = embed([*graph_of(orders, SOLD + 200), odd], tmp_path / "home", incremental=True)
-    assert len(refresh.manifest.parts) == 2 * len(night.manifest.parts), "it shares the night's"
+    second = embed([*graph_of(orders, SOLD + 200), odd], tmp_path / "home")
     for relation in None, "viewed", "bought":
-        assert 0.002 < (lists_of(refresh, orders, relation).id >= SOLD).mean() < 0.02
-    refresh.export(tmp_path / "changes", types=["product"], changed_since=night.id)
+        assert 0.002 < (lists_of(second, orders, relation).id >= SOLD).mean() < 0.02
+    second.export(tmp_path / "changes", types=["product"], changed_since=night.id)
     changed = pd.read_parquet(tmp_path / "changes").set_index("id").bias
-    assert changed[-1] == refresh.biases("product", [-1]) < night.biases("product", [-1])
+    assert changed[-1] == second.biases("product", [-1]) < night.biases("product", [-1])

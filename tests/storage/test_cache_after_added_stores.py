@@ -22,7 +22,7 @@ def test_a_cache_on_unlikely_stores_is_repaired_and_used(tmp_path, authority, mo
         part = blobs.put_sections(run.space_of("collect.cache"), [b"edges"], affinity=0)
         step = Step("collect", "index", 1, Result, caches=("out",))
         results = [(step, [Result(blobs={"out": part})])]
-        index = cache.write_index(blobs, run.space_of("index.cache"), run.spec, results)
+        index = cache.write_index(blobs, run.space_of("index.cache"), results)
         ledger.change(ledger.find(run.id), expect={}, cache=index)
         unlikely = [node for node in stores.nodes if node.folder.name not in blobs._ring.likely_holders(part)]
         for holder, other in zip(stores.holders(part), unlikely, strict=True):

@@ -9,26 +9,22 @@ from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate, chain, pairwise
 from typing import Any
 
-from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
+from graphquilt.dataflow.tasks import Result, Step, Task
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 
 def write_index(
     blobs: Blobs,
     space: str,
-    spec: RunSpec,
     results: Iterable[tuple[Step, Sequence[Result]]],
     copies: Sequence[BlobRef] = (),
 ) -> BlobRef | None:
-    """Returns None if the run has neither cached nor borrowed anything."""
+    """Returns None if the run has cached nothing."""
     named = {
         f"{step.name}.{output}": [result.blobs[output] for result in of_step]
         for step, of_step in results
         for output in step.caches
     }
-    if spec.cache and spec.borrows_cache:
-        index = spec.cache.index
-        named = {name: _read(blobs, index, sections) for name, sections in contents(blobs, index).items()}
     if not named:
         return None
     bounds = dict(zip(named, pairwise(accumulate(map(len, named.values()), initial=1)), strict=True))

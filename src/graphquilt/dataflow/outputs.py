@@ -94,10 +94,7 @@ def store(task: Task, returned: object, checkpointed: Collection[str] = ()) -> R
         return Result(facts=returned.facts.model_dump(mode="json"), refusal=returned.reason)
     values = vars(returned) if isinstance(returned, Outputs) else {_SOLE_OUTPUT: returned}
     caching = replace(task, space=step_space(task.space) + FOR_NEXT_RUN)
-    writers = {
-        field.name: caching if field.cached and not task.spec.borrows_cache else task
-        for field in fields_of(type(returned))
-    }
+    writers = {field.name: caching if field.cached else task for field in fields_of(type(returned))}
     blobs = {
         name: _write(writers[name], value, is_checkpointed=name in checkpointed)
         for name, value in values.items()

@@ -38,8 +38,6 @@ class CacheUse(Frozen):
     """The other splits' edges are kept in so many parts."""
     by_partition: bool = False
     """Whether those were a run's partitions, and not its shards."""
-    has_erased: bool = Field(default=False, exclude_if=lambda has: not has)
-    """Whether one of its files has gone or changed, so that it may have rows that were erased."""
 
 
 class RunSpec(Frozen):
@@ -98,19 +96,9 @@ class RunSpec(Frozen):
         return self.continues and not self.recut
 
     @property
-    def borrows_cache(self) -> bool:
-        """Whether it hands on the cache as it found it. A refresh does, while few splits are new.
-
-        It never hands on rows that may have been erased.
-        """
-        is_little_new = self.splits_to_read <= self.snapshot.splits / 4
-        is_whole = self.cache is not None and not self.cache.has_erased
-        return self.is_incremental and is_whole and is_little_new
-
-    @property
     def is_turned(self) -> bool:
         """Whether the trained vectors are rotated onto the previous run's."""
-        return self.previous is not None and self.continuation in ("full", "forget", "space")
+        return self.previous is not None and self.continuation != "none"
 
     @property
     def splits_to_read(self) -> int:
@@ -122,7 +110,7 @@ class RunSpec(Frozen):
 
     @property
     def is_incremental(self) -> bool:
-        """Whether only new and changed nodes get new vectors, while the others keep the previous run's."""
+        """Whether it is a refresh by 0.5 or earlier, which may share blobs with the run before it."""
         return self.previous is not None and self.continuation == "incremental"
 
 

@@ -246,7 +246,7 @@ class Driver:
         bookkeeper.start()
         loop.repeat(self._watch, WATCH_SECONDS)
         loop.repeat(partial(self._free_room, schedule, loop), ROOM_SECONDS)
-        if self._run.spec.settings.low_disk and not self._run.spec.is_incremental:
+        if self._run.spec.settings.low_disk:
             loop.repeat(partial(self._free_last_cache, schedule), WATCH_SECONDS)
         with closing(loop), closing(schedule.dispatcher):
             while schedule.end is None:

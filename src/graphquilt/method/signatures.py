@@ -33,8 +33,6 @@ EMPTY = (1 << 8 * LANES) - 1
 _GROWTH = 1 / 8
 """A degree that moves by more than this share is a change, whatever the signature says."""
 _BITS_WITHOUT_WEIGHTS = (1 << 24) - 1
-TIMING_BITS = (1 << 16) - 1
-"""Of the checksum of a node's times. A change that it misses only waits for the next full night."""
 
 
 @inline
@@ -85,12 +83,6 @@ def checksum_of_arc(seed: int, tail: int, head: int, is_backward: int, logarithm
 
 
 @inline
-def timing_of_arc(neighbour: int, time: int) -> int:
-    """Of a hash of the arc's head and kind. It is zero at the time zero, and then takes no room."""
-    return (mix(0, time) >> 32) * (neighbour | 1) & TIMING_BITS
-
-
-@inline
 def added(checksum: int, other: int, times: int) -> int:
     return np.int64(np.uint64(checksum) + np.uint64(other) * np.uint64(times))  # type: ignore[return-value]
 
@@ -113,12 +105,6 @@ def have_changed(agreeing: I64, degrees_before: I64, degrees: I64) -> Mask:
     return np.asarray((agreeing < LANES) | (np.abs(degrees - degrees_before) > _GROWTH * degrees_before))
 
 
-def baselines(signatures: U8, degrees: I64) -> I64:
-    """Each node's signature and degree in one number, which is never zero."""
-    words = np.ascontiguousarray(signatures).view(np.int32).ravel().astype(np.int64)
-    return np.asarray(words << 32 | degrees.clip(max=(1 << 31) - 1) << 1 | 1)
-
-
 def degrees_of(baselines: I64) -> I64:
     return (baselines & 0xFFFFFFFF) >> 1
 
@@ -127,14 +113,8 @@ def _signatures_of(baselines: I64) -> U8:
     return (baselines >> 32).astype(np.int32).view(np.uint8).reshape(-1, LANES)
 
 
-def without_lost_edges(baselines: I64, signatures: U8) -> I64:
-    """A signature that is not tonight's may be an erased edge's hash. Only that it differs is kept of it."""
-    differs = (baselines != 0) & (agreeing_lanes(_signatures_of(baselines), signatures) < LANES)
-    return np.where(differs, baselines | -1 << 32, baselines)
-
-
 def have_left(baselines: I64, signatures: U8, degrees: I64) -> Mask:
-    """Whether each node has a baseline, and has changed since then."""
+    """Whether each node has changed since its *baseline*: its signature and degree before 0.5's refreshes."""
     changed = have_changed(
         agreeing_lanes(_signatures_of(baselines), signatures), degrees_of(baselines), degrees
     )

@@ -108,8 +108,6 @@ LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_no
 sharpened the fine structure, and this one restores the coarse."""
 EARLY_CONTINUED = EARLY_STITCH._replace(learning_rates=(1.8, 1.2))
 """A changed node has far to go, and its settled neighbours are slow to give way."""
-EARLY_REFRESH = EARLY_STITCH._replace(epochs=2)
-"""The early rounds of an incremental run. Most neighbours stand still, so longer ones gain nothing."""
 
 # A partition alone.
 
@@ -133,10 +131,6 @@ STITCHES = 4
 """Its rounds. Each sends vectors between partitions, which is the cost that cutting the graph avoids."""
 OWN_WEIGHT_IN_BLEND = 0.05
 """The first round begins by mixing a node with the mean of its neighbours, which has weight 1."""
-WEIGHT_OF_A_CHANGED_NEIGHBOUR = 2
-"""In the middle rounds of an incremental run. With 1, it finds half as many taken-over accounts."""
-WEIGHT_OF_A_CHANGED_NODE_TO_A_BYSTANDER = 0.02
-"""Likewise. It is not zero, so that a node with no other neighbours still follows."""
 SMOOTHING = 2.7
 """This, over its degree, is how much of its neighbours' mean is added to a node's vector at the end."""
 RELIABILITY_EXPONENT = 0.78

@@ -57,8 +57,6 @@ class Prices(Columns):
 class Signed(Columns):
     signatures: Signatures
     checksums: I64
-    timings: I32
-    """A checksum of the times of each node's edges."""
 
 
 class Vectors(Columns):

@@ -28,7 +28,7 @@ NO_TICKET = (1 << 63) - 1
 _SMALLEST_GIANT = 16 * MOST_ARCS
 _DEGREE_OF_A_LODGER = 2 * MOST_ARCS
 """Hubs gather in a few partitions, which train only samples of their arcs and could not hold them all."""
-_OWNER_SHIFT = 9
+_OWNER_SHIFT = 6
 
 
 class Mark(IntEnum):
@@ -41,15 +41,9 @@ class Mark(IntEnum):
     """It is asked about its newest edges."""
     ESTABLISHED = 8
     """It has an edge that is older than the newest ones, and is not reserved."""
-    STALE = 16
-    """It is trained tonight."""
-    GIANT = 32
-    RENEWED = 64
-    """Its edges or their times differ from last night's."""
-    VOLUNTEER = 128
+    GIANT = 16
+    VOLUNTEER = 32
     """Its list may be tried: see `index.volunteers`."""
-    FORGETTING = 256
-    """As in `History`."""
 
 
 def count_holders(spec: RunSpec) -> int:

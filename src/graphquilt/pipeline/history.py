@@ -12,14 +12,13 @@ import numpy as np
 from graphquilt.dataflow import Facts, Task
 from graphquilt.dataflow.transport import unpack_sections
 from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
+from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures, tuning
 from graphquilt.method.arcs import MOST_ARCS
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.row_counts import GONE, Recount, RowCounts
 from graphquilt.pipeline.common import Signed
-from graphquilt.pipeline.graph_sample import quota_of_shard
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.survivors import SEVERAL_EDGES, Survey
 from graphquilt.published.directory import read_degrees, read_shard
@@ -37,10 +36,6 @@ from graphquilt.settings import Frozen
 NEW = -1
 _UPROOTED = -1
 """The baseline of such a node. No node's edges agree with it."""
-_MOST_CONTROLS = 256
-_FEWEST_CONTROLS = 96
-"""For each partition. With fewer, too few of them could be held out."""
-_NODES_PER_CONTROL = 6
 
 
 class History(Columns):
@@ -49,13 +44,10 @@ class History(Columns):
     tables: I32
     rows: I32
     partitions: I32
-    base_bias: F32
     changed: Mask
     """Whether the node is new, or its edges are noticeably other than they were."""
     touched: Mask
     """Whether it is new, or its edges differ at all."""
-    renewed: Mask
-    """Whether it is touched, or they have other times."""
     rewired: Mask
     """Whether it is new, or they differ in more than their weights."""
     forgetting: Mask
@@ -79,17 +71,6 @@ class History(Columns):
     """Whether it had no edges last night, or only reserved ones, so that training made nothing of it."""
     awakened: Mask
     """Whether it was only listed last night, and has edges tonight."""
-    stale: Mask
-    """Whether it is trained tonight, as every node is unless the run is incremental.
-
-    Such a run trains the touched nodes, and a few others as *controls* by which the gate judges it.
-    The holders add the neighbours of those that are `forgetting`, which are not published either.
-    """
-    baselines: I64
-    """After an incremental run, how the last full night had each node that has been rewired since. Else zero.
-
-    The next night compares with these too, so that a change is not missed for having come hour by hour.
-    """
 
     def rows_to_start_from(self) -> I32:
         """A node that has changed starts anew, so that its vector follows the edges that it has now."""
@@ -109,8 +90,6 @@ class Changes(Frozen):
     """Those of these that have none tonight."""
     agreeing_lanes: int
     """In the signatures of those that had edges."""
-    without_checksums: int
-    """The nodes that last night had, if it was made by a version up to 0.3."""
     lost_rows: int
     """Those that have lost a row other than by expiry, or have gone with one. Any may have, after 0.5."""
 
@@ -132,14 +111,11 @@ class _Before(NamedTuple):
     tables: I32
     rows: I32
     partitions: I32
-    base_bias: F32
     degrees: I64
     relation_counts: I64
     signatures: U8
     checksums: I64
-    timings: I32
     baselines: I64
-    lacks_checksum: Mask
     was_idle: Mask
     lost_rows: Mask
 
@@ -149,14 +125,11 @@ class _Before(NamedTuple):
             tables=np.full(count, NEW, np.int32),
             rows=np.full(count, NEW, np.int32),
             partitions=np.full(count, NEW, np.int32),
-            base_bias=np.zeros(count, np.float32),
             degrees=np.zeros(count, np.int64),
             relation_counts=np.zeros(count, np.int64),
             signatures=np.zeros((count, signatures.LANES), np.uint8),
             checksums=np.zeros(count, np.int64),
-            timings=np.zeros(count, np.int32),
             baselines=np.zeros(count, np.int64),
-            lacks_checksum=np.zeros(count, np.bool_),
             was_idle=np.zeros(count, np.bool_),
             lost_rows=np.zeros(count, np.bool_),
         )
@@ -216,21 +189,10 @@ def compare_with_last_run(
     uprooted = (2 * degrees <= before.degrees) & (agreeing < signatures.LANES) & (before.degrees > 0)
     uprooted |= by_relation.relation_counts < before.relation_counts
     gained = (degrees > before.degrees) & (signed.signatures <= before.signatures).all(axis=1) & ~uprooted
-    baselines = np.zeros(len(keys), np.int64)
-    if task.spec.is_incremental:
-        changed |= is_overdue & rewired
-        baselines = signatures.baselines(before.signatures, before.degrees) * rewired
-        baselines = np.where(before.baselines != 0, before.baselines, baselines)
-        baselines = signatures.without_lost_edges(baselines, signed.signatures)
-        baselines[uprooted] = _UPROOTED
-        stale = touched.copy()
-        is_untrained = signatures.are_untrained(signed.signatures)
-        stale[_controls(task, np.flatnonzero(~touched & ~is_untrained))] = True
-    else:
-        changed |= is_overdue
-        rewired |= before.baselines != 0
-        touched |= rewired
-        stale = np.ones(len(keys), np.bool_)
+    # The refreshes of 0.5 left a baseline for each node that they rewired, which counts as changed tonight.
+    changed |= is_overdue
+    rewired |= before.baselines != 0
+    touched |= rewired
     uprooted |= touched & (before.baselines == _UPROOTED)
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
@@ -240,17 +202,14 @@ def compare_with_last_run(
         had_edges=(before.degrees > 0).sum(),
         lost_all_edges=(with_edges & (degrees == 0)).sum(),
         agreeing_lanes=agreeing[with_edges].sum(),
-        without_checksums=before.lacks_checksum.sum(),
         lost_rows=before.lost_rows.sum() + erased,
     )
     history = History(
         tables=before.tables,
         rows=before.rows,
         partitions=before.partitions,
-        base_bias=before.base_bias,
         changed=changed,
         touched=touched,
-        renewed=touched | (signed.timings != before.timings),
         rewired=rewired,
         forgetting=rewired & (before.degrees > 0) & (changed | (degrees < MOST_ARCS)),
         displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
@@ -261,18 +220,8 @@ def compare_with_last_run(
         settled=before.degrees >= SEVERAL_EDGES,
         was_idle=before.was_idle,
         awakened=before.was_idle & (before.degrees == 0) & (degrees > 0),
-        stale=stale,
-        baselines=baselines,
     )
     return history, counts
-
-
-def _controls(task: Task, unchanged: I64) -> I64:
-    """The shard's share of an even sample of the unchanged nodes."""
-    shape = layout(task.spec)
-    wanted = len(unchanged) * shape.shards // shape.partitions // _NODES_PER_CONTROL
-    count = quota_of_shard(task, min(max(wanted, _FEWEST_CONTROLS), _MOST_CONTROLS), available=len(unchanged))
-    return unchanged[np.arange(count) * len(unchanged) // max(count, 1)]
 
 
 def _find(
@@ -306,22 +255,17 @@ def _find(
         found.partitions[known] = entries.partitions[rows]
         if task.spec.can_use(shard.degrees, shard.signatures):
             buckets = [(shard.degrees, bucket) for bucket in range(shard.degrees.count)]
-            base_bias, degrees = read_degrees(task.blobs, buckets)
+            _, degrees = read_degrees(task.blobs, buckets)
             sections = [(shard.signatures, section) for section in range(shard.signatures.count)]
             signed, *summed = task.blobs.read_sections(sections)
-            found.base_bias[known] = base_bias[rows]
             found.degrees[known] = degrees.of()[rows]
             found.relation_counts[known] = degrees.relation_counts[rows]
             found.signatures[known] = np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)[rows]
             found.was_idle[known] = signatures.are_untrained(found.signatures[known])
             if summed:
                 found.checksums[known] = np.frombuffer(summed[0], np.int64)[rows]
-            else:
-                found.lacks_checksum[known] = True
             if summed[2:] and summed[2].nbytes:
                 found.baselines[known] = np.frombuffer(summed[2], np.int64)[rows]
-            if summed[3:]:
-                found.timings[known] = np.frombuffer(summed[3], np.int32)[rows]
             gone = np.delete(np.arange(len(entries.keys), dtype=np.int32), rows)
             names = [kind.name for kind in manifest.types]
             gone = gone[entries.keys.take(gone).hash_ranges(names, shards) == task.index]

@@ -235,13 +235,6 @@ def read_shards(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> list
     return [Shard.model_validate_json(bytes(section)) for section in sections]
 
 
-def read_parts_of(blobs: Blobs, manifest: BlobRef, partition: int) -> list[Part]:
-    outline = read_outline(blobs, manifest)
-    numbers = range(partition, outline.part_count, outline.partition_count)
-    sections = blobs.read_sections([(manifest, 2 + outline.shard_count + number) for number in numbers])
-    return [Part.model_validate_json(bytes(section)) for section in sections]
-
-
 def _read_tables(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:
     if not read_outline(blobs, manifest).part_count:
         return _whole_manifest(blobs, manifest).vector_tables

@@ -121,7 +121,6 @@ def write_part(
     relations: Sequence[str],
     type_count: int,
     unsold: Mask,
-    earlier_parts: int = 0,
 ) -> WrittenPart:
     """Divide a partition's nodes into cells, and write them in that order."""
     formulas = [BiasFormula(ranking, name=None, relation=None)]
@@ -140,7 +139,7 @@ def write_part(
     codes = codes.take(order, axis=0)
     listed = CellList(
         types=nodes.types[firsts],
-        parts=np.full(len(firsts), earlier_parts + partition, np.int32),
+        parts=np.full(len(firsts), partition, np.int32),
         sections=np.arange(len(firsts), dtype=np.int32),
         sizes=np.diff(bounds),
         centres=cells.centres(codes, bounds),

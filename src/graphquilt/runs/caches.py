@@ -49,7 +49,7 @@ def leave(blobs: Blobs, run: RunRecord, results: Sequence[tuple[Step, Sequence[R
     """Write the index of a complete run's cache. If it has borrowed one that is lost, it leaves none."""
     with suppress(BlobLostError):
         copies = known_blobs(blobs, run.spec.snapshot.known_files)
-        return cache.write_index(blobs, run.space_of("index") + FOR_NEXT_RUN, run.spec, results, copies)
+        return cache.write_index(blobs, run.space_of("index") + FOR_NEXT_RUN, results, copies)
     return None
 
 

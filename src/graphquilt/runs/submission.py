@@ -14,7 +14,7 @@ from functools import partial
 from typing import Final, TypeVar
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.dataflow.tasks import Continuation, RunSpec
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.errors import (
     LOST_ADVICE,
     BlobLostError,
@@ -289,10 +289,9 @@ class Submitter:
             snapshot = self._snapshot(source, space, lender.spec.snapshot.known_files if lender else None)
         except BlobLostError:  # A borrowed copy is damaged.
             snapshot = self._snapshot(source, space)
-        continuation: Continuation = "incremental" if request.incremental else "full"
         date = request.date or date_of_id(request.run_id)
         stated = date.end if date else snapshot.until
-        spec = RunSpec(snapshot=snapshot, settings=settings, continuation=continuation, stated=stated)
+        spec = RunSpec(snapshot=snapshot, settings=settings, stated=stated)
         return RunRecord(
             id=request.run_id,
             order=order,

@@ -5,13 +5,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import F32, I32, I64, Columns, Mask, Ragged, Weights
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights
 from graphquilt.kernels.grouping import group, scatter, take
 from graphquilt.method import gate, partitioning
-from graphquilt.method.arcs import MOST_ARCS, Arcs
-from graphquilt.method.degrees import Degrees
+from graphquilt.method.arcs import Arcs
 from graphquilt.pipeline.common import Adjacency, Bids, Owners, Prices
-from graphquilt.pipeline.cut.votes import Omitted
 from graphquilt.pipeline.held import HeldNodes, Marked, count_holders
 from graphquilt.pipeline.history import History
 from graphquilt.pipeline.index.route import holders_of_shard
@@ -66,8 +64,6 @@ class Members(Columns):
 class Told(Owners):
     lengths: I64
     """How many arcs each node is trained on."""
-    omitted: I64
-    """As in `Omitted`."""
 
 
 class Assigned(Outputs):
@@ -79,17 +75,14 @@ class Assigned(Outputs):
 
 
 @step("cut", per="shard")
-def assign(
-    task: Task, nodes: HeldNodes, adjacency: Adjacency, bids: Bids, prices: Prices, omitted: Omitted | None
-) -> Assigned:
+def assign(task: Task, nodes: HeldNodes, adjacency: Adjacency, bids: Bids, prices: Prices) -> Assigned:
     """Send each node, with its arcs, to its best bid at the final prices, unless it is there."""
     shape = layout(task.spec)
     owners = partitioning.choose(bids.bids, prices.by_partition)
     sent = np.flatnonzero((owners != task.index) | (not task.spec.keeps_cut)).astype(np.int32)
     order, bounds = group(owners[sent], shape.partitions)
     residents = np.count_nonzero(nodes.tails.holders(task.spec) == task.index)
-    left_out = omitted.lengths[:residents] if omitted else np.zeros(residents, np.int64)
-    told = Told(owners[:residents], adjacency.arcs.counts()[:residents], left_out)
+    told = Told(owners[:residents], adjacency.arcs.counts()[:residents])
     return Assigned(
         members=Shuffle(Members.of(nodes.handles, adjacency.arcs, sent[order]), bounds),
         owners=Owners(owners),
@@ -107,11 +100,6 @@ class Rewired(Columns):
     gained: Mask
     grown: Mask
     uprooted: Mask
-    base_bias: F32
-    arcs: I64
-    """These two are zero, but for the members that an incremental run does not train."""
-    lengths: I64
-    """As in `News`."""
 
 
 class News(Columns):
@@ -121,7 +109,7 @@ class News(Columns):
     forgetting: Mask
     """Unless it has `grown`."""
     lengths: I64
-    """How many arcs each has, with the omitted ones. Only a continued run needs them."""
+    """How many arcs each has. Only a continued run needs them."""
 
 
 class Noted(Outputs):
@@ -131,17 +119,12 @@ class Noted(Outputs):
 
 
 @step("cut", per="shard")
-def note_owners(task: Task, own: Marked, told: Shuffle[Told], history: History, degrees: Degrees) -> Noted:
+def note_owners(task: Task, own: Marked, told: Shuffle[Told], history: History) -> Noted:
     """Learn where each of the shard's nodes has gone, and tell that partition how it has changed."""
     ranks, _ = group(holders_of_shard(task, own), count_holders(task.spec))
     owners = scatter(told.rows.partitions, ranks)
     lengths = scatter(told.rows.lengths, ranks) * task.spec.continues
     order, bounds = group(owners, layout(task.spec).partitions)
-    kept = np.where(task.spec.is_incremental & ~history.touched, history.base_bias, np.float32(0))
-    arcs = np.zeros(len(owners), np.int64)
-    if task.spec.is_incremental:
-        arcs = np.minimum(degrees.of(), MOST_ARCS) * (~history.stale & (lengths == 0))
-        lengths += scatter(told.rows.omitted, ranks)
     flags = Rewired(
         history.changed,
         history.touched,
@@ -150,9 +133,6 @@ def note_owners(task: Task, own: Marked, told: Shuffle[Told], history: History, 
         history.gained,
         history.grown,
         history.uprooted,
-        kept,
-        arcs,
-        lengths,
     )
     news = News(history.changed, history.forgetting & ~history.grown, lengths)
     return Noted(Owners(owners), news, Shuffle(flags.take(order), bounds))

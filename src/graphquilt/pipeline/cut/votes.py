@@ -76,14 +76,11 @@ def weigh(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, sizes: Seq
 
 
 def _terms(task: Task, own: Marked, arcs: Arcs) -> Terms:
-    """The slices of a giant cannot agree on a move, and in an incremental run only new nodes choose."""
+    """The slices of a giant cannot agree on a move."""
     is_fixed = own.has(Mark.GIANT)
-    if task.spec.is_incremental:
-        is_fixed |= own.last_owners != NOWHERE
     # A partition must also have room for the rows that its nodes' arcs were merged from.
     rows = np.minimum(handles.degrees(own.handles), MOST_ARCS).astype(np.int64)
-    counts = np.where(own.has(Mark.STALE), arcs.counts(), rows)
-    of_residents = np.maximum(counts + tuning.WORK_OF_A_NODE, rows // 2)
+    of_residents = np.maximum(arcs.counts() + tuning.WORK_OF_A_NODE, rows // 2)
     return Terms(
         work=np.where(own.holders(task.spec) == task.index, of_residents, arcs.counts()),
         fixed=np.where(is_fixed, own.homes(task.spec), np.int32(NOWHERE)),
@@ -100,24 +97,14 @@ class FinalBids(Outputs):
     sample: SampledBids
 
 
-class Omitted(Columns):
-    lengths: I64
-    """How many of each node's arcs a refresh leaves out. It is zero for a hub, which has only a sample."""
-
-
 class Revised(FinalBids):
     adjacency: Adjacency
-    omitted: Omitted
 
 
 @step("cut", per="partition")
 def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Night) -> Revised:
     """Merge the arcs of the partition's residents, and let those bid for where their neighbours were."""
     arcs = trainable_arcs(task, nodes, raw, labels)
-    lengths = arcs.counts()
-    if task.spec.is_incremental:
-        is_bystander = arcs.where(nodes.marked.has(Mark.FORGETTING)[arcs.heads]).counts() > 0
-        arcs = arcs.of_tails(nodes.tails.has(Mark.STALE) | is_bystander & ~nodes.tails.has(Mark.GIANT))
     terms = _terms(task, nodes.tails, arcs)
     votes = np.where(is_hub(task, nodes.handles), np.int32(NOWHERE), nodes.marked.last_owners)
     rests = hashes(derive("rest", night.number), nodes.own) % tuning.NIGHTS_PER_REST == 0
@@ -126,7 +113,6 @@ def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Ni
         bids=Bids(bids),
         sample=sample_bids(task, bids, terms.work),
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
-        omitted=Omitted((lengths - arcs.counts()) * (handles.degrees(nodes.own) < MOST_ARCS)),
     )
 
 

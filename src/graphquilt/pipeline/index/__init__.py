@@ -10,7 +10,6 @@ dated      sets the counts of the rows that have times against the last run's
 directory  merges a shard's kept keys with the new ones
 numbering  numbers the nodes, and chooses the landmarks
 holdout    sets a few edges aside, on which the run is scored
-extent     decides how much of the previous run a refresh takes over
 route      sends the edges to the holders of their ends
 collect    puts each holder's arcs together
 weighing   derives from those what tonight trains on

@@ -41,7 +41,6 @@ from graphquilt.settings import Frozen
 
 _SURVEYED_RELATIONS = 32
 """The census counts the nodes of only so many relations by type, so that it fits in the catalog."""
-_MOST_NEW_NODES = 0.1
 
 
 class NodeCounts(Frozen):
@@ -135,9 +134,6 @@ def number(
         Mark.SAMPLED: (merged.flags[order] & IS_SAMPLED > 0) & is_trained,
         Mark.DRAWN: drawn,
         Mark.ESTABLISHED: established,
-        Mark.STALE: history.stale,
-        Mark.RENEWED: history.renewed,
-        Mark.FORGETTING: history.forgetting,
         Mark.GIANT: are_giants(task.spec, by_relation.of()),
         Mark.VOLUNTEER: np.bincount(volunteers.numbers // shards, minlength=len(keys)) > 0,
     }
@@ -216,7 +212,6 @@ def census(
     """Report the size of the graph, so that the driver knows early if tonight's looks wrong.
 
     The layout was chosen before the nodes were counted. If they need more tasks, the run starts again.
-    So it does if too much has changed for an incremental run.
     """
     nodes = dict(zip(labels.types, counts.by_type_code, strict=True))
     counted = task.spec.model_copy(update={"nodes": sum(nodes.values())})
@@ -231,8 +226,6 @@ def census(
     if task.spec.continues and unseen_last_night(task) is None:
         afresh = task.spec.model_copy(update={"continuation": "space"})
         return Replan(afresh, "the record of what last night's vectors were trained on is lost")
-    if task.spec.is_incremental and (reason := _reason_for_a_full_night(counts.changes)):
-        return Replan(task.spec.model_copy(update={"continuation": "full"}), reason)
     has_lost_rows = bool(counts.changes.lost_rows or task.spec.lost or (dated and dated.has_lost_rows))
     if _must_forget(task.spec, labels, has_lost_rows):
         return Replan(
@@ -274,7 +267,7 @@ def census(
 def _must_forget(spec: RunSpec, labels: Labels, has_lost_rows: bool) -> bool:
     """Its client could not tell, if that depends on the newest edge or on tonight's own rows."""
     debt = spec.debt
-    if not spec.continues or spec.is_incremental or not (debt.is_owed or has_lost_rows):
+    if not spec.continues or not (debt.is_owed or has_lost_rows):
         return False
     today = labels.period.end // DAY if debt.today is None else debt.today
     return debt.is_due(today, spec.settings)
@@ -306,11 +299,3 @@ def _reason_to_recut(task: Task, labels: Labels, counts: NodeCounts) -> str | No
 def _has_churned(labels: Labels, counts: NodeCounts) -> bool:
     arcs = 2 * sum(edges.count for edges in labels.relations.values())
     return counts.arcs_of_new_nodes > tuning.MOST_NEW_ARCS_OF_A_KEPT_CUT * arcs or not counts.changes.are_few
-
-
-def _reason_for_a_full_night(changes: Changes) -> str | None:
-    if changes.without_checksums:
-        return "last night's run was made by an earlier version, which cannot tell of every change"
-    if changes.new > _MOST_NEW_NODES * changes.nodes:
-        return f"over {_MOST_NEW_NODES:.0%} of its nodes are new"
-    return None

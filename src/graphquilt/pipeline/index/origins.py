@@ -60,13 +60,11 @@ def cache_use(spec: RunSpec, blobs: Blobs, index: BlobRef) -> CacheUse | None:
     found = _match(blobs, spec.snapshot, last.by_split)
     if not parts or len(found.kept) < _LEAST_KEPT_SHARE * found.last_night:
         return None
-    tonight = {each for split in read_identities(blobs, spec.snapshot) for each in split.excerpts}
     return CacheUse(
         index=index,
         new_splits=len(found.new),
         parts=len(parts),
         by_partition=last.by_partition,
-        has_erased=not all(each.identity and tonight.issuperset(each.excerpts) for each in last.by_split),
     )
 
 

@@ -67,7 +67,6 @@ class _Sums(Columns):
     signatures: I32
     """The four lanes together."""
     checksums: I64
-    timings: I32
 
 
 class Summaries(RowCounts, _Sums):
@@ -140,7 +139,7 @@ def _insert_in_order(values: I32, count: int, value: int) -> None:
 @kernel(
     "UniTuple(i8, 2)(i8[::1], i4[::1], i4[::1], i4[::1], i8[::1], i4[::1], i8, "
     "i8[::1], i8[:, ::1], i8[::1], "
-    "i4[::1], i4[::1], i8[::1], i4[::1], i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1], i4[::1])"
+    "i4[::1], i4[::1], i8[::1], i4[::1], i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1])"
 )
 def _summarize(
     bounds: I64,
@@ -163,7 +162,6 @@ def _summarize(
     first_times: I64,
     signed: I32,
     checksums: I64,
-    timings: I32,
 ) -> tuple[int, int]:
     """Fill in the columns of `_Sums`, and return the lengths of the ragged ones."""
     reserved_below, sampled_below, last_time = limits
@@ -174,7 +172,7 @@ def _summarize(
     least = np.full((len(counts), NEIGHBOURS), NO_NEIGHBOUR, np.int32)
     entries = kept = time = done = 0
     for node in range(len(bounds) - 1):
-        relations_met = reserved = flag = checksum = timing = 0
+        relations_met = reserved = flag = checksum = 0
         signature = signatures.EMPTY
         first_time = -UNDATED
         for arc in range(np.uint64(bounds[node]), np.uint64(bounds[node + 1])):
@@ -204,7 +202,6 @@ def _summarize(
             checksum = signatures.added(checksum, hashed[1, at], rows)
             keep_if_low(least, relation, hashed[2, at])
             time = times[arc] if len(times) else UNDATED
-            timing += rows * signatures.timing_of_arc(hashed[2, at], time - UNDATED)
             if hashed[3, at] >= reserved_below:
                 flag |= IS_TRAINED
                 first_time = min(first_time, time)
@@ -218,7 +215,6 @@ def _summarize(
         first_times[node] = first_time if flag & IS_TRAINED else time  # A likely time packs into fewer bits.
         signed[node] = signature
         checksums[node] = checksum
-        timings[node] = timing & signatures.TIMING_BITS
         relation_counts[node] = relations_met
         before = kept
         for place in range(relations_met):
@@ -271,14 +267,13 @@ def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
     sent = _Sums(*(np.concatenate(each) if len(each) > 1 else each[0] for each in columns))
     node_of_entry = node_of_row.repeat(sent.relation_counts)
     degrees = Degrees.count(node_of_entry, sent.relations, sent.edge_counts, nodes)
-    reserved, flags, first_times, signed, checksums, timings = _merge(
+    reserved, flags, first_times, signed, checksums = _merge(
         node_of_row,
         sent.reserved_degrees,
         sent.flags,
         sent.first_times,
         sent.signatures,
         sent.checksums,
-        sent.timings,
         nodes,
     ).T.copy()
     return Merged(
@@ -290,13 +285,12 @@ def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
         signed=Signed(
             signed.astype("<u4").view(np.uint8).reshape(-1, signatures.LANES),
             checksums,
-            timings.astype(np.int32) & signatures.TIMING_BITS,
         ),
         row_counts=RowCounts.merged(parts, node_of_row, nodes),
     )
 
 
-@kernel("i8[:, ::1](i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1], i4[::1], i8)")
+@kernel("i8[:, ::1](i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1], i8)")
 def _merge(
     node_of_row: I32,
     reserved: I64,
@@ -304,11 +298,10 @@ def _merge(
     first_times: I64,
     signed: I32,
     checksums: I64,
-    timings: I32,
     nodes: int,
 ) -> I64:
-    """A node's six values lie side by side, so that a row misses the cache only once."""
-    merged = np.zeros((nodes, 6), np.int64)
+    """A node's five values lie side by side, so that a row misses the cache only once."""
+    merged = np.zeros((nodes, 5), np.int64)
     merged[:, 2] = -UNDATED
     merged[:, 3] = signatures.EMPTY
     for row in range(len(node_of_row)):
@@ -319,5 +312,4 @@ def _merge(
         merged[node, 2] = min(merged[node, 2], first_times[row] if flags[row] & IS_TRAINED else -UNDATED)
         merged[node, 3] = signatures.merged(merged[node, 3], signed[row])
         merged[node, 4] = signatures.added(merged[node, 4], checksums[row], 1)
-        merged[node, 5] += timings[row]
     return merged

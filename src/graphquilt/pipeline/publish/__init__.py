@@ -5,7 +5,6 @@ These need no trained vector, and so run before the training:
 members     tells each partition who its nodes are, and reads their vectors of last night
 edges       tells it how old their edges are, and finds the edges that the exams need
 exams       chooses the test edges, and describes their ends
-review      applies the gate to the vectors that an incremental run would keep
 
 These follow the stitch:
 
@@ -14,7 +13,6 @@ turning     fits the rotation that brings the vectors back onto last night's
 rivals      counts the nodes that beat each test edge's target
 scoring     fits the bias, and measures recall
 vectors     writes each partition's part of the run, and the directory that leads to the parts
-sharing     takes over what an earlier run published of the nodes that a refresh leaves alone
 inspection  applies the gate to the vectors as they were written
 manifest    names all the blobs
 

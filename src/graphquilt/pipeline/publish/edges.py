@@ -10,7 +10,6 @@ from graphquilt.kernels.grouping import distinct, group, paired, take
 from graphquilt.method import handles, recency
 from graphquilt.pipeline.common import Owners
 from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
-from graphquilt.pipeline.index.extent import Extent
 from graphquilt.pipeline.index.holdout import Edges, TestEdges
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.weighing import final_weights, hidden_newest
@@ -137,9 +136,9 @@ class _Holder(NamedTuple):
         ]
 
     def ties(self) -> Shuffle[Ties]:
-        """The distinct arcs of the loose nodes that get a new vector tonight."""
+        """The distinct arcs of the loose nodes."""
         task, nodes, raw, _, labels = self
-        arcs, tails = raw.leaving(nodes.tails.has(Mark.LOOSE) & nodes.tails.has(Mark.STALE))
+        arcs, tails = raw.leaving(nodes.tails.has(Mark.LOOSE))
         weights = final_weights(task, labels, raw.kinds[arcs], raw.logarithms[arcs]) * raw.repeats[arcs]
         firsts, repeats = distinct(paired(tails.astype(np.int64), raw.heads[arcs]))
         sums = np.bincount(repeats, weights).clip(max=np.finfo(np.float32).max)
@@ -155,22 +154,18 @@ class _Holder(NamedTuple):
 
 
 @step("pack", per="shard")
-def set_aside(
-    task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels: Labels, extent: Extent
-) -> SetAside:
+def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels: Labels) -> SetAside:
     """Find the exams' edges and the loose nodes' arcs, and sum up how old each node's edges are."""
     holder = _Holder(task, nodes, raw, owners, labels)
     sampled, newest, known, known_before = holder.of_exams()
-    is_renewed = extent.renews(nodes.tails)
 
     period = labels.period
-    ages = popular_ages = np.full_like(raw.heads, recency.NO_AGE)
+    ages = np.full_like(raw.heads, recency.NO_AGE)
     if task.spec.snapshot.has_times:
-        ages = popular_ages = recency.ages_of(raw.times, period.now)
+        ages = recency.ages_of(raw.times, period.now)
         ages[(raw.times > period.end) | (raw.times == recency.UNDATED)] = recency.NO_AGE
-    if extent.base and extent.base.popular_as_of is not None:
-        popular_ages = np.where(ages < 0, ages, recency.ages_of(raw.times, extent.base.popular_as_of))
     is_drawn = nodes.tails.has(Mark.DRAWN)
+    everyone = np.ones_like(is_drawn)
     asked, _ = raw.leaving(is_drawn)
     trained_ages = ages.copy()
     trained_ages[asked[nodes.marked.take(raw.heads[asked]).has(Mark.LOOSE)]] = recency.NO_AGE
@@ -179,9 +174,9 @@ def set_aside(
         known=holder.known(known),
         known_before=holder.known(known_before),
         ties=holder.ties(),
-        dated=holder.dated(is_renewed, popular_ages, cutoff=0),
-        latest=holder.latest(is_renewed, ages, cutoff=0),
-        dated_before=holder.dated(np.ones_like(is_drawn), ages, period.cutoff),
+        dated=holder.dated(everyone, ages, cutoff=0),
+        latest=holder.latest(everyone, ages, cutoff=0),
+        dated_before=holder.dated(everyone, ages, period.cutoff),
         latest_before=holder.latest(is_drawn, trained_ages, period.cutoff).rows,
         past_of_volunteers=Past.of_holder(nodes, raw),
         latest_of_volunteers=holder.latest(nodes.tails.has(Mark.VOLUNTEER), ages, cutoff=0).rows,

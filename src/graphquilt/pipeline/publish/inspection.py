@@ -1,9 +1,9 @@
 """Judging every partition once more, by the vectors that are about to be published.
 
 Each partition has judged its own vectors, and has tried again if they failed. So every vector that is written
-must be the one that passed, but for the turn. A sample of arcs also judges the partitions together, with the
-vectors that an incremental run keeps. If one fails here, all that follows the saved partitions is done again:
-to the bit, then with that one retrained, and then with it re-cut.
+must be the one that passed, but for the turn. A sample of arcs also judges the partitions together. If one
+fails here, all that follows the saved partitions is done again: to the bit, then with that one retrained, and
+then with it re-cut.
 """
 
 from collections.abc import Iterable, Sequence
@@ -18,11 +18,10 @@ from graphquilt.kernels.columns import I32, U8, Mask
 from graphquilt.kernels.linalg import multiply, row_dots, unit
 from graphquilt.method import gate
 from graphquilt.method.model import in_blocks
-from graphquilt.pipeline.common import Addresses, Embedding, look_up
+from graphquilt.pipeline.common import Addresses, Embedding, Rows, look_up
 from graphquilt.pipeline.cut.assignment import Probes
 from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.publish.sharing import BasePart, shared_parts
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.published.format import gather_codes
 from graphquilt.settings import Frozen
@@ -42,9 +41,9 @@ class Damage(Frozen):
     def of(
         cls, task: Task, passed: Embedding, turn: Turn | None, has_edges: Mask, written: U8, rows: I32
     ) -> Self:
-        """Each node is listed at its row of what was `written`, or has a negative one if it was not."""
+        """Each node is listed at its row of what was `written`."""
         is_sound = passed.are_intact()
-        for nodes in in_blocks(np.flatnonzero(rows >= 0).astype(np.int32)):
+        for nodes in in_blocks(np.arange(len(rows), dtype=np.int32)):
             vectors = quantization.decode(written[rows[nodes]])
             if turn:
                 back = multiply(vectors, np.ascontiguousarray(turn.rotation.T))
@@ -104,8 +103,6 @@ class ProbeCounts(Frozen):
         if len(errors) < len(_ATTEMPTS):
             spec = task.spec.model_copy(update={"failed_inspections": before | failed})
             return Replan(spec, reason, keeps_saved=True)
-        if task.spec.is_incremental:
-            reason += ". If last night's vectors are to blame, a full night mends them"
         return Refused(StitchFacts(stitch_errors=errors, partition=partition), reason)
 
 
@@ -114,8 +111,7 @@ def inspect(
     task: Task,
     everyones: Sequence[Probes],
     addresses: Lookup[Addresses],
-    places: Lookup[Addresses],
-    bases: Sequence[BasePart],
+    places: Lookup[Rows],
     vectors: Sequence[BlobRef],
 ) -> ProbeCounts:
     """Test the shard's probes on the published vectors. In a large graph, only the first shards have any."""
@@ -125,6 +121,5 @@ def inspect(
     ends = np.concatenate([probes.tails, probes.heads])
     found = look_up(addresses, ends)
     at = places.gather(found.partitions, found.rows)
-    tables = [*(part.vectors for part in shared_parts(bases)), *vectors]
-    codes = gather_codes(task.blobs, tables, at.partitions, at.rows)
+    codes = gather_codes(task.blobs, vectors, found.partitions, at.rows)
     return ProbeCounts.of(task, probes, found.partitions, codes)

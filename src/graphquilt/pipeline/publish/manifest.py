@@ -8,14 +8,12 @@ from graphquilt.errors import BrokenPromiseError
 from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts, fitting_names
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.extent import Extent
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import Catalogues
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import Likeness
 from graphquilt.pipeline.publish.inspection import Damage, ProbeCounts
 from graphquilt.pipeline.publish.judges import Judges
-from graphquilt.pipeline.publish.sharing import BasePart, require_present, shared_parts
 from graphquilt.pipeline.publish.unsold import Needs, fit_lifts
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.axes import Axes
@@ -43,7 +41,6 @@ def write_manifest(
     signatures: Sequence[BlobRef],
     queries: Sequence[BlobRef | None],
     popularity: Sequence[BlobRef | None],
-    bases: Sequence[BasePart],
     ranking: Ranking,
     judges: Judges,
     needs: Needs,
@@ -54,34 +51,26 @@ def write_manifest(
     row_sample: BlobRef | None,
     holdout: Holdout,
     labels: Labels,
-    extent: Extent,
     statistics: Frozen,
     inspected: ProbeCounts,
     damage: Damage,
-    proposals: Proposals | None,
+    proposals: Proposals,
     night: Night,
     last_axes: Axes | None,
 ) -> Concluded | Refused | Replan:
     """Write the one blob that names all the others. To publish the run is then to point at that blob."""
     total = sum(census.nodes.values())
-    parts = shared_parts(bases)
-    for number in range(len(vectors)):
-        parts.append(
-            Part(
-                partition=number,
-                nodes=nodes[number],
-                cell_lists=LISTS_OF_A_TYPE * len(labels.types),
-                vectors=vectors[number],
-                queries=queries[number],
-            )
-        )
-    rows = sum(part.vectors.count - (part.superseded.count if part.superseded else 0) for part in parts)
+    lists = LISTS_OF_A_TYPE * len(labels.types)
+    parts = [
+        Part(partition=at, nodes=nodes[at], cell_lists=lists, vectors=vectors[at], queries=queries[at])
+        for at in range(len(vectors))
+    ]
+    rows = sum(part.vectors.count for part in parts)
     counts = {"in partitions": trained.nodes, "published": rows}
     if set(counts.values()) != {total}:
         raise BrokenPromiseError(f"the graph has {total} nodes, but the counts of vectors are {counts}")
     if objection := inspected.objection(task, damage):
         return objection
-    require_present(task, bases)
     now = labels.period.now if task.spec.snapshot.has_times else None
     manifest = Manifest(
         types=tuple(
@@ -90,7 +79,7 @@ def write_manifest(
         ),
         relations=tuple(labels.relations_with_edges),
         ranking=ranking,
-        lifts=fit_lifts(needs, judges, catalogues, labels, extent.base.lifts if extent.base else ()),
+        lifts=fit_lifts(needs, judges, catalogues, labels),
         shards=tuple(
             Shard(
                 keys=keys[shard],
@@ -104,7 +93,7 @@ def write_manifest(
         night=night.number,
         row_sample=row_sample,
         parts=tuple(parts),
-        popular_as_of=extent.base.popular_as_of if extent.base else now,
+        popular_as_of=now,
         training_temperature=agreed_temperature(night, proposals),
         unseen_below=labels.reserve.unseen,
         latest=labels.period.latest,

@@ -12,14 +12,9 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Owners, Vectors
 from graphquilt.pipeline.history import History, last_codes
-from graphquilt.pipeline.index.extent import Extent
-from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import DriftSample
-from graphquilt.pipeline.publish.sharing import BasePart, Unchanged
 from graphquilt.pipeline.returning import can_drift
-from graphquilt.published.format import read_parts_of
-from graphquilt.storage.blobs import BlobRef
 
 
 class Members(Degrees):
@@ -67,23 +62,13 @@ class LastNight(Outputs):
     start: Vectors
     """Where each member starts. One that has changed has zeros, so that it follows its new edges."""
     drift: DriftSample
-    base: BasePart
-    spare: BlobRef | None
-    unchanged: Unchanged
 
 
 @step("pack", per="partition")
-def read_last_night(
-    task: Task, members: Shuffle[Members], history: Shuffle[History], labels: Labels, extent: Extent
-) -> LastNight:
+def read_last_night(task: Task, members: Shuffle[Members], history: Shuffle[History]) -> LastNight:
     """Read the members' published vectors. Those that have not moved are in the partition's own part."""
     before = history.rows
     codes = last_codes(task, before.tables, before.rows)
     drift = DriftSample.of(task, codes, members.rows.types, members.rows.returning, before.settled)
     codes[before.changed] = 0
-    parts = []
-    if extent.base and task.spec.previous:
-        parts = read_parts_of(task.blobs, task.spec.previous, task.index)
-    base = BasePart(part=parts[0] if extent.shares_parts else None)
-    unchanged = Unchanged.of(task, parts, before, shares=extent.shares_parts)
-    return LastNight(Vectors(codes), drift, base, base.set_spare(task), unchanged)
+    return LastNight(Vectors(codes), drift)

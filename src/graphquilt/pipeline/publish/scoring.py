@@ -15,7 +15,6 @@ from graphquilt.method.bias import TEMPERATURES, Ranking, choose, likelihoods
 from graphquilt.method.recency import HALF_LIVES
 from graphquilt.pipeline.facts import DayHits, Forecast, Holdout, Recall, largest_that_fit
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.extent import Extent
 from graphquilt.pipeline.index.holdout import TestEdges, fits
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
@@ -114,7 +113,6 @@ def score(
     rivals: Rivals,
     size: SampleSize,
     labels: Labels,
-    extent: Extent,
     night: Night,
 ) -> Scored:
     """Fit a temperature for each relation, and one for all together. Then score the relations' own."""
@@ -142,9 +140,6 @@ def score(
         newest = [ranking.following_time(labels.dated_relations, days) for days in HALF_LIVES]
         exams = exams.model_copy(update={"newest": newest})
         ranking = newest[answers.best_half_life(answers.are_new, night)]
-    if extent.base:
-        ranking = extent.base.ranking
-        exams = exams.model_copy(update={"newest": [ranking for _ in exams.newest]})
 
     bands = list(_DEGREE_BANDS)
     limits = list(_DEGREE_BANDS.values())[1:]
@@ -202,21 +197,19 @@ def score_newest(
     rivals: Rivals,
     holdout: Holdout,
     labels: Labels,
-    extent: Extent,
     night: Night,
 ) -> Holdout:
     """Add the score of the newest edges to that of the random sample."""
     answers = _Answers(edges, traits, rivals, layout(task.spec).partitions)
     scored = answers.are_new
-    choosing = scored & (extent.base is None)
     # There are few of these edges, so all are scored: each third by the half-life that the others choose.
     folds = edges.tickets % _FOLDS
-    chosen = [answers.best_half_life(choosing & (folds != fold), night) for fold in range(_FOLDS)]
+    chosen = [answers.best_half_life(scored & (folds != fold), night) for fold in range(_FOLDS)]
     columns = np.array(chosen)[folds]
     newest = Forecast(
         **answers.recall(scored, columns).model_dump(),
         days=round(recency.SECONDS[labels.period.cutoff] / recency.DAY, 3) if scored.any() else None,
-        half_life_days=HALF_LIVES[answers.best_half_life(choosing, night)],
+        half_life_days=HALF_LIVES[answers.best_half_life(scored, night)],
         by_relation=answers.recall_by(scored, columns, labels.relations_with_edges, edges.relations),
     )
     return holdout.model_copy(update={"newest": newest})

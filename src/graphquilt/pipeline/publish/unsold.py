@@ -7,9 +7,6 @@ is so steep in the lift that no approximation of a list will do.
 
 The lift may be negative: an unsold node lies at the very centre of its category, and where tastes within that
 hardly differ, it is nearer to every source than the nodes that sell.
-
-A refresh keeps each lift that still fits, so that unchanged nodes keep their biases. It must try them all the
-same, since a lift that suited a few odd nodes would give ordinary new ones half of every list.
 """
 
 import math
@@ -32,7 +29,6 @@ from graphquilt.published.parts import PartNodes
 SHARE = 0.01
 """Of the buyers' places. It is less if unsold nodes are a smaller share of their type."""
 _MOST_SHARES: Final = {Panel.EVERYONE: 1.25 * SHARE, Panel.IDLE: 0}
-_MOST_SHARES_OF_A_KEPT_LIFT: Final = {Panel.BUYERS: 1.5 * SHARE, Panel.EVERYONE: 1.5 * SHARE, Panel.IDLE: 0}
 _UNFITTED: Final = -8.0
 """This lift puts unsold nodes after all the others."""
 _PLACES: Final = 20
@@ -107,10 +103,7 @@ def hear_judges(task: Task, tried: Lookup[BestScores]) -> Needs:
     return Needs(bars - unsold[:, ::-1])
 
 
-def fit_lifts(
-    needs: Needs, judges: Judges, catalogues: Catalogues, labels: Labels, earlier: tuple[Lift, ...]
-) -> tuple[Lift, ...]:
-    kept = {(lift.type, lift.sales, lift.relation): lift.amount for lift in earlier}
+def fit_lifts(needs: Needs, judges: Judges, catalogues: Catalogues, labels: Labels) -> tuple[Lift, ...]:
     lifts = []
     every_sales, names = labels.sales, labels.relations_with_edges
     by_type = {type: catalogues.of_type(type, labels) for type in every_sales}
@@ -125,23 +118,16 @@ def fit_lifts(
             panels = judges.panels * (judges.trials == at)
             heard = {panel: needs.where(panels & panel > 0) for panel in Panel}
             share = min(unsold / (unsold + catalogue.sold.sum()), SHARE)
-            amount = _fit(heard, share, kept.get((type, sales, name)))
+            amount = _fit(heard, share)
         if amount > 0 or name is not None or not catalogue.has_sales_that_lead_away:
             lifts.append(Lift(type=type, sales=sales, relation=name, amount=amount))
     return tuple(lifts)
 
 
-def _fit(heard: dict[Panel, Needs], share: float, last: float | None) -> float:
-    def highest(shares: dict[Panel, float]) -> float:
-        return min(heard[panel].lift_for(most) for panel, most in shares.items())
-
-    buyers = heard[Panel.BUYERS]
-    if not buyers.places_at(math.inf):
+def _fit(heard: dict[Panel, Needs], share: float) -> float:
+    if not heard[Panel.BUYERS].places_at(math.inf):
         return _UNFITTED
-    amount = highest({Panel.BUYERS: share} | _MOST_SHARES)
-    if last is None or last > highest(_MOST_SHARES_OF_A_KEPT_LIFT):
-        return amount
-    return last if buyers.places_at(last) >= buyers.places_at(amount) // 4 else amount
+    return min(heard[panel].lift_for(most) for panel, most in ({Panel.BUYERS: share} | _MOST_SHARES).items())
 
 
 def _name(relation: int | None, names: list[str]) -> str | None:

@@ -24,7 +24,6 @@ from graphquilt.pipeline.common import (
     Signed,
     locate,
 )
-from graphquilt.pipeline.history import History
 from graphquilt.pipeline.imprints import Sample
 from graphquilt.pipeline.index.labels import Labels, with_relation
 from graphquilt.pipeline.index.volunteers import are_unsold
@@ -36,7 +35,6 @@ from graphquilt.pipeline.publish.inspection import Damage
 from graphquilt.pipeline.publish.judges import Judges
 from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
-from graphquilt.pipeline.publish.sharing import BasePart, Unchanged
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.publish.unsold import BestScores
 from graphquilt.published.directory import Buckets, Entries
@@ -47,7 +45,6 @@ from graphquilt.storage.blobs import BlobRef
 class Listings(Degrees):
     """What a partition tells the shards of its members. The counts are of their popularity."""
 
-    tables: I32
     rows: I32
     base_bias: F32
 
@@ -56,12 +53,9 @@ class Published(Outputs):
     nodes: Kept[BlobRef]
     vectors: Kept[BlobRef]
     queries: Kept[BlobRef | None]
-    superseded: Kept[BlobRef | None]
-    base: BasePart
-    """The shared part, with the last of these blobs."""
     listings: Shuffle[Listings]
-    places: Lookup[Addresses]
-    """Each member's part, and its row there."""
+    places: Lookup[Rows]
+    """Each member's row in the part."""
     likeness: Likeness
     damage: Damage
     tried: Lookup[BestScores]
@@ -80,9 +74,6 @@ def publish(
     targets: Lookup[CoarseVectors],
     addresses: Lookup[Addresses],
     drift: DriftSample | None,
-    unchanged: Unchanged | None,
-    base: BasePart | None,
-    spare: BlobRef | None,
     judges: Judges,
     ranking: Ranking,
     labels: Labels,
@@ -96,8 +87,6 @@ def publish(
             f"partition {task.index} has {len(codes)} vectors for {len(own.numbers)} nodes"
         )
     popularity = _popularity(own, dated, ranking)
-    if unchanged:
-        popularity = unchanged.among(popularity)
     nodes = PartNodes.of(keys.rows, embedding.base_bias, own.degrees, popularity)
     unsold = are_unsold(own.types, own.degrees, labels)
     tried = BestScores.of(judges, nodes, own.numbers, codes, unsold, ranking, labels)
@@ -106,36 +95,11 @@ def publish(
         turn.apply(codes, has_edges)
     likeness = drift.compare(codes, labels.types) if drift else Likeness()
 
-    shared = base.part if base else None
-    if base and spare:
-        base.restore(task, spare)
-    earlier_parts = layout(task.spec).partitions if shared else 0
-    tables = np.full(len(codes), earlier_parts + task.index, np.int32)
-    rows = np.empty_like(tables)
-    superseded = None
-    if shared and unchanged:
-        staying = unchanged.members[unchanged.is_shared]
-        tables[staying] = task.index
-        rows[staying] = unchanged.rows
-        nodes = nodes.where(tables != task.index)
-        codes = codes[nodes.rows]
-        if len(gone := np.delete(np.arange(shared.vectors.count, dtype=np.int32), rows[staying])):
-            [superseded] = Lookup.write(task, Rows(gone)).parts
-        shared = shared.model_copy(update={"superseded": superseded})
     relations = labels.relations_with_edges
     part = write_part(
-        task.blobs,
-        task.space,
-        task.index,
-        nodes,
-        codes,
-        ranking,
-        relations,
-        len(labels.types),
-        unsold[nodes.rows],
-        earlier_parts,
+        task.blobs, task.space, task.index, nodes, codes, ranking, relations, len(labels.types), unsold
     )
-    rows[nodes.rows] = inverse(part.order)
+    rows = inverse(part.order)
 
     def fetch(numbers: I64) -> U8:
         at = addresses.gather(*locate(numbers, len(addresses.parts)))
@@ -146,21 +110,16 @@ def publish(
         edges = latest.rows
         sources = own.rows_of(edges.sources)
         turned = make_queries(part.codes, rows[sources], edges, fetch, turn.rotation if turn else None)
-        if unchanged:
-            turned[rows[unchanged.members[~unchanged.is_shared]]] = unchanged.queries
         queries = task.blobs.put_table(task.space, turned, task.index)
-    own_rows = np.where(tables == earlier_parts + task.index, rows, -1)
-    listings = Listings(**vars(popularity), tables=tables, rows=rows, base_bias=embedding.base_bias)
+    listings = Listings(**vars(popularity), rows=rows, base_bias=embedding.base_bias)
     return Published(
         nodes=part.nodes,
         vectors=part.vectors,
         queries=queries,
-        superseded=superseded,
-        base=BasePart(part=shared),
         listings=Shuffle(listings, members.bounds),
-        places=Lookup.write(task, Addresses(tables, rows)),
+        places=Lookup.write(task, Rows(rows)),
         likeness=likeness,
-        damage=Damage.of(task, embedding, turn, has_edges, part.codes, own_rows),
+        damage=Damage.of(task, embedding, turn, has_edges, part.codes, rows),
         tried=Lookup.write(task, tried),
     )
 
@@ -196,7 +155,6 @@ def write_directory(
     signed: Signed,
     imprints: Sample,
     row_counts: RowCounts,
-    history: History,
     labels: Labels,
 ) -> Listed:
     """Check that each of the shard's nodes has one vector, and write under its key where that is."""
@@ -205,7 +163,7 @@ def write_directory(
     if not np.array_equal(bounds, listings.bounds):
         raise BrokenPromiseError(f"shard {task.index} was not told of one vector for each of its nodes")
     told = listings.rows
-    entries = Entries(keys, owners.partitions, told.tables[places], told.rows[places])
+    entries = Entries(keys, owners.partitions, owners.partitions, told.rows[places])
     base_bias = told.base_bias[places]
     buckets = Buckets.of(keys, list(labels.types), shape.shards)
     popularity = []
@@ -213,14 +171,12 @@ def write_directory(
         counts = Degrees(told.relation_counts, told.relations, told.edge_counts).take(places)
         popularity = buckets.of_degrees(np.zeros_like(base_bias), counts)
     signed = signed.take(buckets.order)
-    baselines = history.baselines[buckets.order] if task.spec.is_incremental else b""
     [counted] = pack_sections(Shuffle(row_counts.take(buckets.order), np.array([0, len(keys)])))
     put = partial(task.blobs.put_sections, task.space, affinity=task.index)
     return Listed(
         keys=put(buckets.of_entries(entries)),
         degrees=put(buckets.of_degrees(base_bias, degrees)),
         popularity=put(popularity) if popularity else None,
-        signatures=put(
-            [signed.signatures, signed.checksums, imprints.to_bytes(), baselines, signed.timings, counted]
-        ),
+        # The two empty sections served the refreshes of 0.5.
+        signatures=put([signed.signatures, signed.checksums, imprints.to_bytes(), b"", b"", counted]),
     )

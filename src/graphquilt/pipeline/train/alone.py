@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, step
+from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import U8
 from graphquilt.kernels.linalg import multiply
@@ -17,7 +17,6 @@ from graphquilt.method.model import in_blocks
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.pipeline.common import CoarseVectors, Graph, Vectors
-from graphquilt.pipeline.cut.assignment import Rewired
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.subgraphs import NodeSample, PartitionSize
@@ -39,7 +38,6 @@ def train(
     anchors: Anchors,
     size: PartitionSize,
     last_night: Vectors | None,
-    flags: Shuffle[Rewired] | None,
     night: Night,
 ) -> Trained | Refused:
     """Train the partition, rotate it onto the frame, and save it if it passes the gate."""
@@ -61,7 +59,7 @@ def train(
         whole = controls.with_controls(whole, codes)
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
-        if attempt.effort > 1 and not task.spec.is_incremental:  # The settled nodes may be what is wrong.
+        if attempt.effort > 1:  # The settled nodes may be what is wrong.
             subgraph = replace(subgraph, waiting=None)
         return starts.from_frame(subgraph, codes, seed, anchors_fixed=attempt.recut)
 
@@ -76,9 +74,8 @@ def train(
             coarse[rows] = quantization.coarsen(multiply(part.model.vectors(rows), part.rotation))
         return coarse
 
-    arcs = size.arcs + (flags.rows.arcs.sum() if flags else 0)
     phase = tuning.CHANGED_ALONE if task.spec.keeps_cut else tuning.ALONE
-    outcome = train_until_passed(task, night, whole, start, finish, phase, nodes=owned, edges=arcs // 2)
+    outcome = train_until_passed(task, night, whole, start, finish, phase, nodes=owned, edges=size.arcs // 2)
     if isinstance(outcome, Refused):
         return outcome
     return Trained(vectors=Lookup.write(task, CoarseVectors(outcome.codes)), facts=outcome.facts)

@@ -69,7 +69,7 @@ class _Surroundings(NamedTuple):
         ties = arcs.where(np.append(flags.forgetting & ~flags.grown, outside.forgetting)[arcs.heads])
         return cls(
             changed=np.flatnonzero(np.append(flags.changed, outside.changed)).astype(np.int32),
-            lengths=np.append(np.maximum(arcs.counts(), flags.lengths), outside.lengths),
+            lengths=np.append(arcs.counts(), outside.lengths),
             bystanders=(ties.counts() > 0) & ~flags.changed,
         )
 
@@ -141,11 +141,6 @@ def last_stitch(
     """Do the last round, smooth the vectors for publishing, and take back what they have only wandered."""
 
     def finish(model: Model) -> U8:
-        if task.spec.is_incremental and last_night and flags:
-            touched = np.flatnonzero(flags.rows.touched).astype(np.int32)
-            codes = last_night.codes.copy()
-            codes[touched] = stitching.smoothed(model, graph.handles, graph.arcs, touched, objective.trust)
-            return codes
         codes = stitching.smoothed(
             model, graph.handles, graph.arcs, np.arange(graph.arcs.nodes, dtype=np.int32), objective.trust
         )
@@ -164,17 +159,13 @@ def last_stitch(
     if isinstance(outcome, Refused):
         return outcome
     model, codes = outcome
-    biases = base_bias(model.log_z)
-    if task.spec.is_incremental and flags:
-        biases = np.where(flags.rows.touched, biases, flags.rows.base_bias)
-    return Lookup.write(task, Embedding.sealed(codes, biases))
+    return Lookup.write(task, Embedding.sealed(codes, base_bias(model.log_z)))
 
 
 def _objective(
     task: Task, turn: int, night: Night, graph: Graph, sample: NodeSample, proposals: Proposals | None
 ) -> Objective:
-    # The vectors of an incremental run must suit those that it keeps.
-    agreed = agreed_temperature(night, None if task.spec.is_incremental else proposals)
+    agreed = agreed_temperature(night, proposals)
     # The first round ends far from balance, and its cosines flatter the hubs.
     trust = agreed_trust(proposals if turn > 2 else None)
     return Objective.of(graph.handles, graph.arcs, sample.population(graph), agreed, trust=trust)
@@ -195,8 +186,6 @@ def _train_until_passed(
     # An attempt whose vectors passed here, and then failed as they would be published, is spent.
     errors = list(task.spec.failed_inspections.get(task.index, ())) if turn == tuning.STITCHES else []
     judged = np.arange(arcs.nodes, dtype=np.int32)
-    if flags and task.spec.is_incremental:
-        judged = judged[flags.touched]
     astray = 0
     for attempt in ATTEMPTS[len(errors) :]:
         model = gather()
@@ -213,8 +202,6 @@ def _train_until_passed(
         codes = finish(model)
         error = witnesses.error(codes)
         if before is not None:
-            if task.spec.is_incremental:
-                error *= 2  # Its witnesses are few, and could pass by luck.
             error = max(error, gate.probed_error(model, graph.handles, arcs, codes) or 0)
             if astray := _count_wrecked(before, model, codes, graph, judged):
                 error = max(error, _OF_A_WRECKED_NODE)
@@ -252,23 +239,16 @@ def _train(task: Task, this_round: _Round, attempt: Attempt, model: Model, objec
     early = tuning.EARLY_CONTINUED if flags else tuning.EARLY_STITCH
     phase = tuning.LAST_STITCH if is_last else early
     moving = stitching.moving_rows(objective, turn, flags.changed if flags else None)
-    if flags and around and task.spec.is_incremental:
-        phase = phase if is_last else tuning.EARLY_REFRESH
-        moving &= flags.touched if following is None else flags.changed | flags.rewired | around.bystanders
-        if following is not None:
-            objective = stitching.favouring(objective, moving, following, flags.touched)
-    elif flags and turn == 1 and attempt.effort == 1:
+    if flags and turn == 1 and attempt.effort == 1:
         # An untouched node that suits its neighbours could only wander.
         moving &= flags.touched | stitching.misfits(model, objective)
     if turn == 1 and not attempt.recut:
         # Any node with other edges may have had one erased, of which its old vector would still tell.
-        blended = moving & (flags.changed | flags.rewired) if flags and task.spec.is_incremental else moving
-        stitching.blend(model, objective, blended)
+        stitching.blend(model, objective, moving)
     elif flags and around and not attempt.recut:
         # The bystanders shed what they took from a node's old vector, and then it starts among them again.
-        # On a full night, one that has gained does not: in a growing log that would be most popular nodes.
-        goes_on = flags.gained & flags.changed if task.spec.is_incremental else flags.gained | flags.changed
-        restarting = flags.forgetting & ~goes_on
+        # One that has gained does not: in a growing log that would be most popular nodes.
+        restarting = flags.forgetting & ~(flags.gained | flags.changed)
         stitching.blend(model, objective, moving & (restarting if is_last else around.bystanders))
     phase = phase._replace(epochs=phase.epochs * attempt.effort)
     seed = derive(task.spec.settings.seed, attempt.seed, turn, task.index)

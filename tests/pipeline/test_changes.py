@@ -1,4 +1,4 @@
-"""An incremental run trains the nodes that are new or changed, and leaves the others as they were."""
+"""A continued night notices which nodes are new or changed, and follows them."""
 
 from unittest import mock
 
@@ -28,13 +28,13 @@ class Nights:
     def embed(self, edges, last=None, more=(), **settings):
         self.count += 1
         graph = write_graph(self.folder / f"graph-{self.count}", edges, *more)
-        settings = {"partitions": 3, "continuation": "incremental"} | settings
+        settings = {"partitions": 3} | settings
         return run(*prepare(graph, self.folder / "blobs", last and last.manifest, **settings))
 
 
 @pytest.fixture(scope="module")
 def nights(tmp_path_factory):
-    return Nights(tmp_path_factory.mktemp("incremental"))
+    return Nights(tmp_path_factory.mktemp("changes"))
 
 
 @pytest.fixture(scope="module")
@@ -45,13 +45,6 @@ def first(nights):
 def moved(before, after):
     """For each id, whether its vector is no longer the same to the last bit."""
     return (by_id(before)[0][:NODES] != by_id(after)[0][:NODES]).any(axis=1)
-
-
-def test_if_nothing_changes_every_node_keeps_its_vector_and_its_partition(nights, first):
-    tonight = nights.embed(edge_table(SOURCES, TARGETS), first)
-    assert tonight.spec.is_incremental
-    assert sum(tonight.facts("pack", "arcs")) < 0.2 * sum(first.facts("pack", "arcs"))
-    assert tonight.summary["digest"] == first.summary["digest"]
 
 
 def test_by_default_every_node_is_trained(first):
@@ -98,16 +91,14 @@ def test_a_hub_that_replaces_its_edges_is_noticed():
     assert signatures.agreeing_lanes(np.vstack(signed[1:]), np.vstack(signed[:-1])).max() <= 1
 
 
-@pytest.mark.parametrize("continuation", ["full", "incremental"])
 @pytest.mark.parametrize("later_edges", [0, 1])
-def test_a_node_that_loses_its_edges_keeps_no_trace_of_them(nights, first, continuation, later_edges):
+def test_a_node_that_loses_its_edges_keeps_no_trace_of_them(nights, first, later_edges):
     """A quarter of them are landmarks, whose vectors are in the frame too. Some have a new edge at once."""
     erased = np.arange(0, NODES // 2, 25)
     kept = ~np.isin(SOURCES, erased) & ~np.isin(TARGETS, erased)
     again = erased.repeat(later_edges)
     edges = edge_table(np.append(SOURCES[kept], again), np.append(TARGETS[kept], again + NODES // 2))
-    tonight = nights.embed(edges, first, [node_table(erased)], continuation=continuation)
-    assert tonight.spec.continuation == continuation
+    tonight = nights.embed(edges, first, [node_table(erased)])
     before, after = by_id(first)[0][erased], by_id(tonight)[0][erased]
     assert abs((before * after).sum(axis=1).mean()) < 0.05
     if not later_edges:
@@ -119,7 +110,7 @@ def test_the_order_of_the_input_is_not_a_change(nights, first):
     order = np.random.default_rng(0).permutation(len(SOURCES))
     in_order = nights.embed(edge_table(SOURCES, TARGETS), first)
     shuffled = nights.embed(edge_table(SOURCES[order], TARGETS[order]), first)
-    assert (moved(first, shuffled) == moved(first, in_order)).all()
+    assert shuffled.summary["digest"] == in_order.summary["digest"]
 
 
 def test_nodes_that_swap_their_edges_swap_their_places_at_once(nights, first):
@@ -128,7 +119,7 @@ def test_nodes_that_swap_their_edges_swap_their_places_at_once(nights, first):
     names[ones], names[others] = others, ones
     tonight = nights.embed(edge_table(names[SOURCES], names[TARGETS]), first)
     before, after = by_id(first)[0], by_id(tonight)[0]
-    assert tonight.spec.is_incremental
+    assert tonight.spec.continues
     assert ((after[ones] * before[others]).sum(axis=1) > 0.8).all()
 
 
@@ -137,15 +128,10 @@ def test_partitions_report_all_the_nodes_that_they_own(nights, first):
     assert tonight.facts("train", "nodes") == np.bincount(tonight.published().partitions).tolist()
 
 
-def test_another_weighting_of_the_edges_makes_the_night_a_full_one(nights, first):
-    tonight = nights.embed(edge_table(SOURCES, TARGETS), first, weights="literal")
-    assert tonight.spec.continuation == "full"
-
-
 def test_nodes_without_edges_do_not_make_another_graph_pass_for_last_nights(nights):
     listed, names = [node_table(np.arange(3 * NODES))], np.random.default_rng(0).permutation(NODES)
     last = nights.embed(edge_table(SOURCES, TARGETS), more=listed)
-    assert nights.embed(edge_table(SOURCES, TARGETS), last, listed).spec.is_incremental
+    assert nights.embed(edge_table(SOURCES, TARGETS), last, listed).spec.continues
     assert not nights.embed(edge_table(names[SOURCES], names[TARGETS]), last, listed).spec.continues
 
 
@@ -156,12 +142,8 @@ def finds_its_communities(done, new_nodes):
 
 def test_a_whole_new_region_gets_its_structure(nights, first):
     tonight = nights.embed(with_edges(NODES + communities(200, degree=10)), first)
-    assert tonight.spec.is_incremental
+    assert tonight.spec.continues
     assert finds_its_communities(tonight, 200)
-
-
-def test_very_many_new_nodes_make_the_night_a_full_one(nights, first):
-    assert nights.embed(with_edges(NODES + communities(500, degree=10)), first).spec.continuation == "full"
 
 
 def test_string_ids_keep_their_vectors_though_a_new_type_changes_the_codes_and_the_shards(nights):
@@ -172,16 +154,16 @@ def test_string_ids_keep_their_vectors_though_a_new_type_changes_the_codes_and_t
     before, after = (
         dict(zip(keys_of(p), p.vectors, strict=True)) for p in (last.published(), tonight.published())
     )
-    assert tonight.spec.is_incremental
+    assert tonight.spec.continues
     assert layout(tonight.spec).shards > layout(last.spec).shards > 1
-    assert np.mean([np.array_equal(vector, after[key]) for key, vector in before.items()]) > 0.8
+    assert np.mean([vector @ after[key] > 0.95 for key, vector in before.items()]) > 0.8
 
 
 def test_three_nodes_can_be_continued_with_most_shards_and_partitions_empty(nights):
     last = None
     for _ in range(3):
         last = nights.embed(edge_table([0, 1], [1, 2]), last, partitions=5, task_memory_gib=1e-6)
-        assert (last.spec.continuation, len(last.published().keys)) == ("incremental", 3)
+        assert (last.spec.continuation, len(last.published().keys)) == ("full", 3)
 
 
 def test_a_partition_of_a_few_hundred_nodes_still_holds_out_anchors_for_the_gate(nights):
@@ -194,40 +176,14 @@ def test_a_partition_of_a_few_hundred_nodes_still_holds_out_anchors_for_the_gate
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-@pytest.mark.parametrize("continuation", ["full", "incremental"])
-def test_no_awkward_shape_is_refused_on_a_continued_night(tmp_path, shape, continuation):
+def test_no_awkward_shape_is_refused_on_a_continued_night(tmp_path, shape):
     nights, edges = Nights(tmp_path), edge_table(*SHAPES[shape](2000))
-    tonight = nights.embed(edges, nights.embed(edges), continuation=continuation)
-    assert tonight.spec.continuation == continuation
+    tonight = nights.embed(edges, nights.embed(edges))
     assert tonight.refusal is None
 
 
 def with_edges(*pairs):
     return edge_table(*np.hstack([np.stack([SOURCES, TARGETS]), *map(np.stack, pairs)]))
-
-
-def ends_of(*rows):
-    return np.unique(np.concatenate(rows))
-
-
-@pytest.mark.parametrize("change", ["one more", "one fewer", "swapped", "heavier"])
-def test_exactly_the_nodes_whose_edges_differ_get_another_vector(nights, first, change):
-    rows = np.flatnonzero(SOURCES != TARGETS)[::100]
-    sources, targets, weights = SOURCES, TARGETS.copy(), np.ones(len(SOURCES))
-    if change == "one more":
-        edges = with_edges((SOURCES[rows], TARGETS[rows]))
-    elif change == "one fewer":
-        edges = edge_table(np.delete(sources, rows), np.delete(targets, rows))
-    elif change == "swapped":  # No degree changes.
-        rows = rows[np.unique(SOURCES[rows] // 100, return_index=True)[1]]
-        targets[rows] = np.roll(targets[rows], 1)
-        edges = edge_table(sources, targets)
-    else:
-        weights[rows] = 1.5
-        edges = edge_table(sources, targets, weight=weights)
-    tonight = nights.embed(edges, first, [node_table(np.arange(NODES))])
-    assert tonight.spec.is_incremental
-    assert np.array_equal(np.flatnonzero(moved(first, tonight)), ends_of(SOURCES[rows], TARGETS[rows]))
 
 
 def test_a_node_that_loses_one_relation_shows_no_more_of_it_than_a_twin_that_never_had_it(nights):
@@ -238,7 +194,7 @@ def test_a_node_that_loses_one_relation_shows_no_more_of_it_than_a_twin_that_nev
     copied = np.isin(tails, erased)
     tonight = nights.embed(with_edges((NODES + tails[copied] // 15, heads[copied])), last)
     before, after = (cosines(by_id(night)[0], erased, things).mean() for night in (last, tonight))
-    assert tonight.spec.is_incremental
+    assert tonight.spec.continues
     assert after < cosines(by_id(tonight)[0], NODES + erased // 15, things).mean() + 0.05 < before - 0.2
 
 
@@ -267,7 +223,7 @@ def test_a_node_whose_neighbours_are_all_new_is_placed_among_them(nights, large,
     if were_listed:  # They have vectors, which mean nothing.
         last = nights.embed(with_edges(), last, [more, listed], partitions=8)
     tonight = nights.embed(with_edges(*ARRIVALS[arrival]), last, [more, listed], partitions=8)
-    assert tonight.spec.is_incremental
+    assert tonight.spec.continues
     assert cosines(by_id(tonight)[0], *ARRIVALS[arrival][0]).min() > 0.6
 
 
@@ -277,7 +233,7 @@ def test_a_new_neighbour_in_another_partition_counts_beside_an_old_one(nights, l
     to_old = NEWCOMERS, 10_000 + 40 * np.arange(200)
     listed = node_table(np.arange(LAUNCHED[-1] + 1))
     tonight = nights.embed(with_edges(to_new, to_old, REGULARS), last, [more, listed], partitions=8)
-    assert tonight.spec.is_incremental
+    assert tonight.spec.continues
     assert np.median(cosines(by_id(tonight)[0], *to_new)) > 0.4
 
 
@@ -285,7 +241,7 @@ def test_a_new_market_of_nodes_that_were_only_listed_gets_its_structure(nights):
     listed = [node_table(np.arange(NODES + 500))]
     last = nights.embed(edge_table(SOURCES, TARGETS), more=listed)
     tonight = nights.embed(with_edges(NODES + communities(500)), last, more=listed)
-    assert tonight.spec.is_incremental
+    assert tonight.spec.continues
     assert finds_its_communities(tonight, 500)
 
 
@@ -301,7 +257,7 @@ def test_a_graph_whose_only_landmark_is_new_is_not_refused(nights):
     last = nights.embed(edge_table(*chain), partitions=4, nodes_per_landmark=1000)
     star = np.hstack([600 + SHAPES["star"](13), [[5, 250, 400], [600] * 3]])
     tonight = nights.embed(edge_table(*np.hstack([chain, star])), last, partitions=4, nodes_per_landmark=1000)
-    assert (tonight.spec.continuation, tonight.refusal) == ("incremental", None)
+    assert (tonight.spec.continuation, tonight.refusal) == ("full", None)
 
 
 def test_after_a_night_without_checksums_every_node_is_trained_in_the_same_space(nights, first):
@@ -315,4 +271,4 @@ def test_after_a_night_without_checksums_every_node_is_trained_in_the_same_space
     tonight = run(first.spec.model_copy(update={"previous": old}), blobs)
     assert tonight.spec.continuation == "full"
     assert tonight.summary["drift"] < 0.1
-    assert nights.embed(edge_table(SOURCES, TARGETS), tonight).spec.is_incremental
+    assert nights.embed(edge_table(SOURCES, TARGETS), tonight).spec.continues

@@ -1,0 +1,235 @@
+"""The steps that turn tonight's rows into partitions: the index, the frame, the cut and the pack."""
+
+from typing import NamedTuple
+
+from graphquilt.dataflow import Lookup, every, joined, own, total
+from graphquilt.dataflow.planning import Per
+from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.method import tuning
+from graphquilt.pipeline.common import FrameVectors, Owners
+from graphquilt.pipeline.cut.assignment import Noted, assign, note_owners
+from graphquilt.pipeline.cut.votes import Voted, first_vote, last_vote, price, revise, vote, weigh
+from graphquilt.pipeline.facts import Census
+from graphquilt.pipeline.frame.continued import keep_frame
+from graphquilt.pipeline.frame.seeds import apply_planes, fit_planes, settle_seeds, vote_on_seeds
+from graphquilt.pipeline.frame.vectors import Linked, Round, blur, diffuse, link, settle, start_piece
+from graphquilt.pipeline.held import keeps_holders
+from graphquilt.pipeline.history import Night
+from graphquilt.pipeline.index.collect import Collected, collect, forward
+from graphquilt.pipeline.index.dated import Compared, compare_days, merge_days
+from graphquilt.pipeline.index.foresight import find_ends
+from graphquilt.pipeline.index.kept import survey_kept
+from graphquilt.pipeline.index.labels import Labels, Listed, list_labels
+from graphquilt.pipeline.index.numbering import NodeCounts, Numbered, census, number
+from graphquilt.pipeline.index.parse import parse
+from graphquilt.pipeline.index.roll import call_roll, identify, renumber_kept
+from graphquilt.pipeline.index.route import route
+from graphquilt.pipeline.pack.neighbours import Addressed, Found, address, find_neighbours
+from graphquilt.pipeline.pack.subgraphs import Packed, pack
+from graphquilt.pipeline.publish.members import Introduced, LastNight, introduce, read_last_night
+
+
+class Partitioned(NamedTuple):
+    """What training and publishing know of the graph."""
+
+    listed: Listed
+    numbered: Numbered
+    compared: Compared | None
+    census: Census
+    held: Collected
+    owners: Owners
+    noted: Noted
+    packed: Packed
+    addresses: Addressed
+    neighbours: Found
+    introduced: Introduced
+    last_night: LastNight | None
+
+
+def partition(spec: RunSpec) -> Partitioned:
+    # Index: give every node a number, and bring its edges to its holder.
+    listed, numbered, compared, counts, held = _index(spec)
+
+    # Cut and pack: give every node to one partition, with its arcs and all that is to be published of it.
+    cut = _keep_cut if spec.keeps_cut else _cut_anew
+    packed, owners, noted = cut(spec, numbered, held, listed.labels, listed.night)
+    addresses = address(owners=noted.owners, sent=packed.enquiries, news=noted.news)
+    neighbours = find_neighbours(enquired=packed.enquired, answers=addresses.answers, news=addresses.news)
+    introduced = introduce(
+        owners=noted.owners,
+        keys=numbered.keys,
+        degrees=numbered.degrees,
+        history=numbered.history,
+    )
+    last_night = None
+    if spec.previous:
+        last_night = read_last_night(members=introduced.members, history=introduced.history)
+    return Partitioned(
+        listed,
+        numbered,
+        compared,
+        counts,
+        held,
+        owners,
+        noted,
+        packed,
+        addresses,
+        neighbours,
+        introduced,
+        last_night,
+    )
+
+
+def _index(spec: RunSpec) -> tuple[Listed, Numbered, Compared | None, Census, Collected]:
+    """The new splits are read, and the cache has the edges of the others. Without it, every split is new."""
+    parsed = parse()
+    roll = call_roll() if spec.cache else None
+    listed = list_labels(new=every(parsed.labels))
+    labels = listed.labels
+    kept = survey_kept(identities=identify(roll=roll), labels=labels) if roll else None
+    numbered = number(
+        sent=parsed.keys, kept=kept.summaries if kept else None, labels=labels, codes=listed.codes
+    )
+    renumbered = renumber_kept(roll=roll, ranks=numbered.renumbered, marked=numbered.marked) if roll else None
+    routed = route(edges=parsed.edges, replies=numbered.replies, own=parsed.labels, labels=labels)
+    forwarded = forward(renumbered=renumbered, labels=labels) if renumbered else None
+    compared = ends = None
+    if spec.snapshot.has_times:
+        merged = merge_days(labels=labels, new=parsed.counts)
+        compared = compare_days(labels=labels, merged=joined(merged.by_table))
+    if compared and spec.follows:
+        ends = joined(
+            find_ends(rows=compared.new_rows, keys=numbered.keys, history=numbered.history, labels=labels)
+        )
+    counts = census(
+        labels=labels,
+        counts=total(numbered.counts),
+        tonight=joined(numbered.imprints),
+        last_night=joined(numbered.last_imprints),
+        dated=compared.findings if compared else None,
+        new_rows=compared.new_rows if compared and ends else None,
+        their_ends=ends,
+        new_edges=every(routed.fingerprints),
+        kept_edges=every(kept.fingerprints) if kept else (),
+    )
+    held = collect.for_each(holder(spec))(
+        announced=numbered.announced,
+        routed=routed.arcs,
+        forwarded=forwarded,
+        renumbered=renumbered if keeps_holders(spec) else None,
+        labels=labels,
+    )
+    return listed, numbered, compared, counts, held
+
+
+def holder(spec: RunSpec) -> Per:
+    return "partition" if spec.keeps_cut else "shard"
+
+
+def _keep_cut(
+    spec: RunSpec, numbered: Numbered, held: Collected, labels: Labels, night: Night
+) -> tuple[Packed, Owners, Noted]:
+    """Each partition has its nodes of last night, and sends away those that vote for another."""
+    sizes = every(numbered.size)
+    revised = revise(nodes=held.nodes, raw=held.arcs, labels=labels, night=night)
+    frame = keep_frame(own=numbered.nodes, history=numbered.history, size=numbered.size)
+    prices = price(sample=joined(revised.sample))
+    assigned = assign.for_each("partition")(
+        nodes=held.nodes,
+        adjacency=revised.adjacency,
+        bids=revised.bids,
+        prices=prices,
+    )
+    noted = note_owners(own=numbered.marked, told=assigned.told, history=numbered.history)
+    packed = pack(
+        sent=assigned.members,
+        frame=frame.vectors,
+        offered=frame.nodes,
+        links=None,
+        sizes=sizes,
+        held=held.nodes,
+        adjacency=revised.adjacency,
+        owners=assigned.owners,
+    )
+    return packed, assigned.owners, noted
+
+
+def _cut_anew(
+    spec: RunSpec, numbered: Numbered, held: Collected, labels: Labels, _: Night
+) -> tuple[Packed, Owners, Noted]:
+    sizes = every(numbered.size)
+    weighed = weigh(nodes=held.nodes, raw=held.arcs, labels=labels, sizes=sizes)
+    adjacency = weighed.adjacency
+    terms = weighed.terms
+
+    # Frame: embed the landmarks. Their vectors are the space into which every partition is rotated.
+    linked = link(
+        pairs=weighed.cooccurrences, own=numbered.nodes, history=numbered.history, size=numbered.size
+    )
+    frame = _embed_landmarks(spec, linked, counts=total(numbered.counts))
+
+    # Cut: give every node to one partition.
+    first = first_vote(
+        nodes=held.nodes,
+        adjacency=adjacency,
+        terms=terms,
+        wanted=weighed.wanted,
+        seeds=frame.seeds,
+        sizes=sizes,
+    )
+    voted: Voted = first
+    for turn in range(2, tuning.VOTES):
+        voted = vote(
+            turn=turn,
+            adjacency=adjacency,
+            terms=terms,
+            wanted=weighed.wanted,
+            roles=first.roles,
+            last=voted.own,
+            others=voted.answers,
+        )
+    last = last_vote(
+        adjacency=adjacency, terms=terms, roles=first.roles, last=voted.own, others=voted.answers
+    )
+    prices = price(sample=joined(last.sample))
+    assigned = assign(nodes=held.nodes, adjacency=adjacency, bids=last.bids, prices=prices)
+    noted = note_owners(own=numbered.marked, told=assigned.told, history=numbered.history)
+    packed = pack(
+        sent=assigned.members, frame=frame.vectors, offered=linked.nodes, links=linked.links, sizes=sizes
+    )
+    return packed, assigned.owners, noted
+
+
+class _Frame(NamedTuple):
+    """Both tables have a row for each landmark, which `look_up_landmarks` finds."""
+
+    vectors: Lookup[FrameVectors]
+    seeds: Lookup[Owners]
+    """The partition in which each landmark starts."""
+
+
+def _embed_landmarks(spec: RunSpec, linked: Linked, counts: NodeCounts) -> _Frame:
+    started = start_piece(links=linked.links, offered=linked.nodes, last_night=linked.last_night)
+    piece = started.piece
+    frame: Round = started
+    if spec.continues:
+        for _ in range(tuning.DIFFUSIONS_OF_NEWCOMERS):
+            frame = settle(
+                piece=piece, newcomers=started.newcomers, first=own(started.vectors), last=frame.coarse
+            )
+    else:
+        for turn in range(2, tuning.DIFFUSIONS + 1):
+            frame = diffuse(turn=turn, piece=piece, last=frame.coarse)
+
+    # Divide the landmarks among the partitions, by a blurred copy of their vectors.
+    blurred = frame
+    for _ in range(tuning.BLURS):
+        blurred = blur(piece=piece, last=blurred.coarse)
+    planes = fit_planes(
+        nodes=started.nodes, blurred=blurred.vectors, agreement=total(started.agreement), counts=counts
+    )
+    ballot = apply_planes(piece=piece, blurred=blurred.coarse, planes=planes)
+    for turn in range(2, tuning.LANDMARK_VOTES + 1):
+        ballot = vote_on_seeds(turn=turn, piece=piece, bids=ballot.bids, sample=joined(ballot.sample))
+    seeds = settle_seeds(bids=own(ballot.bids), sample=joined(ballot.sample))
+    return _Frame(frame.vectors, seeds)

@@ -1,0 +1,187 @@
+"""The steps that score the trained vectors, and publish them."""
+
+from functools import partial
+from typing import NamedTuple
+
+from graphquilt.dataflow import every, joined, own, total
+from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.method.bias import Ranking
+from graphquilt.pipeline.facts import Holdout
+from graphquilt.pipeline.plan.graph import Partitioned, holder
+from graphquilt.pipeline.plan.training import Embedded
+from graphquilt.pipeline.publish.edges import SetAside, set_aside
+from graphquilt.pipeline.publish.exams import Chosen, Ends, describe_ends, pose_questions, set_exams
+from graphquilt.pipeline.publish.folding import Folded, fold
+from graphquilt.pipeline.publish.inspection import inspect
+from graphquilt.pipeline.publish.judges import choose_judges
+from graphquilt.pipeline.publish.manifest import Concluded, write_manifest
+from graphquilt.pipeline.publish.rivals import rank_targets
+from graphquilt.pipeline.publish.scoring import score, score_newest
+from graphquilt.pipeline.publish.turning import turn_back
+from graphquilt.pipeline.publish.unsold import hear_judges
+from graphquilt.pipeline.publish.vectors import publish, write_directory
+
+
+class Prepared(NamedTuple):
+    aside: SetAside
+    chosen: Chosen
+    ends: Ends
+
+
+def prepare_exams(spec: RunSpec, graph: Partitioned) -> Prepared:
+    """This needs no trained vector, and so runs before the training."""
+    labels, held, owners, members = graph.listed.labels, graph.held, graph.owners, graph.introduced.members
+    has_times = spec.snapshot.has_times
+    aside = set_aside.for_each(holder(spec))(nodes=held.nodes, raw=held.arcs, owners=owners, labels=labels)
+    chosen = set_exams(found=joined(aside.tests), labels=labels)
+    past = aside.dated_before if has_times else None
+    ends = describe_ends(
+        edges=chosen.edges, members=members, held_out=chosen.held_out, past=past, labels=labels
+    )
+    return Prepared(aside, chosen, ends)
+
+
+class Examined(NamedTuple):
+    aside: SetAside
+    folded: Folded
+    ranking: Ranking
+    holdout: Holdout
+
+
+def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedded) -> Examined:
+    """Fit the bias on some of the held-out edges, and measure the recall of the others."""
+    labels, night = graph.listed.labels, graph.listed.night
+    numbered, addresses = graph.numbered, graph.addresses
+    members, finished, proposals = graph.introduced.members, embedded.finished, embedded.proposals
+
+    aside, chosen, ends = exams
+    has_times = spec.snapshot.has_times
+    past = aside.dated_before if has_times else None
+
+    # Place the nodes that have only reserved edges.
+    folded = fold(ties=aside.ties, addresses=addresses.own, finished=finished)
+
+    posed = pose_questions(
+        edges=chosen.edges,
+        ends=joined(ends),
+        earlier=joined(aside.latest_before),
+        last_night=joined(numbered.for_forecast),
+        addresses=addresses.own,
+        finished=finished,
+        labels=labels,
+        proposals=proposals,
+        night=night,
+    )
+    rank = partial(
+        rank_targets,
+        questions=posed.questions,
+        known=aside.known,
+        known_before=aside.known_before if has_times else None,
+        members=members,
+        held_out=chosen.held_out,
+        past=past,
+        finished=own(finished),
+        placed=folded.placed,
+        labels=labels,
+    )
+    scored = score(
+        exams=posed.exams,
+        edges=chosen.edges,
+        traits=posed.traits,
+        rivals=joined(rank(exams=posed.exams)),
+        size=chosen.size,
+        labels=labels,
+        night=night,
+    )
+    holdout = scored.holdout
+    if has_times:
+        rivals = joined(rank(exams=scored.exams))
+        holdout = score_newest(
+            edges=chosen.edges,
+            traits=posed.traits,
+            rivals=rivals,
+            holdout=holdout,
+            labels=labels,
+            night=night,
+        )
+    return Examined(aside, folded, scored.ranking, holdout)
+
+
+def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Examined) -> Concluded:
+    """Each partition writes its vectors, each shard says where they are, and a manifest names it all."""
+    listed, numbered, compared, counts, _, _, noted, packed, addresses, _, introduced, last_night = graph
+    labels, night, members = listed.labels, listed.night, introduced.members
+    finished, proposals = embedded.finished, embedded.proposals
+    aside, folded, ranking, holdout = examined
+    has_times = spec.snapshot.has_times
+
+    turn = None
+    if spec.is_turned:
+        turn = turn_back(returning=joined(numbered.for_turning), addresses=addresses.own, finished=finished)
+    judges = choose_judges(
+        volunteers=joined(numbered.volunteers),
+        catalogues=joined(numbered.catalogues),
+        past=joined(aside.past_of_volunteers),
+        latest=joined(aside.latest_of_volunteers),
+        addresses=addresses.own,
+        finished=finished,
+        targets=folded.targets,
+        labels=labels,
+    )
+    published = publish(
+        members=members,
+        keys=introduced.keys,
+        finished=own(finished),
+        placed=folded.placed,
+        turn=turn,
+        dated=aside.dated if has_times else None,
+        latest=aside.latest if has_times else None,
+        targets=folded.targets,
+        addresses=addresses.own,
+        drift=last_night.drift if last_night else None,
+        judges=judges,
+        ranking=ranking,
+        labels=labels,
+    )
+    directory = write_directory(
+        listings=published.listings,
+        owners=noted.owners,
+        keys=numbered.keys,
+        degrees=numbered.degrees,
+        signed=numbered.signed,
+        imprints=numbered.imprints,
+        row_counts=numbered.row_counts,
+        labels=labels,
+    )
+    vectors = every(published.vectors)
+    inspected = inspect(
+        everyones=every(packed.probes),
+        addresses=addresses.own,
+        places=published.places,
+        vectors=vectors,
+    )
+    return write_manifest(
+        keys=every(directory.keys),
+        nodes=every(published.nodes),
+        vectors=vectors,
+        degrees=every(directory.degrees),
+        signatures=every(directory.signatures),
+        queries=every(published.queries),
+        popularity=every(directory.popularity),
+        ranking=ranking,
+        judges=judges,
+        needs=joined(hear_judges(tried=published.tried)),
+        catalogues=joined(numbered.catalogues),
+        likeness=total(published.likeness),
+        trained=total(embedded.facts),
+        census=counts,
+        row_sample=compared.counts if compared else None,
+        holdout=holdout,
+        labels=labels,
+        statistics=total(packed.size),
+        inspected=total(inspected),
+        damage=total(published.damage),
+        proposals=proposals,
+        night=night,
+        last_axes=listed.last_axes if spec.previous else None,
+    )
