@@ -87,21 +87,26 @@ def make(task: Task) -> Made:
 
 def received(folder, kind, connect, per="shard"):
     """What each task of a step gets for a parameter of this kind."""
-    seen, results = [], {}
+    seen = []
 
     @step("index", per=per)
     def look(task: Task, value: kind) -> Size:
         seen.append(value)
         return Size(rows=0)
 
-    for each in build(look(connect(make())), TASKS):
+    run(folder, look(connect(make())))
+    return seen
+
+
+def run(folder, last):
+    results = {}
+    for each in build(last, TASKS):
         results[each.name] = []
         for index in range(each.tasks):
             of_all = {read.step: results[read.step] for read in each.reads_all}
             of_own = {read.step: results[read.step][index] for read in each.reads_own}
             task = Task(SimpleNamespace(), index, FolderBlobs(folder), "space", of_all, of_own)
             results[each.name].append(each.work(task))
-    return seen
 
 
 def test_a_task_gets_the_output_with_its_own_index(tmp_path):
@@ -209,7 +214,50 @@ def test_a_reader_makes_a_stashed_output_again_only_if_it_is_not_there(tmp_path,
     seen = received(tmp_path, Numbers, lambda made: doubled(made.numbers))
     assert [each.values.tolist() for each in seen] == [[], [20], [40, 42]]
     assert calls == [0, 1, 2] * (1 + is_lost)
-    with pytest.raises(PlanError, match="only its own part"):
-        doubled(joined(doubled(make().numbers)))
-    with pytest.raises(PlanError, match="not kept"):
-        step("index", per="shard", stashed=True)(make.function)
+    with pytest.raises(PlanError, match="cannot be stashed"):
+        step("index", per="shard", stashed=True, saved=True)(doubled.function)
+
+
+class Weighed(Columns):
+    weights: Weights
+
+
+class Several(Outputs):
+    weighed: Weighed
+    private: Numbers
+    public: Numbers
+    lasting: Kept[Numbers]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_only_what_no_other_task_reads_is_stashed_and_a_lost_chain_is_made_again_once(
+    tmp_path, monkeypatch, is_lost
+):
+    calls, stashed, seen = [], [], []
+
+    @step("index", per="shard", stashed=True)
+    def several(task: Task, numbers: Numbers) -> Several:
+        calls.append("several")
+        return Several(Weighed(np.array([1.001], np.float32)), numbers, numbers, numbers)
+
+    @step("index", per="shard", stashed=True)
+    def summed(task: Task, weighed: Weighed, private: Numbers) -> Numbers:
+        calls.append("summed")
+        return Numbers(private.values + int(1000 * weighed.weights[0]))
+
+    @step("index", per="shard")
+    def last(task: Task, sums: Numbers, public: Numbers, lasting: Numbers) -> Size:
+        seen.append((sums.values.tolist(), len(public.values), len(lasting.values)))
+        return Size(rows=0)
+
+    def stash(blobs, blob):
+        stashed.append(blob.ref)
+        if not is_lost:
+            blobs.put(blob)
+
+    monkeypatch.setattr(FolderBlobs, "stash", stash)
+    made = several(make().numbers)
+    run(tmp_path, last(summed(made.weighed, made.private), joined(made.public), made.lasting))
+    assert seen == [([], 3, 0), ([1010], 3, 1), ([1020, 1021], 3, 2)]
+    assert len(set(stashed)) == 3 * 3
+    assert (calls.count("several"), calls.count("summed")) == ((9, 6) if is_lost else (3, 3))

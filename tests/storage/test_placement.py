@@ -71,8 +71,20 @@ def test_the_second_copy_of_a_workers_scratch_is_in_another_zone() -> None:
         assert zones[first] != zones[second]
 
 
-def test_without_zones_blobs_lie_where_version_0_4_put_them() -> None:
+def test_without_zones_precious_blobs_lie_where_version_0_4_put_them() -> None:
     ring = Ring(NAMES, [*NAMES[:7], "worker"])
-    refs = [ref._replace(space="a.scratch", affinity=place) for place, ref in enumerate(REFS[:300])]
+    refs = [ref._replace(affinity=place) for place, ref in enumerate(REFS[:300])]
     orders = repr([list(ring.order(ref)) for ref in refs + REFS[:300]])
-    assert hashlib.sha256(orders.encode()).hexdigest()[:16] == "f04d34d673abd6ea"
+    assert hashlib.sha256(orders.encode()).hexdigest()[:16] == "67df9c47ecff1c24"
+
+
+def test_a_partition_has_the_same_holders_in_every_step_and_on_every_night() -> None:
+    ring = Ring(NAMES, NAMES)
+    spaces = ["run-1-a.scratch", "run-1-b-stashed.scratch", "run-1-c.cache", "run-2-c.cache"]
+    seconds = []
+    for place in range(10 * len(NAMES)):
+        refs = (REFS[place + n]._replace(space=space, affinity=place) for n, space in enumerate(spaces))
+        [holders] = set(map(ring.likely_holders, refs))
+        seconds.append(holders[1])
+    assert set(Counter(seconds).values()) == {10}
+    assert len(set(seconds[:: len(NAMES)])) == 10

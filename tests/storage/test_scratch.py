@@ -56,19 +56,28 @@ def test_a_blob_is_stashed_only_at_home_and_with_room_to_spare(
 ) -> None:
     blob = seal_sections("run" + STASHED, [b"cheap"], affinity=1)
     home, stranger = fleet.client(here=fleet.nodes[3]), fleet.client()
-    stranger.stash(blob)
-    home.stash(of_another := seal_sections("run" + STASHED, [b"other"], affinity=0))
-    assert fleet.holders(blob.ref) == fleet.holders(of_another.ref) == []
-    home.stash(blob)
-    assert fleet.holders(blob.ref) == [fleet.nodes[3]]
-    stranger.unstash(reading := Sections([(blob.ref, 0)]))
-    assert reading.missing
-    home.unstash(reading)
-    assert reading.sections == [b"cheap"]
+    for writer in (stranger, home):
+        stranger.delete([blob.ref])
+        writer.stash(blob)
+        assert fleet.holders(blob.ref) == [fleet.nodes[3]]
+        writer.unstash(reading := Sections([(blob.ref, 0)]))
+        assert reading.sections == [b"cheap"]
     stranger.delete([blob.ref])
     monkeypatch.setattr(replicated, "_ROOM_TO_STASH", 1e18)
     home.stash(blob)
     assert fleet.holders(blob.ref) == []
+
+
+def test_nobody_waits_for_the_stash_of_a_silent_home(fleet: Stores) -> None:
+    blob = seal_sections("run" + STASHED, [b"cheap"], affinity=1)
+    stranger = fleet.client(timing=Timing(late=0.2, patience=3600, disk_patience=3600))
+    stranger.stash(blob)
+    fleet.nodes[3].pause()
+    stranger.unstash(reading := Sections([(blob.ref, 0)]))
+    assert reading.missing
+    stranger.stash(blob)
+    stranger.unstash(reading)
+    assert reading.sections == [b"cheap"]
 
 
 def test_scratch_is_deleted_from_a_worker_that_has_not_heard_of_a_new_one(fleet: Stores) -> None:

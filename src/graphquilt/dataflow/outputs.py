@@ -79,7 +79,13 @@ def fields_of(result: Any) -> list[Field]:
     return fields
 
 
-def store(task: Task, returned: object, checkpointed: Collection[str] = ()) -> Result:
+def named(returned: object) -> dict[str, object]:
+    return vars(returned) if isinstance(returned, Outputs) else {_SOLE_OUTPUT: returned}
+
+
+def store(
+    task: Task, returned: object, checkpointed: Collection[str] = (), stashed: Collection[str] = ()
+) -> Result:
     """Write the blobs of whatever a step returned."""
     if isinstance(returned, Replan):
         revised = returned.spec
@@ -92,11 +98,11 @@ def store(task: Task, returned: object, checkpointed: Collection[str] = ()) -> R
         return Result(replan=returned)
     if isinstance(returned, Refused):
         return Result(facts=returned.facts.model_dump(mode="json"), refusal=returned.reason)
-    values = vars(returned) if isinstance(returned, Outputs) else {_SOLE_OUTPUT: returned}
+    values = named(returned)
     caching = replace(task, space=step_space(task.space) + FOR_NEXT_RUN)
     writers = {field.name: caching if field.cached else task for field in fields_of(type(returned))}
     blobs = {
-        name: _write(writers[name], value, is_checkpointed=name in checkpointed)
+        name: _write(writers[name], value, is_checkpointed=name in checkpointed, is_stashed=name in stashed)
         for name, value in values.items()
         if not isinstance(value, Facts | None)
     }
@@ -104,7 +110,7 @@ def store(task: Task, returned: object, checkpointed: Collection[str] = ()) -> R
     return Result(blobs=blobs, facts=next(facts, {}))
 
 
-def _write(task: Task, value: object, *, is_checkpointed: bool) -> BlobRef:
+def _write(task: Task, value: object, *, is_checkpointed: bool, is_stashed: bool) -> BlobRef:
     if task.space.endswith(CHECKPOINT) and not is_checkpointed:
         task = replace(task, space=step_space(task.space) + SCRATCH)
     match value:
@@ -114,6 +120,8 @@ def _write(task: Task, value: object, *, is_checkpointed: bool) -> BlobRef:
             return part
         case Shuffle():
             return transport.write_shuffle(task, value)
+        case Columns() if is_stashed:
+            return transport.stash_columns(task, value)
         case Columns():
             return transport.write_columns(task, value)
         case Frozen():

@@ -35,7 +35,7 @@ from graphquilt.dataflow.tasks import PARTITION_STEP, Output, Replan, Result, St
 from graphquilt.dataflow.transport import Lookup, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
-from graphquilt.storage.formats import STASHED, step_space
+from graphquilt.storage.formats import SCRATCH, STASHED, step_space
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -63,8 +63,12 @@ class Placeholder:
     def output(self) -> Output:
         return Output(self.call.name, self.field.blob)
 
+    @property
+    def is_stashed(self) -> bool:
+        return self.field.name in self.call.stashed
+
     def load(self, task: Task) -> Any:
-        if self.call.step.stashed:
+        if self.is_stashed:
             return self.field.kind.deferred(partial(self._unstash, task))
         if self.reading == "own":
             return outputs.load(task, self.field, [task.own[self.call.name]])
@@ -79,10 +83,15 @@ class Placeholder:
         return self.field.kind.model_validate(reduce(_add, (value.model_dump() for value in values)))
 
     def _unstash(self, task: Task) -> object:
-        ref = task.own[self.call.name].blobs[self.field.name]
-        if (found := transport.unstash_columns(task.blobs, self.field.kind, ref)) is None:
-            found = cast(Columns, self.call.invoke(self.call.step.function, task))
-            if transport.stash_columns(task, found, ref.space) != ref:
+        made = task.own[self.call.name].blobs[self.field.name]
+        if not made.space.endswith(STASHED):  # The step has passed on a blob that was there already.
+            return transport.read_columns(task.blobs, self.field.kind, [made])
+        if (found := transport.unstash_columns(task, self.field.kind, made)) is None:
+            again = replace(task, space=step_space(made.space) + SCRATCH)
+            for name, value in outputs.named(self.call.invoke(self.call.step.function, again)).items():
+                if name in self.call.stashed and isinstance(value, Columns):
+                    transport.stash_columns(again, value, remade=task.remade)
+            if (found := transport.unstash_columns(task, self.field.kind, made)) is None:
                 raise ValueError(f"{self.call.name} gave another result when it was done again")
         return found
 
@@ -97,12 +106,17 @@ class StepCall:
     name: str
     order: int = field(default_factory=itertools.count().__next__)
     checkpointed: dict[str, str] = field(default_factory=dict)
+    stashed: set[str] = field(default_factory=set)
 
     def inputs(self) -> Iterator[Placeholder]:
-        for value in self.arguments.values():
-            if isinstance(value, Placeholder):
-                yield value
-                yield from value.call.inputs() if value.call.step.stashed else ()
+        """Its arguments, and all that it would need to make the stashed ones again."""
+        calls = [self]
+        for call in calls:  # The list grows while it is read.
+            for value in call.arguments.values():
+                if isinstance(value, Placeholder):
+                    yield value
+                    if value.is_stashed and value.call not in calls:
+                        calls.append(value.call)
 
     def invoke(self, function: Callable[..., R], task: Task) -> R:
         """Call a function that has the step's parameters with this task's inputs."""
@@ -113,10 +127,7 @@ class StepCall:
         return self.store(task, self.invoke(self.step.function, task))
 
     def store(self, task: Task, returned: Any) -> Result:
-        if not self.step.stashed:
-            return outputs.store(task, returned, self.checkpointed)
-        ref = transport.stash_columns(task, returned, step_space(task.space) + STASHED)
-        return Result(blobs={self.step.fields[0].name: ref})
+        return outputs.store(task, returned, self.checkpointed, self.stashed)
 
 
 class StepFunction(Generic[P, R]):
@@ -149,8 +160,8 @@ class StepFunction(Generic[P, R]):
         if self.may_replan and per != "run":
             raise PlanError(f"{function.__name__} may return Replan, so it must run once, and not per {per}")
         self.fields = outputs.fields_of(self.result)
-        if stashed and (saved or self.fields[0].kept or not is_a(self.result, Columns)):
-            raise PlanError(f"{function.__name__} is stashed, so it must return columns that are not kept")
+        if stashed and saved:
+            raise PlanError(f"{function.__name__} is saved and so is never repeated: it cannot be stashed")
 
     def for_each(self, per: Per) -> Self:
         """The same step, with a task for each of something else."""
@@ -167,8 +178,6 @@ class StepFunction(Generic[P, R]):
                     f"{call.name} runs once per {self.per}, and {given.call.name} does not, so no part of "
                     "that output is its own: pass every(...), joined(...) or total(...) of it"
                 )
-            if given.call.step.stashed and given.reading != "own":
-                raise PlanError(f"{given.call.name} is stashed, so {call.name} can read only its own part")
         placeholders = []
         for each in self.fields:
             is_shared = self.per == "run" or is_a(each.kind, Shuffle, Lookup)
@@ -188,8 +197,9 @@ def step(
     """Declare a step, which is named after its function. `threaded` says that it can use several cores.
 
     `saved` marks the one step whose tasks, once they have a receipt, are never repeated.
-    The output of a `stashed` step stays on its own machine, and only if that has room. A reader that does not
-    find it there makes it again, so the step's inputs are kept for as long as it has readers.
+    Of a `stashed` step, the columns that only tasks with the same index read have one copy, on their home,
+    and only if that has room. A reader that does not get them at once calls the function again. So the
+    step's inputs are kept for as long as those have readers, and should be small or be kept anyway.
     Once a `checkpoint` and the steps before it have ended, no loss of workers makes any of them run again.
     The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.
     """
@@ -238,12 +248,25 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
             call.name += f"-{seen[call.name]}"
         if call.step.saved != (call.name == PARTITION_STEP):
             raise PlanError(f"{call.name}: the saved step, and no other, must be named {PARTITION_STEP}")
+    _mark_stashed(calls)
     _mark_checkpointed(calls)
     steps = [_as_step(call, 1 if call.step.per == "run" else tasks[call.step.per]) for call in calls]
     for position, call in enumerate(calls):
         if call.step.may_replan:
             steps[position + 1 :] = _waiting_for(call.name, steps[position + 1 :])
     return steps
+
+
+def _mark_stashed(calls: Sequence[StepCall]) -> None:
+    read = [given for call in calls for given in call.inputs()]
+    shared = {given.output for given in read if given.reading != "own"}
+    for call in calls:
+        call.stashed = {
+            each.name
+            for each in (call.step.fields if call.step.stashed else ())
+            if is_a(each.kind, Columns) and not (each.kept or each.cached)
+            if Output(call.name, each.name) not in shared
+        }
 
 
 def _mark_checkpointed(calls: Sequence[StepCall]) -> None:
@@ -255,7 +278,7 @@ def _mark_checkpointed(calls: Sequence[StepCall]) -> None:
     for call in calls:
         for given in call.inputs():
             is_from_earlier = end_of_stretch[given.call] is not end_of_stretch[call]
-            if is_from_earlier and given.field.blob and not given.call.step.stashed:
+            if is_from_earlier and given.field.blob and not given.is_stashed:
                 given.call.checkpointed[given.field.blob] = end_of_stretch[call].name
 
 
@@ -277,8 +300,8 @@ def _as_step(call: StepCall, tasks: int) -> Step:
         stage=call.step.stage,
         tasks=tasks,
         work=call,
-        reads_all=tuple(each.output for each in call.inputs() if each.reading != "own"),
-        reads_own=tuple(each.output for each in call.inputs() if each.reading == "own"),
+        reads_all=tuple(dict.fromkeys(each.output for each in call.inputs() if each.reading != "own")),
+        reads_own=tuple(dict.fromkeys(each.output for each in call.inputs() if each.reading == "own")),
         keeps=tuple(output.name for output in call.step.fields if output.kept),
         caches=tuple(output.name for output in call.step.fields if output.cached),
         threaded=call.step.threaded,

@@ -164,6 +164,8 @@ class Task:
     """How many cores it may use. The result must not depend on this."""
     broadcast: Blobs | None = None
     """The way to the sections that every task of the step reads, if there is a cheaper one."""
+    remade: dict[BlobRef, memoryview] = field(default_factory=dict)
+    """The stashed inputs that it has had to make again, packed."""
 
 
 class Output(NamedTuple):

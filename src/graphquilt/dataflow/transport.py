@@ -15,7 +15,7 @@ from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of, scatter, spread
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.blobs.readings import Sections
-from graphquilt.storage.formats import seal_sections
+from graphquilt.storage.formats import STASHED, seal_sections, step_space
 
 T = TypeVar("T", bound=Columns)
 
@@ -110,13 +110,19 @@ def write_columns(task: Task, rows: Columns) -> BlobRef:
     return task.blobs.put_sections(task.space, _one_section(rows), task.index)
 
 
-def stash_columns(task: Task, rows: Columns, space: str) -> BlobRef:
-    task.blobs.stash(blob := seal_sections(space, _one_section(rows), task.index))
+def stash_columns(task: Task, rows: Columns, remade: dict[BlobRef, memoryview] | None = None) -> BlobRef:
+    [section] = _one_section(rows)
+    task.blobs.stash(blob := seal_sections(step_space(task.space) + STASHED, [section], task.index))
+    if remade is not None:
+        remade[blob.ref] = section.view(np.uint8).data
     return blob.ref
 
 
-def unstash_columns(blobs: Blobs, kind: type[T], ref: BlobRef) -> T | None:
-    blobs.unstash(reading := Sections([(ref, 0)]))
+def unstash_columns(task: Task, kind: type[T], ref: BlobRef) -> T | None:
+    """What was made again is unpacked too, since packing rounds some columns."""
+    if ref in task.remade:
+        return unpack_sections(kind, [task.remade[ref]]).rows
+    task.blobs.unstash(reading := Sections([(ref, 0)]))
     return None if reading.missing else unpack_sections(kind, reading.sections).rows
 
 

@@ -1,6 +1,7 @@
 """A task process's side of a request: it runs the task, measures it and reports the outcome."""
 
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
@@ -34,6 +35,17 @@ log = logging.getLogger(__name__)
 LONGEST_OUTCOME_BYTES: Final = 1 << 20
 """Outcomes are limited because a result goes into the catalog, which refuses large values."""
 _STEP_INDEXES_CACHED: Final = 8
+
+
+class _EveryResult(dict[str, list[Result]]):
+    """Reads a step index when it is asked for. Some are needed only to make a stashed input again."""
+
+    def __init__(self, inline: dict[str, list[Result]], look_up: Callable[[str], list[Result]]) -> None:
+        super().__init__(inline)
+        self._look_up = look_up
+
+    def __missing__(self, source: str) -> list[Result]:
+        return self._look_up(source)
 
 
 class Executor:
@@ -112,14 +124,16 @@ class Executor:
         # The start was timed before this check, so a pause between the two cannot log a late one.
         if step.saved and not self._permits.allow(request.work_space, number):
             raise UnavailableError(f"waiting for the driver to permit the training of partition {number}")
+
+        def look_up(source: str) -> list[Result]:
+            outputs = tuple(output for name, output in step.reads_all if name == source)
+            return self._step_index(request.step_indexes[source], outputs)
+
         with (
             logs.context(run=request.run_id, stage=step.stage, task=str(request.task)),
             self._log.attempt(request, started),
         ):
-            every = dict(request.every)
-            for source, ref in request.step_indexes.items():
-                outputs = tuple(output for name, output in step.reads_all if name == source)
-                every[source] = self._step_index(ref, outputs)
+            every = _EveryResult(request.every, look_up)
             task = Task(
                 spec=request.spec,
                 index=number,

@@ -50,6 +50,8 @@ def copies_wanted(space: str, usual: int) -> int:
     """What can be made again never has more than two."""
     if space.endswith(CHECKPOINT + CACHED):
         return 1  # The home has the other.
+    if space.endswith(STASHED):
+        return 1
     return min(usual, 2) if space.endswith((SCRATCH, FOR_NEXT_RUN)) else usual
 
 

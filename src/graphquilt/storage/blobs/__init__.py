@@ -73,12 +73,12 @@ class Blobs(Protocol):
         """Get the parts that the reading still lacks."""
 
     def stash(self, blob: Sealed) -> None:
-        """Keep a copy on this machine alone, if it has room. It is deleted like any other blob."""
+        """Keep one copy, on the blob's home, if that has room. It is deleted like any other blob."""
         with suppress(UnavailableError):
             self.put(blob)
 
     def unstash(self, reading: Reading) -> None:
-        """Get those of the parts that this machine has."""
+        """Get the parts of a stashed blob, unless that would mean waiting."""
         with suppress(BlobLostError, UnavailableError):
             self.read(reading)
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs.readings import Reading, TableRows
-from graphquilt.storage.formats import CACHED, BlobRef, copies_wanted
+from graphquilt.storage.formats import CACHED, STASHED, BlobRef, copies_wanted
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import Calls, StoreCall, StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
@@ -101,9 +101,9 @@ def fetch(
         move_on(items)
         ask()
         # A prompt reply is read to its very end, so that its connection can be kept.
-        # But a suspect may never answer, and what it only caches can be had from the home.
+        # But a suspect may never answer, and what it only caches or stashes can be had in another way.
         is_over = all(other.node in suspects for other in unsettled)
-        if is_over and all(reading.refs[item].space.endswith(CACHED) for item in reading.missing):
+        if is_over and all(reading.refs[item].space.endswith((CACHED, STASHED)) for item in reading.missing):
             break
     if reading.missing and not anyone_answered:
         failure = next(reversed(failures.values()), None)

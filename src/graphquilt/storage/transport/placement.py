@@ -9,9 +9,9 @@ from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
-from graphquilt.storage.formats import BlobRef, is_scratch, step_space
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, BlobRef, is_scratch, step_space
 
 Roster: TypeAlias = tuple[str, ...]
 """The names of the workers that were there when a space was begun."""
@@ -19,6 +19,7 @@ Roster: TypeAlias = tuple[str, ...]
 COPIES = 2
 _LIKELY_SPARES = 2
 _REMEMBERED = 100_000
+_PRIME = 2_654_435_761
 
 
 class Ring:
@@ -29,7 +30,8 @@ class Ring:
 
     The first of those two is the worker that the task with this number is sent to, so that it writes one
     copy, and reads its own inputs, without the network. A worker that is no storage node keeps only scratch.
-    Every other copy is on a storage node.
+    Every other copy is on a storage node. All the scratch and the cache of one affinity prefer the same
+    nodes, in every step and on every night, so its second holder can stand in for the first.
 
     The nodes that a blob prefers most are in different zones. A node with no zone is a zone of its own.
     """
@@ -72,6 +74,8 @@ class Ring:
 
     def order(self, ref: BlobRef) -> Iterator[str]:
         """Yield every node that may hold the blob once, starting with the one that it prefers most."""
+        if ref.affinity is not None and ref.space.endswith((SCRATCH, FOR_NEXT_RUN)):
+            ref = ref._replace(digest=xxh3_64_hexdigest(b"%d" % ref.affinity))
         chosen = self._first_two(ref)
         yield from chosen
         ranked = self._scores(ref).argsort().data
@@ -115,7 +119,9 @@ class Ring:
             return [first, store]
         # Each lap pairs the nodes differently, so that a lost node's load falls on many others.
         partners = self._partners(store)
-        return [first, self.names[partners[zlib.crc32(f"{ref.space}/{lap}".encode()) % len(partners)]]]
+        is_lasting = ref.space.endswith((SCRATCH, FOR_NEXT_RUN))
+        stride = (lap + 1) * _PRIME if is_lasting else zlib.crc32(f"{ref.space}/{lap}".encode())
+        return [first, self.names[partners[stride % len(partners)]]]
 
     def _partners(self, store: str) -> NDArray[np.int64]:
         """The numbers of the stores that may have the second copy, if this one has the first.

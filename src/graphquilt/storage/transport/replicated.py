@@ -21,7 +21,7 @@ from graphquilt.storage.blobs.disk import Condition, Copies, Disk, check_space
 from graphquilt.storage.blobs.readings import Reading, Whole
 from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.catalog.ownership import WrongOwnerError
-from graphquilt.storage.formats import copies_wanted, fewest_copies
+from graphquilt.storage.formats import STASHED, copies_wanted, fewest_copies
 from graphquilt.storage.grouping import grouped
 from graphquilt.storage.transport import room, surplus, wire
 from graphquilt.storage.transport.connections import Calls, RequestGroup, StoreConnections, Timing
@@ -185,6 +185,8 @@ class ReplicatedBlobs(Blobs):
         try:
             attempt()
         except (BlobLostError, UnavailableError):
+            if reading.refs[0].space.endswith(STASHED):
+                raise
             self._stores.renew()
             self._entrance.doubts_addresses = True
             self.refresh()
@@ -209,15 +211,22 @@ class ReplicatedBlobs(Blobs):
         return {(here.name, ref) for ref in present}
 
     def stash(self, blob: Sealed) -> None:
-        """Only a likely holder would be told to delete it."""
-        if self._here and self._here.name in self._ring.likely_holders(blob.ref):
-            with suppress(OSError):
-                if shutil.disk_usage(self._here.root).free > _ROOM_TO_STASH * blob.ref.size:
+        """A task that runs away from its home sends the blob there, for the tasks that follow it."""
+        for home in self._sound_holders(blob.ref)[:1]:
+            with suppress(OSError, UnavailableError):
+                if not (self._here and self._here.name == home):
+                    self._tell([(home, self._put_request(blob))])
+                elif shutil.disk_usage(self._here.root).free > _ROOM_TO_STASH * blob.ref.size:
                     _put_directly(self._here, blob, self._catalog_identity())
 
     def unstash(self, reading: Reading) -> None:
-        if self._here:
-            self._read_here(self._here, reading)
+        with suppress(BlobLostError, UnavailableError):
+            if holders := self._sound_holders(reading.refs[0]):
+                self.read(reading, among=holders)
+
+    def _sound_holders(self, ref: BlobRef) -> list[str]:
+        suspects = self._stores.suspects()
+        return [node for node in self._ring.likely_holders(ref) if node not in suspects]
 
     def fill(self, refs: Sequence[BlobRef], *, deep: bool) -> None:
         """Have the first store that will fetch each of these cached blobs from the home, unless it has it."""
