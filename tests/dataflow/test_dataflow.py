@@ -259,5 +259,5 @@ def test_only_what_no_other_task_reads_is_stashed_and_a_lost_chain_is_made_again
     made = several(make().numbers)
     run(tmp_path, last(summed(made.weighed, made.private), joined(made.public), made.lasting))
     assert seen == [([], 3, 0), ([1010], 3, 1), ([1020, 1021], 3, 2)]
-    assert len(set(stashed)) == 3 * 3
+    assert [ref.affinity for ref in set(stashed)].count(2) == 3
     assert (calls.count("several"), calls.count("summed")) == ((9, 6) if is_lost else (3, 3))
