@@ -174,7 +174,7 @@ def test_the_targets_of_held_out_anchors_decide_the_error_and_not_one_bit_of_the
 
 
 def test_a_continued_nights_controls_do_not_know_their_targets_and_fail_a_bad_trainer(sound, tmp_path):
-    tonight = next_night(sound, tmp_path, "full", until="train")
+    tonight = next_night(sound, tmp_path, until="train")
     assert min(tonight.facts("train", "held_out_anchors")) == 64
     start, cosines = starts.from_frame, []
 

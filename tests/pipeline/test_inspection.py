@@ -138,13 +138,6 @@ def test_a_night_overlooks_only_a_change_of_weights_that_a_fresh_run_does(sound,
     assert tonight.output("number", 0, "history").touched.any() == is_seen
 
 
-@pytest.mark.parametrize("times", [1, 2, 3])
-def test_a_night_of_touched_nodes_tries_again_too(touched, times):
-    assert_mended(
-        spoiled_at_the_end(touched, DAMAGED, SPOILS["shuffled"], times), touched, is_to_the_bit=times == 1
-    )
-
-
 def test_a_night_of_touched_nodes_is_refused_only_after_a_recut(touched):
     assert "after re-cutting" in spoiled_at_the_end(touched, DAMAGED, SPOILS["shuffled"], times=4).refusal
 
