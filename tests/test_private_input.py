@@ -1,5 +1,6 @@
 """The home keeps only the columns that are read, and only for those who may write to it."""
 
+import base64
 import gzip
 import os
 import random
@@ -9,6 +10,7 @@ import tempfile
 from pathlib import Path
 
 import duckdb
+import polars as pl
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -61,6 +63,23 @@ def test_a_snapshot_has_no_value_of_a_column_that_is_not_read(tmp_path, name):
     plain = take_snapshot(ORDERS.select(["src", "dst"]), blobs, "run", InputSettings())
     assert all_rows(blobs, snapshot) == all_rows(blobs, plain)
     assert not with_secrets(tmp_path / "blobs")
+
+
+def test_nor_does_its_schema_list_the_values_of_such_an_enum(tmp_path):
+    file, blobs = tmp_path / "visits.parquet", FolderBlobs(tmp_path / "blobs")
+    illness, clinic = pl.Enum(["gout", "mumps"]), pl.Enum(["north", "south"])
+    schema = {"src": pl.Int64, "dst": clinic, "illness": illness, "earlier": pl.List(pl.Enum(["scurvy"]))}
+    pl.DataFrame([(1, "north", "gout", ["scurvy"])], schema, orient="row").write_parquet(file)
+    snapshot = take_snapshot(str(file), blobs, "run", InputSettings())
+    [rows] = read_split(blobs, snapshot, 0)
+    copy = pa.py_buffer(rows.excerpt.file.reader(blobs)(0, file.stat().st_size))
+    original, kept = (
+        base64.b64decode(pq.read_metadata(each).metadata[b"ARROW:schema"]) for each in (file, copy)
+    )
+    for value in b"gout", b"mumps", b"scurvy":
+        assert value in original and value not in kept
+    plain = take_snapshot(pa.table({"src": [1], "dst": ["north"]}), blobs, "run", InputSettings())
+    assert all_rows(blobs, snapshot) == all_rows(blobs, plain)
 
 
 def test_nor_does_its_footer_tell_where_the_places_of_such_a_column_lie(tmp_path):

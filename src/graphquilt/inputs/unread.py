@@ -3,6 +3,7 @@
 Their bytes are overwritten on the way. The others keep their places, so the copy has the file's own blocks.
 """
 
+import base64
 import io
 import re
 from codecs import BOM_UTF8
@@ -11,6 +12,7 @@ from dataclasses import replace
 from functools import cached_property, partial
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.inputs import thrift
@@ -47,18 +49,18 @@ class _ParquetCensor:
 
     def __call__(self, start: int, data: memoryview) -> memoryview:
         with as_bad_input(self._file.name):
-            kept, telling = self._ranges
+            kept, footer_start, footer = self._parts
         copy = memoryview(bytearray(len(data)))
         for each in kept:
             place = _within(each, start)
             copy[place] = data[place].cast("B")
-        for each in telling:
-            place = _within(each, start)
-            copy[place] = bytes(len(copy[place]))
+        place = _within(range(footer_start, self._file.size), start)
+        copy[place] = footer[_within(range(start, start + len(data)), footer_start)]
         return copy
 
     @cached_property
-    def _ranges(self) -> tuple[list[range], list[range]]:
+    def _parts(self) -> tuple[list[range], int, bytearray]:
+        """The chunks that stay, where the footer starts, and what is left of that."""
         file = self._file
         described = pq.ParquetFile(RangeFile(file.read, file.size), pre_buffer=False).metadata
         length = int.from_bytes(file.read(file.size - TRAILER_BYTES, file.size)[:4], "little")
@@ -69,7 +71,10 @@ class _ParquetCensor:
         def text(place: range) -> bytes:
             return footer[place.start : place.stop]
 
-        kept = [range(start, file.size)]
+        kept, censored = [], bytearray(footer)
+        for note in fields.get(_NOTES, ()):
+            if text(note[_KEY]) == _ARROWS_NOTE and (place := note.get(_TEXT)):
+                censored[place.start : place.stop] = self._without_notes_on_unread(text(place))
         telling = [note.get(_TEXT) for note in fields.get(_NOTES, ()) if text(note[_KEY]) != _ARROWS_NOTE]
         for index, group in enumerate(fields[_ROW_GROUPS]):
             for position, chunk in enumerate(each[_DESCRIPTION] for each in group[_CHUNKS]):
@@ -77,8 +82,28 @@ class _ParquetCensor:
                     kept.append(range(*bounds_of_chunk(described.row_group(index).column(position))))
                 else:
                     telling += chunk.get(_STATISTICS), chunk.get(_BOUNDING_BOX)
-        places = (place for each in telling for place in _places_in(each))
-        return kept, [range(start + place.start, start + place.stop) for place in places]
+        for place in (place for each in telling for place in _places_in(each)):
+            censored[place.start : place.stop] = bytes(len(place))
+        return kept, start, censored
+
+    def _without_notes_on_unread(self, encoded: bytes) -> bytes:
+        """Arrow's schema has notes on each column. Polars lists the values of an `Enum` there."""
+        schema = base64.b64decode(encoded)
+        fields = list(pa.ipc.read_schema(pa.py_buffer(schema)))
+        unread = {note for each in fields if each.name.encode() not in self._read for note in _notes_on(each)}
+        for note in unread - {each.name.encode() for each in fields}:
+            length = len(note).to_bytes(4, "little")
+            schema = schema.replace(length + note, length + b"*" * len(note))
+        return base64.b64encode(schema)[: len(encoded)]
+
+
+def _notes_on(field: pa.Field) -> Iterator[bytes]:
+    """Less the formats' own, and those so short that their bytes might be a number of the schema's."""
+    for key, text in (field.metadata or {}).items():
+        if len(text) >= 4 and not key.startswith((b"ARROW:", b"PARQUET:")):
+            yield text
+    for index in range(field.type.num_fields):
+        yield from _notes_on(field.type.field(index))
 
 
 def _places_in(value: object) -> Iterator[range]:
