@@ -71,8 +71,9 @@ What stays, and why:
 
 - A writer that only a lost catalog knew. Nothing that is left names its place.
 - A late upload, after a wrong `--abandon` or into another home's export. Only the place is shared, and emptying it erases any note there. The next export then loses its `_SUCCESS`, unless the late writer dies just then.
-- In a store that will not copy, a paused worker's `_SUCCESS` can land in a reused place after another worker has finished its task. Refusing every such place for good would end that, and with it every fixed place in such a store. That was not done, so this one is a choice, and it is the known issue ot1. A mark that is never given to a second worker would end it too, but then one dead worker would stop the export until `--abandon`.
 - A reader's export to a bucket waits for the catalog, which 0.5 did not. Only the catalog knows of a recorded upload, so waiting is the safe default.
+
+**A paused twin's mark (ot1).** In a store that will not copy, a paused worker's `_SUCCESS` could land in a reused place after another worker had finished its task. Refusing every such place for good would have ended every fixed place in such a store. A mark that is never given to a second worker would have let one dead worker stop the export. A note beside the place needs rights that many do not have. What works is that the twin leaves its evidence while the export is still under way. Each try writes a note of its own in the place, then looks for `_SUCCESS`, marks, and ends its note. The try that reports success lists the notes after it has seen the mark. So either the twin sees the mark and does nothing, or the winner sees its note, and the catalog keeps the place until `--abandon`. A note is ended by writing to it, since an export needs no right to delete.
 
 The replaced tests are as strict as the old ones. The five without a successor tried only the code that listed uploads. The interleaver still stops before every operation on the place.
 

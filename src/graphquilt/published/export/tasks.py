@@ -64,6 +64,8 @@ class Written(Frozen):
     will_not_copy: bool = False
     draft: str = ""
     is_marked: bool = False
+    may_be_marked_again: bool = False
+    """Whether another try at the same task has begun a mark that nothing can stop."""
     report: TableReport | None = None
 
 
@@ -199,9 +201,10 @@ def _mark(place: Place, claim: Claim, mark: Mark) -> Written:
     place.mark(mark.draft)
     if not place.has(SUCCESS):
         return Written()
+    is_late = bool(place.marks_under_way())
     places.require_claim(place, claim)  # The mark that we saw may be a later export's.
     _tidy(place)  # This comes last, so that a live writer whose file it takes finds that file already there.
-    return Written(bytes=sum(sizes[name] for name in names), is_marked=True)
+    return Written(bytes=sum(sizes[name] for name in names), is_marked=True, may_be_marked_again=is_late)
 
 
 def _tidy(place: Place) -> None:

@@ -163,6 +163,8 @@ class Writer:
             [drafted] = self._perform(["draft"])
             self._record(state="marking", draft=drafted.draft, claimed=drafted.claimed)
             marked = self._try_mark(Mark(sizes=sizes, draft=drafted.draft))
+            if marked.may_be_marked_again:
+                self._record(has_uploaded=True, conditions=dict)
             if marked.is_marked:
                 return marked.bytes
         raise GraphquiltError(f"something keeps deleting the draft of {SUCCESS} in {self._output.place}")

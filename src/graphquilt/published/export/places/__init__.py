@@ -36,7 +36,6 @@ from graphquilt.published.export.places.base import (
     DRAFT,
     PARTIAL_CLAIM,
     SUCCESS,
-    UNSTOPPABLE,
     Content,
     OutOfReachError,
     TakenError,
@@ -173,9 +172,10 @@ def stop_marking(place: Place) -> bool:
     """Returns whether `_SUCCESS` is there already. If it is not, it now needs a new draft."""
     if not place.has(SUCCESS):
         place.tidy(DRAFT)
+    under_way = place.marks_under_way()  # This comes first, or one could arrive and end unseen.
     if place.has(SUCCESS):
         return True
-    if place.has(UNSTOPPABLE):
+    if under_way:
         raise OutOfReachError("a writer has begun its mark, and that store will not copy")
     return False
 

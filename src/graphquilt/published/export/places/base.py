@@ -13,7 +13,10 @@ PARTIAL: Final = ".graphquilt-partial-"
 """A file has such a name until it is whole. Spark and PyArrow skip names that begin with a dot."""
 DRAFT: Final = f"{PARTIAL}mark-"
 UNSTOPPABLE: Final = f"{PARTIAL}unstoppable"
-"""In a store that will not copy, a writer leaves this before it last looks at its draft."""
+"""In a store that will not copy, each try at `_SUCCESS` first leaves a note that begins so.
+
+The note is empty for as long as that mark may yet arrive.
+"""
 PARTIAL_CLAIM: Final = f"{PARTIAL}claim"
 PART_BYTES: Final = 16 << 20
 
@@ -59,11 +62,16 @@ class BasePlace(ABC):
     @abstractmethod
     def remove(self, name: str) -> None: ...
 
+    def marks_under_way(self) -> list[str]:
+        """Their notes. Only a bucket can have any."""
+        return []
+
     def tidy(self, prefix: str = PARTIAL) -> None:
         """Delete the partial files that killed writers have left. A lifecycle rule must end their uploads."""
         names = self.partials()
         if names and prefix != DRAFT and not self.has(SUCCESS):
             return  # The place was emptied after its mark, so these may be the next export's.
+        spared = self.marks_under_way() if any(name.startswith(UNSTOPPABLE) for name in names) else ()
         for name in names:
-            if name.startswith(prefix):
+            if name.startswith(prefix) and name not in spared:
                 self.remove(name)

@@ -68,10 +68,10 @@ class Bucket(BasePlace):
         """A prefix needs no making."""
 
     def partials(self) -> list[str]:
-        with self._our_errors():
-            found = self._store.list(self._prefix).collect()
-        names = (item["path"].removeprefix(self._prefix) for item in found)
-        return [name for name in names if name.startswith(PARTIAL)]
+        return [name for name in self._listed() if name.startswith(PARTIAL)]
+
+    def marks_under_way(self) -> list[str]:
+        return [name for name, size in self._listed().items() if name.startswith(UNSTOPPABLE) and not size]
 
     def time_of(self, name: str) -> int:
         """When the claim was made, in nanoseconds, or 0 if it is not there.
@@ -88,12 +88,14 @@ class Bucket(BasePlace):
             self._store.delete(self._prefix + name)
 
     def sizes(self) -> dict[str, int]:
+        return {name: size for name, size in self._listed().items() if not name.startswith(PARTIAL)}
+
+    def _listed(self) -> dict[str, int]:
         with self._our_errors():
             found = self._store.list(self._prefix).collect()
         # Some tools make an empty object that stands for the folder itself. Its path has no closing slash.
         inside = (item for item in found if item["path"].startswith(self._prefix))
-        sizes = {item["path"].removeprefix(self._prefix): item["size"] for item in inside}
-        return {name: size for name, size in sizes.items() if not name.startswith(PARTIAL)}
+        return {item["path"].removeprefix(self._prefix): item["size"] for item in inside}
 
     def has(self, name: str) -> bool:
         return self._size_now(name) is not None
@@ -290,10 +292,13 @@ class Bucket(BasePlace):
         writer.close()  # This makes the object appear, so it must not happen after an error.
 
     def mark(self, draft: str) -> None:
-        if not self._copy(draft, SUCCESS):
-            self.write(UNSTOPPABLE, [])
-            if self.has(draft):
-                self.write(SUCCESS, [])
+        """Of two that mark directly, the later sees the other's mark, or the earlier the other's note."""
+        if self._copy(draft, SUCCESS):
+            return
+        self.write(note := f"{UNSTOPPABLE}-{uuid.uuid4().hex}", [])
+        if not self.has(SUCCESS) and self.has(draft) and self.has(CLAIM):
+            self.write(SUCCESS, [])
+        self.write(note, [b"ended"])  # We may have no right to delete it.
 
     @contextmanager
     def _our_errors(self) -> Iterator[None]:

@@ -2,20 +2,17 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
+import pytest
 from obstore.store import S3Store
 
-from graphquilt.errors import UsageError
 from graphquilt.published.export import places, tasks
 from graphquilt.published.export.formats import File
 from tests.export.looking import exported_run
 from tests.export.test_exporter import fleet  # noqa: F401
 from tests.export.test_reused_places import empty, refuse, visible
-from tests.known_bugs.expected import open_bug, where_it_shows
 
 
-@open_bug("ot1")
 def test_a_worker_whose_task_another_has_done_does_not_mark_the_next_export(fleet, s3_url, monkeypatch):  # noqa: F811
     paused, woken, late, seen = threading.Event(), threading.Event(), [], set()
 
@@ -42,12 +39,34 @@ def test_a_worker_whose_task_another_has_done_does_not_mark_the_next_export(flee
         try:
             fleet.request("mon", s3_url)
             fleet.end_due()
-            assert exported_run(s3_url) == "mon"
+            assert places.SUCCESS in visible(s3_url)
             empty(s3_url)
-            with suppress(UsageError):  # To refuse the place would be right too.
-                fleet.request("tue", s3_url)
-                fleet.end_due()
+            fleet.request("tue", s3_url)
+            fleet.end_due()
+            assert [each.state for each in fleet.exports.all()] == ["complete", "refused"]
         finally:
             woken.set()
-    with where_it_shows():
-        assert places.SUCCESS not in seen, "it was there before any of the vectors"
+    assert places.SUCCESS not in seen, "it was there before any of the vectors"
+
+
+@pytest.mark.parametrize("may_delete", [True, False])
+def test_a_twin_that_begins_after_the_end_marks_nothing(fleet, s3_url, monkeypatch, may_delete):  # noqa: F811
+    marks = []
+
+    def before(task):
+        marks.extend([task.action] * isinstance(task.action, tasks.Mark))
+        return task
+
+    monkeypatch.setattr(S3Store, "copy", refuse)
+    fleet.before = before
+    fleet.request("mon", s3_url)
+    with monkeypatch.context() as patch:
+        if not may_delete:
+            patch.setattr(places.Bucket, "remove", lambda *_: None)
+        fleet.end_due()
+    empty(s3_url)
+    places.Bucket(s3_url).mark(marks[0].draft)
+    assert not visible(s3_url)
+    fleet.request("tue", s3_url)
+    fleet.end_due()
+    assert exported_run(s3_url) == "tue"
