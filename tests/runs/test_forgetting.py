@@ -7,6 +7,7 @@ from unittest import mock
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
@@ -213,6 +214,46 @@ def test_a_person_who_is_wholly_erased_is_noticed_though_a_busy_neighbour_gains_
     shop, people = Shop(tmp_path), np.arange(1600)
     assert [night(8, people[:1500]), night(9, people[:1550])] == [ORDINARY] * 2
     assert night(10, np.delete(people, 700)) == (False, 40)
+
+
+@pytest.mark.parametrize(
+    ("is_dated", "before", "after"), [(True, 1100, 1110), (False, 10_000, 14_000)], ids=["dated", "undated"]
+)
+def test_an_erasure_between_busy_nodes_is_noticed_though_both_gain(tmp_path, is_dated, before, after):
+    def night(number, fans, *more):
+        """Nodes 0 and 1 each have so many fans."""
+        people = np.arange(2 * fans)
+        ends = np.hstack([np.stack([NODES + people, people % 2]), *more])
+        times = {"time": np.full(ends.shape[1], np.datetime64(day(5), "s"))} if is_dated else {}
+        return shop.night(number, log(0, number), edge_table(*ends, relation="likes", **times))
+
+    shop = Shop(tmp_path)
+    assert night(8, before, [[0], [1]]) == ORDINARY
+    assert night(9, after) == (False, 39)
+
+
+def test_a_row_is_missed_from_a_file_that_earlier_nights_did_not_read_again(tmp_path):
+    """The first file is written again with a late row, and at last without an old one."""
+
+    def night(last, without=None):
+        pq.write_table(log(last, last), lake / f"{last}.parquet")
+        if without is not None:
+            pq.write_table(log(0, 6, without), lake / "0.parquet")
+        return shop.night(last, lake)
+
+    shop, lake = Shop(tmp_path), tmp_path / "lake"
+    lake.mkdir()
+    late, erased = np.flatnonzero(DAYS == 3)[:2]
+    assert [night(7, [late]), night(8), night(9, []), night(10)] == [ORDINARY] * 4
+    assert night(11, [erased]) == (False, 41)
+
+
+@pytest.mark.parametrize("erased", [0, 1])
+def test_a_night_with_more_or_fewer_shards_compares_its_rows_all_the_same(tmp_path, erased):
+    shop = Shop(tmp_path)
+    assert shop.night(0, WHOLE) == ORDINARY
+    assert shop.night(1, WHOLE, task_memory_gib=0.0003) == ORDINARY
+    assert shop.night(2, ERASED if erased else WHOLE) == (False, 32 if erased else None)
 
 
 LOST = FULL.model_copy(update={"has_lost_rows": True})

@@ -4,20 +4,17 @@ Only steps that `train` waits for may read the previous run. If a part of it is 
 that must never cost a saved partition. So whatever the later steps need of it is handed on to them.
 """
 
-from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
 
 from graphquilt.dataflow import Facts, Task
-from graphquilt.dataflow.transport import unpack_sections
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures, tuning
 from graphquilt.method.arcs import MOST_ARCS
 from graphquilt.method.degrees import Degrees
-from graphquilt.method.row_counts import GONE, Recount, RowCounts
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.survivors import SEVERAL_EDGES, Survey
@@ -50,6 +47,8 @@ class History(Columns):
     """Whether it is new, or its edges differ at all."""
     rewired: Mask
     """Whether it is new, or they differ in more than their weights."""
+    lost_rows: Mask
+    """Whether it has lost a row other than by expiry. This misses none, and may name a few others."""
     forgetting: Mask
     """Whether it may have lost edges that its old vector told of. Its neighbours were drawn to that vector.
 
@@ -90,8 +89,6 @@ class Changes(Frozen):
     """Those of these that have none tonight."""
     agreeing_lanes: int
     """In the signatures of those that had edges."""
-    lost_rows: int
-    """Those that have lost a row other than by expiry, or have gone with one. Any may have, after 0.5."""
 
     @property
     def are_few(self) -> bool:
@@ -117,7 +114,6 @@ class _Before(NamedTuple):
     checksums: I64
     baselines: I64
     was_idle: Mask
-    lost_rows: Mask
 
     @classmethod
     def of_new_nodes(cls, count: int) -> "_Before":
@@ -131,7 +127,6 @@ class _Before(NamedTuple):
             checksums=np.zeros(count, np.int64),
             baselines=np.zeros(count, np.int64),
             was_idle=np.zeros(count, np.bool_),
-            lost_rows=np.zeros(count, np.bool_),
         )
 
 
@@ -140,9 +135,12 @@ def last_run(task: Task) -> Outline:
     return read_outline(task.blobs, task.spec.previous)
 
 
-def _last_shards(task: Task, numbers: Sequence[int]) -> list[Shard]:
+def last_shards(task: Task) -> list[tuple[int, Shard]]:
+    """Those of the previous run that cover the same hashes as the task's shard, with their numbers."""
     assert task.spec.previous is not None
-    return read_shards(task.blobs, task.spec.previous, numbers)
+    count, shards = last_run(task).shard_count, layout(task.spec).shards
+    numbers = range(task.index * count // shards, -(-(task.index + 1) * count // shards))
+    return list(zip(numbers, read_shards(task.blobs, task.spec.previous, numbers), strict=True))
 
 
 class Night(Facts):
@@ -172,11 +170,11 @@ def compare_with_last_run(
     by_relation: Degrees,
     signed: Signed,
     survey: Survey,
-    recount: Recount,
+    lost_rows: Mask,
 ) -> tuple[History, Changes]:
     """For the nodes of one shard, which have these degrees and signatures tonight."""
     degrees = by_relation.of()
-    before, erased = _find(task, keys, types, survey, recount)
+    before = _find(task, keys, types, survey)
     new = before.rows == NEW
     rewired = new | (degrees != before.degrees)
     rewired |= signatures.have_other_edges(before.checksums, signed.checksums)
@@ -202,7 +200,6 @@ def compare_with_last_run(
         had_edges=(before.degrees > 0).sum(),
         lost_all_edges=(with_edges & (degrees == 0)).sum(),
         agreeing_lanes=agreeing[with_edges].sum(),
-        lost_rows=before.lost_rows.sum() + erased,
     )
     history = History(
         tables=before.tables,
@@ -211,6 +208,7 @@ def compare_with_last_run(
         changed=changed,
         touched=touched,
         rewired=rewired,
+        lost_rows=lost_rows & (before.degrees > 0),
         forgetting=rewired & (before.degrees > 0) & (changed | (degrees < MOST_ARCS)),
         displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
         gained=gained,
@@ -224,16 +222,11 @@ def compare_with_last_run(
     return history, counts
 
 
-def _find(
-    task: Task, keys: Keys, types: dict[str, bool], survey: Survey, recount: Recount
-) -> tuple[_Before, int]:
-    """Look the keys up in the last run. Only its shards that cover the same hashes as this one are read.
-
-    Also count the nodes that have gone before their rows expired, which a busy neighbour may not notice.
-    """
-    found, erased = _Before.of_new_nodes(len(keys)), 0
+def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Before:
+    """Look the keys up in the last run."""
+    found = _Before.of_new_nodes(len(keys))
     if task.spec.previous is None:
-        return found, erased
+        return found
     manifest = last_run(task)
     relations = read_relations(task.blobs, task.spec.previous)
     survey.compare_with(manifest.types, relations)
@@ -241,9 +234,7 @@ def _find(
     old_code_of = {(kind.name, kind.textual): code for code, kind in enumerate(manifest.types)}
     old_codes = np.array([old_code_of.get(kind, len(old_code_of)) for kind in types.items()], np.int32)
     wanted = Keys(old_codes[keys.types], keys.words, keys.lengths, keys.text)
-    count = manifest.shard_count
-    numbers = range(task.index * count // shards, -(-(task.index + 1) * count // shards))
-    for number, shard in zip(numbers, _last_shards(task, numbers), strict=True):
+    for number, shard in last_shards(task):
         if not task.spec.can_use(shard.keys):
             continue  # Its nodes count as new.
         entries = read_shard(task.blobs, shard, number)
@@ -256,7 +247,7 @@ def _find(
         if task.spec.can_use(shard.degrees, shard.signatures):
             buckets = [(shard.degrees, bucket) for bucket in range(shard.degrees.count)]
             _, degrees = read_degrees(task.blobs, buckets)
-            sections = [(shard.signatures, section) for section in range(shard.signatures.count)]
+            sections = [(shard.signatures, section) for section in range(min(shard.signatures.count, 4))]
             signed, *summed = task.blobs.read_sections(sections)
             found.degrees[known] = degrees.of()[rows]
             found.relation_counts[known] = degrees.relation_counts[rows]
@@ -266,17 +257,7 @@ def _find(
                 found.checksums[known] = np.frombuffer(summed[0], np.int64)[rows]
             if summed[2:] and summed[2].nbytes:
                 found.baselines[known] = np.frombuffer(summed[2], np.int64)[rows]
-            gone = np.delete(np.arange(len(entries.keys), dtype=np.int32), rows)
-            names = [kind.name for kind in manifest.types]
-            gone = gone[entries.keys.take(gone).hash_ranges(names, shards) == task.index]
-            nodes, places = np.append(known, np.full(len(gone), GONE)), np.append(rows, gone)
-            have_lost = np.ones(len(nodes), np.bool_)
-            if summed[4:]:
-                counts = unpack_sections(RowCounts, summed[4:5]).rows
-                have_lost = recount.have_lost_rows(nodes, counts, places, relations, manifest.reach)
-            found.lost_rows[known] = have_lost[: len(known)]
-            erased += int(have_lost[len(known) :].sum())
-            is_first = number * shards // count == task.index
+            is_first = number * shards // manifest.shard_count == task.index
             survey.add(entries.keys.types, degrees, known=known, rows=rows, is_first=is_first)
             if is_first:
                 survey.last_imprints += summed[1:2]
@@ -285,7 +266,7 @@ def _find(
         is_lost = np.isin(found.tables, [at for at, ref in enumerate(tables) if not task.spec.can_use(ref)])
         for values, blank in zip(found, _Before.of_new_nodes(1), strict=True):
             np.asarray(values)[is_lost] = blank
-    return found, erased
+    return found
 
 
 def last_codes(task: Task, tables: I32, rows: I32) -> U8:

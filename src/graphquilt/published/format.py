@@ -57,6 +57,8 @@ class Shard(Frozen):
     """One section for each bucket: its nodes' base biases and degrees."""
     signatures: BlobRef
     """By which the next night tells whose edges have changed."""
+    stamps: BlobRef | None = None
+    """By which it tells which rows have gone: see `pipeline.index.stamps`."""
     popularity: BlobRef | None = None
     """Like `degrees`, with each edge weighed by its age, if edges have times: see `recency.popularity`."""
     vectors: BlobRef | None = None
@@ -96,6 +98,7 @@ class Outline(Frozen):
     latest: int = UNDATED
     reach: Reach = Reach()
     ranking: Ranking = Ranking(temperature=TEMPERATURE)
+    has_stamps: bool = False
     has_axes: bool = False
     """Whether the manifest's last section but one has them: see `published.axes`."""
 
@@ -182,13 +185,16 @@ class Manifest(Frozen):
     @property
     def outline(self) -> Outline:
         shared = {name: value for name, value in self if name in Outline.model_fields}
-        return Outline(**shared, shard_count=len(self.shards), part_count=len(self.parts))
+        has_stamps = all(shard.stamps for shard in self.shards)
+        return Outline(
+            **shared, shard_count=len(self.shards), part_count=len(self.parts), has_stamps=has_stamps
+        )
 
     def write(self, blobs: Blobs, space: str, axes: F32 | None = None) -> BlobRef:
         """After the whole document come pieces of it, for the tasks that need only those."""
         outline = self.outline.model_copy(update={"has_axes": axes is not None})
         documents = [self, outline, *self.shards, *self.parts]
-        sections = [each.model_dump_json().encode() for each in documents]
+        sections = [each.model_dump_json(exclude_none=each is not self).encode() for each in documents]
         if axes is not None:
             sections.append(axes.tobytes())
         return blobs.put_sections(space, [*sections, _TABLES.dump_json(self.vector_tables)])

@@ -42,7 +42,8 @@ def _suits(previous: RunRecord, run: RunRecord) -> bool:
             settings,
         )
 
-    return not run.terms.reread and terms(previous) == terms(run)
+    # The stamps of the kept splits come from the previous run's own blobs.
+    return not (run.terms.reread or run.spec.lost) and terms(previous) == terms(run)
 
 
 def leave(blobs: Blobs, run: RunRecord, results: Sequence[tuple[Step, Sequence[Result]]]) -> BlobRef | None:

@@ -135,5 +135,9 @@ class RunWatcher(Watcher[Run]):
 def _needed(run: Run) -> set[BlobRef]:
     """The blobs that an answer may take. The others are for the next night."""
     manifest = run.manifest
-    unread = {manifest.row_sample, manifest.unseen, *(shard.signatures for shard in manifest.shards)}
+    unread = {
+        manifest.row_sample,
+        manifest.unseen,
+        *(ref for shard in manifest.shards for ref in (shard.signatures, shard.stamps)),
+    }
     return {ref for ref in manifest.refs if ref not in unread}

@@ -25,7 +25,7 @@ _SHARD_BYTES: Final = 210
 """These two are the memory of a task, for each edge of its share."""
 _INPUT_BYTES: Final = 4.5
 _KEPT_BYTES: Final = 18.0
-"""A published run, with its search index, its counts of rows and its saved partitions."""
+"""A published run, with its search index, its rows' stamps and its saved partitions."""
 _CACHE_BYTES: Final = 14.0
 _EXCHANGE_BYTES: Final = 33.0
 """The largest exchange, which the page cache should hold."""

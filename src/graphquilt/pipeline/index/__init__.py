@@ -7,6 +7,7 @@ kept       surveys the arcs that the cache has
 summaries  is what both tell a node's shard of its arcs
 distinct   counts the distinct edges from a sample
 dated      sets the counts of the rows that have times against the last run's
+stamps     finds the rows that have gone since the last run
 directory  merges a shard's kept keys with the new ones
 numbering  numbers the nodes, and chooses the landmarks
 holdout    sets a few edges aside, on which the run is scored

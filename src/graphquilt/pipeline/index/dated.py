@@ -98,7 +98,7 @@ def compare_days(task: Task, labels: Labels, merged: Counts) -> Compared:
 
 
 def _has_lost_rows(tonight: Counts, before: Counts, expiries: list[Expiry]) -> bool:
-    """On a day that is leaving one table and stays in another. A node's own counts cannot tell them apart."""
+    """On a day that is leaving one table and stays in another. Stamps cannot tell them apart."""
 
     def staying(counts: Counts, stops: dict[tuple[int, int], int]) -> Counter[tuple[int, int]]:
         heads = counts.where((counts.keys == HEAD) & (counts.kinds == PAIRS) & (counts.days != NO_DAY))

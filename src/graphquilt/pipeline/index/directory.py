@@ -56,9 +56,7 @@ def patch_directory(
     keys = Keys(types, new.words, new.lengths, new.text).with_hashes()
     entry_bounds = bounds_of(new.relation_counts)[sent.bounds]
     relations = _recode(new.relations, entry_bounds, codes.relations, codes.relation_counts)
-    stamp_bounds = bounds_of(new.stamp_counts)[sent.bounds]
-    of_stamps = _recode(new.stamp_relations, stamp_bounds, codes.relations, codes.relation_counts)
-    summaries: list[Summaries] = [replace(new, relations=relations, stamp_relations=of_stamps)]
+    summaries: list[Summaries] = [replace(new, relations=relations)]
     mentioned = np.flatnonzero(new.relation_counts == 0)
     origins = codes.origins[np.searchsorted(sent.bounds, mentioned, side="right") - 1]
 

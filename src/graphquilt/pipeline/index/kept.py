@@ -45,8 +45,7 @@ def survey_kept(task: Task, identities: Shuffle[Identities], labels: Labels) -> 
         fingerprints.append(Fingerprints.of(shares, sources, targets, take(arcs.kinds, edges) >> 1, names))
 
     found = Summaries.concatenated(summed_up)
-    for codes in found.relations, found.stamp_relations:
-        codes[:] = take(labels.kept_relations, codes)
+    found.relations[:] = take(labels.kept_relations, found.relations)
     shards, ranks = locate(handles.numbers(nodes.own), layout(task.spec).shards)
     with_arcs = np.flatnonzero(found.relation_counts)
     order, bounds = group(shards[with_arcs], layout(task.spec).shards)

@@ -18,7 +18,7 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import DAY, UNDATED, ages_of
-from graphquilt.method.row_counts import Recount, RowCounts
+from graphquilt.method.stamps import Losses
 from graphquilt.pipeline.common import Nodes, Rows, ShardSize, Signed
 from graphquilt.pipeline.facts import SAME_END, Census, Hub, Survivors, largest_that_fit, short_name
 from graphquilt.pipeline.held import Mark, Marked, are_giants
@@ -32,6 +32,7 @@ from graphquilt.pipeline.index.labels import LabelCodes, Labels
 from graphquilt.pipeline.index.parse import SplitKeys
 from graphquilt.pipeline.index.reserve import unseen_last_night
 from graphquilt.pipeline.index.route import announce
+from graphquilt.pipeline.index.stamps import Erased
 from graphquilt.pipeline.index.summaries import HAS_NEW_TEST_EDGE, IS_SAMPLED
 from graphquilt.pipeline.index.volunteers import Catalogues, Volunteers
 from graphquilt.pipeline.layout import layout
@@ -51,17 +52,17 @@ class NodeCounts(Frozen):
     """This, `at_hubs` and `connected` are as in the `Census`."""
     changes: Changes
     arcs_of_new_nodes: int
+    shards_with_erasures: int
     hubs: dict[str, dict[str, Hub]] = Field(default_factory=dict)
 
 
 class Numbered(Outputs):
     keys: Cached[Keys]
-    """The shard's nodes in order of rank, as are the next five outputs."""
+    """The shard's nodes in order of rank, as are the next four outputs."""
     nodes: Nodes
     degrees: Degrees
     signed: Signed
     history: History
-    row_counts: RowCounts
     imprints: Sample
     last_imprints: Imprints
     for_turning: Returning
@@ -86,6 +87,7 @@ def number(
     task: Task,
     sent: Shuffle[SplitKeys],
     kept: Shuffle[KeptSummaries] | None,
+    losses: Shuffle[Losses],
     labels: Labels,
     codes: LabelCodes,
 ) -> Numbered:
@@ -114,9 +116,9 @@ def number(
     is_trained = degrees[order] > 0
     signed.signatures[~is_trained] = signatures.NO_EDGES
     survey = Survey(by_relation, labels.relations_with_edges, _surveyed(labels))
-    recount = Recount(merged.row_counts.take(order), labels.relations_with_edges, labels.reach)
+    erased = Erased.of(task, losses.rows, labels.reach, keys.hashes(list(labels.types)))
     history, changes = compare_with_last_run(
-        task, keys, labels.types, by_relation, signed=signed, survey=survey, recount=recount
+        task, keys, labels.types, by_relation, signed=signed, survey=survey, lost_rows=erased.nodes
     )
 
     established = np.zeros(len(keys), np.bool_)
@@ -145,7 +147,6 @@ def number(
         degrees=by_relation,
         signed=signed,
         history=history,
-        row_counts=recount.counts,
         imprints=sampled_imprints,
         last_imprints=Imprints.from_bytes(survey.last_imprints),
         for_turning=sample_of_all(task, history, is_trained),
@@ -157,7 +158,7 @@ def number(
         renumbered=Rows(ranks[found.of_kept]),
         mentions=replace(found.mentions, nodes=take(ranks, found.mentions.nodes)),
         announced=announce(task, marked),
-        counts=_count(task, keys.types, by_relation, labels, changes, survey, is_new),
+        counts=_count(task, keys.types, by_relation, labels, changes, survey, is_new, erased),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
     )
 
@@ -168,7 +169,14 @@ def _surveyed(labels: Labels) -> list[str]:
 
 
 def _count(
-    task: Task, types: I32, degrees: Degrees, labels: Labels, changes: Changes, survey: Survey, is_new: Mask
+    task: Task,
+    types: I32,
+    degrees: Degrees,
+    labels: Labels,
+    changes: Changes,
+    survey: Survey,
+    is_new: Mask,
+    erased: Erased,
 ) -> NodeCounts:
     """Count the shard's nodes, and how the edges are spread over them.
 
@@ -193,6 +201,7 @@ def _count(
         survivors=survey.counts(),
         changes=changes,
         arcs_of_new_nodes=degrees.of()[is_new].sum(),
+        shards_with_erasures=int(erased.is_any),
     )
 
 
@@ -226,7 +235,7 @@ def census(
     if task.spec.continues and unseen_last_night(task) is None:
         afresh = task.spec.model_copy(update={"continuation": "space"})
         return Replan(afresh, "the record of what last night's vectors were trained on is lost")
-    has_lost_rows = bool(counts.changes.lost_rows or task.spec.lost or (dated and dated.has_lost_rows))
+    has_lost_rows = bool(counts.shards_with_erasures or (dated and dated.has_lost_rows))
     if _must_forget(task.spec, labels, has_lost_rows):
         return Replan(
             task.spec.model_copy(update={"continuation": "forget"}), "it is time to forget erased rows"

@@ -17,6 +17,7 @@ from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.method.recency import UNDATED
+from graphquilt.method.stamps import PackedStamps, ends_of
 from graphquilt.method.weights import lifted, logarithms, moments
 from graphquilt.pipeline.index.distinct import sum_rows
 from graphquilt.pipeline.index.labels import (
@@ -75,6 +76,7 @@ class Parsed(Outputs):
     keys: Shuffle[SplitKeys]
     edges: SplitEdges
     counts: Shuffle[Counts]
+    stamps: Shuffle[PackedStamps]
 
 
 @step("index", per="split")
@@ -90,7 +92,13 @@ def parse(task: Task) -> Parsed:
     counts = count(_to_count(facts, edges), origin, task.spec.snapshot.splits, listed.of_its_table)
     shards = layout(task.spec).shards
     by_day = Shuffle.by(counts, hash_ranges(combined(counts.relations, counts.days), shards), shards)
-    return Parsed(labels, sent, edges, by_day)
+    return Parsed(labels, sent, edges, by_day, _stamps(edges, list(facts.relations), shards))
+
+
+def _stamps(edges: SplitEdges, relations: list[str], shards: int) -> Shuffle[PackedStamps]:
+    ends = ends_of(edges.keys)
+    sources, targets = take(ends, edges.sources), take(ends, edges.targets)
+    return Shuffle(*PackedStamps.of(sources, targets, edges.relations, relations, edges.times, shards))
 
 
 def _to_count(facts: SplitFacts, edges: SplitEdges) -> Iterator[Edges]:

@@ -18,7 +18,6 @@ from graphquilt.kernels.simd import keep_if_low, prefetch, prefetch_item
 from graphquilt.method import signatures
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED
-from graphquilt.method.row_counts import RowCounts
 from graphquilt.pipeline import imprints
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.imprints import NEIGHBOURS, NO_NEIGHBOUR
@@ -51,7 +50,7 @@ class ArcsByTail(NamedTuple):
     """The row of node 0, as the heads count them."""
 
 
-class _Sums(Columns):
+class Summaries(Columns):
     """A row for each node. The first three columns are those of its `Degrees`."""
 
     relation_counts: I32
@@ -68,11 +67,9 @@ class _Sums(Columns):
     """The four lanes together."""
     checksums: I64
 
-
-class Summaries(RowCounts, _Sums):
     def take(self, rows: I32 | I64) -> Self:
         places: dict[str | None, I32] = {None: rows.astype(np.int32)}
-        for name in ("relation_counts", "lowest_counts", "stamp_counts"):
+        for name in ("relation_counts", "lowest_counts"):
             counts = getattr(self, name).astype(np.int64)
             places[name] = ranges(bounds_of(counts)[rows], counts[rows])
         return type(self)(
@@ -93,20 +90,15 @@ def summarize(
     nodes = len(arcs.bounds) - 1
     most_lowest = np.minimum(arcs.repeats, NEIGHBOURS).sum() if len(arcs.repeats) else len(arcs.heads)
     sizes = {None: nodes, "relation_counts": len(arcs.heads), "lowest_counts": most_lowest + NEIGHBOURS}
-    found = _Sums(*(np.empty(sizes[column.ragged_by], column.dtype) for column in schema(_Sums)))
+    found = Summaries(*(np.empty(sizes[column.ragged_by], column.dtype) for column in schema(Summaries)))
     limits = np.array([max(reserve.sampled, reserve.unseen), reserve.sampled, reserve.last_time])
     entries, lowest = _summarize(*arcs, key_hashes, seeds, limits, *vars(found).values())
-    found = replace(
+    return replace(
         found,
         relations=found.relations[:entries],
         edge_counts=found.edge_counts[:entries],
         lowest=found.lowest[:lowest],
     )
-    of_tails = key_hashes[arcs.first_tail :]
-    counts = RowCounts.of_arcs(
-        arcs.bounds, arcs.heads, arcs.kinds, arcs.times, arcs.repeats, of_tails, key_hashes, relations
-    )
-    return Summaries(**vars(found), **vars(counts))
 
 
 @kernel("void(i8[:, ::1], i4[::1], i4[::1], i8[:, ::1])")
@@ -163,7 +155,7 @@ def _summarize(
     signed: I32,
     checksums: I64,
 ) -> tuple[int, int]:
-    """Fill in the columns of `_Sums`, and return the lengths of the ragged ones."""
+    """Fill in the columns of `Summaries`, and return the lengths of the ragged ones."""
     reserved_below, sampled_below, last_time = limits
     given = np.empty((4, _BLOCK), np.int64)
     hashed = np.empty((4, _BLOCK), np.int64)
@@ -258,13 +250,12 @@ class Merged(NamedTuple):
     flags: U8
     first_times: I64
     signed: Signed
-    row_counts: RowCounts
 
 
 def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
     """The rows are those of the parts, end to end. All use the same codes for the relations."""
-    columns = ([getattr(part, column.name) for part in parts] for column in schema(_Sums))
-    sent = _Sums(*(np.concatenate(each) if len(each) > 1 else each[0] for each in columns))
+    columns = ([getattr(part, column.name) for part in parts] for column in schema(Summaries))
+    sent = Summaries(*(np.concatenate(each) if len(each) > 1 else each[0] for each in columns))
     node_of_entry = node_of_row.repeat(sent.relation_counts)
     degrees = Degrees.count(node_of_entry, sent.relations, sent.edge_counts, nodes)
     reserved, flags, first_times, signed, checksums = _merge(
@@ -286,7 +277,6 @@ def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
             signed.astype("<u4").view(np.uint8).reshape(-1, signatures.LANES),
             checksums,
         ),
-        row_counts=RowCounts.merged(parts, node_of_row, nodes),
     )
 
 

@@ -24,6 +24,7 @@ from graphquilt.pipeline.index.numbering import NodeCounts, Numbered, census, nu
 from graphquilt.pipeline.index.parse import parse
 from graphquilt.pipeline.index.roll import call_roll, identify, renumber_kept
 from graphquilt.pipeline.index.route import route
+from graphquilt.pipeline.index.stamps import Checked, check_stamps
 from graphquilt.pipeline.pack.neighbours import Addressed, Found, address, find_neighbours
 from graphquilt.pipeline.pack.subgraphs import Packed, pack
 from graphquilt.pipeline.publish.members import Introduced, LastNight, introduce, read_last_night
@@ -34,6 +35,7 @@ class Partitioned(NamedTuple):
 
     listed: Listed
     numbered: Numbered
+    checked: Checked
     compared: Compared | None
     census: Census
     held: Collected
@@ -48,7 +50,7 @@ class Partitioned(NamedTuple):
 
 def partition(spec: RunSpec) -> Partitioned:
     # Index: give every node a number, and bring its edges to its holder.
-    listed, numbered, compared, counts, held = _index(spec)
+    listed, numbered, checked, compared, counts, held = _index(spec)
 
     # Cut and pack: give every node to one partition, with its arcs and all that is to be published of it.
     cut = _keep_cut if spec.keeps_cut else _cut_anew
@@ -67,6 +69,7 @@ def partition(spec: RunSpec) -> Partitioned:
     return Partitioned(
         listed,
         numbered,
+        checked,
         compared,
         counts,
         held,
@@ -80,15 +83,20 @@ def partition(spec: RunSpec) -> Partitioned:
     )
 
 
-def _index(spec: RunSpec) -> tuple[Listed, Numbered, Compared | None, Census, Collected]:
+def _index(spec: RunSpec) -> tuple[Listed, Numbered, Checked, Compared | None, Census, Collected]:
     """The new splits are read, and the cache has the edges of the others. Without it, every split is new."""
     parsed = parse()
     roll = call_roll() if spec.cache else None
     listed = list_labels(new=every(parsed.labels))
     labels = listed.labels
     kept = survey_kept(identities=identify(roll=roll), labels=labels) if roll else None
+    checked = check_stamps(new=parsed.stamps)
     numbered = number(
-        sent=parsed.keys, kept=kept.summaries if kept else None, labels=labels, codes=listed.codes
+        sent=parsed.keys,
+        kept=kept.summaries if kept else None,
+        losses=checked.losses,
+        labels=labels,
+        codes=listed.codes,
     )
     renumbered = renumber_kept(roll=roll, ranks=numbered.renumbered, marked=numbered.marked) if roll else None
     routed = route(edges=parsed.edges, replies=numbered.replies, own=parsed.labels, labels=labels)
@@ -119,7 +127,7 @@ def _index(spec: RunSpec) -> tuple[Listed, Numbered, Compared | None, Census, Co
         renumbered=renumbered if keeps_holders(spec) else None,
         labels=labels,
     )
-    return listed, numbered, compared, counts, held
+    return listed, numbered, checked, compared, counts, held
 
 
 def holder(spec: RunSpec) -> Per:

@@ -109,7 +109,9 @@ def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedd
 
 def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Examined) -> Concluded:
     """Each partition writes its vectors, each shard says where they are, and a manifest names it all."""
-    listed, numbered, compared, counts, _, _, noted, packed, addresses, _, introduced, last_night = graph
+    listed, numbered, checked, compared, counts, _, _, noted, packed, addresses, _, introduced, last_night = (
+        graph
+    )
     labels, night, members = listed.labels, listed.night, introduced.members
     finished, proposals = embedded.finished, embedded.proposals
     aside, folded, ranking, holdout = examined
@@ -150,7 +152,6 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         degrees=numbered.degrees,
         signed=numbered.signed,
         imprints=numbered.imprints,
-        row_counts=numbered.row_counts,
         labels=labels,
     )
     vectors = every(published.vectors)
@@ -166,6 +167,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         vectors=vectors,
         degrees=every(directory.degrees),
         signatures=every(directory.signatures),
+        stamps=every(checked.stamps),
         queries=every(published.queries),
         popularity=every(directory.popularity),
         ranking=ranking,

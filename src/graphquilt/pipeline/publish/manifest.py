@@ -39,6 +39,7 @@ def write_manifest(
     vectors: Sequence[BlobRef],
     degrees: Sequence[BlobRef],
     signatures: Sequence[BlobRef],
+    stamps: Sequence[BlobRef],
     queries: Sequence[BlobRef | None],
     popularity: Sequence[BlobRef | None],
     ranking: Ranking,
@@ -85,6 +86,7 @@ def write_manifest(
                 keys=keys[shard],
                 degrees=degrees[shard],
                 signatures=signatures[shard],
+                stamps=stamps[shard],
                 popularity=popularity[shard],
             )
             for shard in range(len(keys))

@@ -6,7 +6,6 @@ from functools import partial
 import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Shuffle, Task, step
-from graphquilt.dataflow.transport import pack_sections
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels.columns import F32, I32, I64, U8
 from graphquilt.kernels.grouping import inverse, spread
@@ -14,7 +13,6 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE
-from graphquilt.method.row_counts import RowCounts
 from graphquilt.pipeline.common import (
     Addresses,
     CoarseVectors,
@@ -154,7 +152,6 @@ def write_directory(
     degrees: Degrees,
     signed: Signed,
     imprints: Sample,
-    row_counts: RowCounts,
     labels: Labels,
 ) -> Listed:
     """Check that each of the shard's nodes has one vector, and write under its key where that is."""
@@ -171,12 +168,11 @@ def write_directory(
         counts = Degrees(told.relation_counts, told.relations, told.edge_counts).take(places)
         popularity = buckets.of_degrees(np.zeros_like(base_bias), counts)
     signed = signed.take(buckets.order)
-    [counted] = pack_sections(Shuffle(row_counts.take(buckets.order), np.array([0, len(keys)])))
     put = partial(task.blobs.put_sections, task.space, affinity=task.index)
     return Listed(
         keys=put(buckets.of_entries(entries)),
         degrees=put(buckets.of_degrees(base_bias, degrees)),
         popularity=put(popularity) if popularity else None,
         # The two empty sections served the refreshes of 0.5.
-        signatures=put([signed.signatures, signed.checksums, imprints.to_bytes(), b"", b"", counted]),
+        signatures=put([signed.signatures, signed.checksums, imprints.to_bytes()]),
     )

@@ -1,13 +1,13 @@
-"""The counts tell which nodes have lost a row other than by expiry, whatever else has come or gone."""
+"""The stamps tell which nodes have lost a row other than by expiry, whatever else has come or gone."""
 
 import numpy as np
 import pytest
 
-from graphquilt.kernels.grouping import group
+from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
 from graphquilt.kernels.randomness import hashes
 from graphquilt.method.expiry import Reach, Stretch
 from graphquilt.method.recency import DAY, UNDATED
-from graphquilt.method.row_counts import Recount, RowCounts
+from graphquilt.method.stamps import Losses, PackedStamps, ends_of, shares_of
 
 NODES = 300
 KEYS = hashes(0, np.arange(NODES))
@@ -22,14 +22,16 @@ def rows(count, first, days, seed=0):
     return np.stack([tails, random.integers(NODES, size=count), random.integers(2, size=count), times])
 
 
-def counted(some, relations=("a", "b"), parts=1):
-    def of(part):
-        order, bounds = group(part[0].astype(np.int32), NODES)
-        heads, kinds = part[1, order].astype(np.int32), 2 * part[2, order].astype(np.int32)
-        return RowCounts.of_arcs(bounds, heads, kinds, part[3, order], kinds[:0], KEYS, KEYS, relations)
+def stamped(some, relations=("a", "b"), splits=1, shares=1):
+    """For each share, what the splits send to it."""
 
-    each = [of(part) for part in np.array_split(some, parts, axis=1)]
-    return RowCounts.merged(each, np.tile(np.arange(NODES, dtype=np.int32), parts), NODES)
+    def of(split):
+        sources, targets = ends_of(KEYS[split[:2]])
+        packed = PackedStamps.of(sources, targets, split[2].astype(np.int32), relations, split[3], shares)
+        return [section.data.cast("B") for section in pack_sections(Shuffle(*packed))]
+
+    sent = [of(split) for split in np.array_split(some, splits, axis=1)]
+    return [unpack_sections(PackedStamps, sections).rows.unpacked() for sections in zip(*sent, strict=True)]
 
 
 def reach(*tables, end, kept_from=None, **others):
@@ -53,64 +55,50 @@ def reach_of(some):
     return reach(firsts, end=dated[3].max()) if firsts else Reach()
 
 
-def losers(before, after):
-    nodes = np.arange(NODES)
-    recount = Recount(counted(after), ["a", "b"], reach_of(after))
-    lost = recount.have_lost_rows(
-        nodes, counted(before), nodes.astype(np.int32), ["a", "b"], reach_of(before)
-    )
-    return np.flatnonzero(lost).tolist()
+def losers(before, after, relations=("a", "b")):
+    """The two nights divide their rows differently."""
+    shares = zip(stamped(before, splits=3, shares=4), stamped(after[:, ::-1], relations, 7, 4), strict=True)
+    losses = Losses.concatenated([Losses.of(then.without(now)) for then, now in shares])
+    erased = losses.but_for(reach_of(after).expired_since(reach_of(before)))
+    return set(np.flatnonzero(erased.among(KEYS)))
 
 
-def test_the_counts_do_not_depend_on_the_order_or_the_division_of_the_rows():
-    some = rows(6000, NOON, 10)
-    whole, divided = counted(some), counted(some[:, ::-1], parts=7)
-    assert all(map(np.array_equal, vars(whole).values(), vars(divided).values()))
-    assert whole.stamp_rows.sum() == 6000
-    assert whole.stamp_counts[0] == 2 * 11
+def test_a_hubs_stamps_are_shared_evenly():
+    for share, stamps in enumerate(stamped(rows(8000, NOON, 10) * [[0], [1], [1], [1]], shares=8)):
+        assert 850 < len(stamps.mixes) < 1150
+        assert set(shares_of(stamps.mixes, 8)) == {share}
+        assert set(stamps.sources) == {ends_of(KEYS)[0]}
 
 
-@pytest.mark.parametrize("count", [2500, 6000], ids=["one becomes busy", "one is busy"])
+@pytest.mark.parametrize("count", [2500, 6000])
 @pytest.mark.parametrize("hours", [0, 1, 24, 100])
 def test_neither_a_window_nor_late_rows_hide_a_loss_or_pass_for_one(count, hours):
     before = rows(count, NOON, 10)
     new = np.hstack([rows(1500, NOON + 10 * DAY, 5, seed=1), rows(900, NOON + 5 * DAY, 5, seed=2)])
     after = np.hstack([before[:, before[3] >= NOON + 3600 * hours], new])
-    assert losers(before, after) == []
-    erased = np.flatnonzero((after[3] > NOON + 3600 * (hours + 1)) & (after[0] > 0))[:40]
-    assert losers(before, np.delete(after, erased, axis=1)) == sorted(set(after[0, erased]))
-
-
-def test_a_busy_node_is_seen_to_lose_one_row():
-    before = rows(6000, NOON, 10)
-    erased = np.flatnonzero((before[0] == 0) & (before[3] > NOON + DAY))[0]
-    after = np.hstack([np.delete(before, erased, axis=1), rows(600, NOON + 11 * DAY, 1)])
-    assert losers(before, after) == [0]
+    assert not losers(before, after)
+    erased = np.flatnonzero(after[3] > NOON + 3600 * (hours + 1))[:40]
+    assert losers(before, np.delete(after, erased, axis=1)) == set(after[:2, erased].flat)
 
 
 def test_rows_without_times_never_expire_and_no_gain_hides_their_loss():
-    before = rows(2000, 0, 0)
-    after = np.hstack([before, rows(900, 0, 0, seed=1)])
-    assert losers(before, after) == []
-    assert losers(before, after[:, 30:]) == sorted(set(before[0, :30]))
-
-
-def test_gains_seldom_hide_a_busy_nodes_loss_of_a_row_without_a_time():
     before = rows(6000, 0, 0)
-    after = np.hstack([before, rows(60, 0, 0, seed=1)])
-    assert counted(before).stamp_counts[0] <= 2 * 1024
-    assert losers(before, after) == []
-    erased = np.flatnonzero(before[0] == 0)[:50]
-    assert sum(losers(before, np.delete(after, row, axis=1)) == [0] for row in erased) >= 48
+    gains = rows(6000, 0, 0, seed=1)
+    assert not losers(before, np.hstack([before, gains]))
+    for row in before.T[:50, :, None]:
+        after = np.hstack([before, gains])
+        assert losers(before, after[:, (after != row).any(axis=0)]) == set(row[:2].flat)
+
+
+def test_one_of_two_equal_rows_is_missed():
+    before = rows(100, 0, 0)
+    assert losers(np.hstack([before, before[:, :1]]), before) == set(before[:2, 0])
 
 
 def test_relations_are_known_by_name_as_others_come_and_go():
-    before = rows(2000, 0, 0)
+    before = rows(200, 0, 0)
     after = before[:, before[2] == 1] * [[1], [1], [0], [1]]
-    nodes = np.arange(NODES)
-    recount = Recount(counted(after, ["b", "c"]), ["b", "c"], Reach())
-    lost = recount.have_lost_rows(nodes, counted(before), nodes.astype(np.int32), ["a", "b"], Reach())
-    assert set(np.flatnonzero(lost)) == set(before[0, before[2] == 0])
+    assert losers(before, after, ["b", "c"]) == set(before[:2, before[2] == 0].flat)
 
 
 def in_days(*tables, **times):
