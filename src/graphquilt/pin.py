@@ -16,6 +16,7 @@ from graphquilt.forks import Heirs, after_fork, cached_property, never_finalise
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
+from graphquilt.runs.steps import Steps
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import CatalogReplacedError, Lease
 from graphquilt.storage.catalog.commit_log import NotWrittenError
@@ -38,9 +39,13 @@ class Chosen(NamedTuple):
     generation: str
 
     @property
-    def key(self) -> tuple[str, str, BlobRef | None]:
+    def night(self) -> tuple[str, str, BlobRef | None]:
         """After a restore, a run's blobs are elsewhere, another may get its ID, and it may be made again."""
         return self.record.work_space, self.generation, self.record.manifest
+
+    @property
+    def key(self) -> tuple[object, ...]:
+        return self.night, self.record.contents, self.record.id
 
 
 class _Connections:
@@ -97,7 +102,7 @@ class Pin:
             else:
                 ledger = self.ledger
                 self._open_blobs()
-                self.record, self._hold, self._mark = _hold_published(ledger, run)
+                self.record, self._hold, self._mark = _hold_published(ledger, self.blobs, run)
             undo.pop_all()
         self._heirs = Heirs()
         """The forked children that still count on our hold."""
@@ -201,17 +206,19 @@ class Pin:
                     self._leave_forebears()
 
 
-def _hold_published(ledger: Ledger, run_id: str | None) -> tuple[RunRecord, Lease | None, ExitStack | None]:
+def _hold_published(
+    ledger: Ledger, blobs: Blobs, run_id: str | None
+) -> tuple[RunRecord, Lease | None, ExitStack | None]:
     has_failed = False
     while True:
-        record = ledger.current() if run_id is None else ledger.run(run_id)
+        record = Steps(ledger).current() if run_id is None else Steps(ledger).find(run_id, blobs)
         if record is None:
             raise UsageError("no run has been published yet; `graphquilt runs` lists those that were started")
         if not record.has_vectors:
             raise UsageError(f"run {record.id} is {record.state}: only a published or held run has vectors")
         try:
             try:
-                hold = ledger.hold(record.id)
+                hold = ledger.hold(record.night)
             except (AccessDeniedError, UnavailableError) as error:
                 if has_failed or isinstance(error, AccessDeniedError | NotWrittenError):
                     return record, None, _mark(ledger, record)  # We may only read, or the catalog is full.
@@ -230,6 +237,6 @@ def _mark(ledger: Ledger, record: RunRecord) -> ExitStack | None:
     with ExitStack() as undo:
         if mark := ledger.holds.mark(record.space):
             undo.enter_context(mark)
-        ledger.find(record.id)
+        ledger.find(record.night)
         undo.pop_all()
     return mark

@@ -3,6 +3,7 @@
 `graphquilt.published` does the reading, and `graphquilt.pin` keeps the run from retention meanwhile.
 """
 
+import copy
 import functools
 import logging
 import os
@@ -51,10 +52,13 @@ from graphquilt.published.ids import (
     plain_ids,
     unknown,
 )
+from graphquilt.published.overlay import night_of, read_contents
 from graphquilt.published.rankings import Answer, Measure, Neighbour, Rankings
-from graphquilt.published.scan import batches
+from graphquilt.published.scan import all_sources, batches
 from graphquilt.published.search import Cells, Search, exactness
+from graphquilt.published.stepped_index import Shared, SteppedIndex, index_of
 from graphquilt.published.stock import Stock
+from graphquilt.runs.records import RunRecord
 from graphquilt.settings import DIMENSION, validated
 from graphquilt.storage.blobs import Blobs
 
@@ -94,6 +98,10 @@ def _naming_lost_nodes(method: Lookup) -> Lookup:
     return cast("Lookup", look_up)
 
 
+class _Token:
+    """It lives as long as any of the readers that share a pin."""
+
+
 class Run(Analyses):
     """A reader of one run. It stays on that run while newer ones are published, and threads may share it.
 
@@ -102,19 +110,39 @@ class Run(Analyses):
 
     def __init__(self, home: str | os.PathLike[str], run_id: str | Chosen | None = None) -> None:
         self._pin = Pin(home, run_id)
-        self._release = weakref.finalize(self, self._pin.close)
-        record = self._pin.record
-        assert record.manifest and record.facts, "a published run has both"
+        self._in_use = _Token()
+        self._release = weakref.finalize(self._in_use, self._pin.close)
+        self._shared: dict[tuple[str, str | None], Shared] = {}
+        try:
+            self._read(self._pin.record, night=None)
+        except BlobLostError as error:
+            if run_id is not None or error.unreached or not self._pin.record.step:
+                raise
+            log.warning("reading run %s without its steps, which are lost", self._pin.record.night)
+            self._pin.record = self._pin.ledger.run(self._pin.record.night)
+            self._read(self._pin.record, night=None)
+        self._cell_cache = index.cache_for(self.manifest)
+
+    def at(self, chosen: Chosen) -> Self:
+        """A reader of the same night at another step, which shares what this has in memory, and its pin."""
+        assert chosen.night == self.chosen.night
+        other = copy.copy(self)
+        other._read(chosen.record, night_of(self.manifest))
+        return other
+
+    def _read(self, record: RunRecord, night: Manifest | None) -> None:
+        assert record.facts, "a published run has them"
         self.chosen = Chosen(record, self._pin.home.generation)
         self.id = record.id
+        self.night = record.night
+        """The ID of the night. If steps have been laid on that, `id` names the last that is read."""
         self.digest = record.facts.digest
         self.forgot = record.forgot
         """Whether it was trained from nothing to forget erased rows, so that every vector has moved."""
-        self.manifest = Manifest.read(self.blobs, record.manifest)
+        self.manifest = read_contents(self.blobs, record.contents, night)
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
-        self._indexes: dict[tuple[str, str | None], index.TypeIndex] = {}
-        self._cell_cache = index.cache_for(self.manifest)
+        self._indexes: dict[tuple[str, str | None], index.TypeIndex | SteppedIndex] = {}
 
     @_naming_lost_nodes
     def vectors(self, type: str, ids: Ids) -> F32:
@@ -188,7 +216,7 @@ class Run(Analyses):
         formula = self._formula(relation)
         kinds = self.manifest.types if type is None else [self.kind(type)]
         types = {self.manifest.types.index(kind): kind for kind in kinds}
-        sources = self.manifest.parts or self.manifest.shards
+        sources = all_sources(self.manifest)
         return (batch for source in sources for _, batch in batches(self.blobs, source, types, formula))
 
     def export(
@@ -241,14 +269,18 @@ class Run(Analyses):
                         f"the ids of type {name!r} have changed between integers and strings since run "
                         f"{other.id}, so load a whole export of it"
                     )
-            record = other._pin.record
+            record, step = other.chosen.record, self.chosen.record.step
             assert record.manifest
             theirs = [other.projection(dimensions)]
             if dimensions < DIMENSION and record.axes_from:  # Before an upgrade, it was exported by its own.
                 theirs.append(Axes.read(other.blobs, record.manifest).directions[:dimensions].T)
             if not all(np.array_equal(self.projection(dimensions), each) for each in theirs):
                 raise UsageError(f"run {other.id} is in another space, so load a whole export of this one")
-            since = Baseline(run_id=record.id, space=record.space, manifest=record.manifest)
+            leads = record.manifest == self.chosen.record.manifest and step is not None
+            leads &= record.step is None or record.step.leads_to(step)
+            since = Baseline(
+                run_id=record.id, space=record.space, manifest=record.contents, leads_to_ours=leads
+            )
             options = options.model_copy(update={"changed_since": since})
             return self._export(options, here=here, say=say)
 
@@ -270,15 +302,15 @@ class Run(Analyses):
         from graphquilt.runs.exporting.client import ExportClient
         from graphquilt.runs.exporting.readers import ReadersWriter
 
-        pin = self._open_pin()
+        pin, record = self._open_pin(), self.chosen.record
         if pin.home.cluster and options.format == "parquet" and not here:
             if pin.home.credentials.is_node:
-                return ExportClient(pin.ledger, pin.blobs, say, has_fleet=True).export(pin.record, options)
+                return ExportClient(pin.ledger, pin.blobs, say, has_fleet=True).export(record, options)
             say(f"this machine is writing {options.place} alone, because a reader cannot give the fleet work")
         places.prepare(options, self.id)
         nodes = sum(self.kind(name).nodes for name in options.types or self.types)
         perform_all = functools.partial(processes.perform_all, pin.home, pin.blobs, nodes)
-        writer = ReadersWriter(pin.home, pin.ledger, pin.blobs, pin.record, options, perform_all)
+        writer = ReadersWriter(pin.home, pin.ledger, pin.blobs, record, options, perform_all)
         vectors = writer.write().vectors
         if not writer.is_recorded:
             say(f"`graphquilt outputs` will not list {options.place}: we cannot change the catalog")
@@ -539,10 +571,10 @@ class Run(Analyses):
     def _id_types(self, type: str, among: str) -> tuple[pa.DataType, pa.DataType]:
         return id_type(self.kind(type)), id_type(self.kind(among))
 
-    def _index(self, among: str, relation: str | None) -> index.TypeIndex:
+    def _index(self, among: str, relation: str | None) -> index.TypeIndex | SteppedIndex:
         blobs = self.blobs  # A closed reader is refused, even if its index is in memory.
         if (found := self._indexes.get((among, relation))) is None:
-            made = index.TypeIndex(blobs, self.manifest, self.kind(among), relation, self._cell_cache)
+            made = index_of(blobs, self.manifest, self.kind(among), relation, self._cell_cache, self._shared)
             found = self._indexes.setdefault((among, relation), made)
         found.blobs = blobs  # A forked child keeps what is in memory, and reads the rest by its own client.
         return found
@@ -594,7 +626,7 @@ class Run(Analyses):
 
     def _open_pin(self) -> Pin:
         if self._pin.closed.is_set():
-            raise UsageError(f"this reader of run {self._pin.record.id} has been closed")
+            raise UsageError(f"this reader of run {self.id} has been closed")
         self._pin.connect()
         return self._pin
 

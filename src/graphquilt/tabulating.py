@@ -142,7 +142,7 @@ def tabulate(
             _check_cost(wanted.source.nodes, min(of_stock.node_rows, wanted.target.nodes))
         inputs = TableInputs(
             space=space,
-            manifest=run.manifest,
+            manifest=run.contents,
             snapshot=patiently(
                 partial(_joined, [each for each in (of_edges, of_stock) if each], contents, blobs, space)
             ),

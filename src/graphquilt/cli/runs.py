@@ -151,14 +151,15 @@ def status(
     from graphquilt.progress import showing_progress
     from graphquilt.runs.status import chosen_run, status
 
-    with open_ledger(home) as ledger:
+    with open_ledger(home) as ledger, ExitStack() as stack:
+        blobs = stack.enter_context(closing(home.blobs())) if run_id and not ledger.stored(run_id) else None
         if watch:
             under_way = [] if run_id else ledger.queue()
-            record = under_way[0] if under_way else chosen_run(ledger, run_id)
+            record = under_way[0] if under_way else chosen_run(ledger, run_id, blobs)
             run_id = record.id
-            with showing_progress(ledger, record) as watcher:
+            with showing_progress(ledger, ledger.run(record.night)) as watcher:
                 watcher.join()
-        found = status(ledger, run_id)
+        found = status(ledger, run_id, blobs)
     if as_json:
         echo(found.model_dump_json(indent=2))
     else:
@@ -169,10 +170,11 @@ def runs(home: HomeOption, as_json: JsonOption = False) -> None:
     """List the runs, oldest first."""
     from graphquilt.cli.status import print_table
     from graphquilt.runs.status import elapsed
+    from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger:
-        records = ledger.runs()
-        current = ledger.current()
+        records = Steps(ledger).listed()
+        current = Steps(ledger).current()
         seconds = {record.id: elapsed(record, ledger.progress(record)) for record in records}
     rows = [
         {
@@ -181,10 +183,13 @@ def runs(home: HomeOption, as_json: JsonOption = False) -> None:
             "current": current is not None and record.id == current.id,
             "date": str(record.date) if record.date else None,
             "backfill": record.terms.backfill,
-            "started": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(record.snapshot_cost.started)),
-            "seconds": round(seconds[record.id], 1),
+            "started": time.strftime(
+                "%Y-%m-%dT%H:%M:%SZ",
+                time.gmtime(record.step.made if record.step else record.snapshot_cost.started),
+            ),
+            "seconds": 0.0 if record.step else round(seconds[record.id], 1),
             "nodes": record.facts.nodes if record.facts else None,
-            "continues": record.builds_on,
+            "continues": record.night if record.step else record.builds_on,
             "forgot": record.forgot,
         }
         for record in records
@@ -286,14 +291,20 @@ def rollback(
     from graphquilt.runs.exporting import restores
     from graphquilt.runs.exporting.rollbacks import refuse_unfinished_rollback, stop_rolled_back
     from graphquilt.runs.noted_end import require_noted_end
+    from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger:
         restores.after_the_switch(home, ledger.catalog)
         if run_id is None:
             refuse_unfinished_rollback(ledger)
+        step = None
+        if run_id and not ledger.stored(run_id):
+            with closing(home.blobs()) as blobs:
+                step = Steps(ledger).find(run_id, blobs).step
+        run_id = step.night if step else run_id
         is_repeat = [run_id] == ledger.succession()[-1:]
         kept = {run.id for run in ledger.runs() if is_repeat or not run.rolled_back}
-        current = ledger.roll_back(run_id)
+        current = ledger.roll_back(run_id, step)
         echo(f"run {current} is current")
         with suppress(UnavailableError):  # It has taken effect, and must not be taken for one to repeat.
             for under_way in ledger.queue():
@@ -322,16 +333,16 @@ def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = F
             home.storage.guard_if_put_back()
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
         has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()
-        record = None if has_only_graphs else chosen_run(ledger, run_id)
+        record = None if has_only_graphs else chosen_run(ledger, run_id, blobs)
         absent = copies.absent_stores(blobs, say)
         verified = []
         if record:
             with suppress(AccessDeniedError, NotWrittenError):
-                stack.callback(ledger.hold(record.id).release)
+                stack.callback(ledger.hold(record.night).release)
             if mark := ledger.holds.mark(record.space):  # Unlike a hold, that outlasts a pause.
                 stack.enter_context(mark)
             verdict = copies.verify(ledger, blobs, record, absent)
-            if ledger.stored(record.id) is None:
+            if ledger.stored(record.night) is None:
                 raise GraphquiltError(f"run {record.id} was deleted while it was being verified")
             verdicts[f"run {record.id}" + ("" if verdict.problems else f" ({record.state})")] = verdict
             verified = verdict.refs

@@ -21,6 +21,12 @@ def print_status(status: RunStatus) -> None:
     echo(f"run {status.run_id}: {status.state}" + (f" ({status.reason})" if status.reason else ""))
     if status.rolled_back:
         echo("it was rolled back")
+    if step := status.step:
+        aside = f", and set {step.set_aside:,} aside" if step.set_aside else ""
+        echo(f"it is step {step.number:,} on run {step.night}. The steps took {step.edges:,} rows{aside}")
+        if step.reason:
+            echo(warning(step.reason))
+        echo("but for the counts and the digest, the rest is of that night")
     if status.date:
         echo(f"its date is {status.date}")
     if status.newest_edge:

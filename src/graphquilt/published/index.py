@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.forks import cached_property
 from graphquilt.kernels.columns import I32, I64, Mask
-from graphquilt.kernels.grouping import bounds_of
+from graphquilt.kernels.grouping import bounds_of, paired
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.top_k import Targets
 from graphquilt.method.cells import centres, divide
@@ -22,7 +22,7 @@ from graphquilt.published.cell_cache import Cached, Candidates, CellCache, place
 from graphquilt.published.directory import read_shard
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
 from graphquilt.published.ids import Id
-from graphquilt.published.parts import read_cell_lists, read_cells
+from graphquilt.published.parts import read_cell_lists, read_cells, read_first_rows
 from graphquilt.published.router import Router
 from graphquilt.published.search import Cells
 from graphquilt.published.stock import Stock
@@ -87,7 +87,7 @@ class TypeIndex:
         """What a search among all the type's nodes, or among those in stock, goes through."""
         if stock is not None and self._is_gathered(stock):
             if stock not in self._gathered:
-                self._gathered[stock] = _in_memory(self._nodes_of(stock))
+                self._gathered[stock] = in_memory(self._nodes_of(stock))
             return self._gathered[stock]
         bounds, _, _, router = self._listing
         if stock is None:
@@ -122,6 +122,24 @@ class TypeIndex:
             biases=np.where(offered, nodes.biases(self._formula), np.nan),
             degrees=nodes.degrees.of(self._formula.relation),
         )
+
+    def places_of_rows(self, tables: I32, rows: I32) -> I64:
+        """Of those among these rows of the night's tables that are in a cell. A row of -1 is in none."""
+        bounds, wanted = self._listing.bounds, paired(tables.astype(np.int64), rows)[rows >= 0]
+        firsts, order = self._first_rows
+        at = firsts.searchsorted(wanted, "right") - 1
+        cells, offsets = order[at[at >= 0]], wanted[at >= 0] - firsts[at[at >= 0]]
+        places: I64 = (bounds[cells] + offsets)[offsets < bounds[cells + 1] - bounds[cells]]
+        return places
+
+    @cached_property
+    def _first_rows(self) -> tuple[I64, I64]:
+        """Each cell's part and first row, paired and sorted, and which cell that is."""
+        bounds, parts, sections, _ = self._listing
+        firsts = paired(
+            parts.astype(np.int64), read_first_rows(self.blobs, self._manifest, parts, sections, bounds)
+        )
+        return np.sort(firsts), np.argsort(firsts)
 
     @cached_property
     def _listing(self) -> _Listing:
@@ -234,7 +252,7 @@ def _picked(cells: Cells, stock: Stock) -> Candidates:
     return nodes.take(np.argsort(pc.index_in(nodes.ids, stock.ids).to_numpy()))
 
 
-def _in_memory(nodes: Candidates) -> Cells:
+def in_memory(nodes: Candidates) -> Cells:
     rows = np.flatnonzero(~np.isnan(nodes.biases))
     if len(rows) > SMALL_TYPE:
         order, bounds = divide(rows, np.zeros(len(nodes.biases), np.int32), nodes.codes, nodes.biases)

@@ -11,6 +11,7 @@ from graphquilt.kernels.grouping import bounds_of, distinct, paired
 from graphquilt.kernels.keys import Keys
 from graphquilt.published.directory import read_buckets
 from graphquilt.published.format import BiasFormula, Manifest, gather_codes, published_vectors
+from graphquilt.published.overlay import Rows, View
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 _BUCKETS_AT_ONCE = 4096
@@ -38,6 +39,14 @@ class Located(NamedTuple):
     has_edges: Mask
     """In any relation. Otherwise nothing is known of the node, and its vector is random."""
 
+    def update(self, at: I64 | I32, rows: Rows, formula: BiasFormula | None) -> None:
+        """Put an overlay's rows in these places."""
+        self.tables[at], self.rows[at], self.partitions[at] = rows.tables, rows.rows, rows.partitions
+        if formula:
+            self.biases[at] = rows.biases(formula)
+            self.degrees[at] = rows.degrees.of(formula.relation)
+            self.has_edges[at] = rows.relation_counts > 0
+
     def where(self, kept: Mask) -> Self:
         return type(self)._make(column[kept] for column in self)
 
@@ -51,7 +60,18 @@ class Located(NamedTuple):
 
 
 def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | None = None) -> Located:
-    """Read only the buckets that these keys hash to. That takes one round trip."""
+    """Read only the buckets that these keys hash to. That takes one round trip, and one for any steps."""
+    located = _find_in_night(blobs, manifest, keys, formula)
+    if isinstance(manifest, View):
+        at_once = _BUCKETS_AT_ONCE * 4 // len(manifest.overlay.segments)
+        for start in range(0, len(keys), at_once):
+            some = np.arange(start, min(start + at_once, len(keys)))
+            found, rows = manifest.overlay.find(blobs, keys.take(some) if len(some) < len(keys) else keys)
+            located.update(some[found], rows, formula)
+    return located
+
+
+def _find_in_night(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | None) -> Located:
     shards, buckets = manifest.locate(keys)
     _, firsts, bucket_of = np.unique(paired(shards, buckets), return_index=True, return_inverse=True)
     wanted = [(manifest.shards[shards[at]], int(buckets[at])) for at in firsts]

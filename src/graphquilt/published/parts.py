@@ -179,6 +179,17 @@ def read_cell_lists(blobs: Blobs, manifest: Manifest, type: int, formula: BiasFo
     return replace(read.rows, top_biases=read.rows.top_biases + lifts[:, None])
 
 
+def read_first_rows(blobs: Blobs, manifest: Manifest, parts: I32, sections: I32, bounds: I64) -> I64:
+    """Of cells whose sizes these bounds give. Only one that does not follow the one before it is read."""
+    begins = np.diff(paired(parts.astype(np.int64), sections), prepend=-2) != 1
+    if not (heads := np.flatnonzero(begins).tolist()):
+        return bounds[:0]
+    wanted = [(manifest.parts[parts[head]].nodes, int(sections[head])) for head in heads]
+    read = unpack_sections(PartNodes, blobs.read_sections(wanted))
+    shifts: I64 = read.rows.rows[read.bounds[:-1]] - bounds[heads]
+    return np.asarray(bounds[:-1] + shifts.take(np.cumsum(begins) - 1))
+
+
 def _are_superseded(blobs: Blobs, parts: Sequence[Part], numbers: I32, rows: I32) -> Mask:
     tables = {number: ref for number in np.unique(numbers).tolist() if (ref := parts[number].superseded)}
     if not tables:

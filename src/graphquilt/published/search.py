@@ -12,7 +12,7 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 
 from graphquilt.errors import UsageError
-from graphquilt.kernels.columns import F32, I64, Mask
+from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.grouping import distinct, paired
 from graphquilt.kernels.top_k import NOBODY, TopK
 from graphquilt.published.cell_cache import Cached
@@ -55,12 +55,14 @@ class Cells(NamedTuple):
     bounds: I64
     """The nodes of cell c have the *places* from bounds[c] to bounds[c + 1]."""
     router: Router | None
-    """Without one, every search is exact."""
+    """Without one, every search is exact. The cells after those that it knows are always scanned."""
     fetch: Callable[[I64], Cached]
     allowed: Mask | None = None
     """By place. It is known for the cells that have been fetched."""
     step: int = 1
     """Only one cell in so many is gone through."""
+    firsts: I64 | None = None
+    """If there are steps, each of these cells begins a block. No fetch is for cells of two blocks."""
 
     @property
     def every(self) -> I64:
@@ -69,13 +71,22 @@ class Cells(NamedTuple):
     def holding(self, places: I64) -> I64:
         return self.bounds.searchsorted(places, "right") - 1
 
+    def distinct(self, cells: I64) -> tuple[I64, I32 | I64]:
+        """Each of them once, in an order that suits `in_blocks`, and which of those each is."""
+        if self.firsts is not None:
+            return np.unique(cells, return_inverse=True)
+        firsts, spans = distinct(cells)
+        return cells[firsts], spans
+
     def in_blocks(self, cells: I64) -> Iterator[tuple[slice, Cached, I64, I64]]:
         """Fetch these distinct cells a slice at a time, and yield where in memory each starts and ends."""
         sizes = self.bounds[cells + 1] - self.bounds[cells]
         ends = sizes.cumsum()
+        cuts = [] if self.firsts is None else cells.searchsorted(self.firsts).tolist()
         some = slice(0, 0)
         while some.stop < len(cells):
-            some = slice(some.stop, int(ends.searchsorted(ends[some.stop] + _NODES_AT_ONCE, "right")))
+            stop = int(ends.searchsorted(ends[some.stop] + _NODES_AT_ONCE, "right"))
+            some = slice(some.stop, next((cut for cut in cuts if some.stop < cut < stop), stop))
             cached = self.fetch(cells[some])
             starts = cached.starts[cells[some]]
             yield some, cached, starts, starts + sizes[some]
@@ -165,12 +176,14 @@ class Search(NamedTuple):
         """The places and scores of each query's best nodes, in its row of chosen cells or else in all."""
         lengths = np.minimum(lengths, cells.bounds[-1])
         lists = TopK(queries, lengths, with_bias=self.with_bias, allowed=cells.allowed)
-        if chosen is None:
-            for _, cached, starts, ends in cells.in_blocks(cells.every):
-                lists.scan(cached.targets, (starts, ends))
-        else:
-            firsts, spans = distinct(chosen.ravel())
-            for some, cached, starts, ends in cells.in_blocks(chosen.ravel()[firsts]):
+        unrouted = (
+            cells.every if chosen is None else np.arange(len(cells.router or ()), len(cells.bounds) - 1)
+        )
+        for _, cached, starts, ends in cells.in_blocks(unrouted):
+            lists.scan(cached.targets, (starts, ends))
+        if chosen is not None:
+            wanted, spans = cells.distinct(chosen.ravel())
+            for some, cached, starts, ends in cells.in_blocks(wanted):
                 pairs = np.flatnonzero((some.start <= spans) & (spans < some.stop))
                 lists.scan_spans(
                     cached.targets, starts, ends, pairs // chosen.shape[1], spans[pairs] - some.start
@@ -182,8 +195,8 @@ class Search(NamedTuple):
         holders = cells.holding(places)
         offsets = places - cells.bounds[holders]
         ids, biases, degrees = np.empty(len(places), object), np.empty_like(scores), np.empty_like(places)
-        firsts, spans = distinct(holders)
-        for some, cached, _, _ in cells.in_blocks(holders[firsts]):
+        wanted, spans = cells.distinct(holders)
+        for some, cached, _, _ in cells.in_blocks(wanted):
             at = np.flatnonzero((some.start <= spans) & (spans < some.stop))
             rows = cached.starts[holders[at]] + offsets[at]
             biases[at], degrees[at] = cached.targets.biases[rows], cached.degrees[rows]

@@ -42,15 +42,20 @@ class Stock:
         return self
 
     def contains(self, ids: pa.Array) -> Mask:
+        return self.positions(ids) >= 0
+
+    def positions(self, ids: pa.Array) -> I64:
+        """Of each among our `ids`, or -1."""
         words = _words(ids)
-        found = np.zeros(len(words), np.bool_)
+        found = np.full(len(words), -1)
         rows = np.argsort(words)
         at = np.searchsorted(self._words, words[rows])
         while len(rows):  # Several strings may have one hash.
             is_same = at < len(self)
             is_same[is_same] = self._words[at[is_same]] == words[rows[is_same]]
             rows, at = rows[is_same], at[is_same]
-            found[rows] |= np.array(pc.equal(ids.take(rows), self.ids.take(at)), np.bool_)
+            is_equal = np.array(pc.equal(ids.take(rows), self.ids.take(at)), np.bool_)
+            found[rows[is_equal]] = at[is_equal]
             at += 1
         return found
 

@@ -12,7 +12,7 @@ from graphquilt.errors import BlobLostError, GraphquiltError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs
-from graphquilt.runs import completion, sharing, unknown
+from graphquilt.runs import completion, sharing, steps, unknown
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
@@ -84,7 +84,7 @@ def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]
 
 
 def _verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]) -> Verdict:
-    kept = _lasting(ledger, blobs, run)
+    kept = _lasting(ledger, blobs, run) + (steps.blobs_up_to(blobs, run.step) if run.step else [])
     snapshot = _kept_snapshot(blobs, run)
     problems = _problems(blobs, kept, absent)
     of_snapshot = _problems(blobs, snapshot, absent)
@@ -350,6 +350,8 @@ class Inventory:
                 )
             if with_caches:
                 cached += listed(run.cache, partial(sharing.cached, self._blobs, run))
+                for end in self._ledger.line(run)[0].ends:  # Like a cache, steps can be made again.
+                    cached += steps.blobs_up_to(self._blobs, end)
         self._lists = lists
         self._only_cached = {ref for ref in cached if ref.space.startswith(SPACE_PREFIX)}.difference(refs)
         # A part of a cache that has no copy left is no loss, and must raise no alarm.

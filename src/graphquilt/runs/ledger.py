@@ -2,6 +2,9 @@
 
 runs/ID                        the RunRecord
 current                        the ID of the run that readers get
+line/SPACE                     the Line of a night's steps; see `steps`
+following/LEASE                a `follow` that is alive
+steps/ID                       a Step that was given this ID, until its night goes
 succession                     the IDs of the runs that were current in turn, unless rolled back or long gone
 nights/ID                      the RunFacts of the last of those, and of the last full ones, even if erased
 order                          how many snapshots were ever begun
@@ -64,6 +67,7 @@ from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.receipt_batches import lasting_prefix, scratch_prefix
 from graphquilt.runs.records import (
     HistoryEntry,
+    Line,
     PastRun,
     Progress,
     Receipt,
@@ -72,6 +76,7 @@ from graphquilt.runs.records import (
     RunOutline,
     RunRecord,
     State,
+    Step,
 )
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Catalog, readable_values, value_of
@@ -112,6 +117,14 @@ def queue_key(run_id: str) -> str:
 
 def past_key(run_id: str) -> str:
     return f"past/{run_id}"
+
+
+def line_key(run: RunRecord) -> str:
+    return f"line/{run.space}"
+
+
+def named_step_key(run_id: str) -> str:
+    return f"steps/{run_id}"
 
 
 def clock_key(run: RunRecord) -> str:
@@ -219,18 +232,30 @@ class Ledger:
         readable, unreadable = self.records()
         return {run.space for run, _ in readable} | {outline.space for outline in unreadable.values()}
 
-    def find_again(self, run_id: str, space: str) -> Stored:
+    def find_again(self, run_id: str, space: str, step: Step | None = None) -> Stored:
         """A run that was found earlier. Once the catalog has been put back, its ID may be another run's."""
-        stored = self.stored(run_id)
+        stored = self.stored(step.night if step else run_id)
         if stored is None or stored.record.space != space:
             raise UnknownRunError(
                 f"the catalog no longer has this run {run_id}: it was deleted, or the catalog was restored"
             )
-        return stored
+        return stored._replace(record=self.at(stored.record, step))
+
+    def line(self, night: RunRecord) -> tuple[Line, int]:
+        """Its steps, with the revision that a change to them must expect."""
+        entry = self.catalog.get(line_key(night))
+        return (Line.model_validate_json(entry.value), entry.revision) if entry else (Line(), ABSENT)
+
+    def named_steps(self, night: RunRecord) -> list[Step]:
+        steps = readable_values(self.catalog, named_step_key(""), Step.model_validate_json).values()
+        return [step for step in steps if night.owns(step.contents.space)]
+
+    def at(self, night: RunRecord, step: Step | None) -> RunRecord:
+        return night.at(step, self.line(night)[0]) if step else night
 
     def find_opened(self, run: RunRecord) -> Stored:
         """A catalog that went back to the middle of a run may also have finished it with other vectors."""
-        stored = self.find_again(run.id, run.space)
+        stored = self.find_again(run.id, run.space, run.step)
         if run.manifest and stored.record.manifest != run.manifest:
             raise UnknownRunError(
                 f"the catalog no longer has these vectors of run {run.id}, since it was restored"
@@ -571,11 +596,14 @@ class Ledger:
         self.delete_earlier_receipts(record, expect)
         receipt_batches.delete(self.catalog, record, expect)
         self.catalog.delete_prefix(history_prefix(record), expect)
+        for step in self.named_steps(record):
+            self.catalog.commit(expect=expect, delete=[named_step_key(step.id)])
         self.catalog.commit(
             expect=expect,
             put=put,
             delete=[
                 key,
+                line_key(record),
                 progress_key(record),
                 timeline_key(record),
                 _replaced_key(record),
@@ -640,41 +668,47 @@ class Ledger:
             hint = f"; `graphquilt rollback {run_id}` returns to it" if state == "published" else ""
             raise UsageError(f"run {run_id} is {state}: only a held run can be promoted{hint}")
 
-    def roll_back(self, run_id: str | None = None) -> str:
-        """Make a published run the current one, by default the one before it, and return its ID.
+    def roll_back(self, run_id: str | None = None, step: Step | None = None) -> str:
+        """Make a published run the current one, without its steps or at this one, and return the ID of that.
 
+        By default it undoes the last `run`: the steps if that made one, and otherwise the night.
         Runs that have already begun will be held when they end.
         """
         token = secrets.token_hex(8).encode()
         while True:
             current = self.pointer().revision  # The choice of the one before holds only while this does.
-            target = self.find(run_id or self.before_current().id)
+            target = self.find(run_id or self._before_the_last_run().id)
             if (state := target.record.state) != "published":
                 hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
                 raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
             try:
-                is_done = self._roll_back(target, current, token)
+                is_done = self._roll_back(target, step, current, token)
             except OutcomeUnknownError:
-                is_done = self._settle_rollback(target, current, token)
+                is_done = self._settle_rollback(target, step, current, token)
             if is_done:
-                return target.record.id
+                return (step or target.record).id
 
-    def _settle_rollback(self, target: Stored, current: int, token: bytes) -> bool:
+    def _before_the_last_run(self) -> RunRecord:
+        night = self.current()
+        last = night and self.line(night)[0].last
+        return night if night and last and not last.followed else self.before_current()
+
+    def _settle_rollback(self, target: Stored, step: Step | None, current: int, token: bytes) -> bool:
         """Every try expects the same revisions, so at most one takes effect. Returns whether one has."""
-        run_id = target.record.id
+        run_id, named = target.record.id, (step or target.record).id
 
         def settle() -> bool:
             while self.pointer().revision == current and self.find(run_id).revision == target.revision:
-                self._roll_back(target, current, token)
+                self._roll_back(target, step, current, token)
             return value_of(self.catalog, _rollback_key(current)) == token
 
         try:
             return patiently(settle)
         except (UnavailableError, AccessDeniedError) as error:
-            advice = f"To be sure, use `graphquilt rollback {run_id}`: a plain one might go back once more"
+            advice = f"To be sure, use `graphquilt rollback {named}`: a plain one might go back once more"
             raise UnavailableError(f"the rollback may have taken effect ({error}). {advice}") from error
 
-    def _roll_back(self, target: Stored, current: int, token: bytes) -> bool:
+    def _roll_back(self, target: Stored, step: Step | None, current: int, token: bytes) -> bool:
         """One commit also sees that neither the runs which it leaves nor their inputs come back."""
         begun, revision = self._begun()
         expect = {ORDER: revision, CURRENT: current}
@@ -703,6 +737,9 @@ class Ledger:
                 return False
         put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept).encode()}
         put[_rollback_key(current)] = token
+        line, expect[line_key(run)] = self.line(run)
+        if line.ends:
+            put[line_key(run)] = line.back_to(step).model_dump_json().encode()
         inputs = [erased[each].marks() for each in left if each in erased]
         for record, revision in (runs[each] for each in left if each in runs):
             rejected = record.changed(rolled_back=True, exit_code=RefusedError.exit_code)

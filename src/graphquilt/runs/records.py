@@ -13,11 +13,12 @@ from typing import Final, Literal, NamedTuple, Self, TypeAlias, TypedDict, Unpac
 from pydantic import Field, ValidationError
 
 from graphquilt.dataflow.tasks import Result, RunSpec, Stage
-from graphquilt.errors import brief
+from graphquilt.errors import RefusedError, brief
 from graphquilt.pipeline.facts import Census, Foreseen, RunFacts
 from graphquilt.runs.dates import Date, date_of_id, parse_date
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.formats import OVERLAY
 from graphquilt.upgrade import old_ids
 
 State: TypeAlias = Literal["running", "published", "held", "refused", "failed", "cancelled"]
@@ -186,6 +187,60 @@ class Silence(Frozen):
     newest_edge: int | None
 
 
+class Step(Frozen):
+    """One of the steps that are laid on a night: see `runs.steps`."""
+
+    id: str
+    night: str
+    number: int
+    """The night's first step is 1."""
+    turns: tuple[tuple[int, int], ...]
+    """The `Line.turns` under which it and those before it were made, each with the first number under it."""
+    digest: str
+    contents: BlobRef
+    nodes: int
+    edges: int
+    set_aside: int
+    """These two count the rows since the night."""
+    reason: str | None
+    """Why this step set some aside."""
+    latest: int
+    """The time of the newest of those rows."""
+    followed: bool
+    """Whether `follow` made it. Otherwise `run --incremental` did."""
+    made: float
+
+    def leads_to(self, other: "Step | None") -> bool:
+        if other is None or other.number < self.number:
+            return False
+        return self.turns == tuple(turn for turn in other.turns if turn[1] <= self.number)
+
+
+class Line(Frozen):
+    """The steps of one night."""
+
+    last: Step | None = None
+    dropped: tuple[Step, ...] = ()
+    """Those that were the last until a rollback."""
+    turns: int = 0
+    """How often it has gone back."""
+
+    @property
+    def ends(self) -> list[Step]:
+        return [step for step in (self.last, *self.dropped[::-1]) if step]
+
+    @property
+    def turns_of_next(self) -> tuple[tuple[int, int], ...]:
+        turns, number = (self.last.turns, self.last.number) if self.last else ((), 0)
+        return turns if turns and turns[-1][0] == self.turns else (*turns, (self.turns, number + 1))
+
+    def back_to(self, step: Step | None) -> "Line":
+        if step == self.last:
+            return self
+        dropped = tuple(end for end in self.ends[::-1] if not end.leads_to(step))
+        return Line(last=step, dropped=dropped, turns=self.turns + 1)
+
+
 class RunRecord(Frozen):
     """Everything about one run, apart from its receipts, its history and its progress."""
 
@@ -251,6 +306,33 @@ class RunRecord(Frozen):
     """It was published, and a rollback has left it behind."""
     retired: bool = False
     """Retention has chosen it for deletion. It admits no new readers, and goes once the old ones leave."""
+    step: Step | None = Field(default=None, exclude_if=lambda step: not step)
+    """No stored record has one: see `at`."""
+
+    def at(self, step: Step | None, line: Line) -> Self:
+        """A night's record as it is for those who read it at this step."""
+        if step is None:
+            return self
+        assert self.facts, "only a complete run has steps"
+        counts = {"digest": step.digest, "nodes": step.nodes, "edges": self.facts.edges + step.edges}
+        is_left = self.rolled_back or not step.leads_to(line.last)
+        changes = {"id": step.id, "facts": self.facts.model_copy(update=counts), "rolled_back": is_left}
+        exit_code = RefusedError.exit_code if is_left else 0
+        return self.model_copy(update=changes | {"step": step, "exit_code": exit_code})
+
+    @property
+    def night(self) -> str:
+        return self.step.night if self.step else self.id
+
+    @property
+    def contents(self) -> BlobRef:
+        """The blob that names all that a reader needs."""
+        assert self.manifest, "only a complete run has vectors"
+        return self.step.contents if self.step else self.manifest
+
+    @property
+    def overlay_space(self) -> str:
+        return self.space + OVERLAY
 
     @property
     def has_vectors(self) -> bool:
@@ -275,7 +357,7 @@ class RunRecord(Frozen):
         """The date that was stated, by `--date` or by its ID, as the version that made the run read it."""
         if self.terms.date:
             return parse_date(self.terms.date)
-        return date_of_id(self.id) or date_of_id(old_ids.as_read_then(self.id, self.code_version))
+        return date_of_id(self.night) or date_of_id(old_ids.as_read_then(self.night, self.code_version))
 
     @property
     def axes(self) -> BlobRef:

@@ -363,7 +363,7 @@ def _drop_scratch(
         kept += named or ()
         spaces = remakeable
     if record.manifest:
-        spaces = spaces - {completion.of(record).ref.space}
+        spaces = spaces - {completion.of(record).ref.space, record.overlay_space}
     for space in sorted(spaces - remakeable) + sorted(remakeable):
         sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")

@@ -11,8 +11,10 @@ from graphquilt.runs import forgetting, promotion
 from graphquilt.runs.dates import moment
 from graphquilt.runs.exporting.records import Exports, ExportStatus
 from graphquilt.runs.ledger import LEADER, Ledger, progress_key
-from graphquilt.runs.records import Progress, Receipt, RunRecord, State, StepProgress
+from graphquilt.runs.records import Progress, Receipt, RunRecord, State, Step, StepProgress
+from graphquilt.runs.steps import Steps
 from graphquilt.settings import Frozen, RunSettings
+from graphquilt.storage.blobs import Blobs
 
 STAGES: tuple[Stage, ...] = get_args(Stage)
 _NOTES: dict[Stage, str] = {"align": "done by the task that trains each partition, and timed under train"}
@@ -45,6 +47,9 @@ class PartitionStatus(Frozen):
 
 class RunStatus(Frozen):
     run_id: str
+    night: str
+    step: Step | None
+    """If there is one, the ID, the counts and the digest are its own, and the rest is the night's."""
     state: State
     reason: str | None
     """Why it was not made current, what it is waiting for, or why it was started again."""
@@ -87,30 +92,32 @@ class RunStatus(Frozen):
     exports: list[ExportStatus]
 
 
-def chosen_run(ledger: Ledger, run_id: str | None) -> RunRecord:
+def chosen_run(ledger: Ledger, run_id: str | None, blobs: Blobs | None = None) -> RunRecord:
     """The run with this ID. Without an ID it is the current run, or the latest if none is published."""
     if run_id is not None:
-        return ledger.run(run_id)
-    if current := ledger.current():
+        return Steps(ledger).find(run_id, blobs)
+    if current := Steps(ledger).current():
         return current
     if runs := ledger.runs():
         return runs[-1]
     raise UsageError("there is no run yet; start one with `graphquilt run`")
 
 
-def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
-    run = chosen_run(ledger, run_id)
+def status(ledger: Ledger, run_id: str | None = None, blobs: Blobs | None = None) -> RunStatus:
+    run = chosen_run(ledger, run_id, blobs)
     progress = ledger.progress(run)
     facts = run.facts
-    current = ledger.current()
+    current = Steps(ledger).current()
     reason = run.reason
     if run.state == "running":
         reason = why_queued(ledger, run) or progress.waiting_for or run.restarted
     return RunStatus(
         run_id=run.id,
+        night=run.night,
+        step=run.step,
         state=run.state,
         reason=reason,
-        current=current is not None and current.id == run.id,
+        current=current is not None and run.id in (current.id, current.night),
         rolled_back=run.rolled_back,
         date=str(run.date) if run.date else None,
         newest_edge=None if run.newest_edge is None else str(moment(run.newest_edge)),
@@ -139,7 +146,7 @@ def status(ledger: Ledger, run_id: str | None = None) -> RunStatus:
         stages=stages(run, progress),
         steps=progress.steps,
         partitions=_partitions(ledger, run),
-        exports=[export.status(run) for export in Exports(ledger).all(run)],
+        exports=[export.status(run) for export in Exports(ledger).all(run) if export.run_id == run.id],
     )
 
 

@@ -25,6 +25,8 @@ from graphquilt.settings import DIMENSION
 _ALWAYS_PRELOADED: Final = 4_000_000
 """A reader would keep so many nodes in memory in any case, once it had searched enough."""
 _MEASURED_K: Final = 20
+_STEPS_PER_MEASURE: Final = 32
+"""Measuring takes exact searches, whose cost grows with the graph."""
 _RECENT_NODES: Final = 20_000
 """They take about 100 MB."""
 
@@ -67,11 +69,14 @@ class Answers:
     """Threads may share it."""
 
     def __init__(self, run: Run, stock: Mapping[str, pa.Array], alike: "Answers | None" = None) -> None:
-        """From an edition of the same run, it takes over the lists that are unchanged, already warmed."""
+        """From an edition of the same night, it takes over the lists that are unchanged."""
         self.run = run
         self.recent = RecentNodes()
         self.searched: set[Searched] = set()
         self.accuracies: dict[Probe, api.Accuracy] = {}
+        if alike and alike.run is not run and _round_of(alike.run) == _round_of(run):
+            unchanged = {type for type, ids in stock.items() if alike._texts[type] == ids}
+            self.accuracies = alike.accuracies.copy() if unchanged == stock.keys() else {}
         self._measuring = threading.Lock()
         self._queries: dict[tuple[str, bool], F32] = alike._queries if alike else {}
         self._texts: Mapping[str, pa.Array] = stock
@@ -81,7 +86,7 @@ class Answers:
             else {}
         )
         changed = stock.keys() - kept.keys()
-        tried = alike.searched.copy() if alike else set()
+        tried = alike.searched.copy() if alike and alike.run is run else set()
         self._warmed = {each for each in tried if not (each.in_stock and each.among in changed)}
         self._stock: dict[str, Stock] = {
             type: kept[type] if type in kept else _stock_of(run.kind(type), ids)
@@ -236,6 +241,11 @@ class Answers:
     def _parsed(self, type: str, texts: Iterable[str]) -> list[Id]:
         kind = self.run.kind(type)
         return [id_from_text(kind, text) for text in texts]
+
+
+def _round_of(run: Run) -> int:
+    step = run.chosen.record.step
+    return (step.number if step else 0) // _STEPS_PER_MEASURE
 
 
 def _stock_of(kind: NodeType, texts: pa.Array) -> Stock:

@@ -83,11 +83,11 @@ class Worker:
                     self.loaded[number] = now - began
 
     def work_towards(self, wanted: Mapping[int, Edition], despite_losses: Container[int]) -> None:
-        """Have it load these in order, and drop the others. Two of one run take turns, to share a reader."""
+        """Have it load these in order, and drop the others. Two of one night take turns, to share memory."""
         now = time.monotonic()
         self.failures = {number: each for number, each in self.failures.items() if number in wanted}
         for number, edition in wanted.items():
-            is_busy = any(load.edition.run.key == edition.run.key for load in self.loading.values())
+            is_busy = any(load.edition.run.night == edition.run.night for load in self.loading.values())
             has_just_failed = number in self.failures and now < self.failures[number].time + _RETRY_SECONDS
             if not (number in self.loaded or is_busy or has_just_failed):
                 with edition.written() as descriptor:  # A paused worker's pipe has no room for the lists.

@@ -84,8 +84,14 @@ class Editions:
     def load(self, number: int, edition: Edition, *, despite_losses: bool) -> None:
         """Warm it with every kind of search that this worker has been asked for."""
         others = list(self._loaded.values())
-        alike = next((each for each in others[::-1] if each.run.chosen.key == edition.run.key), None)
-        answers = Answers(alike.run if alike else Run(self._options.home, edition.run), edition.stock, alike)
+        others = [each for each in others[::-1] if each.run.chosen.night == edition.run.night]
+        if alike := next((each for each in others if each.run.chosen.key == edition.run.key), None):
+            run = alike.run
+        elif alike := next(iter(others), None):
+            run = alike.run.at(edition.run)
+        else:
+            run = Run(self._options.home, edition.run)
+        answers = Answers(run, edition.stock, alike)
         served = self._loaded.get(int(self.shared.edition))
         searched, probes = (served.searched.copy(), served.accuracies.copy()) if served else (set(), {})
         try:

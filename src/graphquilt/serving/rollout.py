@@ -112,7 +112,8 @@ class Rollout:
     def _switch(self, planned: Planned, workers: Sequence[Worker]) -> None:
         if self.served and self.served.run is not planned.run:
             let_go_later(self.served.run.value)
-            for worker in workers:
+            is_same_night = self.served.run.value.chosen.night == planned.run.value.chosen.night
+            for worker in () if is_same_night else workers:
                 if not (worker.is_serving or planned.number in worker.loaded):
                     worker.kill()  # It has no answer to lose, and would go on loading the run that we leave.
         self._shared.edition[...] = planned.number

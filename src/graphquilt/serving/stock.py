@@ -66,6 +66,7 @@ class StockWatcher(Watcher[pa.Array]):
         self._settling: _Settling | None = None
         self._changes = 0
         self._judged: tuple[_Stamp, str] | tuple[()] = ()
+        self._judged_night: object = None
         self._mistake: str | None = None
         self._judged_ahead = ""
         """The digest of the coming run, as it was at the last judgement."""
@@ -94,6 +95,8 @@ class StockWatcher(Watcher[pa.Array]):
 
     def _follow(self, run: Run, coming: Run) -> None:
         now, stamp = time.time(), self._stamp()
+        if self._judged and not self._mistake and self._judged_night == run.chosen.night:
+            self._judged = self._judged[0], run.digest  # A step only adds nodes.
         if stamp in self._judged and self._settling and self._settling.stamp != stamp:
             self.close()  # A link was pointed elsewhere, and back.
         if (stamp, run.digest) != self._judged or (self._mistake and coming.digest != self._judged_ahead):
@@ -147,6 +150,7 @@ class StockWatcher(Watcher[pa.Array]):
         if (settled.stamp, run.digest) != self._judged:
             self._take(content, run, settled.current_at)
         self._judged, self._judged_ahead = (settled.stamp, run.digest), run.digest
+        self._judged_night = run.chosen.night
         if self._mistake and coming.digest != run.digest:
             with suppress(BadInputError, UnknownNodeError):
                 self._ahead = {coming.digest: Version(self._read(content, coming), settled.current_at)}

@@ -6,23 +6,29 @@ Each has a watcher with a thread of its own, so that one which fails or hangs ho
 import threading
 import time
 from abc import ABC, abstractmethod
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from typing import Final, Generic, TypeVar
 from weakref import WeakSet
 
-from graphquilt.errors import BlobLostError, UnavailableError, describe
+from graphquilt.errors import BlobLostError, UnavailableError, UnknownRunError, describe
 from graphquilt.home import Home
 from graphquilt.pin import Chosen
 from graphquilt.reader import Run
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.steps import Steps
 from graphquilt.storage.blobs import BlobRef
 
 Value = TypeVar("Value")
 
 LOOK_SECONDS: Final = 1
+CATCH_UP_SECONDS: Final = 600
 _MOST_BYTES_VERIFIED: Final = 256 << 20
 """Where each blob has one copy, a new run is read whole if it is so small. Otherwise we look for each."""
+
+
+class _IncompleteError(UnavailableError):
+    """A blob of the run has no copy that we can reach."""
 
 
 @dataclass(eq=False)
@@ -72,6 +78,8 @@ class RunWatcher(Watcher[Run]):
         """Those of its blobs that have yet to be found sound."""
         self._reads_them = False
         self._opened = WeakSet[Run]()
+        self._awaited: tuple[object, float] | None = None
+        """The night whose steps have yet to catch up, and since when."""
 
     @property
     def run(self) -> Run | None:
@@ -87,14 +95,60 @@ class RunWatcher(Watcher[Run]):
         except Exception:
             self._disconnect()
             raise
+        if self._is_loading_part_of(current):
+            self.looked_at = began
+            return
+        if self._would_lose_events(current, began):
+            self.latest = self.served
+            return
         known = (each for each in (self.served, self.latest) if each and each.value.chosen.key == current.key)
         self.latest = next(known, None)
-        self.latest = self.latest or Version(self._open(current), now)
+        try:
+            self.latest = self.latest or Version(self._open(current), now)
+        except (BlobLostError, _IncompleteError):
+            if not (current.record.step and self._ledger) or (
+                self.run and self.run.chosen.night == current.night
+            ):
+                raise
+            night = current._replace(record=self._ledger.run(current.record.night))  # No step may hold it up.
+            self.latest = Version(self._open(night), now)
         self.latest.current_at, self.looked_at, self._newest = now, began, None
+
+    def _is_loading_part_of(self, current: Chosen) -> bool:
+        """Steps may come faster than the workers load, and must not make them start again."""
+        if not self.latest or self.latest is self.served:
+            return False
+        loading = self.latest.value.chosen
+        step, later = loading.record.step, current.record.step
+        is_later = later is not None and later != step and (step is None or step.leads_to(later))
+        return is_later and loading.night == current.night
+
+    def _would_lose_events(self, current: Chosen, now: float) -> bool:
+        """Whether this is a new night on which a follower is still laying the events that we serve."""
+        served, record = self.served.value.chosen if self.served else None, current.record
+        if not (served and served.record.step and self._ledger and served.generation == current.generation):
+            return False
+        reached = record.step.latest if record.step else record.newest_edge
+        if record.order <= served.record.order or reached is None or reached >= served.record.step.latest:
+            return False
+        if not self._awaited or self._awaited[0] != current.night:
+            self._awaited = current.night, now
+        if now - self._awaited[1] > CATCH_UP_SECONDS or not Steps(self._ledger).is_followed():
+            return False
+        with suppress(UnknownRunError):
+            return not self._ledger.find_opened(served.record).record.rolled_back
+        return False
+
+    def _reader(self, current: Chosen) -> Run:
+        for each in filter(None, (self.served, self.latest)):
+            if each.value.chosen.night == current.night:
+                return each.value.at(current)
+        night = Run(self._home, current.record.night)
+        return night.at(current) if current.record.step and night.chosen.night == current.night else night
 
     def _open(self, current: Chosen) -> Run:
         if not (self._newest and self._newest.chosen.key == current.key):
-            self._opened.add(run := Run(self._home, current.record.id))
+            self._opened.add(run := self._reader(current))
             if run.chosen.key != current.key:
                 raise UnavailableError(f"{self._home} was restored while we opened run {run.id}")
             # A blob that the served run has too is no reason to stay with that.
@@ -106,7 +160,7 @@ class RunWatcher(Watcher[Run]):
         self._unfound = [ref for ref, count in zip(self._unfound, copies, strict=True) if not count]
         if self._unfound:
             lost = BlobLostError([ref.digest for ref in self._unfound])
-            raise UnavailableError(f"cannot load run {self._newest.id}: {lost}")
+            raise _IncompleteError(f"cannot load run {self._newest.id}: {lost}")
         return self._newest
 
     def _current(self) -> Chosen | None:
@@ -117,7 +171,7 @@ class RunWatcher(Watcher[Run]):
                 return None
             self._ledger = Ledger(self._connection.enter_context(closing(home.existing_catalog())))
             self._connected_to = home.generation, home.cluster
-        record = self._ledger.current()
+        record = Steps(self._ledger).current()
         if record is None and self.run:
             raise UnavailableError(f"{home.location} no longer has a current run")
         return Chosen(record, home.generation) if record else None

@@ -33,6 +33,8 @@ CHECKPOINT = f"-checkpoint{SCRATCH}"
 """The end of the name of a space whose scratch must outlast the loss of all the workers."""
 FOR_NEXT_RUN = ".cache"
 """The end of the name of a precious space whose blobs only spare the next run some work."""
+OVERLAY = "-overlay"
+"""The end of the name of the precious space that holds a night's steps."""
 
 
 def is_scratch(space: str) -> bool:

@@ -22,7 +22,8 @@ from graphquilt.method import routing
 from graphquilt.method.cells import centres, divide
 from graphquilt.pipeline.table.nodes import Counts, Exclusions, Nodes, Offers
 from graphquilt.published.export.table import TableJob
-from graphquilt.published.format import gather_codes, published_vectors, read_query_tables
+from graphquilt.published.format import gather_codes, published_vectors
+from graphquilt.published.overlay import read_tables
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 CELL_SIZE = 256
@@ -88,7 +89,7 @@ class Sources(Nodes):
     def queries(self, task: Task, job: TableJob) -> F32:
         """A source without edges has a random vector, and a query of zeros."""
         if job.options.with_bias:
-            tables = read_query_tables(task.broadcast or task.blobs, job.inputs.manifest)
+            tables = read_tables(task.broadcast or task.blobs, job.inputs.manifest, of_queries=True)
             queries = published_vectors(gather_codes(task.blobs, tables, self.tables, self.rows))
         else:
             queries = published_vectors(self.codes(task, job))

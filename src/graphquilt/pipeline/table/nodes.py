@@ -21,11 +21,11 @@ from graphquilt.kernels.grouping import bounds_of, paired, ranges
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.top_k import Targets
-from graphquilt.published.directory import read_biases, read_shard
 from graphquilt.published.export.table import TableJob
 from graphquilt.published.filter_rule import Relations, are_known, ids_in, refuse_bad_rows
 from graphquilt.published.filters import rows_of_split
-from graphquilt.published.format import Manifest, NodeType, gather_codes, read_shards, read_vector_tables
+from graphquilt.published.format import Manifest, NodeType, gather_codes
+from graphquilt.published.overlay import read_contents, read_tables, read_whole_shard
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import Blobs
 
@@ -98,7 +98,7 @@ def read_filters(task: Task, job: TableJob) -> Filters:
     kinds, relations = (
         ([job.source, job.target], _relations(job)) if has_edges else ([job.target], Relations())
     )
-    run = cache(lambda: _Run(task.blobs, Manifest.read(task.blobs, job.inputs.manifest)))
+    run = cache(lambda: _Run(task.blobs, read_contents(task.blobs, job.inputs.manifest)))
     with _saying_how_to_go_on(job):
         files = rows_of_split(task.blobs, snapshot, task.index) if snapshot.splits else []
         found = [
@@ -132,7 +132,7 @@ def judge_filters(task: Task, job: TableJob, seen: Sequence[Seen]) -> Counts:
     of_edges = seen[: job.inputs.edge_splits]
     relations = {name for each in of_edges for name in each.relations}
     with _saying_how_to_go_on(job):
-        _relations(job).check(relations, Manifest.read(task.blobs, job.inputs.manifest).relations)
+        _relations(job).check(relations, read_contents(task.blobs, job.inputs.manifest).relations)
         refuse_bad_rows(tally for each in of_edges for tally in each.tallies)
     return Counts(skipped=sum(tally.skipped for each in seen for tally in each.tallies))
 
@@ -153,7 +153,7 @@ class Nodes(Columns):
     has_edges: Mask
 
     def codes(self, task: Task, job: TableJob) -> U8:
-        tables = read_vector_tables(task.blobs, job.inputs.manifest)
+        tables = read_tables(task.blobs, job.inputs.manifest)
         return gather_codes(task.blobs, tables, self.tables, self.rows)
 
 
@@ -196,10 +196,10 @@ def name_nodes(task: Task, job: TableJob, ends: Shuffle[Keys], stock: Shuffle[Ke
 
     `judged` only makes it wait, so that a table with a bad filter ends before anything is written.
     """
-    [shard] = read_shards(task.blobs, job.inputs.manifest, [task.index])
-    entries = read_shard(task.blobs, shard, task.index)
+    entries, biases, degrees = read_whole_shard(
+        task.blobs, job.inputs.manifest, task.index, job.shards, job.formula
+    )
     keys = entries.keys
-    biases, degrees = read_biases(task.blobs, shard.buckets, keys.types, job.formula)
     nodes = Nodes(
         names=paired(np.full(len(keys), task.index), np.arange(len(keys))),
         tables=entries.tables,

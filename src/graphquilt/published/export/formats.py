@@ -7,7 +7,7 @@ partition, so they suit only small runs.
 import hashlib
 import io
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import Any, Final, Literal
 from urllib.parse import quote
@@ -127,7 +127,7 @@ def list_files(
     whole = File(
         name="",
         content="table",
-        sources=contents.parts or contents.shards,
+        sources=tuple(scan.all_sources(contents)),
         types=chosen_types(contents, claim),
         formula=BiasFormula.of(contents, claim.relation),
         encoding=Encoding(precision=claim.precision, dimensions=claim.dimensions, manifest=manifest),
@@ -153,10 +153,20 @@ def _parquet_files(
     """A column has one data type, so integer ids and string ids go to separate files."""
     tag = claim.tag
     pieces = {}
-    for number, sources in enumerate(scan.sources_of(contents)):
-        earlier = Earlier.of(number, contents, baseline, claim.relation) if baseline else None
-        pieces[f"{number:05}"] = whole.model_copy(update={"sources": sources, "earlier": earlier})
-    if baseline:
+
+    def add(stem: str, ours: Sequence[scan.Source], theirs: Sequence[scan.Source]) -> None:
+        earlier = Earlier.of(theirs, contents, baseline, claim.relation) if baseline else None
+        pieces[stem] = whole.model_copy(update={"sources": tuple(ours), "earlier": earlier})
+
+    has_only_steps = claim.changed_since and claim.changed_since.leads_to_ours
+    others = scan.sources_of(baseline) if baseline else []
+    for number, sources in enumerate([] if has_only_steps else scan.sources_of(contents)):
+        add(f"{number:05}", sources, others[number] if number < len(others) else ())
+    stretches = scan.stretches_of(contents, len(scan.stretches_of(baseline)) if baseline else 1)
+    before = scan.stretches_of(baseline, len(stretches)) if baseline else []
+    for number, stretch in enumerate(stretches):
+        add(f"steps-{number:05}", [stretch], before[number : number + 1])
+    if baseline and not has_only_steps:
         gone = whole.model_copy(update={"sources": (), "types": chosen_types(baseline, claim)})
         for number in range(len(baseline.shards)):
             removals = Removals.of(number, contents, baseline)

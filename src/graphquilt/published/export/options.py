@@ -25,6 +25,9 @@ class Baseline(Frozen):
     run_id: str
     space: str = Field(repr=False)
     manifest: BlobRef = Field(repr=False)
+    """Its `RunRecord.contents`."""
+    leads_to_ours: bool = Field(default=False, repr=False, exclude_if=lambda leads: not leads)
+    """Whether the run that is exported is this one with further steps."""
 
 
 ChangedSince: TypeAlias = Annotated[Baseline | None, Field(exclude_if=lambda baseline: baseline is None)]

@@ -130,7 +130,7 @@ class ExportClient:
         return self._record(export, ending).status(self._run_of(export))
 
     def _run_of(self, export: ExportRecord) -> RunRecord:
-        return patiently(lambda: self._ledger.find_again(export.run_id, export.space)).record
+        return patiently(lambda: self._ledger.find_again(export.run_id, export.space, export.step)).record
 
     def _follow(self, export: ExportRecord, run: RunRecord) -> ExportRecord:
         """Wait while a leader is responsible for the export. Helping it is safe, since writes repeat."""

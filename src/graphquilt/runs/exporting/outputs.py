@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Final, Literal, NamedTuple, Self, TypeAlias
 
-from pydantic import ValidationError
+from pydantic import Field, ValidationError
 
 from graphquilt import children
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
@@ -18,7 +18,7 @@ from graphquilt.published.export.options import ExportOptions, Kind
 from graphquilt.published.export.stamps import Stamp
 from graphquilt.runs.exporting.records import ExportRecord, Exports, hashed
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import RunRecord
+from graphquilt.runs.records import RunRecord, Step
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.object_stores import is_object_url
@@ -42,6 +42,7 @@ class Output(Frozen):
     kind: Kind
     run_id: str
     space: str
+    step: Step | None = Field(default=None, exclude_if=lambda step: not step)
     place: str
     asked: str = ""
     """A hash of the run's ID and the options."""
@@ -74,6 +75,7 @@ class Output(Frozen):
             kind=options.kind,
             run_id=export.run_id,
             space=export.space,
+            step=export.step,
             place=options.place,
             asked=asked(options, export.run_id),
             with_run=export.with_run,
@@ -134,10 +136,11 @@ class Listed(NamedTuple):
 
 
 def latest_of(listed: list[Listed], name: str, run: RunRecord) -> Listed | None:
-    """The run's last live output of that name. If it has an export of its own, no other stands in for it."""
+    """The run's last live output of that name. If it has an export of its own, only a step's replaces it."""
     named = [each for each in listed if (each.output.name, each.output.space) == (name, run.space)]
     own = [each for each in named if each.output.with_run]
-    return next((each for each in reversed(own or named) if each.is_live), None)
+    of_steps = [each for each in named if each.output.step]
+    return next((each for each in reversed((own or named) + of_steps) if each.is_live), None)
 
 
 def require_not_replaced(output: Output) -> None:
@@ -185,13 +188,17 @@ class Outputs:
         """By space. Read these after the outputs, so that none is of a run that is yet to come."""
         return {run.space: run for run, _ in self._ledger.all_stored()}
 
+    def run_of(self, output: Output | ExportRecord, runs: Mapping[str, RunRecord]) -> RunRecord | None:
+        night = runs.get(output.space)
+        return night and self._ledger.at(night, output.step)
+
     def listed(self) -> list[Listed]:
         """Oldest first, with the exports that no writer has begun, and those that 0.5 or earlier wrote."""
         outputs = [each.output for each in self.standing()]
         exports, runs = self._asked(), self.runs()
         states: dict[str, OutputState] = {"complete": "complete", "refused": "stopped", "failed": "stopped"}
         for export in exports:
-            state = export.status(runs[export.space]).state if export.space in runs else "dropped"
+            state = export.status(run).state if (run := self.run_of(export, runs)) else "dropped"
             output = Output.of(export, state=states.get(state, "waiting"))
             if state != "dropped" and not any(map(output.is_twin_of, outputs)):
                 outputs.append(output)
@@ -203,7 +210,7 @@ class Outputs:
             is_replaced = output.state == "complete" and not output.is_twin_of(last[output.place])
             return output.model_copy(update={"state": "replaced"}) if is_replaced else output
 
-        return [Listed(shown(each), runs.get(each.space)) for each in outputs]
+        return [Listed(shown(each), self.run_of(each, runs)) for each in outputs]
 
     def require_free(self, options: ExportOptions, run_id: str, digest: str = "") -> None:
         """Refuse a place to which a writer of other bytes may yet write, even if it has been emptied."""
@@ -253,8 +260,9 @@ class Outputs:
         standing = self.standing()
         self.drop(each for each in self.recorded() if each not in standing and each.output.space == run.space)
         for each in standing:
-            if each.output.space == run.space and each.output.run_has_expired == run.rolled_back:
-                self.change(each, run_has_expired=not run.rolled_back, run_was_held=run.awaits_decision)
+            own = self.run_of(each.output, {run.space: run})
+            if own and each.output.run_has_expired == own.rolled_back:
+                self.change(each, run_has_expired=not own.rolled_back, run_was_held=run.awaits_decision)
         spaces = self._ledger.spaces()
         over = [each for each in standing if each.output.space not in spaces and each.output.may_be_dropped]
         over.sort(key=lambda each: each.output.changed)

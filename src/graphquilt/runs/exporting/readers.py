@@ -153,7 +153,7 @@ class ReadersWriter(Writer):
 
     def _is_rolled_back(self, ledger: Ledger) -> bool:
         with suppress(UnknownRunError):
-            return ledger.find_again(self._run.id, self._run.space).record.rolled_back
+            return ledger.find_again(self._run.id, self._run.space, self._run.step).record.rolled_back
         return False
 
     @contextmanager

@@ -10,13 +10,13 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 from typing import Any, Final, Literal, Self, TypeAlias
 
-from graphquilt.errors import RefusedError, UnreadableRecordError, UsageError
+from graphquilt.errors import RefusedError, UnknownRunError, UnreadableRecordError, UsageError
 from graphquilt.pipeline.facts import short_name
 from graphquilt.published.export import stamps
 from graphquilt.published.export.options import ExportOptions, OfATable, TableInputs, TableReport
 from graphquilt.published.export.stamps import Stamp
 from graphquilt.runs.ledger import LEADER, Ledger
-from graphquilt.runs.records import RunRecord
+from graphquilt.runs.records import RunRecord, Step
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, readable_values
 
@@ -53,6 +53,7 @@ class ExportStatus(Frozen):
 class ExportRecord(ExportStatus):
     run_id: str
     space: str
+    step: OfATable[Step] = None
     requested: float
     client_has_claimed: bool = False
     """Whether a client has claimed the place by itself. The state "writing" says that of a leader."""
@@ -69,6 +70,7 @@ class ExportRecord(ExportStatus):
             with_run=with_run,
             run_id=run.id,
             space=run.space,
+            step=run.step,
             requested=time.time(),
             after_rollback=run.rolled_back,
         )
@@ -87,7 +89,7 @@ class ExportRecord(ExportStatus):
 
     @property
     def key(self) -> str:
-        asked = hashed(self.options.model_dump_json())
+        asked = hashed(self.options.model_dump_json() + (self.run_id if self.step else ""))
         return f"{EXPORTS}{self.space}/{'run' if self.with_run else asked}"
 
     def is_due(self, run: RunRecord) -> bool:
@@ -148,15 +150,21 @@ class Exports:
         if export := self.own(run):
             require_relation(export.options, edges)
 
+    def _at(self, place: str, run_id: str) -> tuple[RunRecord, list[ExportRecord]]:
+        """A run, which may be a step, and its exports to this place."""
+        there = [each for each in self.all() if (each.options.place, each.run_id) == (place, run_id)]
+        step = there[-1].step if there else None
+        run = self._ledger.at(self._ledger.run(step.night if step else run_id), step)
+        return run, [export for export in there if export.space == run.space]
+
     def require_due_at(self, place: str, run_id: str) -> None:
-        run = self._ledger.run(run_id)
-        there = (export for export in self.all(run) if export.options.place == place)
+        run, there = self._at(place, run_id)
         if run.rolled_back and not any(export.is_due(run) for export in there):
             raise NotDueError(f"run {run.id} was rolled back")
 
     def require_unclaimed_at(self, place: str, run_id: str) -> None:
         """A client may have written there meanwhile, and the place may have been emptied since."""
-        there = (export for export in self.all(self._ledger.run(run_id)) if export.options.place == place)
+        _, there = self._at(place, run_id)
         if not any(export.state in OPEN and not export.client_has_claimed for export in there):
             raise NotDueError(f"{place} needs no claim of the leader's any more")
 
@@ -164,10 +172,10 @@ class Exports:
         """The open exports that can be written now, each with its run."""
         found = []
         for export in self.all():
-            with suppress(UnreadableRecordError):
-                stored = self._ledger.stored(export.run_id) if export.state in OPEN else None
-                if stored and stored.record.space == export.space and export.is_due(stored.record):
-                    found.append((export, stored.record))
+            with suppress(UnreadableRecordError, UnknownRunError):
+                if export.state in OPEN:
+                    run = self._ledger.find_again(export.run_id, export.space, export.step).record
+                    found += [(export, run)] * export.is_due(run)
         return found
 
     def spaces_in_use(self) -> set[str]:
@@ -223,7 +231,9 @@ class Exports:
     def give_way(self, *, own_run_id: str, fence: int) -> None:
         """Another run's command may be dead. So leave its export to it, if a later run wants that place."""
         runs = {run.space: run for run in self._ledger.runs()}
-        exports = [(export, runs[export.space]) for export in self.all() if export.space in runs]
+        exports = [
+            (each, self._ledger.at(runs[each.space], each.step)) for each in self.all() if each.space in runs
+        ]
         last = {
             export.options.place: run.order
             for export, run in sorted(exports, key=lambda each: each[1].order)

@@ -40,7 +40,7 @@ def stop_rolled_back(ledger: Ledger, current: str, kept: Collection[str], say: C
                 place, run_id = each.output.place, each.output.run_id
                 failures.append(f"{place} may yet be marked as the export of run {run_id} ({error})")
         for output, run in patiently(outputs.listed, PATIENCE_SECONDS):
-            if run and run.rolled_back and run.id in kept and output.state != "replaced":
+            if run and run.rolled_back and run.night in kept and output.state != "replaced":
                 say(_fate(output))
     except UnavailableError as error:
         failures.append(f"an export may yet be marked ({error})")
@@ -62,7 +62,7 @@ def stop(outputs: Outputs, found: Recorded) -> None:
 def _to_be_stopped(outputs: Outputs) -> list[Recorded]:
     unfinished = [each for each in outputs.standing() if each.output.is_unfinished]
     runs = outputs.runs()
-    left = (each for each in unfinished if each.output.is_left(runs.get(each.output.space)))
+    left = (each for each in unfinished if each.output.is_left(outputs.run_of(each.output, runs)))
     return [each for each in left if not each.output.after_rollback]
 
 

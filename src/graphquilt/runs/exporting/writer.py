@@ -27,6 +27,7 @@ from graphquilt.published.export.stamps import Stamp
 from graphquilt.published.export.table import TableJob
 from graphquilt.published.export.tasks import Action, ExportTask, Given, Mark, PerformAll, Written
 from graphquilt.published.format import Manifest
+from graphquilt.published.overlay import read_contents
 from graphquilt.runs.exporting.outputs import Output, Outputs, Recorded, output_key
 from graphquilt.runs.exporting.records import ExportRecord, NotDueError
 from graphquilt.runs.ledger import Ledger, run_key
@@ -60,7 +61,7 @@ class Writer:
         self._export = export
         self._run = run
         self._perform_all = perform_all
-        self._manifest = run.manifest
+        self._manifest = run.contents
         axes = run.axes_from.digest if run.axes_from else ""
         self._claim = Claim.of(
             export.options, run_id=run.id, digest=run.facts.digest, forgot=run.forgot, axes=axes
@@ -120,7 +121,7 @@ class Writer:
 
     def _read(self, manifest: BlobRef) -> Manifest:
         try:
-            return Manifest.read(self._blobs, manifest)
+            return read_contents(self._blobs, manifest)
         except BlobLostError as error:
             if error.unreached:
                 raise UnavailableError(str(error)) from error
@@ -198,13 +199,13 @@ class Writer:
 
     def _conditions(self) -> dict[str, int]:
         """What a commit must expect. This raises if the output is no longer due."""
-        stored = self._ledger.find_again(self._run.id, self._run.space)
+        stored = self._ledger.find_again(self._run.id, self._run.space, self._run.step)
         if not self._export.is_due(stored.record):
             raise NotDueError(
                 f"run {self._run.id} was rolled back, so nothing more of it is marked complete. "
                 "To have that all the same, ask again for that run by its ID"
             )
-        return {run_key(self._run.id): stored.revision}
+        return {run_key(self._run.night): stored.revision}
 
     def _record(
         self,

@@ -14,7 +14,7 @@ from graphquilt.reader import Run
 from graphquilt.runs import promotion
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import HistoryEntry, RunRecord
-from graphquilt.runs.status import status
+from graphquilt.runs.status import chosen_run, status
 from graphquilt.tools.evaluation.scores import MEANINGS, RING_MEANING, evaluate
 
 _MOST_INCIDENTS = 200
@@ -22,8 +22,8 @@ _MOST_INCIDENTS = 200
 
 def report(home: str | os.PathLike[str], run_id: str | None = None, truth: str | None = None) -> str:
     """Return the page's HTML. A complete run is also scored against the graph `truth`, if one is given."""
-    with connected(Home(home)) as (ledger, _):
-        state = status(ledger, run_id)
+    with connected(Home(home)) as (ledger, blobs):
+        state = status(ledger, chosen_run(ledger, run_id, blobs).night)
         record = ledger.run(state.run_id)
         history = ledger.history(record)
         comparison = _compare(ledger, record)

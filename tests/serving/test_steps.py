@@ -1,0 +1,65 @@
+"""The server while steps are laid on its nights."""
+
+import time
+from contextlib import closing
+
+from graphquilt.home import Home
+from graphquilt.pin import connected
+from graphquilt.runs.records import RunRecord
+from graphquilt.runs.stepping import StepWriter
+from tests.local_cluster import eventually
+from tests.published_steps import step
+from tests.serving.scenes import Traffic, publish_night, roll_back, serving, workers_of
+from tests.serving.test_following import offered, served
+
+
+def test_each_answer_is_of_one_step_and_new_nodes_are_offered_at_once(tmp_path):
+    home, stock = tmp_path / "home", (*range(1000, 1300, 2), *range(2000, 2012))
+    (file := tmp_path / "stock.txt").write_text("\n".join(map(str, stock)))
+    publish_night(home, 1)
+    runs = ["night-1"]
+    with serving(home, workers=2, only={"product": file}) as client, Traffic(client.base_url, 3) as traffic:
+        traffic.wait_for("night-1", answers=20)
+        for number in range(10):
+            touched = {"shopper": [1, 2 + number, 500 + number], "product": [1000 + number, 2000 + number]}
+            runs.append(step(home, number, **touched)[0])
+            if number % 3 == 0:
+                traffic.wait_for(runs[-1], answers=50)
+                assert offered(client) == {id for id in stock if id <= 2000 + number}
+        roll_back(home)
+        traffic.wait_for("night-1", answers=50)
+    traffic.check(home, [*runs, "night-1"], stock)
+
+
+def test_steps_that_come_faster_than_they_are_loaded_are_still_served(tmp_path):
+    publish_night(tmp_path, 1)
+    with serving(tmp_path, workers=2) as client:
+        workers_of(client)[0].kill()
+        seen = set()
+
+        def has_moved_thrice():
+            step(tmp_path, len(seen), product=[1000])
+            seen.add(served(client))
+            return len(seen) > 3
+
+        eventually(has_moved_thrice)
+
+
+def test_a_new_night_waits_for_a_live_follower_to_catch_up_and_for_no_other(tmp_path, monkeypatch):
+    monkeypatch.setattr(RunRecord, "newest_edge", 100)
+    publish_night(tmp_path, 1)
+    first, _ = step(tmp_path, latest=200, product=[2000])
+    with serving(tmp_path) as client, connected(Home(tmp_path)) as (ledger, blobs):
+        with closing(StepWriter(ledger, blobs, followed=True)):
+            publish_night(tmp_path, 2)
+            step(tmp_path, latest=150, product=[1000])
+            time.sleep(5)
+            assert served(client) == first
+            caught_up, _ = step(tmp_path, latest=200, product=[2000])
+            eventually(lambda: served(client) == caught_up)
+            roll_back(tmp_path)
+            eventually(lambda: served(client) == "night-2")
+            step(tmp_path, latest=300, product=[2000])
+            eventually(lambda: 2000 in offered(client))
+            publish_night(tmp_path, 3)
+        eventually(lambda: served(client) == "night-3")
