@@ -30,7 +30,7 @@ def test_counts_match_scoring_every_candidate(candidates, asked):
     ):
         better[query, excluded.rows[excluded.lists == own_list]] = False
         better[query, np.arange(candidates) == target] = False
-    found = count_better(queries, bars, codes, biases, weights, excluded, 20)
+    found = count_better(queries, bars, codes, biases, excluded, 20)
     assert found.tolist() == better.sum(axis=1).clip(max=20).tolist()
 
 
@@ -38,5 +38,5 @@ def test_a_target_loses_a_tie_so_collapsed_vectors_do_not_look_perfect():
     vectors = unit(np.tile(np.random.default_rng(0).normal(size=128).astype("f4"), (50, 1)))
     only_itself = Exclusions(np.zeros(1, "i8"), np.zeros(0, "i8"), np.zeros(0, "i4"), np.zeros(1, "i4"))
     codes = encode(vectors)
-    one = np.ones((1, 1), "f4")
-    assert count_better(codes[:1], one, codes, np.zeros((50, 1), "f4"), one[0], only_itself, 99) == 49
+    scores, biases = np.array([[1, 0]], "f4"), np.zeros((50, 2), "f4")
+    assert count_better(codes[:1], scores, codes, biases, only_itself, 99).tolist() == [[49, 49]]

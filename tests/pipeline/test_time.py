@@ -210,9 +210,7 @@ def last_rows(events):
 def newest_pairs(done):
     """Those that are scored."""
     asked = done.output("set_exams", 0, "edges")
-    scored = asked.is_newest.copy()
-    for partition in range(done.steps["rank_targets-2"].tasks):
-        scored[done.output("rank_targets-2", partition).repeated] = False
+    scored = done.output("pose_questions", 0, "traits").is_new
     return pairs_of(named(done, asked.where(scored)))
 
 

@@ -34,8 +34,8 @@ from graphquilt.settings import DIMENSION
 NOBODY = -1
 """The name in the empty end of a list."""
 
-_WORDS = DIMENSION // 4
-_MIDDLE = 64
+WORDS = DIMENSION // 4
+MIDDLE = 64
 """A query's bytes have seven bits, and this one stands for zero."""
 _FEWEST_FOR_TILES = 3
 _ROWS_AHEAD = 24
@@ -199,30 +199,30 @@ def _ranked(heaps: _Heaps, longest: int) -> tuple[I64, F32]:
 
 
 @inline
-def _round_query(queries: F32, query: int, rounded: U8) -> tuple[np.float32, np.float32]:
+def round_query(queries: F32, query: int, rounded: U8) -> tuple[np.float32, np.float32]:
     """Set its row of bytes. Returns their step, and the most that they can change a product by."""
     peak = np.float32(1e-30)
     for k in range(DIMENSION):
         peak = max(peak, abs(queries[query, k]))
-    step = peak / np.float32(_MIDDLE - 1)
+    step = peak / np.float32(MIDDLE - 1)
     squares = np.float32(0)
     for k in range(DIMENSION):
         level = np.rint(queries[query, k] / step)
-        rounded[query, k] = np.int32(level) + _MIDDLE
+        rounded[query, k] = np.int32(level) + MIDDLE
         squares += (queries[query, k] - level * step) ** 2
     # A code's vector may be a little longer than 1, and floats are rounded too.
     return step, np.float32(1.02 * np.sqrt(squares) + 1e-4)
 
 
 @inline
-def _load_tile(words: F32, first: int, count: int, rows: F32, columns: F32) -> None:
+def load_tile(words: F32, first: int, count: int, rows: F32, columns: F32) -> None:
     """Make so many codes, each seen as words of four bytes, the first columns of `columns`."""
     for j in range(count):
-        for k in range(0, _WORDS, WIDTH):
+        for k in range(0, WORDS, WIDTH):
             prefetch(words, first + j + TILE[1], k)
             store(rows, j, k, load(words, first + j, k))
     for j in range(0, TILE[1], WIDTH):
-        for k in range(0, _WORDS, WIDTH):
+        for k in range(0, WORDS, WIDTH):
             transpose_tile(rows, j, k, columns)
 
 
@@ -252,9 +252,9 @@ def _scan(
     steps = np.zeros(len(queries), np.float32)
     margins = np.empty_like(steps)
     # The first row is the bytes of a query of zeros. Its products are what the others' are too high by.
-    left = scratch(len(queries) + 1 + TILE[0], _WORDS)
-    left.view(np.uint8)[0] = _MIDDLE
-    rows, columns = scratch(TILE[1], _WORDS), scratch(_WORDS, TILE[1])
+    left = scratch(len(queries) + 1 + TILE[0], WORDS)
+    left.view(np.uint8)[0] = MIDDLE
+    rows, columns = scratch(TILE[1], WORDS), scratch(WORDS, TILE[1])
     products = scratch(TILE[0], TILE[1])
     excess, scales, lifts = scratch(1, TILE[1]), scratch(1, TILE[1]), scratch(1, TILE[1])
 
@@ -274,14 +274,14 @@ def _scan(
 
         for i, query in enumerate(asking):
             if not steps[query]:
-                steps[query], margins[query] = _round_query(queries, query, rounded)
-            for k in range(0, _WORDS, WIDTH):
+                steps[query], margins[query] = round_query(queries, query, rounded)
+            for k in range(0, WORDS, WIDTH):
                 store(left, i + 1, k, load(rounded_words, query, k))
         for first in range(starts[span], ends[span], TILE[1]):
             count = min(TILE[1], ends[span] - first)
-            _load_tile(words, first, count, rows, columns)
+            load_tile(words, first, count, rows, columns)
             for j in range(TILE[1]):
-                scales[0, j] = words[first + j, _WORDS] if j < count else 0
+                scales[0, j] = words[first + j, WORDS] if j < count else 0
                 lifts[0, j] = bias_weight * biases[first + j] if j < count else np.nan
             for i in range(len(asking) + 1):
                 if i % TILE[0] == 0:
@@ -298,7 +298,7 @@ def _scan(
                     rough = fma(levels * splat(steps[query]), load(scales, 0, j), load(lifts, 0, j))
                     hopeful |= reaching(rough, bar) << j
                 while hopeful:
-                    row = first + _lowest(hopeful)
+                    row = first + lowest_bit(hopeful)
                     hopeful &= hopeful - 1
                     score = _score(queries, query, integers, words, row, bias_weight * biases[row])
                     _offer(query, names[row], score, rules, heaps)
@@ -306,18 +306,18 @@ def _scan(
 
 @inline
 def _multiply(products: F32, left: F32, first: int, columns: F32, tile: int) -> None:
-    multiply_bytes_tile(products, left[first:], columns[tile * _WORDS :], 0, 0, _WORDS)
+    multiply_bytes_tile(products, left[first:], columns[tile * WORDS :], 0, 0, WORDS)
 
 
 @inline
-def _lowest(bits: int) -> int:
+def lowest_bit(bits: int) -> int:
     """The position of the lowest bit that is set."""
     return count_ones(~bits & (bits - 1))  # type: ignore[no-any-return]
 
 
 @inline
 def _score(queries: F32, query: int, integers: I8, words: F32, row: int, bias: np.float32) -> np.float32:
-    return dot(queries, query, integers, row) * words[row, _WORDS] + bias  # type: ignore[no-any-return]
+    return dot(queries, query, integers, row) * words[row, WORDS] + bias  # type: ignore[no-any-return]
 
 
 @kernel("i4[::1](u1[:, ::1], i4[::1], u1[:, ::1])")
@@ -326,17 +326,17 @@ def nearest(codes: U8, chosen: I32, centres: U8) -> I32:
     integers: I8 = codes.view(np.int8)
     words: F32 = centres.view(np.float32)
     tiles = -(-len(centres) // TILE[1])
-    rows, columns = scratch(TILE[1], _WORDS), scratch(tiles * _WORDS, TILE[1])
+    rows, columns = scratch(TILE[1], WORDS), scratch(tiles * WORDS, TILE[1])
     excess, scales = scratch(tiles, TILE[1]), scratch(tiles, TILE[1])
-    left, products = scratch(TILE[0], _WORDS), scratch(TILE[0], TILE[1])
+    left, products = scratch(TILE[0], WORDS), scratch(TILE[0], TILE[1])
     halved = left.view(np.uint8)
-    halved[:] = _MIDDLE
+    halved[:] = MIDDLE
     for tile, first in enumerate(range(0, len(centres), TILE[1])):
-        _load_tile(words, first, min(TILE[1], len(centres) - first), rows, columns[tile * _WORDS :])
+        load_tile(words, first, min(TILE[1], len(centres) - first), rows, columns[tile * WORDS :])
         _multiply(products, left, 0, columns, tile)
         for j in range(TILE[1]):
             excess[tile, j] = products[0, j]
-            scales[tile, j] = words[first + j, _WORDS] if first + j < len(centres) else np.nan
+            scales[tile, j] = words[first + j, WORDS] if first + j < len(centres) else np.nan
 
     found = np.zeros_like(chosen)
     scores, tops = scratch(TILE[0], tiles * TILE[1]), scratch(TILE[0], WIDTH)
@@ -358,6 +358,6 @@ def nearest(codes: U8, chosen: I32, centres: U8) -> I32:
             for j in range(0, tiles * TILE[1], WIDTH):
                 bits = reaching(load(scores, i, j), best)
                 if bits:
-                    found[first + i] = j + _lowest(bits)
+                    found[first + i] = j + lowest_bit(bits)
                     break
     return found

@@ -33,20 +33,53 @@ class Degrees(Columns):
 
     def of(self, relation: int | None = None) -> I64:
         """Each node's degree in the relation with this code, or in all relations together."""
-        counts = self.edge_counts if relation is None else self.edge_counts * (self.relations == relation)
-        return np.diff(bounds_of(counts).take(bounds_of(self.relation_counts)))
+        return _sums(
+            self.relation_counts, self.relations, self.edge_counts, -1 if relation is None else relation
+        )
 
     def have_only_others(self, relations: Sequence[int]) -> Mask:
         """Whether each node has edges, but none in these relations."""
-        entries = bounds_of(np.isin(self.relations, relations).astype(np.int64))
-        counts = np.diff(entries.take(bounds_of(self.relation_counts)))
-        return np.asarray((self.relation_counts > 0) & (counts == 0))
+        among = np.isin(self.relations, relations).astype(np.int64)
+        return np.asarray(
+            (self.relation_counts > 0) & (_sums(self.relation_counts, self.relations, among, -1) == 0)
+        )
+
+    def entries(self, rows: I32, relations: I32) -> I32:
+        """Where each of these nodes has its count of that relation. It is -1 for none, and for the row -1."""
+        return _entries(bounds_of(self.relation_counts), self.relations, rows, relations)
 
     def take(self, rows: I32 | I64) -> Self:
         rows = rows.astype(np.int32, copy=False)
         counts = take(self.relation_counts, rows)
         entries = ranges(take(bounds_of(self.relation_counts), rows), counts)
         return type(self)(counts, take(self.relations, entries), take(self.edge_counts, entries))
+
+
+@kernel("i8[::1](i8[::1], i4[::1], i8[::1], i8)")
+def _sums(relation_counts: I64, relations: I32, values: I64, wanted: int) -> I64:
+    """A running sum has no branch to mispredict."""
+    running = np.empty(len(values) + 1, np.int64)
+    running[0] = so_far = 0
+    for entry in range(len(values)):
+        so_far += values[entry] * ((relations[entry] == wanted) | (wanted < 0))
+        running[entry + 1] = so_far
+    sums = np.empty_like(relation_counts)
+    first = np.uint64(0)
+    for row in range(len(sums)):
+        end = first + np.uint64(relation_counts[row])
+        sums[row] = running[end] - running[first]
+        first = end
+    return sums
+
+
+@kernel("i4[::1](i8[::1], i4[::1], i4[::1], i4[::1])")
+def _entries(bounds: I64, relations: I32, rows: I32, wanted: I32) -> I32:
+    found = np.full(len(rows), -1, np.int32)
+    for at, row in enumerate(rows):
+        if row >= 0:
+            for entry in range(bounds[row], bounds[row + 1]):
+                found[at] = entry if relations[entry] == wanted[at] else found[at]
+    return found
 
 
 @kernel("Tuple((i8[::1], i4[::1], i8[::1]))(i4[::1], i8[::1], i8[::1], i8, i8)")

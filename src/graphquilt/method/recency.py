@@ -4,12 +4,13 @@ An edge's *age* is kept in one byte, on a logarithmic scale with eight levels to
 depends on it is in small tables, and a fresh edge is still dated to the minute.
 """
 
+from functools import cache
 from typing import Annotated, TypeAlias
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, F64, I32, I64, Columns, Width
-from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.columns import F32, F64, I32, I64, Columns, Mask, Width
+from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.elementary import power
 from graphquilt.kernels.grouping import group
 from graphquilt.kernels.simd import add_multiple
@@ -39,19 +40,21 @@ _BINS = (np.arange(_BIN_OF_ONE, _BIN_OF_ONE + 40 * 16) << _BIN_SHIFT).view(np.fl
 _LEAST_AGES = np.searchsorted(SECONDS[:-1], _BINS, side="right") - 1
 
 
-def ages_of(times: I64, now: int) -> I32:
-    """An edge that is later than `now` counts as new."""
-    return _ages(np.ascontiguousarray(times), now)
+def ages_of(times: I64, now: int, end: int | None = None) -> I32:
+    """An edge that is later than `now` counts as new. Given an `end`, later or undated ones have none."""
+    believed = (-(1 << 62), 1 << 62) if end is None else (UNDATED + 1, end)
+    return _ages(np.ascontiguousarray(times), now, *believed)
 
 
-@kernel("i4[::1](i8[::1], i8)")
-def _ages(times: I64, now: int) -> I32:
+@kernel("i4[::1](i8[::1], i8, i8, i8)")
+def _ages(times: I64, now: int, first: int, last: int) -> I32:
     """A float's upper bits leave only two ages to choose from."""
     ages = np.empty(len(times), np.int32)
     for edge in range(len(times)):
         seconds = min(max(now - times[edge], 1), SECONDS[-1])
         age = _LEAST_AGES[np.uint64((np.float64(seconds).view(np.int64) >> _BIN_SHIFT) - _BIN_OF_ONE)]
-        ages[edge] = age + (SECONDS[np.uint64(age + 1)] <= seconds)
+        age += SECONDS[np.uint64(age + 1)] <= seconds
+        ages[edge] = age if first <= times[edge] <= last else NO_AGE
     return ages
 
 
@@ -59,6 +62,7 @@ def _decay(seconds: I64, half_life_days: float | F64) -> F64:
     return power(0.5, seconds / (half_life_days * DAY))
 
 
+@cache
 def _weights(cutoff: int) -> I64:
     """What an edge of each age weighs as of the cutoff, for each half-life. A newer one weighs nothing."""
     decayed = _decay((SECONDS[cutoff:] - SECONDS[cutoff])[:, None], np.array(HALF_LIVES))
@@ -67,36 +71,48 @@ def _weights(cutoff: int) -> I64:
 
 
 class Sums(Columns):
-    """Each row sums up some dated edges, as of a cutoff."""
+    """Each row sums up some dated edges on one side of a cutoff."""
 
-    newer: I64
-    """How many have an age below the cutoff. The other columns leave those out."""
+    is_newer: Mask
+    """Whether their ages are below the cutoff. Those are weighed as of now, and the others as of then."""
     counts: I64
-    oldest: I64
+    oldest: I32
     weights: ByHalfLife
 
-    def popularity(self, degrees: I64, rows: I32, cutoff: int) -> I64:
-        """The degrees times `POPULARITY_SCALE`, with each dated edge weighed by its age, by half-life.
-
-        Row i has some of the edges that degrees[rows[i]] counts. The degrees count no newer edge.
+    def popularity_then(self, degrees: I64, rows: I32, cutoff: int) -> tuple[I64, I64]:
+        """The degrees as of the cutoff. And those times `POPULARITY_SCALE`, with each dated edge weighed by
+        its age, by half-life. Row i has some of the edges that degrees[rows[i]] counts, unless that is -1.
         """
-        return _popularity(degrees, rows, self.counts, self.oldest, self.weights, _weights(cutoff))
+        newer = self.is_newer & (rows >= 0)
+        degrees = degrees.copy()
+        np.subtract.at(degrees, rows[newer], self.counts[newer])
+        rows = np.where(newer, np.int32(-1), rows)
+        return degrees, _popularity(degrees, rows, self.counts, self.oldest, self.weights, _weights(cutoff))
+
+    def popularity_now(self, degrees: I64, rows: I32, cutoff: int, half_life_days: float) -> I64:
+        column = HALF_LIVES.index(half_life_days)
+        fading = np.where(self.is_newer, 1, _decay(SECONDS[cutoff : cutoff + 1], half_life_days))
+        sums = np.rint(fading * self.weights[:, column]).astype(np.int64)[:, None]
+        return _popularity(degrees, rows, self.counts, self.oldest, sums, _weights(0)[:, [column]].copy())[
+            :, 0
+        ]
 
 
 def add_up(
     tails: I32, bounds: I64, kinds: I32, ages: I32, repeats: I32, cutoff: int
 ) -> tuple[I32, I32, Sums]:
-    """A row for each of these tails, in turn, and each relation of its dated arcs: both, and their sums.
+    """For each of these tails in turn, the sums of each relation of its dated arcs, with the tail and that.
 
     Tail i has the arcs bounds[i]:bounds[i + 1]. An arc's relation is half of its kind.
     """
-    relations = int(kinds.max(initial=0)) // 2 + 1
-    most = np.diff(bounds)[tails].clip(max=relations).sum()
-    rows = np.zeros((most + 1, 5), np.int64)
-    sums = np.zeros((most, len(HALF_LIVES)), np.int64)
-    found = _add_up(tails, bounds, kinds, ages, repeats, _weights(cutoff), cutoff, relations, rows, sums)
-    newer, counts, oldest, of_tails, of_relations = rows[:found].T
-    return of_tails.astype(np.int32), of_relations.astype(np.int32), Sums(newer, counts, oldest, sums[:found])
+    sides = int(kinds.max(initial=0)) // 2 * 2 + 2
+    most = np.diff(bounds)[tails].clip(max=sides).sum()
+    weights = np.concatenate([_weights(0)[:cutoff], _weights(cutoff)[cutoff:]])
+    # Most of this room is never touched, and so costs nothing.
+    rows, sums = np.empty((most + 1, 4), np.int64), np.empty((most + 1, len(HALF_LIVES)), np.int64)
+    found = _add_up(tails, bounds, kinds, ages, repeats, weights, cutoff, sides, rows, sums)
+    oldest, of_tails, of_sides = rows[:found, 1:].T.astype(np.int32, order="C")
+    return of_tails, of_sides >> 1, Sums(of_sides & 1 == 1, rows[:found, 0].copy(), oldest, sums[:found])
 
 
 @kernel("i8(i4[::1], i8[::1], i4[::1], i4[::1], i4[::1], i8[:, ::1], i8, i8, i8[:, ::1], i8[:, ::1])")
@@ -108,46 +124,53 @@ def _add_up(
     repeats: I32,
     weights: I64,
     cutoff: int,
-    relations: int,
+    sides: int,
     rows: I64,
     sums: I64,
 ) -> int:
-    last_rows = np.full(relations, -1)
-    found = 0
+    last_rows = np.full(sides, -1)
+    found = cleared = 0
     for tail in tails:
         first_row = found
+        room = min(bounds[tail + 1] - bounds[tail], sides)
+        if found + room > cleared:
+            end = min(found + room + 256, len(rows))
+            rows[cleared:end] = 0
+            sums[cleared:end] = 0
+            cleared = end
         for arc in range(np.uint64(bounds[tail]), np.uint64(bounds[tail + 1])):
             if ages[arc] == NO_AGE:
                 continue
-            relation = np.uint32(kinds[arc] >> 1)
-            is_first = last_rows[relation] < first_row
-            last_rows[relation] = found if is_first else last_rows[relation]
+            side = np.uint32(kinds[arc] & -2 | (ages[arc] < cutoff))
+            is_first = last_rows[side] < first_row
+            last_rows[side] = found if is_first else last_rows[side]
             found += is_first
-            row = np.uint64(last_rows[relation])
+            row = np.uint64(last_rows[side])
             add_multiple(sums, row, weights, ages[arc], repeats[arc])
-            rows[row, np.uint64(ages[arc] >= cutoff)] += repeats[arc]
-            rows[row, 2] = max(rows[row, 2], ages[arc])
-            rows[row, 3] = tail
-            rows[row, 4] = relation
+            rows[row, 0] += repeats[arc]
+            rows[row, 1] = max(rows[row, 1], ages[arc])
+            rows[row, 2] = tail
+            rows[row, 3] = side
     return found
 
 
-@kernel("i8[:, ::1](i8[::1], i4[::1], i8[::1], i8[::1], i8[:, ::1], i8[:, ::1])")
-def _popularity(degrees: I64, rows: I32, counts: I64, ages: I64, sums: I64, weights: I64) -> I64:
+@kernel("i8[:, ::1](i8[::1], i4[::1], i8[::1], i4[::1], i8[:, ::1], i8[:, ::1])")
+def _popularity(degrees: I64, rows: I32, counts: I64, ages: I32, sums: I64, weights: I64) -> I64:
     """A new product has had only days in which to sell.
 
     So the edges after a node's first are scaled up, to what they would be if it had always sold at that rate.
     """
     undated = degrees.copy()
     oldest = np.zeros_like(degrees)
-    result = np.zeros((len(degrees), len(HALF_LIVES)), np.int64)
+    result = np.zeros((len(degrees), sums.shape[1]), np.int64)
     for at, row in enumerate(rows):
-        undated[row] -= counts[at]
-        oldest[row] = max(oldest[row], ages[at])
-        for column in range(len(HALF_LIVES)):
-            result[row, column] += sums[at, column]
+        if row >= 0:
+            undated[row] -= counts[at]
+            oldest[row] = max(oldest[row], ages[at])
+            for column in range(sums.shape[1]):
+                result[row, column] += sums[at, column]
     for row in range(len(degrees)):
-        for column in range(len(HALF_LIVES)):
+        for column in range(sums.shape[1]):
             first = min(weights[oldest[row], column], result[row, column])
             head_start = tuning.HEAD_START * first / (tuning.NEW_EDGE * POPULARITY_SCALE)
             later = (result[row, column] - first) / (1 - head_start)
@@ -162,55 +185,70 @@ def latest(sources: I32, ages: I32, nodes: int) -> tuple[I32, I64]:
 
 def latest_arcs(tails: I32, bounds: I64, kinds: I32, ages: I32, repeats: I32, cutoff: int) -> tuple[I32, I64]:
     """The same as of a cutoff, for arcs as `add_up` takes them. Those of even kinds leave their sources."""
-    room = len(repeats) + int(np.count_nonzero(repeats > 1)) * tuning.LATEST_EDGES
-    return _latest(*_edges_of(tails, bounds, kinds, ages, repeats, cutoff, room), ages)
+    room = np.diff(bounds)[tails]
+    if repeats.max(initial=1) > 1:
+        room = room * tuning.LATEST_EDGES
+    edges = np.empty(room.max(initial=0) + 1, np.int32)
+    return _latest_arcs(
+        tails, bounds, kinds, ages, repeats, cutoff, edges, room.clip(max=tuning.LATEST_EDGES).sum()
+    )
 
 
-@kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8[::1], i4[::1], i4[::1], i4[::1], i8, i8)")
-def _edges_of(
-    tails: I32, bounds: I64, kinds: I32, ages: I32, repeats: I32, cutoff: int, room: int
+@inline
+def _keep_latest(rows: I32, ages: I32, counts: I64, kept: I32, found: int) -> int:
+    """Append one source's. If only some edges of one age fit, the first are kept."""
+    youngest = len(SECONDS) - 1
+    for row in rows:
+        youngest = min(youngest, ages[np.uint32(row)])
+    last = _LAST_IN_VIEW[youngest]
+    room = tuning.LATEST_EDGES
+    if len(rows) > room:
+        counts[:] = 0
+        for row in rows:
+            counts[ages[row]] += 1
+        age = youngest
+        while age < last and counts[age] < room:
+            room -= counts[age]
+            age += 1
+        last = age
+    for row in rows:
+        age = ages[np.uint32(row)]
+        kept[np.uint64(found)] = row
+        room -= age == last
+        found += (age < last) | ((age == last) & (room >= 0))
+    return found
+
+
+@kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8[::1], i4[::1], i4[::1], i4[::1], i8, i4[::1], i8)")
+def _latest_arcs(
+    tails: I32, bounds: I64, kinds: I32, ages: I32, repeats: I32, cutoff: int, edges: I32, room: int
 ) -> tuple[I32, I64]:
-    edges = np.empty(room + 1, np.int32)
-    edge_bounds = np.zeros(len(tails) + 1, np.int64)
-    found = np.uint64(0)
+    kept = np.empty(room + 1, np.int32)
+    kept_bounds = np.zeros(len(tails) + 1, np.int64)
+    counts = np.zeros(len(SECONDS), np.int64)
     for at, tail in enumerate(tails):
+        found = np.uint64(0)
         for arc in range(np.uint64(bounds[tail]), np.uint64(bounds[tail + 1])):
-            for _ in range(min(repeats[arc], tuning.LATEST_EDGES)):
-                edges[found] = arc
-                found += np.uint64((kinds[arc] & 1 == 0) & (ages[arc] >= cutoff))
-        edge_bounds[at + 1] = found
-    return edges[:found], edge_bounds
+            counts_here = np.uint64((kinds[arc] & 1 == 0) & (ages[arc] >= cutoff))
+            edges[found] = arc
+            found += counts_here
+            if repeats[arc] > 1:
+                for _ in range(min(repeats[arc], tuning.LATEST_EDGES) - 1):
+                    edges[found] = arc
+                    found += counts_here
+        kept_bounds[at + 1] = _keep_latest(edges[:found], ages, counts, kept, kept_bounds[at])
+    return kept[: kept_bounds[-1]], kept_bounds
 
 
 @kernel("Tuple((i4[::1], i8[::1]))(i4[::1], i8[::1], i4[::1])")
 def _latest(order: I32, bounds: I64, ages: I32) -> tuple[I32, I64]:
-    """If only some edges of one age fit, the first are kept."""
     kept = np.empty(len(order) + 1, np.int32)
     kept_bounds = np.zeros_like(bounds)
     counts = np.zeros(len(SECONDS), np.int64)
-    found = 0
     for source in range(len(bounds) - 1):
         rows = order[bounds[source] : bounds[source + 1]]
-        youngest = len(SECONDS) - 1
-        for row in rows:
-            youngest = min(youngest, ages[row])
-        last = _LAST_IN_VIEW[youngest]
-        room = tuning.LATEST_EDGES
-        if len(rows) > room:
-            counts[:] = 0
-            for row in rows:
-                counts[ages[row]] += 1
-            age = youngest
-            while age < last and counts[age] < room:
-                room -= counts[age]
-                age += 1
-            last = age
-        for row in rows:
-            kept[found] = row
-            room -= ages[row] == last
-            found += (ages[row] < last) | ((ages[row] == last) & (room >= 0))
-        kept_bounds[source + 1] = found
-    return kept[:found], kept_bounds
+        kept_bounds[source + 1] = _keep_latest(rows, ages, counts, kept, kept_bounds[source])
+    return kept[: kept_bounds[-1]], kept_bounds
 
 
 def attention(bounds: I64, ages: I32) -> F32:

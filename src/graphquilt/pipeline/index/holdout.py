@@ -47,6 +47,8 @@ class TestEdges(Edges):
 
     is_newest: Mask
     """Otherwise it is in the random sample."""
+    target_residues: I32
+    """The types of the targets as their handles have them."""
     tickets: I64
     """Edges that share a ticket were chosen together."""
     times: I64

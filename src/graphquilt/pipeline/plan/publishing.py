@@ -1,6 +1,5 @@
 """The steps that score the trained vectors, and publish them."""
 
-from functools import partial
 from typing import NamedTuple
 
 from graphquilt.dataflow import every, joined, own, total
@@ -9,14 +8,15 @@ from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.facts import Holdout
 from graphquilt.pipeline.plan.graph import Partitioned, holder
 from graphquilt.pipeline.plan.training import Embedded
+from graphquilt.pipeline.publish.contests import Described, describe_ends
 from graphquilt.pipeline.publish.edges import SetAside, set_aside
-from graphquilt.pipeline.publish.exams import Chosen, Ends, describe_ends, pose_questions, set_exams
+from graphquilt.pipeline.publish.exams import Chosen, pose_questions, set_exams
 from graphquilt.pipeline.publish.folding import Folded, fold
 from graphquilt.pipeline.publish.inspection import inspect
 from graphquilt.pipeline.publish.judges import choose_judges
 from graphquilt.pipeline.publish.manifest import Concluded, write_manifest
 from graphquilt.pipeline.publish.rivals import rank_targets
-from graphquilt.pipeline.publish.scoring import score, score_newest
+from graphquilt.pipeline.publish.scoring import score
 from graphquilt.pipeline.publish.turning import turn_back
 from graphquilt.pipeline.publish.unsold import hear_judges
 from graphquilt.pipeline.publish.vectors import publish, write_directory
@@ -25,7 +25,7 @@ from graphquilt.pipeline.publish.vectors import publish, write_directory
 class Prepared(NamedTuple):
     aside: SetAside
     chosen: Chosen
-    ends: Ends
+    described: Described
 
 
 def prepare_exams(spec: RunSpec, graph: Partitioned) -> Prepared:
@@ -34,11 +34,15 @@ def prepare_exams(spec: RunSpec, graph: Partitioned) -> Prepared:
     has_times = spec.snapshot.has_times
     aside = set_aside.for_each(holder(spec))(nodes=held.nodes, raw=held.arcs, owners=owners, labels=labels)
     chosen = set_exams(found=joined(aside.tests), labels=labels)
-    past = aside.dated_before if has_times else None
-    ends = describe_ends(
-        edges=chosen.edges, members=members, held_out=chosen.held_out, past=past, labels=labels
+    described = describe_ends(
+        edges=chosen.edges,
+        members=members,
+        held_out=chosen.held_out,
+        dated=aside.dated if has_times else None,
+        known=aside.known,
+        labels=labels,
     )
-    return Prepared(aside, chosen, ends)
+    return Prepared(aside, chosen, described)
 
 
 class Examined(NamedTuple):
@@ -52,18 +56,17 @@ def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedd
     """Fit the bias on some of the held-out edges, and measure the recall of the others."""
     labels, night = graph.listed.labels, graph.listed.night
     numbered, addresses = graph.numbered, graph.addresses
-    members, finished, proposals = graph.introduced.members, embedded.finished, embedded.proposals
+    finished, proposals = embedded.finished, embedded.proposals
 
-    aside, chosen, ends = exams
-    has_times = spec.snapshot.has_times
-    past = aside.dated_before if has_times else None
+    aside, chosen, described = exams
 
     # Place the nodes that have only reserved edges.
     folded = fold(ties=aside.ties, addresses=addresses.own, finished=finished)
 
     posed = pose_questions(
         edges=chosen.edges,
-        ends=joined(ends),
+        ends=joined(described.ends),
+        totals=joined(described.totals),
         earlier=joined(aside.latest_before),
         last_night=joined(numbered.for_forecast),
         addresses=addresses.own,
@@ -72,39 +75,22 @@ def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedd
         proposals=proposals,
         night=night,
     )
-    rank = partial(
-        rank_targets,
+    rivals = rank_targets(
+        exams=posed.exams,
         questions=posed.questions,
-        known=aside.known,
-        known_before=aside.known_before if has_times else None,
-        members=members,
-        held_out=chosen.held_out,
-        past=past,
+        entrants=described.entrants,
         finished=own(finished),
         placed=folded.placed,
-        labels=labels,
     )
     scored = score(
         exams=posed.exams,
         edges=chosen.edges,
         traits=posed.traits,
-        rivals=joined(rank(exams=posed.exams)),
+        rivals=joined(rivals),
         size=chosen.size,
         labels=labels,
-        night=night,
     )
-    holdout = scored.holdout
-    if has_times:
-        rivals = joined(rank(exams=scored.exams))
-        holdout = score_newest(
-            edges=chosen.edges,
-            traits=posed.traits,
-            rivals=rivals,
-            holdout=holdout,
-            labels=labels,
-            night=night,
-        )
-    return Examined(aside, folded, scored.ranking, holdout)
+    return Examined(aside, folded, scored.ranking, scored.holdout)
 
 
 def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Examined) -> Concluded:

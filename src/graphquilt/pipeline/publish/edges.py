@@ -5,7 +5,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask, Weights
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Weights
 from graphquilt.kernels.grouping import distinct, group, paired, take
 from graphquilt.method import handles, recency
 from graphquilt.pipeline.common import Owners
@@ -15,18 +15,28 @@ from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.weighing import final_weights, hidden_newest
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.judges import Past
+from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.queries import LatestEdges
 
 T = TypeVar("T", bound=Columns)
 
-_TYPE_SHIFT = 4
-
 
 class DatedEdges(recency.Sums):
-    """Each row is for one node and one relation. A giant gets one from each holder."""
+    """Each row is for one node and one relation. A giant gets some from each holder."""
 
     numbers: I64
     relations: I32
+
+    def entries_among(self, members: Members) -> I32:
+        """Which of the members' degrees counts each row's edges."""
+        return members.entries(members.rows_of(self.numbers), self.relations)
+
+
+class Known(Edges):
+    """An exam's sources' other edges. They go to their targets, which must not compete."""
+
+    is_newest: Mask
+    """Which exam it is."""
 
 
 class Ties(Columns):
@@ -42,15 +52,12 @@ class Ties(Columns):
 class SetAside(Outputs):
     tests: TestEdges
     """The random sample, and the drawn sources' newest edges that no night has trained on."""
-    known: Shuffle[Edges]
-    known_before: Shuffle[Edges]
-    """For each of those exams, its sources' other edges. They go to their targets, which must not compete."""
+    known: Shuffle[Known]
     ties: Shuffle[Ties]
     dated: Shuffle[DatedEdges]
     latest: Shuffle[LatestEdges]
-    dated_before: Shuffle[DatedEdges]
     latest_before: LatestEdges
-    """These two are as of the cutoff. The second is only for the drawn sources."""
+    """Those of the drawn sources, as of the cutoff."""
     past_of_volunteers: Past
     latest_of_volunteers: LatestEdges
 
@@ -64,18 +71,23 @@ class _Holder(NamedTuple):
 
     def send(self, rows: T, arcs: I32 | I64) -> Shuffle[T]:
         """Each row goes to the owner of its arc's tail."""
-        owners = self.owners.partitions.take(self.raw.tails.take(arcs))
+        owners = self.owners.partitions.take(self.tails(arcs))
         return Shuffle.by(rows, owners, layout(self.task.spec).partitions)
+
+    def tails(self, arcs: I32 | I64) -> I64:
+        return np.asarray(self.raw.bounds.searchsorted(arcs, side="right") - 1)
 
     def edges(self, arcs: I32 | I64) -> Edges:
         raw = self.raw
-        tails, heads = (take(self.nodes.handles, ends.take(arcs)) for ends in (raw.tails, raw.heads))
+        tails, heads = (self.nodes.handles.take(ends) for ends in (self.tails(arcs), raw.heads.take(arcs)))
         return Edges(handles.numbers(tails), raw.kinds.take(arcs) >> 1, handles.numbers(heads))
 
-    def known(self, arcs: I64) -> Shuffle[Edges]:
+    def known(self, random: I64, newest: I64) -> Shuffle[Known]:
         """These arcs, reversed."""
+        arcs = np.append(random, newest)
         edges = self.edges(arcs)
-        return self.send(Edges(edges.targets, edges.relations, edges.sources), arcs)
+        is_newest = np.arange(len(arcs)) >= len(random)
+        return self.send(Known(edges.targets, edges.relations, edges.sources, is_newest), arcs)
 
     def tests(self, sampled: I64, newest: I64) -> TestEdges:
         arcs = np.append(sampled, newest)
@@ -84,6 +96,7 @@ class _Holder(NamedTuple):
         return TestEdges(
             **vars(edges),
             is_newest=np.arange(len(arcs)) >= len(sampled),
+            target_residues=handles.types(self.nodes.handles[self.raw.heads[arcs]]),
             tickets=np.append(self.raw.tickets[sampled], period.tickets(edges.sources[len(sampled) :])),
             times=period.believed(self.raw.times[arcs]),
             repeats=self.raw.repeats[arcs].astype(np.int64),
@@ -98,9 +111,9 @@ class _Holder(NamedTuple):
         partitions = np.arange(layout(self.task.spec).partitions + 1, dtype=np.int32)
         return Shuffle(rows, take(self.owners.partitions, tails).searchsorted(partitions))
 
-    def dated(self, chosen: Mask, ages: I32, cutoff: int) -> Shuffle[DatedEdges]:
-        raw = self.raw
-        tails = self.by_owner(chosen)
+    def dated(self, ages: I32) -> Shuffle[DatedEdges]:
+        raw, cutoff = self.raw, self.labels.period.cutoff
+        tails = self.by_owner(raw.lengths > 0)
         tails, relations, sums = recency.add_up(tails, raw.bounds, raw.kinds, ages, raw.repeats, cutoff)
         numbers = take(handles.numbers(self.nodes.own), tails)
         return self.send_in_order(DatedEdges(**vars(sums), numbers=numbers, relations=relations), tails)
@@ -118,21 +131,21 @@ class _Holder(NamedTuple):
     def of_exams(self) -> list[I64]:
         """The positions of the test edges of the two exams, and then of the arcs that each knows."""
         task, nodes, raw, _, labels = self
-        types, _ = handles.types_and_grades(nodes.handles)
-        traits = (types << _TYPE_SHIFT | nodes.marks & (Mark.SAMPLED | Mark.DRAWN)).astype(np.uint8)
-        tails = traits[: len(raw.lengths)].repeat(raw.lengths)
-        heads = take(traits, raw.heads)
-        is_forward = raw.kinds.astype(np.uint8) & 1 == 0
+        hidden = hidden_newest(task, nodes, raw, labels)
+        is_marked = nodes.marks & (Mark.SAMPLED | Mark.DRAWN) != 0
+        arcs = np.flatnonzero(take(is_marked, raw.heads))
+        tails, heads = nodes.marked.take(self.tails(arcs)), nodes.marked.take(raw.heads[arcs])
+        is_forward = raw.kinds[arcs] & 1 == 0
         # An edge also counts from its target if it joins two nodes of one type.
-        counts_from_head = ~is_forward | (tails ^ heads < 1 << _TYPE_SHIFT)
-        is_sampled = (raw.tickets < labels.reserve.sampled) & _have(tails & heads, Mark.SAMPLED)
-        is_hidden = np.zeros_like(is_sampled)
-        is_hidden[hidden_newest(task, nodes, raw, labels)] = True
+        counts_from_head = ~is_forward | (handles.types(tails.handles) == handles.types(heads.handles))
+        is_sampled = (
+            (raw.tickets[arcs] < labels.reserve.sampled) & tails.has(Mark.SAMPLED) & heads.has(Mark.SAMPLED)
+        )
         return [
-            np.flatnonzero(is_sampled & is_forward),
-            np.flatnonzero(is_hidden & is_forward & _have(tails, Mark.DRAWN)),
-            np.flatnonzero(_have(heads, Mark.SAMPLED) & counts_from_head & ~is_sampled),
-            np.flatnonzero(_have(heads, Mark.DRAWN) & ~is_hidden),
+            arcs[is_sampled & is_forward],
+            hidden[(raw.kinds[hidden] & 1 == 0) & nodes.marked.take(self.tails(hidden)).has(Mark.DRAWN)],
+            arcs[heads.has(Mark.SAMPLED) & counts_from_head & ~is_sampled],
+            arcs[heads.has(Mark.DRAWN) & ~np.isin(arcs, hidden)],
         ]
 
     def ties(self) -> Shuffle[Ties]:
@@ -162,26 +175,20 @@ def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels
     period = labels.period
     ages = np.full_like(raw.heads, recency.NO_AGE)
     if task.spec.snapshot.has_times:
-        ages = recency.ages_of(raw.times, period.now)
-        ages[(raw.times > period.end) | (raw.times == recency.UNDATED)] = recency.NO_AGE
+        ages = recency.ages_of(raw.times, period.now, end=period.end)
+    dated = holder.dated(ages)
+    latest = holder.latest(raw.lengths > 0, ages, cutoff=0)
+    of_volunteers = holder.latest(nodes.tails.has(Mark.VOLUNTEER), ages, cutoff=0).rows
     is_drawn = nodes.tails.has(Mark.DRAWN)
-    everyone = np.ones_like(is_drawn)
     asked, _ = raw.leaving(is_drawn)
-    trained_ages = ages.copy()
-    trained_ages[asked[nodes.marked.take(raw.heads[asked]).has(Mark.LOOSE)]] = recency.NO_AGE
+    ages[asked[nodes.marked.take(raw.heads[asked]).has(Mark.LOOSE)]] = recency.NO_AGE
     return SetAside(
         tests=holder.tests(sampled, newest),
-        known=holder.known(known),
-        known_before=holder.known(known_before),
+        known=holder.known(known, known_before),
         ties=holder.ties(),
-        dated=holder.dated(everyone, ages, cutoff=0),
-        latest=holder.latest(everyone, ages, cutoff=0),
-        dated_before=holder.dated(everyone, ages, period.cutoff),
-        latest_before=holder.latest(is_drawn, trained_ages, period.cutoff).rows,
+        dated=dated,
+        latest=latest,
+        latest_before=holder.latest(is_drawn, ages, period.cutoff).rows,
         past_of_volunteers=Past.of_holder(nodes, raw),
-        latest_of_volunteers=holder.latest(nodes.tails.has(Mark.VOLUNTEER), ages, cutoff=0).rows,
+        latest_of_volunteers=of_volunteers,
     )
-
-
-def _have(marks: U8, mark: Mark) -> Mask:
-    return np.asarray(marks & np.uint8(mark) != 0)

@@ -5,41 +5,46 @@ exam, which chooses the temperatures. If edges have times, the newest ones make 
 half-life. It sees popularity and queries as they were before them. A continued night has trained on the rest
 of a test edge's basket, so there a query starts from last night's vector.
 
-The half-life is chosen by popularity alone, so the second exam's targets are ranked beside the publishing,
-once the first has set the temperatures. No cosine changes when the whole space is turned, so both exams use
+The half-life is chosen by popularity alone, before any target is ranked. So both exams are sat at once, each
+at every temperature that the fit may choose. No cosine changes when the whole space is turned, so they use
 the vectors as they were before that.
 """
 
 from functools import partial
-from typing import NamedTuple, Self
+from typing import Annotated, NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask
-from graphquilt.kernels.grouping import inverse, renumber
+from graphquilt.dataflow import Facts, Lookup, Outputs, Task, step
+from graphquilt.kernels.columns import F32, F64, I32, I64, U8, Columns, Mask, Width
+from graphquilt.kernels.grouping import inverse
 from graphquilt.kernels.linalg import row_dots
 from graphquilt.kernels.quantization import Codes8, coarsen_codes
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import tuning
-from graphquilt.method.bias import TEMPERATURES, Ranking, usual_temperature
-from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE, ByHalfLife
+from graphquilt.method.bias import (
+    TEMPERATURES,
+    Ranking,
+    biases_by_ranking,
+    choose,
+    likelihoods,
+    usual_temperature,
+)
+from graphquilt.method.recency import HALF_LIVES
 from graphquilt.pipeline.common import Addresses, Embedding, locate
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.holdout import Edges, TestEdges, fits
 from graphquilt.pipeline.index.labels import Labels
-from graphquilt.pipeline.publish.edges import DatedEdges
-from graphquilt.pipeline.publish.members import Members
+from graphquilt.pipeline.publish.contests import Contest, Ends, Standing, Totals, by_contest
 from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
 from graphquilt.pipeline.returning import Returning
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.format import published_vectors
 from graphquilt.settings import Frozen
 
-COSINE_WEIGHTS = np.array([1] * len(TEMPERATURES) + [0], np.float32)
-"""An exam has a column for each of its rankings, and a last one that ranks by popularity alone."""
 _MOST_RELATIONS = 32
 """Each relation has biases of its own, and so costs a pass over the nodes. The largest ones are tested."""
+_FOLDS = 3
 _NEWEST_OF_A_SOURCE = 32
 """A source with more is asked about roughly so many. Otherwise a robot would fill the exam."""
 
@@ -79,90 +84,25 @@ def _is_tested(edges: Edges, labels: Labels) -> Mask:
     return np.isin(edges.relations, np.argsort(-sizes, kind="stable")[:_MOST_RELATIONS])
 
 
-class Standing(Columns):
-    """How popular some nodes are in one relation, as an exam sees them."""
+class Voters(NamedTuple):
+    """Recall is a mean over sources, so the edges of one source, relation and type of target share a vote."""
 
-    degrees: I64
-    popularity: ByHalfLife
+    of_edges: I64
 
+    @classmethod
+    def of(cls, edges: TestEdges, target_types: I32) -> Self:
+        voters = np.stack([edges.sources, edges.relations, target_types], axis=1)
+        return cls(np.unique(voters, axis=0, return_inverse=True)[1])
 
-class Examinees(NamedTuple):
-    """What a partition knows of its members, for the exams."""
+    def votes(self, some: Mask) -> F64:
+        return 1 / np.bincount(self.of_edges[some])[self.of_edges[some]]
 
-    members: Members
-    held_out: TestEdges
-    past: Shuffle[DatedEdges] | None
-    """As of the cutoff."""
-    cutoff: int
-
-    def standing(self, rows: I32, relation: int, *, is_newest: bool) -> Standing:
-        """Of the members in these distinct rows."""
-        degrees = self.members.degrees.take(rows).of(relation)
-        numbers = self.members.numbers[rows]
-        if is_newest and self.past:
-            entries = np.flatnonzero(self.past.rows.relations == relation)
-            _, places = renumber(numbers, self.past.rows.numbers[entries])
-            past = self.past.rows.take(entries[places < len(rows)])
-            places = places[places < len(rows)]
-            np.subtract.at(degrees, places, past.newer)
-            return Standing(degrees, past.popularity(degrees, places, self.cutoff))
-        held_out = self.held_out.where(self.held_out.relations == relation)
-        _, places = renumber(numbers, np.append(held_out.sources, held_out.targets))
-        degrees -= np.bincount(places, np.tile(held_out.repeats, 2), len(rows))[: len(rows)].astype(np.int64)
-        return Standing(degrees, POPULARITY_SCALE * degrees[:, None].repeat(len(HALF_LIVES), axis=1))
-
-
-def by_relation(relations: I32, is_newest: Mask) -> list[tuple[int, bool, Mask]]:
-    """For each relation of each exam: its code, whether the exam is of the newest edges, and its edges."""
-    kinds = 2 * relations + is_newest
-    return [(kind // 2, bool(kind % 2), kinds == kind) for kind in np.unique(kinds).tolist()]
-
-
-class Ends(Standing):
-    """The test edges' sources and targets."""
-
-    slots: I64
-    """The edge's position for its source. For its target, that plus the number of edges."""
-    types: I32
-    all_degrees: I64
-    returning: Mask
-    """As in `DayHits`."""
-
-
-@step("pack", per="partition")
-def describe_ends(
-    task: Task,
-    edges: TestEdges,
-    members: Shuffle[Members],
-    held_out: TestEdges,
-    past: Shuffle[DatedEdges] | None,
-    labels: Labels,
-) -> Ends:
-    """Describe the ends that this partition owns."""
-    if not len(edges.sources):
-        return Ends.empty()
-    own = members.rows
-    examinees = Examinees(own, held_out, past, labels.period.cutoff)
-    rows = own.rows_of(np.append(edges.sources, edges.targets))
-    slots = np.flatnonzero(rows >= 0)
-    rows = rows[slots]
-    ends = Ends(
-        degrees=np.zeros(len(rows), np.int64),
-        popularity=np.zeros((len(rows), len(HALF_LIVES)), np.int64),
-        slots=slots,
-        types=own.types[rows],
-        all_degrees=own.degrees.take(rows).of(),
-        returning=own.returning[rows] | (task.spec.previous is None),
-    )
-    targets = np.flatnonzero(slots >= len(edges.sources))
-    theirs = edges.take(slots[targets] - len(edges.sources))
-    for relation, is_newest, its in by_relation(theirs.relations, theirs.is_newest):
-        some = targets[its]
-        nodes, places = np.unique(rows[some], return_inverse=True)
-        standing = examinees.standing(nodes, relation, is_newest=is_newest).take(places)
-        ends.degrees[some] = standing.degrees
-        ends.popularity[some] = standing.popularity
-    return ends
+    def best_column(
+        self, gains: F64, some: Mask, usual: int, first: int = 0, errors: float = tuning.STANDARD_ERRORS
+    ) -> int:
+        """The best for these edges, among those from the column `first` on."""
+        weighed = gains[some, first:] * self.votes(some)[:, None]
+        return first + choose(weighed, self.of_edges[some], usual - first, errors)
 
 
 class Exams(Frozen):
@@ -171,12 +111,15 @@ class Exams(Frozen):
     relations: list[str]
     random: list[Ranking]
     newest: list[Ranking]
-    """It is empty until the temperatures have been fitted."""
+    """An exam has a column for each temperature, and a last one that ranks by popularity alone."""
+    half_life_days: float
     usual: Ranking
     """It has the temperatures that stand unless the random sample shows a better one."""
 
     @classmethod
-    def of(cls, labels: Labels, edges: TestEdges, cosines: F32, trained_at: float) -> Self:
+    def of(
+        cls, labels: Labels, edges: TestEdges, cosines: F32, trained_at: float, half_life_days: float
+    ) -> Self:
         fitting = ~edges.is_newest & fits(edges.tickets)
         # Best sellers are lifted only where the fit has enough edges to see whether that does harm.
         names = labels.relations_with_edges
@@ -191,29 +134,42 @@ class Exams(Frozen):
                 for code in np.unique(edges.relations[~edges.is_newest])
             },
         )
+        tested = usual.temperature_by_relation
+        fitted = (
+            ranking(temperature=each, temperature_by_relation=dict.fromkeys(tested, each))
+            for each in TEMPERATURES
+        )
         return cls(
             relations=names,
             random=[ranking(temperature=each) for each in TEMPERATURES],
-            newest=[],
+            newest=[each.following_time(labels.dated_relations, half_life_days) for each in fitted],
+            half_life_days=half_life_days,
             usual=usual,
         )
 
-    def biases(
-        self, relation: int, nodes: I64, standing: Standing, base_bias: F32, *, is_newest: bool
-    ) -> F32:
-        """A row for each of the nodes with these numbers, with the columns of the exam."""
-        columns = [
-            ranking.biases(
-                self.relations[relation], popularity=popularity, degrees=standing.degrees, base_bias=base_bias
-            )
-            for ranking, popularity in zip(
-                self.newest if is_newest else self.random, standing.popularity.T, strict=True
-            )
-        ]
+    def coldest(self, relation: int) -> int:
+        """The first column that the fit may choose for the relation's edges."""
+        return TEMPERATURES.index(
+            min(self.usual.temperature, self.usual.temperature_of(self.relations[relation]))
+        )
+
+    def biases(self, contest: Contest, nodes: I64, standing: Standing, base_bias: F32, half_life: int) -> F32:
+        """A row for each of the nodes with these numbers. A column that cannot be chosen has zeros."""
+        biases = np.zeros((len(nodes), len(TEMPERATURES) + 1), np.float32)
+        relation, is_newest, _ = contest
+        first = self.coldest(relation)
+        columns = biases_by_ranking(
+            (self.newest if is_newest else self.random)[first:],
+            self.relations[relation],
+            popularity=standing.popularity[:, half_life],
+            degrees=standing.degrees,
+            base_bias=base_bias,
+        )
+        biases[:, first:-1] = np.transpose(columns)
         # Many nodes are equally popular, so a random fraction breaks their ties.
         fractions = hashes(derive("ties"), nodes) / 2**63
-        popular = standing.popularity[:, HALF_LIVES.index(tuning.HALF_LIFE_DAYS)] + fractions
-        return np.stack([*columns, popular], axis=1, dtype=np.float32)
+        biases[:, -1] = standing.popularity[:, HALF_LIVES.index(tuning.HALF_LIFE_DAYS)] + fractions
+        return biases
 
 
 class Questions(Edges):
@@ -221,22 +177,22 @@ class Questions(Edges):
 
     is_newest: Mask
     target_types: I32
+    half_lives: I32
+    """The position of the one by which each is ranked."""
     queries: Codes8
-    cosines: F32
-    base_bias: F32
-    degrees: I64
-    popularity: ByHalfLife
-    """These four make the target's score, which a rival must beat."""
+    scores: Annotated[F32, Width(len(TEMPERATURES) + 1)]
+    """The target's, which a rival must beat. It is infinite in a column that cannot be chosen."""
 
 
 class Traits(Columns):
     """For each test edge, that by which its result is broken down."""
 
     cosines: F32
+    is_new: Mask
+    """Whether it is among the newest, and no known edge joins its ends."""
     target_types: I32
     source_degrees: I64
     target_degrees: I64
-    target_popularity: ByHalfLife
     across: Mask
     returning: Mask
 
@@ -252,6 +208,7 @@ def pose_questions(
     _: Task,
     edges: TestEdges,
     ends: Ends,
+    totals: Totals,
     earlier: LatestEdges,
     last_night: Returning,
     addresses: Lookup[Addresses],
@@ -282,7 +239,19 @@ def pose_questions(
     queries[edges.is_newest] = turned[of_edge]
 
     cosines = row_dots(published_vectors(queries), published_vectors(found.codes[target_rows]))
-    exams = Exams.of(labels, edges, cosines, trained_at=agreed_temperature(night, proposals))
+    is_new = edges.is_newest.copy()
+    is_new[totals.repeated] = False
+    half_lives, half_life = _half_lives(edges, is_new, targets, totals, night)
+    exams = Exams.of(labels, edges, cosines, agreed_temperature(night, proposals), HALF_LIVES[half_life])
+    scores = np.empty((count, len(TEMPERATURES) + 1), np.float32)
+    for contest, its in by_contest(edges.relations, edges.is_newest, targets.types):
+        for column in np.unique(half_lives[its]).tolist():
+            some = its & (half_lives == column)
+            base_bias = found.base_bias[target_rows[some]]
+            scores[some] = exams.biases(contest, edges.targets[some], targets.where(some), base_bias, column)
+        scores[its, : exams.coldest(contest.relation)] = np.inf
+    scores[:, :-1] += cosines[:, None]
+    scores[edges.is_newest & ~is_new] = np.inf
     return Posed(
         exams,
         Questions(
@@ -291,19 +260,41 @@ def pose_questions(
             targets=edges.targets,
             is_newest=edges.is_newest,
             target_types=targets.types,
+            half_lives=half_lives,
             queries=queries,
-            cosines=cosines,
-            base_bias=found.base_bias[target_rows],
-            degrees=targets.degrees,
-            popularity=targets.popularity,
+            scores=scores,
         ),
         Traits(
             cosines=cosines,
+            is_new=is_new,
             target_types=targets.types,
             source_degrees=sources.all_degrees,
             target_degrees=targets.all_degrees,
-            target_popularity=targets.popularity,
             across=at.partitions[source_rows] != at.partitions[target_rows],
             returning=sources.returning | targets.returning,
         ),
     )
+
+
+def _half_lives(
+    edges: TestEdges, is_new: Mask, targets: Ends, totals: Totals, night: Night
+) -> tuple[I32, int]:
+    """The position of the half-life by which each edge is ranked, and that of the one to publish.
+
+    One night's edges are a small sample, so the half-life stays unless they show a better one. Few of them
+    are hits, but each says how well popularity foresaw its target, so that decides.
+    """
+    gains = np.zeros(targets.popularity.shape)
+    for contest, its in by_contest(edges.relations, edges.is_newest, targets.types):
+        rows = (totals.contests == contest).all(axis=1)
+        popularity, nodes = totals.popularity[rows].sum(axis=0), int(totals.candidates[rows].sum())
+        gains[its] = likelihoods(targets.popularity[its], popularity, nodes)
+    # Last night's code may have had other half-lives to choose among.
+    usual = HALF_LIVES.index(min(HALF_LIVES, key=lambda days: abs(days - night.half_life_days)))
+    gains[:, usual] += tuning.LEAST_GAIN_OF_LIKELIHOOD
+    errors = tuning.STANDARD_ERRORS if night.number else tuning.STANDARD_ERRORS_OF_A_FIRST_HALF_LIFE
+    best = partial(Voters.of(edges, targets.types).best_column, gains, usual=usual, errors=errors)
+    # There are few of these edges, so all are scored: each third by the half-life that the others choose.
+    folds = edges.tickets % _FOLDS
+    by_fold = np.array([best(is_new & (folds != fold)) for fold in range(_FOLDS)], np.int32)
+    return by_fold[folds] * edges.is_newest, best(is_new)

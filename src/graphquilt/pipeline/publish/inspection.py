@@ -13,11 +13,8 @@ import numpy as np
 from pydantic import Field
 
 from graphquilt.dataflow import Lookup, Refused, Replan, Task, step
-from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import I32, U8, Mask
-from graphquilt.kernels.linalg import multiply, row_dots, unit
 from graphquilt.method import gate
-from graphquilt.method.model import in_blocks
 from graphquilt.pipeline.common import Addresses, Embedding, Rows, look_up
 from graphquilt.pipeline.cut.assignment import Probes
 from graphquilt.pipeline.facts import StitchFacts
@@ -42,13 +39,11 @@ class Damage(Frozen):
         cls, task: Task, passed: Embedding, turn: Turn | None, has_edges: Mask, written: U8, rows: I32
     ) -> Self:
         """Each node is listed at its row of what was `written`."""
-        is_sound = passed.are_intact()
-        for nodes in in_blocks(np.arange(len(rows), dtype=np.int32)):
-            vectors = quantization.decode(written[rows[nodes]])
-            if turn:
-                back = multiply(vectors, np.ascontiguousarray(turn.rotation.T))
-                vectors = np.where(has_edges[nodes, None], back, vectors)
-            is_sound[nodes] &= row_dots(unit(vectors), quantization.decode(passed.codes[nodes])) > _THE_SAME
+        if turn:
+            is_sound = turn.cosines(passed.codes, written, rows, has_edges) > _THE_SAME
+        else:
+            is_sound = (written.view(np.int32).take(rows, axis=0) == passed.codes.view(np.int32)).all(axis=1)
+        is_sound &= passed.are_intact()
         return cls(nodes={} if is_sound.all() else {task.index: (~is_sound).sum()})
 
 

@@ -1,5 +1,6 @@
 """Making the volunteers into *judges*, who ask for their lists just as users will: see `unsold`."""
 
+from dataclasses import replace
 from typing import Self
 
 import numpy as np
@@ -44,10 +45,13 @@ class Judges(Columns):
     trials: I64
     panels: I64
     """The sum of those that each sits on."""
-    queries: Codes8
+    askers: I32
+    """The row of each one's query."""
     lengths: I64
     had: Ragged[I64]
     """The sorted numbers of the nodes that its list leaves out."""
+    queries: Codes8
+    """One for each node, which may sit in several trials."""
 
 
 @step("publish", per="run")
@@ -76,7 +80,7 @@ def choose_judges(
         theirs = latest.where(np.isin(latest.sources, numbers))
         return make_queries(codes, numbers.searchsorted(theirs.sources).astype(np.int32), theirs, fetch)
 
-    found = [Judges.empty()]
+    found, seated = [Judges.empty()], [np.empty(0, np.int64)]
     every_trial = trials(labels)
     for at in np.unique(volunteers.trials):
         trial = every_trial[at]
@@ -92,8 +96,12 @@ def choose_judges(
         firsts = arcs.tails.searchsorted(numbers)
         lengths = arcs.tails.searchsorted(numbers, side="right") - firsts
         had = handles.numbers(arcs.heads[ranges(firsts, lengths)])
-        found.append(Judges(np.full_like(numbers, at), panels, queries_of(numbers), lengths, had))
-    return Judges.concatenated(found)
+        found.append(
+            replace(Judges.empty(), trials=np.full_like(numbers, at), panels=panels, lengths=lengths, had=had)
+        )
+        seated.append(numbers)
+    nodes, askers = np.unique(np.concatenate(seated), return_inverse=True)
+    return replace(Judges.concatenated(found), askers=askers.astype(np.int32), queries=queries_of(nodes))
 
 
 def _seat(volunteers: Volunteers, arcs: Past, count: int) -> tuple[I64, I64]:

@@ -10,63 +10,27 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Task, step
 from graphquilt.kernels.columns import F64, I32, I64, Mask
-from graphquilt.method import recency, tuning
-from graphquilt.method.bias import TEMPERATURES, Ranking, choose, likelihoods
-from graphquilt.method.recency import HALF_LIVES
+from graphquilt.method import recency
+from graphquilt.method.bias import TEMPERATURES, Ranking
 from graphquilt.pipeline.facts import DayHits, Forecast, Holdout, Recall, largest_that_fit
-from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.holdout import TestEdges, fits
 from graphquilt.pipeline.index.labels import Labels
-from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.publish.exams import Exams, SampleSize, Traits
+from graphquilt.pipeline.publish.exams import Exams, SampleSize, Traits, Voters
 from graphquilt.pipeline.publish.rivals import DEEPEST, TOP, Rivals
 
 _DAYS_AT_EACH_END = 16
 """Hits are counted for each of a relation's first and last days, and together for those in between."""
-_FOLDS = 3
 _DEGREE_BANDS = {"1-3": 1, "4-15": 4, "16-63": 16, "64-255": 64, "256-4095": 256, "4096+": 4096}
 
 
 class _Answers:
     """For each question, how many nodes of the whole graph beat its target. `some` selects questions."""
 
-    def __init__(self, edges: TestEdges, traits: Traits, rivals: Rivals, partitions: int) -> None:
+    def __init__(self, edges: TestEdges, traits: Traits, rivals: Rivals) -> None:
         self.better = rivals.added_up(len(edges.sources))
         self.credits: F64 = (1 - self.better[:, :-1] / DEEPEST).clip(min=0)
-        kinds = np.stack([edges.relations, edges.is_newest, traits.target_types], axis=1)
-        kinds, rows = np.unique(kinds, axis=0, return_inverse=True)
-        self.likelihoods = likelihoods(
-            traits.target_popularity,
-            totals=rivals.popularity.reshape(partitions, len(kinds), len(HALF_LIVES)).sum(axis=0)[rows],
-            nodes=rivals.offered.reshape(partitions, len(kinds)).sum(axis=0)[rows],
-        )
-        self.are_new = edges.is_newest.copy()
-        self.are_new[rivals.repeated] = False
         self.tickets = edges.tickets
-        # Recall is a mean over sources, so the edges of one source, relation and type of target share a vote.
-        voters = np.stack([edges.sources, edges.relations, traits.target_types], axis=1)
-        _, self.voters = np.unique(voters, axis=0, return_inverse=True)
-
-    def _votes(self, some: Mask) -> F64:
-        return 1 / np.bincount(self.voters[some])[self.voters[some]]
-
-    def best_column(
-        self, gains: F64, some: Mask, usual: int, first: int = 0, errors: float = tuning.STANDARD_ERRORS
-    ) -> int:
-        """The best ranking among those from the column `first` on."""
-        weighed = gains[some, first:] * self._votes(some)[:, None]
-        return first + choose(weighed, self.voters[some], usual - first, errors)
-
-    def best_half_life(self, some: Mask, night: Night) -> int:
-        """One night's edges are a small sample, so the half-life stays unless they show a better one.
-
-        Few of them are hits, but each says how well popularity foresaw its target, so that decides.
-        """
-        # Last night's code may have had other half-lives to choose among.
-        usual = HALF_LIVES.index(min(HALF_LIVES, key=lambda days: abs(days - night.half_life_days)))
-        gains = self.likelihoods + tuning.LEAST_GAIN_OF_LIKELIHOOD * (np.arange(len(HALF_LIVES)) == usual)
-        errors = tuning.STANDARD_ERRORS if night.number else tuning.STANDARD_ERRORS_OF_A_FIRST_HALF_LIFE
-        return self.best_column(gains, some, usual, errors=errors)
+        self.voters = Voters.of(edges, traits.target_types)
 
     def hits(self, columns: I64) -> Mask:
         """Each question is judged by its own column."""
@@ -76,7 +40,7 @@ class _Answers:
         if not some.any():
             return Recall(edges=0)
         hits = self.hits(columns)[some]
-        weights = self._votes(some) / math.fsum(self._votes(some))
+        weights = self.voters.votes(some) / math.fsum(self.voters.votes(some))
         recall = math.fsum(weights[hits])
         # Tickets were drawn independently, but the edges of one ticket tend to have one answer.
         _, draws = np.unique(self.tickets[some], return_inverse=True)
@@ -101,7 +65,6 @@ class _Answers:
 class Scored(Outputs):
     ranking: Ranking
     holdout: Holdout
-    exams: Exams
 
 
 @step("publish", per="run")
@@ -113,10 +76,9 @@ def score(
     rivals: Rivals,
     size: SampleSize,
     labels: Labels,
-    night: Night,
 ) -> Scored:
     """Fit a temperature for each relation, and one for all together. Then score the relations' own."""
-    answers = _Answers(edges, traits, rivals, layout(task.spec).partitions)
+    answers = _Answers(edges, traits, rivals)
     fitting = ~edges.is_newest & fits(edges.tickets)
     scored = ~edges.is_newest & ~fitting
 
@@ -124,22 +86,29 @@ def score(
         # The sample may only make the bias warmer. Sources that copy one another give a held-out edge away to
         # the cosine, and the sample then wants less of the bias than truly new edges would.
         usual = TEMPERATURES.index(exams.usual.temperature_of(relation))
-        return answers.best_column(answers.credits, some, usual=usual, first=usual)
+        return answers.voters.best_column(answers.credits, some, usual=usual, first=usual)
 
     names = labels.relations_with_edges
-    columns = np.zeros_like(edges.tickets)
+    overall = fit(fitting, None)
+    columns = np.full_like(edges.tickets, overall)
     temperatures = {}
     for code in np.unique(edges.relations[~edges.is_newest]):
         its = edges.relations == code
         column = fit(fitting & its, names[code])
         columns[its] = column
         temperatures[names[code]] = TEMPERATURES[column]
-    ranking = exams.random[fit(fitting, None)].model_copy(update={"temperature_by_relation": temperatures})
+    ranking = exams.random[overall].model_copy(update={"temperature_by_relation": temperatures})
 
+    newest = None
     if task.spec.snapshot.has_times:
-        newest = [ranking.following_time(labels.dated_relations, days) for days in HALF_LIVES]
-        exams = exams.model_copy(update={"newest": newest})
-        ranking = newest[answers.best_half_life(answers.are_new, night)]
+        ranking = ranking.following_time(labels.dated_relations, exams.half_life_days)
+        days = round(recency.SECONDS[labels.period.cutoff] / recency.DAY, 3)
+        newest = Forecast(
+            **answers.recall(traits.is_new, columns).model_dump(),
+            days=days if traits.is_new.any() else None,
+            half_life_days=exams.half_life_days,
+            by_relation=answers.recall_by(traits.is_new, columns, names, edges.relations),
+        )
 
     bands = list(_DEGREE_BANDS)
     limits = list(_DEGREE_BANDS.values())[1:]
@@ -158,8 +127,9 @@ def score(
         by_seam=answers.recall_by(scored, columns, ["within", "across"], traits.across),
         by_day=_by_day(edges.where(scored), traits.returning[scored], answers.hits(columns)[scored], names),
         rows=task.spec.snapshot.edge_rows,
+        newest=newest,
     )
-    return Scored(ranking, holdout, exams)
+    return Scored(ranking, holdout)
 
 
 def _by_day(edges: TestEdges, returning: Mask, hits: Mask, names: Sequence[str]) -> dict[str, list[DayHits]]:
@@ -187,29 +157,3 @@ def _why_unscored(task: Task, size: SampleSize) -> str:
     if size.seen_before:
         return "an earlier night may have trained on the held-out edges; a run with --fresh can be scored"
     return "the graph is too small to spare any edges"
-
-
-@step("publish", per="run")
-def score_newest(
-    task: Task,
-    edges: TestEdges,
-    traits: Traits,
-    rivals: Rivals,
-    holdout: Holdout,
-    labels: Labels,
-    night: Night,
-) -> Holdout:
-    """Add the score of the newest edges to that of the random sample."""
-    answers = _Answers(edges, traits, rivals, layout(task.spec).partitions)
-    scored = answers.are_new
-    # There are few of these edges, so all are scored: each third by the half-life that the others choose.
-    folds = edges.tickets % _FOLDS
-    chosen = [answers.best_half_life(scored & (folds != fold), night) for fold in range(_FOLDS)]
-    columns = np.array(chosen)[folds]
-    newest = Forecast(
-        **answers.recall(scored, columns).model_dump(),
-        days=round(recency.SECONDS[labels.period.cutoff] / recency.DAY, 3) if scored.any() else None,
-        half_life_days=HALF_LIVES[answers.best_half_life(scored, night)],
-        by_relation=answers.recall_by(scored, columns, labels.relations_with_edges, edges.relations),
-    )
-    return holdout.model_copy(update={"newest": newest})

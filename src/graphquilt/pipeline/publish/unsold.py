@@ -10,19 +10,21 @@ hardly differ, it is nearer to every source than the nodes that sell.
 """
 
 import math
+from itertools import compress
 from typing import Annotated, Final
 
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Task, step
-from graphquilt.kernels.columns import F32, I64, U8, Columns, Mask, Width
+from graphquilt.kernels.best_scores import Lists, best_scores
+from graphquilt.kernels.columns import F32, U8, Columns, Mask, Width
 from graphquilt.kernels.grouping import bounds_of
-from graphquilt.kernels.top_k import Targets, TopK
 from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import Catalogues, Panel, trials
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.judges import Judges
+from graphquilt.pipeline.publish.members import Members
 from graphquilt.published.format import BiasFormula, Lift, published_vectors
 from graphquilt.published.parts import PartNodes
 
@@ -47,27 +49,41 @@ class BestScores(Columns):
         cls,
         judges: Judges,
         nodes: PartNodes,
-        numbers: I64,
+        members: Members,
         codes: U8,
         unsold: Mask,
         ranking: Ranking,
         labels: Labels,
     ) -> "BestScores":
         found = np.full((2, len(judges.trials), _PLACES), -np.inf, np.float32)
-        every_trial = trials(labels)
-        for at in np.unique(judges.trials):
-            type, relation = every_trial[at]
-            its = judges.trials == at
-            queries = published_vectors(judges.queries[its])
-            had = bounds_of(judges.lengths[its]), judges.had[its.repeat(judges.lengths)]
-            biases = nodes.biases(
-                BiasFormula(ranking, _name(relation, labels.relations_with_edges), relation)
+        if not len(judges.trials):
+            return cls(*found)
+        tried, rankings = np.unique(judges.trials, return_inverse=True)
+        types, relations = zip(*map(trials(labels).__getitem__, tried), strict=True)
+        had = members.rows_of(judges.had)
+        for type in set(types):
+            is_its = np.equal(types, type)
+            its = is_its[rankings]
+            askers, queries = np.unique(judges.askers[its], return_inverse=True)
+            vectors = published_vectors(judges.queries[askers])
+            formulas = (
+                BiasFormula(ranking, _name(each, labels.relations_with_edges), each)
+                for each in compress(relations, is_its)
             )
+            biases = np.array([nodes.biases(formula) for formula in formulas])
             offered = (nodes.types == type) & (nodes.relation_counts > 0)
+            theirs = had[its.repeat(judges.lengths)]
             for scores, chosen in zip(found, (offered & ~unsold, offered & unsold), strict=True):
-                lists = TopK(queries, _PLACES, excluded=had)
-                lists.scan(Targets(codes[chosen], biases[chosen], numbers[chosen]))
-                _, scores[its] = lists.ranked()
+                rows = np.flatnonzero(chosen)
+                places = np.full(len(chosen) + 1, -1, np.int32)  # The last is for the row -1.
+                places[rows] = np.arange(len(rows))
+                lists = Lists(
+                    queries=queries.astype(np.int32),
+                    rankings=(is_its.cumsum(dtype=np.int32) - 1)[rankings[its]],
+                    bounds=bounds_of(judges.lengths[its]),
+                    excluded=places[theirs],
+                )
+                scores[its] = best_scores(vectors, codes.take(rows, axis=0), biases[:, rows], lists, _PLACES)
         return cls(*found)
 
 

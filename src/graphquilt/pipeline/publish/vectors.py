@@ -12,7 +12,7 @@ from graphquilt.kernels.grouping import inverse, spread
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
-from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE
+from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.common import (
     Addresses,
     CoarseVectors,
@@ -23,7 +23,7 @@ from graphquilt.pipeline.common import (
     locate,
 )
 from graphquilt.pipeline.imprints import Sample
-from graphquilt.pipeline.index.labels import Labels, with_relation
+from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import are_unsold
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import DriftSample, Likeness
@@ -84,10 +84,10 @@ def publish(
         raise BrokenPromiseError(
             f"partition {task.index} has {len(codes)} vectors for {len(own.numbers)} nodes"
         )
-    popularity = _popularity(own, dated, ranking)
+    popularity = _popularity(own, dated, ranking, labels)
     nodes = PartNodes.of(keys.rows, embedding.base_bias, own.degrees, popularity)
     unsold = are_unsold(own.types, own.degrees, labels)
-    tried = BestScores.of(judges, nodes, own.numbers, codes, unsold, ranking, labels)
+    tried = BestScores.of(judges, nodes, own, codes, unsold, ranking, labels)
     has_edges = own.relation_counts > 0
     if turn:
         turn.apply(codes, has_edges)
@@ -106,8 +106,10 @@ def publish(
     queries = None
     if latest:
         edges = latest.rows
-        sources = own.rows_of(edges.sources)
-        turned = make_queries(part.codes, rows[sources], edges, fetch, turn.rotation if turn else None)
+        turned = make_queries(embedding.codes, own.rows_of(edges.sources), edges, fetch)
+        if turn:
+            turn.apply(turned, has_edges)
+        turned = turned.take(part.order, axis=0)
         queries = task.blobs.put_table(task.space, turned, task.index)
     listings = Listings(**vars(popularity), rows=rows, base_bias=embedding.base_bias)
     return Published(
@@ -122,18 +124,16 @@ def publish(
     )
 
 
-def _popularity(members: Members, dated: Shuffle[DatedEdges] | None, ranking: Ranking) -> Degrees:
+def _popularity(
+    members: Members, dated: Shuffle[DatedEdges] | None, ranking: Ranking, labels: Labels
+) -> Degrees:
     """Like the degrees, it counts held-out edges too."""
     degrees = members.degrees
     if not dated:
         return replace(degrees, edge_counts=POPULARITY_SCALE * degrees.edge_counts)
-    sums = dated.rows
-    nodes = np.arange(len(members.numbers)).repeat(degrees.relation_counts)
-    entries = np.searchsorted(
-        with_relation(nodes, degrees.relations), with_relation(members.rows_of(sums.numbers), sums.relations)
-    )
-    popularity = sums.popularity(degrees.edge_counts, entries.astype(np.int32), cutoff=0)
-    return replace(degrees, edge_counts=popularity[:, HALF_LIVES.index(ranking.half_life_days)])
+    entries, cutoff = dated.rows.entries_among(members), labels.period.cutoff
+    counts = dated.rows.popularity_now(degrees.edge_counts, entries, cutoff, ranking.half_life_days)
+    return replace(degrees, edge_counts=counts)
 
 
 class Listed(Outputs):
