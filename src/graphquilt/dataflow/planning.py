@@ -278,7 +278,7 @@ def _mark_checkpointed(calls: Sequence[StepCall]) -> None:
     for call in calls:
         for given in call.inputs():
             is_from_earlier = end_of_stretch[given.call] is not end_of_stretch[call]
-            if is_from_earlier and given.field.blob and not given.is_stashed:
+            if is_from_earlier and given.field.blob:  # A stash is only not freed, or its maker would be due.
                 given.call.checkpointed[given.field.blob] = end_of_stretch[call].name
 
 

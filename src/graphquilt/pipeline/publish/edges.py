@@ -5,7 +5,8 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Mask, Weights
+from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask, Weights
+from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import distinct, group, paired, take
 from graphquilt.method import handles, recency
 from graphquilt.pipeline.common import Owners
@@ -19,6 +20,9 @@ from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.queries import LatestEdges
 
 T = TypeVar("T", bound=Columns)
+
+_TYPE_SHIFT = 4
+_SAMPLED, _DRAWN, _TESTED = int(Mark.SAMPLED), int(Mark.DRAWN), 1
 
 
 class DatedEdges(recency.Sums):
@@ -77,21 +81,11 @@ class _Holder(NamedTuple):
     def tails(self, arcs: I32 | I64) -> I64:
         return np.asarray(self.raw.bounds.searchsorted(arcs, side="right") - 1)
 
-    def edges(self, arcs: I32 | I64) -> Edges:
-        raw = self.raw
-        tails, heads = (self.nodes.handles.take(ends) for ends in (self.tails(arcs), raw.heads.take(arcs)))
-        return Edges(handles.numbers(tails), raw.kinds.take(arcs) >> 1, handles.numbers(heads))
-
-    def known(self, random: I64, newest: I64) -> Shuffle[Known]:
-        """These arcs, reversed."""
-        arcs = np.append(random, newest)
-        edges = self.edges(arcs)
-        is_newest = np.arange(len(arcs)) >= len(random)
-        return self.send(Known(edges.targets, edges.relations, edges.sources, is_newest), arcs)
-
     def tests(self, sampled: I64, newest: I64) -> TestEdges:
         arcs = np.append(sampled, newest)
-        edges = self.edges(arcs)
+        ends = self.tails(arcs), self.raw.heads[arcs]
+        sources, targets = (handles.numbers(self.nodes.handles[rows]) for rows in ends)
+        edges = Edges(sources, self.raw.kinds[arcs] >> 1, targets)
         period = self.labels.period
         return TestEdges(
             **vars(edges),
@@ -128,25 +122,28 @@ class _Holder(NamedTuple):
         edges = LatestEdges(take(numbers, tails), take(ages, arcs), take(numbers, take(raw.heads, arcs)))
         return self.send_in_order(edges, tails)
 
-    def of_exams(self) -> list[I64]:
-        """The positions of the test edges of the two exams, and then of the arcs that each knows."""
-        task, nodes, raw, _, labels = self
+    def of_exams(self) -> tuple[I64, I64, Shuffle[Known]]:
+        """The positions of the test edges of the two exams, and the edges that those know."""
+        task, nodes, raw, owners, labels = self
+        types, _ = handles.types_and_grades(nodes.handles)
+        traits = (types << _TYPE_SHIFT | nodes.marks & (_SAMPLED | _DRAWN)).astype(np.uint8)
         hidden = hidden_newest(task, nodes, raw, labels)
-        is_marked = nodes.marks & (Mark.SAMPLED | Mark.DRAWN) != 0
-        arcs = np.flatnonzero(take(is_marked, raw.heads))
-        tails, heads = nodes.marked.take(self.tails(arcs)), nodes.marked.take(raw.heads[arcs])
-        is_forward = raw.kinds[arcs] & 1 == 0
-        # An edge also counts from its target if it joins two nodes of one type.
-        counts_from_head = ~is_forward | (handles.types(tails.handles) == handles.types(heads.handles))
-        is_sampled = (
-            (raw.tickets[arcs] < labels.reserve.sampled) & tails.has(Mark.SAMPLED) & heads.has(Mark.SAMPLED)
+        newest = hidden[(raw.kinds[hidden] & 1 == 0) & (traits[self.tails(hidden)] & _DRAWN > 0)]
+        arcs, tails, roles = _roles(
+            raw.bounds, raw.heads, raw.kinds, raw.tickets, traits, labels.reserve.sampled
         )
-        return [
-            arcs[is_sampled & is_forward],
-            hidden[(raw.kinds[hidden] & 1 == 0) & nodes.marked.take(self.tails(hidden)).has(Mark.DRAWN)],
-            arcs[heads.has(Mark.SAMPLED) & counts_from_head & ~is_sampled],
-            arcs[heads.has(Mark.DRAWN) & ~np.isin(arcs, hidden)],
-        ]
+        roles[arcs.searchsorted(hidden[traits[raw.heads[hidden]] & _DRAWN > 0])] &= ~np.uint8(_DRAWN)
+        random, later = (np.flatnonzero(roles & mark > 0).astype(np.int32) for mark in (_SAMPLED, _DRAWN))
+        places = np.append(random, later)
+        tails, known, numbers = take(tails, places), take(arcs, places), handles.numbers(nodes.handles)
+        rows = Known(
+            sources=take(numbers, take(raw.heads, known)),
+            relations=take(raw.kinds, known) >> 1,
+            targets=take(numbers, tails),
+            is_newest=np.arange(len(places)) >= len(random),
+        )
+        sent = Shuffle.by(rows, take(owners.partitions, tails), layout(task.spec).partitions)
+        return arcs[roles & _TESTED > 0].astype(np.int64), newest, sent
 
     def ties(self) -> Shuffle[Ties]:
         """The distinct arcs of the loose nodes."""
@@ -166,11 +163,37 @@ class _Holder(NamedTuple):
         return self.send(ties, arcs[firsts])
 
 
+@kernel("Tuple((i4[::1], i4[::1], u1[::1]))(i8[::1], i4[::1], i4[::1], i8[::1], u1[::1], i8)")
+def _roles(
+    bounds: I64, heads: I32, kinds: I32, tickets: I64, traits: U8, sampled: int
+) -> tuple[I32, I32, U8]:
+    """The arcs that are `_TESTED` in the random sample, or whose head knows them as it is `_SAMPLED` or `_DRAWN`.
+
+    Returns their positions, their tails and those bits.
+    """
+    arcs, tails = np.empty((2, len(heads) + 1), np.int32)
+    roles = np.empty(len(heads) + 1, np.uint8)
+    found = np.uint64(0)
+    for tail in range(len(bounds) - 1):
+        own = traits[tail]
+        for arc in range(np.uint64(bounds[tail]), np.uint64(bounds[tail + 1])):
+            other = traits[np.uint32(heads[arc])]
+            is_forward = kinds[arc] & 1 == 0
+            is_sampled = (tickets[arc] < sampled) & (own & other & _SAMPLED > 0)
+            # An edge also counts from its target if it joins two nodes of one type.
+            counts_from_head = (not is_forward) | (own ^ other < 1 << _TYPE_SHIFT)
+            role = other & (_DRAWN | _SAMPLED * (counts_from_head & (not is_sampled)))
+            role |= _TESTED * (is_sampled & is_forward)
+            arcs[found], tails[found], roles[found] = arc, tail, role
+            found += np.uint64(role > 0)
+    return arcs[:found], tails[:found], roles[:found]
+
+
 @step("pack", per="shard")
 def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels: Labels) -> SetAside:
     """Find the exams' edges and the loose nodes' arcs, and sum up how old each node's edges are."""
     holder = _Holder(task, nodes, raw, owners, labels)
-    sampled, newest, known, known_before = holder.of_exams()
+    sampled, newest, known = holder.of_exams()
 
     period = labels.period
     ages = np.full_like(raw.heads, recency.NO_AGE)
@@ -184,7 +207,7 @@ def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels
     ages[asked[nodes.marked.take(raw.heads[asked]).has(Mark.LOOSE)]] = recency.NO_AGE
     return SetAside(
         tests=holder.tests(sampled, newest),
-        known=holder.known(known, known_before),
+        known=known,
         ties=holder.ties(),
         dated=dated,
         latest=latest,
