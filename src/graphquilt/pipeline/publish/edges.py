@@ -167,11 +167,11 @@ class _Holder(NamedTuple):
 def _roles(
     bounds: I64, heads: I32, kinds: I32, tickets: I64, traits: U8, sampled: int
 ) -> tuple[I32, I32, U8]:
-    """The arcs that are `_TESTED` in the random sample, or whose head knows them as it is `_SAMPLED` or `_DRAWN`.
+    """The arcs that are `_TESTED` in the random sample, or known to a head that is `_SAMPLED` or `_DRAWN`.
 
     Returns their positions, their tails and those bits.
     """
-    arcs, tails = np.empty((2, len(heads) + 1), np.int32)
+    arcs, tails = np.empty(len(heads) + 1, np.int32), np.empty(len(heads) + 1, np.int32)
     roles = np.empty(len(heads) + 1, np.uint8)
     found = np.uint64(0)
     for tail in range(len(bounds) - 1):
