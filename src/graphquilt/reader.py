@@ -123,7 +123,7 @@ class Run(Analyses):
             self._read(self._pin.record, night=None)
         self._cell_cache = index.cache_for(self.manifest)
 
-    def at(self, chosen: Chosen) -> Self:
+    def _at(self, chosen: Chosen) -> Self:
         """A reader of the same night at another step, which shares what this has in memory, and its pin."""
         assert chosen.night == self.chosen.night
         other = copy.copy(self)

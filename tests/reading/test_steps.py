@@ -1,5 +1,6 @@
 """A night with steps is one whole run, whichever way it is read, and at whichever step."""
 
+import threading
 from contextlib import closing
 
 import numpy as np
@@ -11,6 +12,7 @@ from graphquilt.errors import UnknownRunError
 from graphquilt.home import Home
 from graphquilt.pin import connected
 from graphquilt.published import index, overlay, search
+from graphquilt.published.stepped_index import SteppedIndex
 from graphquilt.runs.stepping import StepWriter
 from graphquilt.runs.steps import Steps, history
 from tests.export.test_changed_since import check_changes
@@ -112,7 +114,7 @@ def test_a_search_offers_each_node_once_as_it_is_now(day, monkeypatch, type, eve
         only = every and night.stock(type, everyone[::every])
         for run_id, rows in (views[number] for number in [*CHECKED, 2]):
             with graphquilt.open(home, run_id) as opened:
-                run = night.at(opened.chosen)
+                run = night._at(opened.chosen)
             if memory == "preloaded":
                 run.preload(type, only=only)
             ids, vectors, degrees = of_type(rows, type)
@@ -141,7 +143,7 @@ def test_the_next_step_is_searched_without_reading_anything_earlier(day, monkeyp
     home, views = day
     with graphquilt.open(home, views[78][0]) as run, graphquilt.open(home, views[79][0]) as later:
         run.preload("product")
-        stepped, read, reading = run.at(later.chosen), set(), type(run.blobs).read
+        stepped, read, reading = run._at(later.chosen), set(), type(run.blobs).read
 
         def noting(blobs, wanted):
             read.update(wanted.refs)
@@ -154,7 +156,37 @@ def test_the_next_step_is_searched_without_reading_anything_earlier(day, monkeyp
         assert read <= {ref for piece in later.manifest.overlay.segments[-1].pieces for ref in piece.refs}
 
 
-@pytest.mark.parametrize(("old", "new"), [(0, 1), (4, 5), (8, 79), (0, 80), (79, 8), (80, 0)])
+def test_no_step_waits_for_a_large_merged_segment_to_be_read(day, monkeypatch):
+    home, views = day
+    monkeypatch.setattr(index, "SMALL_TYPE", 500)
+    may_read, reading = threading.Event(), SteppedIndex._read
+
+    def read(own, segment):
+        assert segment.steps < 64 or may_read.wait(60)
+        return reading(own, segment)
+
+    def at(number):
+        with graphquilt.open(home, views[number][0]) as opened:
+            stepped = run._at(opened.chosen)
+            assert stepped.similar("product", 1, k=5000) == expected[number]
+        return stepped
+
+    expected = {}
+    for number in 71, 72, 73:
+        with graphquilt.open(home, views[number][0]) as run:
+            expected[number] = run.similar("product", 1, k=5000)
+    monkeypatch.setattr(SteppedIndex, "_read", read)
+    with graphquilt.open(home, "night-1") as run:
+        run = at(71)
+        run = at(72)
+        assert run.manifest.overlay.segments[0].steps == 64
+        may_read.set()
+        at(73)
+
+
+@pytest.mark.parametrize(
+    ("old", "new"), [(0, 1), (4, 5), (70, 71), (71, 72), (8, 79), (0, 80), (79, 8), (80, 0)]
+)
 def test_an_export_of_changes_has_just_the_nodes_that_differ(day, tmp_path, old, new):
     home, views = day
     (old_id, before), (new_id, after) = views[old], views[new]

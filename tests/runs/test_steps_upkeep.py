@@ -143,6 +143,25 @@ def test_steps_stay_while_their_night_is_kept_or_read_and_then_leave_nothing(tmp
         assert not ledger.catalog.scan("steps/") | ledger.catalog.scan("line/")
 
 
+def test_the_rows_of_steps_are_private_and_go_when_the_next_night_comes(tmp_path):
+    night(tmp_path, 1)
+    with (
+        connected(Home(tmp_path)) as (ledger, blobs),
+        closing(StepWriter(ledger, blobs, followed=False)) as writer,
+    ):
+        tip = Steps(ledger).tip()
+        rows = blobs.put_sections(tip.night.step_input_space, [b"rows"])
+        add_step(writer, blobs, tip, {"product": [1]}, seed=1, inputs=[rows], run_id="named")
+        assert not (tmp_path / "blobs" / rows.space).stat().st_mode & 0o007
+        graphquilt.embed(orders(1), tmp_path, promote=False, partitions=1, progress=False).close()
+        assert blobs.audit([rows], deep=True) == [1]
+        night(tmp_path, 2)
+        assert blobs.audit([rows], deep=True) == [0]
+    command(tmp_path, "rollback", "named")
+    assert "is sound" in command(tmp_path, "verify")
+    assert command(tmp_path, "promote", "named") == "run named is current\n"
+
+
 def test_a_backup_has_the_steps(tmp_path):
     night(home := tmp_path / "home", 1)
     first, _ = step(home, product=[1, 9999])

@@ -266,8 +266,16 @@ def promote(run_id: RunArgument, home: HomeOption) -> None:
     from graphquilt.runs.exporting.client import ExportClient
     from graphquilt.runs.noted_end import require_noted_end
     from graphquilt.runs.patience import patiently
+    from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
+        if not ledger.stored(run_id):
+            if Steps(ledger).find(run_id, blobs) != Steps(ledger).current():
+                raise UsageError(
+                    f"{run_id} is a step, which is never held; `graphquilt rollback {run_id}` goes to it"
+                )
+            echo(f"run {run_id} is current")
+            return
         before = ledger.current()
         ledger.promote(run_id)
         promoted = patiently(lambda: ledger.run(run_id))

@@ -16,8 +16,8 @@ from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
 from graphquilt.driver.schedule import Retraction, Schedule
-from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, describe, tells_of_a_full_disk
-from graphquilt.runs import caches, promotion, sharing
+from graphquilt.errors import GraphquiltError, UnavailableError, describe, tells_of_a_full_disk
+from graphquilt.runs import caches, promotion
 from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -145,24 +145,9 @@ class Driver:
             if self._run.restarts >= MAX_RESTARTS:
                 raise GraphquiltError(f"after {MAX_RESTARTS} restarts, a step asked for another {why}")
             self._restart(ending.spec, why)
-        if ending.manifest:
-            self._patiently(partial(self._require_shared_blobs, ending.manifest.blobs["manifest"]))
         has_room = not self._run.spec.settings.low_disk and self._waits_for_room < LOOKS_FOR_ROOM
         leaves_cache = ending.manifest and has_room
         return ending._replace(cache=self._patiently(self._leave_cache)) if leaves_cache else ending
-
-    def _require_shared_blobs(self, manifest: BlobRef) -> None:
-        """The last task has looked too, but that may have been long before we resumed the run."""
-        blobs = self._fleet.blobs
-        with suppress(BlobLostError):
-            shared = sharing.published_again(blobs, self._run.changed(manifest=manifest))
-            copies = blobs.audit(shared, deep=False, quick=True) if shared else []
-            unfound = [ref for ref, count in zip(shared, copies, strict=True) if not count]
-            if unfound and (lost := blobs.on_no_disk(unfound, overdue=False)):
-                raise GraphquiltError(
-                    f"it shares {len(lost)} lost blob(s) of an earlier run, among them {lost[0].digest}. "
-                    "Put them back and repeat the command, or else use a new run ID"
-                )
 
     def _spare_saved_partitions(self, why: str) -> None:
         """Someone may yet put the lost blobs back, so only a repeated command trains those again."""

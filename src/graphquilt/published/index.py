@@ -125,7 +125,7 @@ class TypeIndex:
 
     def places_of_rows(self, tables: I32, rows: I32) -> I64:
         """Of those among these rows of the night's tables that are in a cell. A row of -1 is in none."""
-        bounds, wanted = self._listing.bounds, paired(tables.astype(np.int64), rows)[rows >= 0]
+        bounds, wanted = self._listing.bounds, np.sort(paired(tables.astype(np.int64), rows)[rows >= 0])
         firsts, order = self._first_rows
         at = firsts.searchsorted(wanted, "right") - 1
         cells, offsets = order[at[at >= 0]], wanted[at >= 0] - firsts[at[at >= 0]]

@@ -8,9 +8,12 @@ hashes, so that nobody needs more than one in memory. Within a piece, the same h
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import lru_cache
+from itertools import takewhile
+from operator import eq
 from typing import Final, NamedTuple, Self
 
 import numpy as np
+from xxhash import xxh3_128_hexdigest
 
 from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
 from graphquilt.forks import cached_property
@@ -85,6 +88,8 @@ class Piece(Frozen):
     """A section for each bucket. Then one for each of the night's tables, with the rows that are replaced."""
     vectors: BlobRef
     queries: BlobRef | None
+    made_of: tuple[str, ...] = ()
+    """In the first of a type in a merged segment: the `Segment.name_of` that type, in those that were merged."""
 
     @property
     def refs(self) -> list[BlobRef]:
@@ -108,6 +113,14 @@ class Segment(Frozen):
 
     def nodes_of(self, type: int) -> int:
         return sum(piece.vectors.count for piece in self.pieces if piece.type == type)
+
+    def name_of(self, type: int) -> str:
+        """Of the content that it has of this type."""
+        digests = [ref.digest for piece in self.pieces if piece.type == type for ref in piece.refs]
+        return xxh3_128_hexdigest("".join(digests).encode())
+
+    def made_of(self, type: int) -> tuple[str, ...]:
+        return next(piece.made_of for piece in self.pieces if piece.type == type)
 
 
 class Overlay(Frozen):
@@ -228,7 +241,10 @@ class Overlay(Frozen):
             rows, np.arange(len(rows.rows)), self._hashes(rows.keys.with_hashes()), ranges
         )
         codes = (self.codes(blobs, ordered, of_queries=each) for each in (False, True))
-        return self._put(blobs, space, (type, at, ranges), ordered, bounds, codes)
+        names = tuple(each.name_of(type) for each in self.segments if at == 0 and each.nodes_of(type))
+        return self._put(blobs, space, (type, at, ranges), ordered, bounds, codes).model_copy(
+            update={"made_of": names}
+        )
 
     def _put(
         self,
@@ -319,6 +335,12 @@ def read_contents(blobs: Blobs, contents: BlobRef, night: Manifest | None = None
         return night or Manifest.read(blobs, contents)
     overlay = Overlay.read(blobs, contents)
     return View.of(night or Manifest.read(blobs, overlay.night), contents, overlay)
+
+
+def segments_in_common(one: Manifest, other: Manifest | None) -> int:
+    """With how many of the same they begin."""
+    ours, theirs = (each.overlay.segments if isinstance(each, View) else () for each in (one, other))
+    return sum(takewhile(bool, map(eq, ours, theirs)))
 
 
 def night_of(contents: Manifest) -> Manifest:

@@ -19,7 +19,7 @@ from graphquilt.published.format import (
     gather_codes,
     published_vectors,
 )
-from graphquilt.published.overlay import View, read_overlay
+from graphquilt.published.overlay import Overlay, View, read_overlay
 from graphquilt.published.parts import read_part
 from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -42,6 +42,12 @@ class Stretch(Frozen):
     step: BlobRef
     stretch: int
     stretches: int
+    skipped: int = 0
+    """So many of the oldest segments are left out."""
+
+    def overlay(self, blobs: Blobs) -> Overlay:
+        whole: Overlay = read_overlay(blobs, self.step)
+        return whole.of(whole.segments[self.skipped :]) if self.skipped else whole
 
 
 Source: TypeAlias = Part | Shard | Remainder | Stretch
@@ -58,11 +64,11 @@ def sources_of(manifest: Manifest) -> list[tuple[Source, ...]]:
     return [tuple(parts[first :: manifest.partition_count]) for first in range(manifest.partition_count)]
 
 
-def stretches_of(manifest: Manifest, at_least: int = 1) -> list[Stretch]:
+def stretches_of(manifest: Manifest, at_least: int = 1, skipped: int = 0) -> list[Stretch]:
     if not isinstance(manifest, View):
         return []
-    count = max(manifest.overlay.stretches(), at_least, 1)
-    return [Stretch(step=manifest.step, stretch=at, stretches=count) for at in range(count)]
+    count = max(manifest.overlay.of(manifest.overlay.segments[skipped:]).stretches(), at_least, 1)
+    return [Stretch(step=manifest.step, stretch=at, stretches=count, skipped=skipped) for at in range(count)]
 
 
 def all_sources(manifest: Manifest) -> list[Source]:
@@ -89,7 +95,7 @@ class Listing(NamedTuple):
 
 def list_nodes(blobs: Blobs, source: Source, formula: BiasFormula) -> Listing:
     if isinstance(source, Stretch):
-        overlay = read_overlay(blobs, source.step)
+        overlay = source.overlay(blobs)
         rows = overlay.read_stretch(blobs, source.stretch, source.stretches)
         columns = [overlay.tables(), overlay.tables(of_queries=True)][: 1 + overlay.has_queries]
         tables, degrees = rows.tables - np.int32(overlay.night_tables), rows.degrees.of(formula.relation)

@@ -5,6 +5,7 @@ the segments that they have in common. So going on to the next step reads only t
 """
 
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from itertools import pairwise
 from typing import Final, NamedTuple, TypeAlias
@@ -13,7 +14,7 @@ from weakref import WeakKeyDictionary, WeakValueDictionary
 import numpy as np
 import pyarrow as pa
 
-from graphquilt.forks import cached_property
+from graphquilt.forks import after_fork, cached_property
 from graphquilt.kernels.columns import F32, I64, U8, Mask
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.kernels.quantization import WIDTH_8
@@ -83,14 +84,10 @@ class Layer(_Block):
 
     def __init__(self, kind: NodeType, nodes: Candidates, bounds: I64, replaces: I64) -> None:
         super().__init__(nodes, bounds)
-        self._kind = kind
+        self.finder = _Finder(kind, nodes.ids)
         self.replaces = replaces
         """These places among the night's cells."""
         self._in_stock: WeakKeyDictionary[Stock, tuple[_Block, I64]] = WeakKeyDictionary()
-
-    @cached_property
-    def finder(self) -> _Finder:
-        return _Finder(self._kind, self.nodes.ids)
 
     def in_stock(self, stock: Stock) -> tuple[_Block, I64]:
         """Those nodes, and their rows here."""
@@ -107,7 +104,10 @@ class Shared:
     def __init__(self, night: index.TypeIndex | None) -> None:
         self.night = night
         """None if only steps have the type."""
-        self.layers: WeakValueDictionary[Segment, Layer] = WeakValueDictionary()
+        self.layers: WeakValueDictionary[str, Layer] = WeakValueDictionary()
+        self.coming: dict[str, Future[Layer]] = {}
+        """Merged segments that are being read in the background."""
+        after_fork(self, lambda shared: shared.coming.clear())
         self.gathered: WeakKeyDictionary[Stock, _Finder] = WeakKeyDictionary()
 
 
@@ -212,8 +212,40 @@ class SteppedIndex:
 
     @cached_property
     def _layers(self) -> list[Layer]:
-        layers = self._shared.layers
-        return [layers.get(each) or layers.setdefault(each, self._read(each)) for each in self._segments]
+        """No step waits for a large merged segment, while those that it was made of are in memory."""
+        shared, layers, coming = self._shared, list[Layer](), {}
+        for segment in self._segments:
+            name = segment.name_of(self._type)
+            reading = shared.coming.get(name)
+            if reading and reading.done() and not reading.exception():
+                shared.layers[name] = reading.result()
+            pieces = [shared.layers.get(each) for each in segment.made_of(self._type)]
+            if layer := shared.layers.get(name):
+                layers.append(layer)
+            elif pieces and all(pieces) and segment.nodes_of(self._type) > index.SMALL_TYPE:
+                is_under_way = reading and not reading.done()
+                coming[name] = (
+                    reading if reading and is_under_way else self._read_ahead(segment, layers.copy())
+                )
+                layers += filter(None, pieces)
+            else:
+                layers.append(shared.layers.setdefault(name, self._read(segment)))
+        shared.coming = coming
+        return layers
+
+    def _read_ahead(self, segment: Segment, earlier: Sequence[Layer]) -> Future[Layer]:
+        def read() -> Layer:
+            layer = self._read(segment)
+            for each in earlier:
+                each.finder.hidden_by(layer)
+            for stock in filter(None, (each() for each in self._in_stock.keyrefs())):
+                layer.in_stock(stock)
+            return layer
+
+        pool = ThreadPoolExecutor(1)
+        reading = pool.submit(read)
+        pool.shutdown(wait=False)
+        return reading
 
     def _read(self, segment: Segment) -> Layer:
         overlay = self._view.overlay.of([segment])

@@ -84,7 +84,8 @@ def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]
 
 
 def _verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]) -> Verdict:
-    kept = _lasting(ledger, blobs, run) + (steps.blobs_up_to(blobs, run.step) if run.step else [])
+    of_steps = steps.blobs_up_to(blobs, run.step) if run.step else []
+    kept = _lasting(ledger, blobs, run) + [ref for ref in of_steps if ref.space != run.step_input_space]
     snapshot = _kept_snapshot(blobs, run)
     problems = _problems(blobs, kept, absent)
     of_snapshot = _problems(blobs, snapshot, absent)

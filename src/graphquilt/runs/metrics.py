@@ -11,6 +11,7 @@ from prometheus_client.registry import Collector
 from graphquilt.pipeline.facts import Holdout, Recall
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
+from graphquilt.runs.steps import Steps
 
 _HOLDOUT_FIGURES: Final = {
     "edges": "Held-out edges that the current run was scored on.",
@@ -29,7 +30,7 @@ class RunMetrics(Collector):
         self._runs: list[RunRecord] = []
 
     def refresh(self) -> None:
-        self._current = self._ledger.current()
+        self._current = Steps(self._ledger).current()
         self._runs = self._ledger.runs()
 
     def collect(self) -> Iterator[Metric]:
@@ -46,6 +47,9 @@ class RunMetrics(Collector):
         yield _gauge("current_run_edges", "Rows of edges of the current run.", run.facts.edges)
         if run.newest_edge is not None:
             yield _gauge("current_run_newest_edge_timestamp_seconds", "Its newest edge.", run.newest_edge)
+        if step := run.step:
+            yield _gauge("current_step_timestamp_seconds", "When its last step was made.", step.made)
+            yield _gauge("current_step_rows_set_aside", "Rows that its steps have set aside.", step.set_aside)
         yield _gauge("current_run_forgot", "1 if it forgot, which moves every vector.", run.forgot)
         if run.facts.drift is not None:
             yield _gauge("current_run_drift", "Its drift from the run that it continues.", run.facts.drift)

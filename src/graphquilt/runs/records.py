@@ -18,7 +18,7 @@ from graphquilt.pipeline.facts import Census, Foreseen, RunFacts
 from graphquilt.runs.dates import Date, date_of_id, parse_date
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.formats import OVERLAY
+from graphquilt.storage.formats import OVERLAY, STEP_INPUT
 from graphquilt.upgrade import old_ids
 
 State: TypeAlias = Literal["running", "published", "held", "refused", "failed", "cancelled"]
@@ -333,6 +333,11 @@ class RunRecord(Frozen):
     @property
     def overlay_space(self) -> str:
         return self.space + OVERLAY
+
+    @property
+    def step_input_space(self) -> str:
+        """Readers may not see it, and it is emptied once the night is no longer current."""
+        return self.space + STEP_INPUT
 
     @property
     def has_vectors(self) -> bool:

@@ -95,6 +95,8 @@ def clean_up(
     # A run's tasks leave cached copies of the run that it continues, and `spaces` does not show those.
     unswept = {record.id for record, _ in runs if _remakeable(record, spaces - shared.keys())}
     unswept |= {run.continues or "" for run, _ in runs if run.state != "running" and run.id in unswept}
+    current = ledger.current()
+    _empty(sweep, spaces & {run.step_input_space for run, _ in runs if current and run.id != current.id})
     for stored in runs:
         record = stored.record
         own = {space for space in spaces if record.owns(space)}
@@ -183,7 +185,7 @@ def free_cache(ledger: Ledger, blobs: Blobs, run_id: str, fence: int) -> None:
         if ledger.change(stored, expect={LEADER: fence}, cache=None):
             with suppress(BlobLostError):
                 sweep = _sparing(sharing.by_space(blobs, (run for run, _ in ledger.all_stored())), sweep)
-                handed_on = {ref.space for ref in sharing.cached(blobs, stored.record)}  # As by a refresh.
+                handed_on = {ref.space for ref in sharing.cached(blobs, stored.record)}
                 for space in blobs.spaces():
                     if (stored.record.owns(space) or space in handed_on) and space.endswith(FOR_NEXT_RUN):
                         sweep(space, [index])
@@ -363,7 +365,7 @@ def _drop_scratch(
         kept += named or ()
         spaces = remakeable
     if record.manifest:
-        spaces = spaces - {completion.of(record).ref.space, record.overlay_space}
+        spaces = spaces - {completion.of(record).ref.space, record.overlay_space, record.step_input_space}
     for space in sorted(spaces - remakeable) + sorted(remakeable):
         sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")
@@ -390,7 +392,7 @@ def _sweep_orphans(
     unknown = {space for space in orphans if not _is_accounted_for(space, notes)}
     unknown |= StoredGraphs(ledger.catalog, blobs).confirmed_later(orphans, notes)
     _empty(sweep, (orphans - unknown).difference(shared))
-    # Each of a month's refreshes may have left one of these.
+    # Each night of the window may have left one of these.
     in_parallel(lambda space: sweep(space, ()), (orphans - unknown).intersection(shared))
     if unknown:
         log.warning("keeping spaces that this catalog knows nothing of", extra={"spaces": len(unknown)})

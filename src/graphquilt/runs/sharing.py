@@ -1,6 +1,6 @@
 """The blobs that a run names beyond those of its own receipts. They may lie in an earlier run's spaces.
 
-A refresh may publish the last run's blobs again. A snapshot borrows the last run's copies of unchanged
+A refresh of 0.5 published its night's blobs again. A snapshot borrows the last run's copies of unchanged
 files, and a complete run's cache hands those on. A run takes over only blobs that the last one names, and
 that one is kept meanwhile. So a blob that no run names will never be named again, however late it is deleted.
 """

@@ -7,8 +7,10 @@ has minutes to finish in the background. See journal/the-overlay.md.
 
 import hashlib
 import time
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from typing import Final
 
 from graphquilt.crashpoints import crash_point
@@ -35,7 +37,8 @@ class StepWriter:
         self._sign_of_life: Lease | None = None
         self._steps = Steps(ledger)
         self._blobs = blobs
-        self._pool = ThreadPoolExecutor(_MERGING_THREADS)
+        self._pools = defaultdict[int, ThreadPoolExecutor](partial(ThreadPoolExecutor, _MERGING_THREADS))
+        """By the steps of a segment, so that no small merge waits behind a large one."""
         self._merging: dict[tuple[Segment, ...], list[Future[Piece]]] = {}
         self._show_life()
 
@@ -60,7 +63,7 @@ class StepWriter:
         inputs: Sequence[BlobRef] = (),
         run_id: str | None = None,
     ) -> Tip | None:
-        """None if the tip has moved, or the ID is taken. The `inputs` lie in the night's `overlay_space`."""
+        """None if the tip has moved, or the ID is taken. The `inputs` lie in `step_input_space`."""
         night, before, blobs = tip.night, tip.step, self._blobs
         self._show_life()
         space = night.overlay_space
@@ -118,13 +121,14 @@ class StepWriter:
 
     def _begin(self, some: Overlay, space: str) -> list[Future[Piece]]:
         return [
-            self._pool.submit(some.merged_piece, self._blobs, space, type, at)
+            self._pools[some.segments[0].steps].submit(some.merged_piece, self._blobs, space, type, at)
             for type in range(len(some.types))
             for at in range(some.stretches(type))
         ]
 
     def close(self) -> None:
-        self._pool.shutdown(cancel_futures=True)
+        for pool in self._pools.values():
+            pool.shutdown(cancel_futures=True)
         if self._sign_of_life:
             self._sign_of_life.release()
 

@@ -88,7 +88,7 @@ class Editions:
         if alike := next((each for each in others if each.run.chosen.key == edition.run.key), None):
             run = alike.run
         elif alike := next(iter(others), None):
-            run = alike.run.at(edition.run)
+            run = alike.run._at(edition.run)
         else:
             run = Run(self._options.home, edition.run)
         answers = Answers(run, edition.stock, alike)

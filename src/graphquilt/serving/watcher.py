@@ -142,9 +142,9 @@ class RunWatcher(Watcher[Run]):
     def _reader(self, current: Chosen) -> Run:
         for each in filter(None, (self.served, self.latest)):
             if each.value.chosen.night == current.night:
-                return each.value.at(current)
+                return each.value._at(current)
         night = Run(self._home, current.record.night)
-        return night.at(current) if current.record.step and night.chosen.night == current.night else night
+        return night._at(current) if current.record.step and night.chosen.night == current.night else night
 
     def _open(self, current: Chosen) -> Run:
         if not (self._newest and self._newest.chosen.key == current.key):

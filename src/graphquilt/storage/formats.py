@@ -35,6 +35,8 @@ FOR_NEXT_RUN = ".cache"
 """The end of the name of a precious space whose blobs only spare the next run some work."""
 OVERLAY = "-overlay"
 """The end of the name of the precious space that holds a night's steps."""
+STEP_INPUT = "-stepped"
+"""Likewise for the rows that they took."""
 
 
 def is_scratch(space: str) -> bool:
@@ -42,9 +44,9 @@ def is_scratch(space: str) -> bool:
 
 
 def holds_input(space: str) -> bool:
-    """Whether it is a stored graph's, a snapshot's, scratch or a cache. No reader of vectors needs those."""
+    """Whether it is a stored graph's, a snapshot's, scratch, a cache or steps' rows. No reader needs those."""
     return bool(re.fullmatch(r"graph-.*|run-[0-9a-f]+(\.\d+)?", space)) or space.endswith(
-        (SCRATCH, FOR_NEXT_RUN)
+        (SCRATCH, FOR_NEXT_RUN, STEP_INPUT)
     )
 
 

@@ -22,6 +22,7 @@ from graphquilt.published.changes import Earlier, Removals
 from graphquilt.published.export.encoding import Encoding, scales_of
 from graphquilt.published.export.places import Claim
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
+from graphquilt.published.overlay import segments_in_common
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
@@ -162,8 +163,10 @@ def _parquet_files(
     others = scan.sources_of(baseline) if baseline else []
     for number, sources in enumerate([] if has_only_steps else scan.sources_of(contents)):
         add(f"{number:05}", sources, others[number] if number < len(others) else ())
-    stretches = scan.stretches_of(contents, len(scan.stretches_of(baseline)) if baseline else 1)
-    before = scan.stretches_of(baseline, len(stretches)) if baseline else []
+    skipped = segments_in_common(contents, baseline) if has_only_steps else 0
+    before = scan.stretches_of(baseline, skipped=skipped) if baseline else []
+    stretches = scan.stretches_of(contents, len(before), skipped)
+    before = scan.stretches_of(baseline, len(stretches), skipped) if baseline else []
     for number, stretch in enumerate(stretches):
         add(f"steps-{number:05}", [stretch], before[number : number + 1])
     if baseline and not has_only_steps:
