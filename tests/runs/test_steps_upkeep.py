@@ -152,7 +152,7 @@ def test_the_rows_of_steps_are_private_and_go_when_the_next_night_comes(tmp_path
         tip = Steps(ledger).tip()
         rows = blobs.put_sections(tip.night.step_input_space, [b"rows"])
         add_step(writer, blobs, tip, {"product": [1]}, seed=1, inputs=[rows], run_id="named")
-        assert not (tmp_path / "blobs" / rows.space).stat().st_mode & 0o007
+        assert not (tmp_path / "blobs" / rows.space / rows.digest).stat().st_mode & 0o007
         graphquilt.embed(orders(1), tmp_path, promote=False, partitions=1, progress=False).close()
         assert blobs.audit([rows], deep=True) == [1]
         night(tmp_path, 2)

@@ -36,6 +36,14 @@ def publish(nights, run_id):
     return vectors
 
 
+def submit_refresh(nights, run_id):
+    """As version 0.5 recorded one, which shared the blobs of the run before it."""
+    run = nights.submit(run_id)
+    spec = run.spec.model_copy(update={"continuation": "incremental"})
+    assert nights.ledger.change(nights.ledger.find(run_id), expect={}, spec=spec)
+    return nights.ledger.run(run_id)
+
+
 def is_there(nights, ref):
     return nights.blobs.audit([ref], deep=True) == [1]
 
@@ -65,7 +73,7 @@ def shared(nights):
     """A blob of the backup's night. The catalog no longer knows the refresh that may share it."""
     vectors = publish(nights, "monday")
     back_up(nights)
-    nights.complete(nights.submit("noon", incremental=True))
+    nights.complete(submit_refresh(nights, "noon"))
     put_back(nights)
     return vectors
 
@@ -132,7 +140,7 @@ def test_the_real_pipelines_manifest_shows_that_a_run_went_on(nights):
 def revived(nights):
     """The blobs of a night, and of a published refresh that the catalog takes for running, in one epoch."""
     shared = publish(nights, "monday")
-    own = write(nights, run := nights.submit("noon", incremental=True))
+    own = write(nights, run := submit_refresh(nights, "noon"))
     back_up(nights)
     nights.complete(run)
     put_back(nights)
@@ -250,7 +258,7 @@ def test_a_revived_night_is_cared_for_after_its_completion_has_gone(nights):
     vectors = write(nights, night := nights.submit("monday"))
     back_up(nights)
     nights.complete(night)
-    nights.complete(nights.submit("noon", incremental=True))
+    nights.complete(submit_refresh(nights, "noon"))
     nights.blobs.sweep(completion.of(night).ref.space)
     put_back(nights)
     for _ in "before retention has looked", "and after":

@@ -89,7 +89,7 @@ class Piece(Frozen):
     vectors: BlobRef
     queries: BlobRef | None
     made_of: tuple[str, ...] = ()
-    """In the first of a type in a merged segment: the `Segment.name_of` that type, in those that were merged."""
+    """In the first of a type, the `Segment.name_of` that type in each segment that was merged."""
 
     @property
     def refs(self) -> list[BlobRef]:

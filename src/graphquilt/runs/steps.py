@@ -59,7 +59,10 @@ class Steps:
 
     def current(self) -> RunRecord | None:
         """The current night, at its last step."""
-        return tip.record if (tip := self.tip()) else None
+        if (night := self._ledger.current()) is None:
+            return None
+        line, _ = self._ledger.line(night)
+        return night.at(line.last, line)
 
     def listed(self) -> list[RunRecord]:
         """The runs, each followed by those of its steps that were given an ID, and by its last."""

@@ -44,7 +44,7 @@ def is_scratch(space: str) -> bool:
 
 
 def holds_input(space: str) -> bool:
-    """Whether it is a stored graph's, a snapshot's, scratch, a cache or steps' rows. No reader needs those."""
+    """Whether it has a stored graph, a snapshot, scratch, a cache or steps' rows. Readers need none."""
     return bool(re.fullmatch(r"graph-.*|run-[0-9a-f]+(\.\d+)?", space)) or space.endswith(
         (SCRATCH, FOR_NEXT_RUN, STEP_INPUT)
     )
