@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import traceback
+import venv
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from unittest import mock
@@ -159,3 +160,12 @@ def test_a_lack_of_descriptors_is_no_changed_disk(tmp_path):
         assert not disk.has_changed()
     (tmp_path / "witness").unlink()
     assert disk.has_changed()
+
+
+def test_a_run_imports_from_wherever_its_program_does(tmp_path):
+    """As under pex or Bazel, this interpreter has nothing installed."""
+    venv.create(tmp_path / "bare", symlinks=True)
+    paths = [str(ROOT / "src"), *(path for path in sys.path if "site-packages" in path)]
+    program = f"import sys; sys.path[:0] = {paths}; import graphquilt, pyarrow; "
+    program += "graphquilt.embed(pyarrow.table({'src': [1, 2], 'dst': [2, 3]}), workers=1)"
+    subprocess.run([tmp_path / "bare/bin/python", "-c", program], cwd=tmp_path, check=True, timeout=300)

@@ -12,7 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from graphquilt.paths import PYTHON
+from graphquilt.paths import PYTHON, with_our_imports
 
 FOR_ONE_CORE: Final = {
     # Each task is given its cores by the driver, so libraries must not start threads of their own.
@@ -48,7 +48,12 @@ def start(
     ours, theirs = socket.socketpair()
     with ours, theirs:
         child = subprocess.Popen(
-            command, stdin=theirs.fileno(), env=env, cwd=cwd, pass_fds=pass_fds, process_group=process_group
+            command,
+            stdin=theirs.fileno(),
+            env=with_our_imports(env),
+            cwd=cwd,
+            pass_fds=pass_fds,
+            process_group=process_group,
         )
         return child, socket.socket(fileno=ours.detach())
 

@@ -20,6 +20,7 @@ from graphquilt.errors import (
     UsageError,
 )
 from graphquilt.home import Config, Home
+from graphquilt.inputs.files import CHANGED, GONE
 from graphquilt.progress import say, showing_progress
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import forgetting
@@ -33,7 +34,7 @@ from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.retention import INTERRUPTED
-from graphquilt.runs.submission import REMINDER_SECONDS, Submission, Submitter
+from graphquilt.runs.submission import REMINDER_SECONDS, SNAPSHOT_TRIES, Submission, Submitter
 from graphquilt.storage.catalog import CatalogDamagedError
 
 T = TypeVar("T")
@@ -95,25 +96,29 @@ def carried_out(
             on_full_disk = partial(caller.turns.fail_abandoned, spare_distant=False)
         submitter = Submitter(ledger, blobs, home.config, say, on_full_disk=on_full_disk)
         exports = ExportClient(ledger, blobs, say, has_fleet=caller is None)
-        with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):
-            record = stack.enter_context(submitter.submitted(replace(request, export=export)))
-            exported = exports.request_with(record, export)
-        for remark in record.spec.snapshot.remarks:
-            say(remark)
-
-        fate = (_STOPPED if caller else _GOES_ON) + _HOW_TO_CANCEL
-        stack.enter_context(_on_ctrl_c(fate.format(run_id=record.id, home=home.location)))
-        with showing_progress(ledger, record) if progress else nullcontext():
-            if caller:
-                caller.carry_out(record)
-            record = submitter.wait(record.id)
-            while why := _reason_to_resume(record, is_ours=caller is not None):
-                say(f"{why}; it resumes its run")
-                record = submitter.resume(request)
+        for tries_left in reversed(range(SNAPSHOT_TRIES)):
+            with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):
+                record = stack.enter_context(submitter.submitted(replace(request, export=export)))
                 exported = exports.request_with(record, export)
+            for remark in record.spec.snapshot.remarks:
+                say(remark)
+
+            fate = (_STOPPED if caller else _GOES_ON) + _HOW_TO_CANCEL
+            stack.enter_context(_on_ctrl_c(fate.format(run_id=record.id, home=home.location)))
+            with showing_progress(ledger, record) if progress else nullcontext():
                 if caller:
                     caller.carry_out(record)
                 record = submitter.wait(record.id)
+                while why := _reason_to_resume(record, is_ours=caller is not None):
+                    say(f"{why}; it resumes its run")
+                    record = submitter.resume(request)
+                    exported = exports.request_with(record, export)
+                    if caller:
+                        caller.carry_out(record)
+                    record = submitter.wait(record.id)
+            if not (tries_left and once_reached(partial(_has_lost_its_files, ledger, record))):
+                break
+            say(f"{record.reason}, so run {record.id} takes a new snapshot")
         if record.facts and record.facts.census:
             for line in record.facts.census.skipped:
                 say(line)
@@ -139,6 +144,11 @@ def _leave_to_its_version(ledger: Ledger, run_id: str) -> None:
         needed, ours = stored.record.code_version, str(load_pipeline().CODE_VERSION)
         if needed != ours:
             raise GraphquiltError(f"run {run_id} is left as it is: {why_it_needs(needed, ours)}")
+
+
+def _has_lost_its_files(ledger: Ledger, record: RunRecord) -> bool:
+    """As to a compaction, before it had saved a partition."""
+    return (record.reason or "").endswith((CHANGED, GONE)) and ledger.failed_on_bad_input(record)
 
 
 def _reason_to_resume(record: RunRecord, *, is_ours: bool) -> str | None:

@@ -6,6 +6,7 @@ import os
 import re
 import stat
 import sys
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -18,6 +19,20 @@ PYTHON: Final = (sys.executable, "-P")
 _URL = re.compile(r"([A-Za-z][A-Za-z0-9+.-]+):(/|$)")
 """One slash is enough, because `Path("s3://bucket")` has already become "s3:/bucket" when we see it."""
 _OUR_SCHEMES: Final = ("s3", "s3a", "gs", "az", "abfs", "abfss", "file", "store", "iceberg")
+
+
+def with_our_imports(environment: Mapping[str, str] | None = None) -> dict[str, str]:
+    """For a child, which must find the modules that we do, as under pex or Bazel. See `PYTHON`."""
+    environment = os.environ if environment is None else environment
+    given = filter(None, environment.get("PYTHONPATH", "").split(os.pathsep))
+    ours = [each for each in sys.path if Path(each).is_absolute() and not _is_current_folder(each)]
+    return {**environment, "PYTHONPATH": os.pathsep.join(dict.fromkeys([*given, *ours]))}
+
+
+def _is_current_folder(path: str) -> bool:
+    with suppress(OSError):
+        return Path(path).samefile(".")
+    return False
 
 
 def local_path(given: str | os.PathLike[str], expected: str) -> Path:

@@ -139,7 +139,8 @@ def test_a_job_on_dask_leaves_the_turn_to_others_while_it_waits_for_its_input(co
         graphquilt.embed(commands.graph, home=commands.home.location, scheduler="tcp://127.0.0.1:1")
 
 
-def test_an_adaptive_dask_is_asked_again_for_cores_after_a_restart():
+@pytest.mark.parametrize("status", ["cancelled", "error"])
+def test_an_adaptive_dask_is_asked_again_for_cores_after_a_restart(status):
     def submit(_, numbers, **options):
         futures = [Mock(status="pending", done=bool, cancelled=bool) for _ in numbers]
         scheduled.extend(futures)
@@ -148,8 +149,10 @@ def test_an_adaptive_dask_is_asked_again_for_cores_after_a_restart():
     engine, client, scheduled, demands = Mock(_most_calls=2), Mock(map=submit), [], []
     DaskEngine._demand_cores(engine, client, demands)
     assert len(scheduled) == 2
-    while scheduled:  # This is what `Client.restart` does to every client's futures.
-        scheduled.pop().configure_mock(status="cancelled", done=lambda: True, cancelled=lambda: True)
+    while scheduled:  # This is what `Client.restart` does to them, or `no-workers-timeout`.
+        scheduled.pop().configure_mock(
+            status=status, done=lambda: True, cancelled=lambda: status == "cancelled"
+        )
     DaskEngine._demand_cores(engine, client, demands)
     assert len(scheduled) == 2
 

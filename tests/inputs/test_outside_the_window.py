@@ -10,6 +10,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
+from obstore.exceptions import PermissionDeniedError
+from obstore.store import S3Store
 
 from graphquilt import Table
 from graphquilt.errors import AccessDeniedError, BadInputError
@@ -23,6 +25,7 @@ from graphquilt.runs.dates import date_of_id
 from graphquilt.runs.records import RunOptions
 from graphquilt.runs.windows import Input, find_end
 from graphquilt.settings import InputSettings
+from graphquilt.storage.object_stores import locate
 from tests.inputs.reading import all_rows, edges, write
 from tests.inputs.test_table_formats import DELETION_VECTORS, delete_from_delta
 from tests.inputs.test_warehouse_folders import databricks_write, redshift_unload
@@ -264,13 +267,33 @@ def test_one_days_parts_do_not_complete_another_days(graph, rows_of):
 
 
 def test_a_file_that_may_not_be_read_may_have_late_rows():
-    def has_times(answer):
-        file = files.SourceFile("a.parquet", "edges", 100, Mock(side_effect=AccessDeniedError(answer)))
+    def has_times(error):
+        file = files.SourceFile("a.parquet", "edges", 100, Mock(side_effect=error))
         return _has_column(file, "date", InputSettings(), KnownFiles())
 
-    assert not has_times("403: InvalidObjectState")
+    assert not has_times(files.ArchivedError("a.parquet"))
     with pytest.raises(AccessDeniedError):
-        has_times("403: AccessDenied")
+        has_times(AccessDeniedError("403: AccessDenied"))
+
+
+@pytest.mark.parametrize(("day", "is_needed"), [("2026-03-01", False), ("2027-01-01", True), ("old", True)])
+def test_an_archived_object_is_passed_over_only_if_it_is_named_for_a_day_long_gone(
+    graph, rows_of, s3_url, monkeypatch, day, is_needed
+):
+    def get(store, key, *, get=S3Store.get, **options):
+        if "archived" in key:
+            raise PermissionDeniedError("403 Forbidden: <Code>InvalidObjectState</Code>")
+        return get(store, key, **options)
+
+    store, key = locate(s3_url)
+    for name in f"{day}/archived.parquet", "2027-01-03/a.parquet":
+        store.put(f"{key}/{name}", write(graph / name, rows_of_day(3)))
+    monkeypatch.setattr(S3Store, "get", get)
+    if is_needed:
+        with pytest.raises(BadInputError, match=r"archived\.parquet: it is in an archive"):
+            rows_of(s3_url, **DAYS_2_AND_3)
+    else:
+        assert len(rows_of(s3_url, **DAYS_2_AND_3)) == 4
 
 
 def test_a_write_in_the_order_of_time_is_excused_only_far_from_the_window(graph, rows_of):

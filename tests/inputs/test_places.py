@@ -1,10 +1,12 @@
 """The same files give the same splits from a folder, from S3 and from storage."""
 
+import re
 from contextlib import closing
 
 import pyarrow as pa
 import pytest
 from obstore import exceptions
+from obstore.exceptions import GenericError
 
 from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError, UsageError
 from graphquilt.home import Home
@@ -79,6 +81,18 @@ def test_an_object_that_changes_or_goes_after_the_snapshot_is_noticed(graph, blo
     store.delete(key)
     with pytest.raises(BadInputError, match=r"a\.csv"):
         all_rows(blobs, snapshot)
+
+
+@pytest.mark.parametrize(
+    "said",
+    [
+        'Encountered object with invalid path: Path "orders//a.parquet" contained empty path segment',
+        "Generic S3 error: Received non-partial response when range requested",
+    ],
+)
+def test_what_no_retry_can_mend_is_not_waited_for(said):
+    with pytest.raises(UsageError, match=re.escape(said)), bucket_errors("s3://lake/orders"):
+        raise GenericError(said)
 
 
 def test_mistakes_with_s3_are_told_apart_from_outages(read, s3_url, monkeypatch):

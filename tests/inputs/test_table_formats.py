@@ -20,7 +20,6 @@ from deltalake import DeltaTable, WriterProperties, write_deltalake
 from pyiceberg.avro.file import AvroOutputFile
 from pyiceberg.catalog import load_catalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestWriter
-from pyiceberg.table import DataScan
 from pyiceberg.typedef import Record
 from pyroaring import BitMap64
 
@@ -327,18 +326,21 @@ def puffin_file(path, positions, *others):
 
 
 @pytest.mark.parametrize(("form", "encode"), [("PARQUET", position_deletes), ("PUFFIN", puffin_file)])
-def test_rows_that_iceberg_deletes_by_position_are_left_out(iceberg, rows_of, monkeypatch, form, encode):
-    tasks = list(iceberg.scan().plan_files())
-    [task] = [task for task in tasks if task.file.record_count == 2]
+def test_rows_that_iceberg_deletes_by_position_are_left_out(iceberg, rows_of, form, encode):
+    [task] = [task for task in iceberg.scan().plan_files() if task.file.record_count == 2]
     location = f"{iceberg.location()}/data/deletes"
     with iceberg.io.new_output(location).create() as file:
         file.write(encode(task.file.file_path, [1]))
-    # The library cannot write delete files, so one is added to what it plans.
-    deletes = {"content": DataFileContent.POSITION_DELETES, "file_format": FileFormat[form]}
-    task.delete_files = {DataFile.from_args(file_path=location, **deletes)}
-    monkeypatch.setattr(DataScan, "plan_files", lambda _: tasks)
+
+    def add(path):
+        deletes = {"content": DataFileContent.POSITION_DELETES, "file_format": FileFormat[form]}
+        deletes |= {"file_path": path, "record_count": 1, "file_size_in_bytes": 1}
+        with iceberg.transaction() as change, change.update_snapshot().fast_append() as append:
+            append.append_data_file(DataFile.from_args(partition=task.file.partition, **deletes))
+
+    add(location)
     assert rows_of(iceberg.metadata_location) == ROWS[:2]
-    task.delete_files = {DataFile.from_args(file_path="deletes.parquet", **deletes)}
+    add("deletes.parquet")
     with pytest.raises(BadInputError, match="outside the table"):
         rows_of(iceberg.metadata_location)
 

@@ -299,10 +299,12 @@ class DaskEngine:
 
         They stay until we close, since a worker that left at a barrier would take its scratch along.
         """
-        if demands and demands[0].cancelled():  # `Client.restart` cancels them all.
+        # `Client.restart` cancels them, and the scheduler's `no-workers-timeout` fails them.
+        if any(each.done() for each in demands):
             demands.clear()
         if numbers := range(len(demands), self._most_calls)[:MOST_DEMANDS_PER_LOOK]:
-            keys = [(f"{DEMAND}-{self._plugin.token}", number) for number in numbers]
+            name = f"{DEMAND}-{secrets.token_hex(8)}"  # Dask remembers that a key has failed.
+            keys = [(name, number) for number in numbers]
             demands += client.map(int, numbers, key=keys, resources={DEMAND: 1})
 
     def _subscribe(self, client: distributed.Client) -> None:

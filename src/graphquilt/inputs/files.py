@@ -6,13 +6,14 @@ An object is pinned by its ETag. Any other file could change unnoticed, so it is
 import io
 import math
 import os
+import re
 import time
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path, PurePosixPath
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias
+from typing import TYPE_CHECKING, Any, Final, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 import xxhash
@@ -52,6 +53,14 @@ ReadRange: TypeAlias = Callable[[int, int], memoryview]
 """A function that returns the bytes `start:stop` of one file. `stop` must not lie past the file's end."""
 Put: TypeAlias = Callable[[Sequence[memoryview]], BlobRef]
 FileKind: TypeAlias = Literal["edges", "nodes"]
+
+
+CHANGED: Final = "it has changed since the snapshot was taken"
+GONE: Final = "no such object"
+
+
+class ArchivedError(BadInputError):
+    """The object is listed, and cannot be read until it is restored."""
 
 
 class Extent(NamedTuple):
@@ -294,10 +303,12 @@ def bucket_errors(url: str) -> Iterator[None]:
     try:
         yield
     except exceptions.PreconditionError as error:
-        raise BadInputError(f"{url}: it has changed since the snapshot was taken") from error
+        raise BadInputError(f"{url}: {CHANGED}") from error
     except FileNotFoundError as error:
-        raise BadInputError(f"{url}: no such object") from error
+        raise BadInputError(f"{url}: {GONE}") from error
     except exceptions.BaseError as error:
+        if re.search("InvalidObjectState|BlobArchived", str(error)):
+            raise ArchivedError(f"{url}: it is in an archive; restore it, or leave it out") from None
         if cause := refusal(error):
             raise AccessDeniedError(f"{url}: {cause}") from None
         reason = without_reply(str(error))

@@ -18,13 +18,17 @@ from uuid import UUID
 import pyiceberg.catalog
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.io import FileIO, load_file_io
-from pyiceberg.manifest import DataFile
+from pyiceberg.manifest import DataFile, DataFileContent, ManifestEntry
 from pyiceberg.schema import Schema
 from pyiceberg.serializers import FromInputFile
-from pyiceberg.table import DataScan, FileScanTask, StaticTable, Table
+from pyiceberg.table import StaticTable, Table
+from pyiceberg.table.snapshots import Snapshot
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import EMPTY_DICT, Properties
 from pyiceberg.types import IntegerType, LongType, NestedField
+
+from graphquilt.storage.bucket import in_parallel
+from graphquilt.storage.grouping import grouped
 
 _CATALOG_SCHEME = "iceberg://"
 _METADATA_SUFFIX = ".metadata.json"
@@ -108,16 +112,22 @@ def _constant(column: NestedField, value: Any) -> object:
         return None
 
 
-def planned_files(scan: DataScan) -> list[FileScanTask]:
-    try:
-        return list(scan.plan_files())
-    except (ValueError, NotImplementedError) as error:
-        if "equality deletes" not in str(error):
-            raise
+def live_files(io: FileIO, snapshot: Snapshot) -> tuple[list[ManifestEntry], list[ManifestEntry]]:
+    """The data files and the delete files. The library's scan would pair each with each."""
+    by_manifest = in_parallel(lambda manifest: manifest.fetch_manifest_entry(io), snapshot.manifests(io))
+    entries = grouped((entry.data_file.content, entry) for some in by_manifest for entry in some)
+    data = entries.get(DataFileContent.DATA, [])
+    oldest = min((entry.sequence_number or 0 for entry in data), default=0)
+
+    def may_apply(content: DataFileContent) -> list[ManifestEntry]:
+        return [entry for entry in entries.get(content, []) if (entry.sequence_number or 0) >= oldest]
+
+    if may_apply(DataFileContent.EQUALITY_DELETES):
         raise ValueError(
             "it deletes rows by their values, with equality delete files. Rewrite its data files first, with "
             "rewrite_data_files and the options delete-file-threshold=1 and remove-dangling-deletes=true"
-        ) from None
+        )
+    return data, may_apply(DataFileContent.POSITION_DELETES)
 
 
 def _hinted(folder: str, io: FileIO, metadata: Iterable[str]) -> str:

@@ -15,9 +15,9 @@ from pyiceberg.manifest import (
     MANIFEST_ENTRY_SCHEMAS,
     DataFile,
     FileFormat,
+    ManifestEntry,
     ManifestEntryStatus,
 )
-from pyiceberg.table import FileScanTask
 from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
 from pyiceberg.table.puffin import PuffinFile
 from pyiceberg.table.snapshots import Snapshot
@@ -26,23 +26,31 @@ from pyiceberg.typedef import Record
 from graphquilt.inputs.deletions import Deleted
 from graphquilt.kernels.columns import I64
 from graphquilt.storage.bucket import in_parallel
+from graphquilt.storage.grouping import grouped
 
 
-def deleted_rows(io: FileIO, snapshot: Snapshot, tasks: Sequence[FileScanTask]) -> dict[str, Deleted]:
+def deleted_rows(
+    io: FileIO, snapshot: Snapshot, data: Sequence[ManifestEntry], deletes: Sequence[ManifestEntry]
+) -> dict[str, Deleted]:
     """By the location of each data file that has any."""
-    files = {file.file_path: file for task in tasks for file in task.delete_files}
+    files = {entry.data_file.file_path: entry.data_file for entry in deletes}
     positions = dict(zip(files, in_parallel(partial(_positions, io), files.values()), strict=True))
     if vectors := {path: positions[path] for path in files if files[path].file_format == FileFormat.PUFFIN}:
-        _require_listed(io, snapshot, vectors, {task.file.file_path for task in tasks})
+        _require_listed(io, snapshot, vectors, {entry.data_file.file_path for entry in data})
+    added = {entry.data_file.file_path: entry.sequence_number or 0 for entry in deletes}
+    by_data_file = grouped((named, path) for path in files for named in positions[path])
     deleted = {}
-    for task in filter(lambda task: task.delete_files, tasks):
-        is_deleted = np.zeros(task.file.record_count, bool)
-        for file in task.delete_files:
-            rows = positions[file.file_path].get(task.file.file_path, np.empty(0, np.int64))
-            if ((rows < 0) | (rows >= len(is_deleted))).any():
-                raise ValueError(f"{file.file_path} is damaged: it deletes rows that a file does not have")
-            is_deleted[rows] = True
-        deleted[task.file.file_path] = Deleted.of(is_deleted)
+    for entry in data:
+        file = entry.data_file
+        since = entry.sequence_number or 0  # An earlier delete is of another file that had this name.
+        if paths := [path for path in by_data_file.get(file.file_path, ()) if added[path] >= since]:
+            is_deleted = np.zeros(file.record_count, bool)
+            for path in paths:
+                rows = positions[path][file.file_path]
+                if ((rows < 0) | (rows >= len(is_deleted))).any():
+                    raise ValueError(f"{path} is damaged: it deletes rows that a file does not have")
+                is_deleted[rows] = True
+            deleted[file.file_path] = Deleted.of(is_deleted)
     return deleted
 
 

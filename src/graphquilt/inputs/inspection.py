@@ -1,6 +1,6 @@
 """Finding a graph's files, and learning from their footers and headers how each is to be read."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 from dataclasses import replace
 from functools import partial
 from itertools import compress
@@ -9,10 +9,10 @@ from typing import NamedTuple
 import pyarrow as pa
 import xxhash
 
-from graphquilt.errors import AccessDeniedError, BadInputError, UsageError
+from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs import id_kinds, naming, parquet, schema, sources, stored, text, windowing
 from graphquilt.inputs.deletions import Deleted
-from graphquilt.inputs.files import FileKind, Metadata, SourceFile
+from graphquilt.inputs.files import ArchivedError, FileKind, Metadata, SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
 from graphquilt.inputs.known import KnownFiles
 from graphquilt.inputs.splits import Declared, Origin, Snapshot
@@ -44,6 +44,13 @@ class _Listing(NamedTuple):
     passed_over: list[SourceFile]
     all_files: Callable[[], list[SourceFile]]
 
+    def of_only(self, names: Set[tuple[str, str]]) -> "_Listing":
+        table = self.table
+        files = [file for file in table.files + self.passed_over if (table.name, file.name) in names]
+        if not files:
+            raise BadInputError(f"{table.name}: all the files that it had are gone")
+        return self._replace(table=replace(table, files=sorted(files, key=lambda f: f.name)), passed_over=[])
+
 
 def inspect(
     graph: Graph,
@@ -55,10 +62,16 @@ def inspect(
     assumed: schema.Assumed | None = None,
     *,
     earlier: Snapshot | None = None,
+    only: Set[tuple[str, str]] | None = None,
     keeps_undated: bool = False,
 ) -> Inspected:
-    """A run's `earlier` snapshot settles all that the input leaves open, so that its tasks' results hold."""
+    """A run's `earlier` snapshot settles all that the input leaves open, so that its tasks' results hold.
+
+    `only` has the names of the tables and of the files that are wanted, if not all are.
+    """
     listings = _list_tables(graph, settings, blobs, catalog, earlier.origins if earlier else ())
+    if only is not None:
+        listings = [each.of_only(only) for each in listings]
     known = KnownFiles()
     if blobs and known_files:
         present = [(file, table.settings) for table, _, rest, _ in listings for file in table.files + rest]
@@ -198,18 +211,20 @@ def _has_column(file: SourceFile, column: str, settings: InputSettings, known: K
     except BadInputError as error:
         if isinstance(error.__cause__, PermissionError):
             raise
-    except AccessDeniedError as error:
-        if "InvalidObjectState" not in f"{error} {error.__cause__}":
-            raise
     return False
 
 
 def _open_file(file: SourceFile, table: FoundTable, known: KnownFiles, spool: Spool) -> BoundFile | None:
     """An empty file is left out, because writers give the columns of an empty table arbitrary types."""
-    file = _readable(file, table.settings, known, spool)
-    metadata = file.metadata or (
-        text.read_metadata(file, table.settings) if file.is_text else parquet.read_metadata(file)
-    )
+    try:
+        file = _readable(file, table.settings, known, spool)
+        metadata = file.metadata or (
+            text.read_metadata(file, table.settings) if file.is_text else parquet.read_metadata(file)
+        )
+    except ArchivedError:
+        if file.holds == "edges" and windowing.is_named_long_before(file.name, table.settings):
+            return None
+        raise
     if not metadata.rows:
         return None
     opened = BoundFile(table, file, metadata, {}, _deleted(file, metadata))

@@ -8,7 +8,7 @@ import hashlib
 import json
 import math
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence, Set
 from contextlib import contextmanager
 from datetime import datetime
 from functools import partial
@@ -77,13 +77,14 @@ def take_snapshot(
     assumed: schema.Assumed | None = None,
     earlier: Snapshot | None = None,
     *,
+    only: Set[tuple[str, str]] | None = None,
     keeps_undated: bool = False,
 ) -> Snapshot:
     """Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
 
     The values themselves are checked later, by `read_split`. `published_strings` lists the types whose ids
     the home's readers know as strings. The `known_files` of an earlier snapshot are not read or copied again.
-    To take a run's snapshot again, give the `earlier` one.
+    To take a run's snapshot again, give the `earlier` one, and `only` its files if others have come.
     """
     given, remarks, listed, kept_strings = inspect(
         graph,
@@ -94,6 +95,7 @@ def take_snapshot(
         known_files,
         assumed,
         earlier=earlier,
+        only=only,
         keeps_undated=keeps_undated,
     )
     files = list(map(partial(blanked, spool=Spool()), given))
@@ -154,13 +156,21 @@ def fingerprint(
     blobs: Blobs | None = None,
     catalog: Catalog | None = None,
     earlier: Snapshot | None = None,
+    only: Set[tuple[str, str]] | None = None,
 ) -> str:
     """Return the fingerprint that a snapshot would have now. Only a stored graph needs the storage."""
-    files = inspect(graph, settings, blobs, catalog, earlier=earlier).files
+    files = inspect(graph, settings, blobs, catalog, earlier=earlier, only=only).files
     pinned = _pin(files, put=None)
     if earlier and earlier.fingerprint == _fingerprint_in_0_2(files, pinned):
         return earlier.fingerprint
     return _fingerprint(files, pinned, earlier)
+
+
+def files_of(blobs: Blobs, snapshot: Snapshot) -> set[tuple[str, str]]:
+    """The name of each, after that of its table."""
+    sections = blobs.read_sections([(snapshot.listing, index) for index in range(snapshot.splits)])
+    splits = (Split.model_validate_json(bytes(section)) for section in sections)
+    return {(excerpt.table, excerpt.file.name) for split in splits for excerpt in split.excerpts}
 
 
 def count_rows(

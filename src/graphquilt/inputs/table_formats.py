@@ -162,17 +162,17 @@ def iceberg_files(
         folder = iceberg.folder_of(source, table)
         _refuse_files_outside(folder, [snapshot.manifest_list])
         _refuse_files_outside(folder, [manifest.manifest_path for manifest in snapshot.manifests(table.io)])
-        tasks = iceberg.planned_files(scan)
-        _refuse_files_outside(folder, {file.file_path for task in tasks for file in task.delete_files})
-        deleted = iceberg_deletes.deleted_rows(table.io, snapshot, tasks)
+        data, deletes = iceberg.live_files(table.io, snapshot)
+        _refuse_files_outside(folder, {entry.data_file.file_path for entry in deletes})
+        deleted = iceberg_deletes.deleted_rows(table.io, snapshot, data, deletes)
         schema = scan.projection()
         by_id = {field.field_id: field.name for field in schema.fields}
         stored = {name: by_id[id_] for name, id_ in iceberg.ids_by_stored_name(table).items() if id_ in by_id}
         names = ColumnNames(by_id, stored, tuple(iceberg.default_values(schema).items()))
         lacking = dict.fromkeys(by_id.values()) | dict(names.defaults)
         constants = {
-            task.file.file_path: lacking | iceberg.partition_values(table, task.file, schema)
-            for task in tasks
+            file.file_path: lacking | iceberg.partition_values(table, file, schema)
+            for file in (entry.data_file for entry in data)
         }
     _refuse_files_outside(folder, constants)
     return _open_logged(table.location(), holds, snapshot.snapshot_id, names, constants, deleted)

@@ -4,6 +4,7 @@ A file outside it is no part of the snapshot, so it may come, change or go durin
 Its folder's name may tell, or else its blocks' spans, or else a `Survey` of its times.
 """
 
+import math
 from collections.abc import Sequence
 from functools import partial
 
@@ -140,6 +141,14 @@ def apply_windows(files: list[BoundFile], *, keeps_undated: bool) -> list[BoundF
 
 def is_outside(file: BoundFile) -> bool:
     return not _within_window(file, keeps_undated=True).metadata.rows
+
+
+def is_named_long_before(name: str, settings: InputSettings) -> bool:
+    """Whether the date in a path is so far before the window that no zone or slow clock brings it in."""
+    period = period_in(name) if settings.has_window else None
+    return period is not None and Span(-math.inf, period.latest + _NEAR_SECONDS).is_outside(
+        Window.of(settings)
+    )
 
 
 def is_write_outside(parts: Sequence[BoundFile], whole: Sequence[BoundFile]) -> bool:

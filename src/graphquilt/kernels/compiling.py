@@ -33,7 +33,7 @@ from numba.extending import typeof_impl
 from graphquilt.cores import usable_cores
 from graphquilt.errors import UsageError
 from graphquilt.hangs import lock_within, wait_or_kill
-from graphquilt.paths import PYTHON, is_safe_from_others, private_folder
+from graphquilt.paths import PYTHON, is_safe_from_others, private_folder, with_our_imports
 
 Function = TypeVar("Function", bound=Callable[..., object])
 
@@ -156,7 +156,10 @@ def _compile_in_helpers() -> None:
     command = [*PYTHON, "-c", _HELPER, str(os.getpid()), *sorted(modules)]
     with tempfile.TemporaryFile() as claims, ExitStack() as helpers:
         for _ in range(min(usable_cores(), _MOST_HELPERS)):
-            helpers.callback(wait_or_kill, subprocess.Popen(command, stdin=claims, stderr=subprocess.DEVNULL))
+            helper = subprocess.Popen(
+                command, stdin=claims, stderr=subprocess.DEVNULL, env=with_our_imports()
+            )
+            helpers.callback(wait_or_kill, helper)
 
 
 def _compile_unclaimed(parent: str, modules: Sequence[str]) -> None:

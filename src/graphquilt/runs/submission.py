@@ -11,12 +11,15 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Final, TypeVar
+from typing import Final, TypeAlias, TypeVar
+
+from pydantic import ValidationError
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.dataflow.tasks import PARTITION_STEP, RunSpec
 from graphquilt.errors import (
     LOST_ADVICE,
+    BadInputError,
     BlobLostError,
     GraphquiltError,
     UnavailableError,
@@ -24,10 +27,10 @@ from graphquilt.errors import (
     tells_of_a_full_disk,
 )
 from graphquilt.home.config import Config
-from graphquilt.inputs.snapshot import fingerprint, snapshot_blobs, take_snapshot
+from graphquilt.inputs.snapshot import files_of, fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
-from graphquilt.inputs.tables import Graph, canonical, name_of
+from graphquilt.inputs.tables import Graph, canonical, location, name_of, tables_of
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import forgetting, promotion, undated
 from graphquilt.runs.copies import are_readable
@@ -103,11 +106,16 @@ class Submission:
             raise UsageError(f"a run cannot both forget and be {'fresh' if self.fresh else 'incremental'}")
 
 
+_Files: TypeAlias = set[tuple[str, str]]
 _ECONOMIES = {"low_memory", "low_disk"}
 
 
 class _SnapshotLostError(Exception):
     """The hold on a snapshot ended before its run was recorded, so retention may have deleted it."""
+
+
+class _InputChangedError(UsageError):
+    """Some of a run's files are gone or rewritten."""
 
 
 class _CacheGoneError(Exception):
@@ -152,14 +160,41 @@ class Submitter:
         self._stopwatch = Stopwatch()
         self._deadline = request.deadline or math.inf
         with ExitStack() as holds:
-            order = self._with_retries(partial(self._take_order, request))
-            record = self._submit(request, settings, order, holds) if order else None
-            if record is None:
-                self._hold = self._with_retries(partial(self._ledger.hold, request.run_id))
-                holds.callback(self._hold.release)
-                record = self._with_retries(partial(self._rejoin, request, settings))
+            try:
+                record = self._submit_or_rejoin(request, settings, holds)
+            except _InputChangedError:
+                if not self._with_retries(partial(self._give_up_snapshot, request)):
+                    raise
+                self._say(f"files of run {request.run_id} are gone or rewritten, so it takes a new snapshot")
+                record = self._submit_or_rejoin(request, settings, holds)
             holds.enter_context(self._kept_held(record.id))
             yield record
+
+    def _submit_or_rejoin(self, request: Submission, settings: RunSettings, holds: ExitStack) -> RunRecord:
+        order = self._with_retries(partial(self._take_order, request))
+        if order and (record := self._submit(request, settings, order, holds)):
+            return record
+        self._hold = self._with_retries(partial(self._ledger.hold, request.run_id))
+        holds.callback(self._hold.release)
+        return self._with_retries(partial(self._rejoin, request, settings))
+
+    def _give_up_snapshot(self, request: Submission) -> bool:
+        """Free the ID of an unfinished run of the same tables, unless it has saved a partition."""
+        places = [
+            canonical(location(table) or "") for table, _ in tables_of(request.source, self._config.input)
+        ]
+        while (stored := self._ledger.stored(request.run_id)) and stored.record.is_resumable:
+            run = stored.record
+            if places != [origin.place for origin in run.spec.snapshot.origins]:
+                return False
+            if self._ledger.receipts(run, PARTITION_STEP):
+                return False
+            if run.state == "running":
+                self._ledger.stop(stored, "failed", "some of its files are gone or rewritten", expect={})
+            else:
+                self._ledger.forget(stored._replace(record=run.model_copy(update={"bad_input": True})))
+                return True
+        return False
 
     def resume(self, request: Submission) -> RunRecord:
         """Inside `submitted`: queue the run again, after someone took us for gone and failed it."""
@@ -350,7 +385,12 @@ class Submitter:
             ) from error
 
     def _snapshot(
-        self, source: Input, space: str, known_files: BlobRef | None = None, earlier: Snapshot | None = None
+        self,
+        source: Input,
+        space: str,
+        known_files: BlobRef | None = None,
+        earlier: Snapshot | None = None,
+        only: _Files | None = None,
     ) -> Snapshot:
         """This may take hours, in which stores may be replaced. So the copies are counted at the end."""
         snapshot = take_snapshot(
@@ -363,6 +403,7 @@ class Submitter:
             known_files,
             None,
             earlier,
+            only=only,
         )
         try:
             lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])
@@ -426,15 +467,11 @@ class Submitter:
         _check_settings(request, settings, self._config.run.model_fields_set, record)
         _check_dates(request, record)
         source = self._input(request, record.terms)
-        found = fingerprint(*source, self._blobs, self._ledger.catalog, record.spec.snapshot)
-        if found != record.spec.snapshot.fingerprint:
-            raise UsageError(
-                f"{name_of(request.source)} has changed since run {record.id} began: use a new run ID"
-            )
+        only = self._as_recorded(source, record)
         if request.export and (census := promotion.census(self._ledger, record)):
             require_relation(request.export, census.edges)  # A driver that is under way does not ask again.
         while (stored := self._ledger.find(request.run_id)).record.is_resumable:
-            stored = stored._replace(record=self._with_whole_snapshot(stored.record, source))
+            stored = stored._replace(record=self._with_whole_snapshot(stored.record, source, only))
             stored = stored._replace(record=_with_economies(stored.record, settings))
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = _amended(stored.record.terms, request, self._config.checks)
@@ -451,7 +488,25 @@ class Submitter:
             stored = self._ledger.find(request.run_id)
         return stored.record
 
-    def _with_whole_snapshot(self, record: RunRecord, source: Input) -> RunRecord:
+    def _as_recorded(self, source: Input, record: RunRecord) -> _Files | None:
+        """Require that the run's files are as they were. Returns their names, if others have come since."""
+        snapshot = record.spec.snapshot
+        found = partial(fingerprint, *source, self._blobs, self._ledger.catalog, snapshot)
+        refusal: UsageError = _InputChangedError(
+            f"{name_of(source.graph)} has changed since run {record.id} began: use a new run ID"
+        )
+        try:
+            if found() == snapshot.fingerprint:
+                return None
+        except BadInputError as error:  # A late file may still be on its way.
+            refusal = error
+        with suppress(BadInputError, BlobLostError, ValidationError):
+            if found(only := files_of(self._blobs, snapshot)) == snapshot.fingerprint:
+                self._say(f"files have come since run {record.id} began, and it goes on without them")
+                return only
+        raise refusal
+
+    def _with_whole_snapshot(self, record: RunRecord, source: Input, only: _Files | None) -> RunRecord:
         """If the snapshot is lost or was given up, take it again from the unchanged input."""
         old = record.spec.snapshot
         if not record.made_room:
@@ -465,7 +520,7 @@ class Submitter:
                 log.warning("the snapshot's listing is lost")
         # A space that was given up is never used again, since a sweep of it may still be on its way.
         space = record.next_snapshot_space if record.made_room else record.snapshot_space
-        snapshot = self._snapshot(source, space, earlier=old)
+        snapshot = self._snapshot(source, space, earlier=old, only=only)
         has_same_names = old.origins or snapshot.source == old.source  # The tasks' results name the tables.
         if not has_same_names or _outline(snapshot) != _outline(old):
             raise GraphquiltError(f"the snapshot of run {record.id} is lost: use a new run ID")

@@ -17,13 +17,13 @@ from graphquilt.serving.peers import is_our_users
 
 log = logging.getLogger(__name__)
 
-KEEP_ALIVE_SECONDS: Final = 75
-"""Longer than load balancers wait by default, or they would send requests into connections that we close."""
+KEEP_ALIVE_SECONDS: Final = 620
+"""Longer than load balancers keep an idle connection, or they would send requests into one that we close."""
 ADMIT: Final = "admit"
 """Under this key, a request's state has what to call once its client is known to be no stranger."""
 IS_OUR_USERS: Final = "is our user's"
 """And under this one, what to call to learn whether the client runs as the server's own user."""
-_SENDING_SECONDS: Final = KEEP_ALIVE_SECONDS + 30
+_SENDING_SECONDS: Final = 105
 _MOST_HEADER_BYTES: Final = 1 << 16
 _MOST_BODY_BYTES: Final = 8 * api.MOST_BODY_BYTES
 """Many clients read our refusal of a large body only once they have sent it."""
@@ -96,11 +96,11 @@ class _BoundedParser(h11.Connection):
     def __init__(self, transport: asyncio.Transport) -> None:
         super().__init__(h11.SERVER, _MOST_HEADER_BYTES)
         self._transport = transport
-        self._expect_request()
+        self._expect_request(_SENDING_SECONDS)
 
-    def _expect_request(self) -> None:
+    def _expect_request(self, seconds: float) -> None:
         self._body_bytes = 0
-        self.hanging_up = asyncio.get_running_loop().call_later(_SENDING_SECONDS, self._transport.abort)
+        self.hanging_up = asyncio.get_running_loop().call_later(seconds, self._transport.abort)
 
     def next_event(self) -> Any:
         try:
@@ -119,7 +119,7 @@ class _BoundedParser(h11.Connection):
                 return self._hang_up()
         elif isinstance(event, h11.EndOfMessage):
             self.hanging_up.cancel()
-            self._expect_request()
+            self._expect_request(KEEP_ALIVE_SECONDS + 30)
         return event
 
     def _hang_up(self) -> type[h11.NEED_DATA]:

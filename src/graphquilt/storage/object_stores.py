@@ -34,6 +34,10 @@ _LASTING_CODES: Final = {
     **dict.fromkeys(("PermanentRedirect", "IncorrectEndpoint", "InvalidRegion"), _ELSEWHERE),
     **dict.fromkeys(("AccessDenied", "AllAccessDisabled", "AccountProblem"), _DENIED),
 }
+_LASTING_WORDS: Final = {
+    "invalid path": "a key there has //, . or .. in it, or a control character; rename or remove it",
+    "non-partial response": "the store ignores the header Range, which we need",
+}
 _PASSING_CODES: Final = ("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch")
 """S3 gives these the status 400, though it is the network that failed."""
 _NO_REFUSALS: Final = (404, 408, 409, 412, 416, 423, 425, 429, 499)
@@ -121,6 +125,8 @@ def refusal(error: Exception) -> str | None:
     status = int(found[1]) if (found := _STATUS.search(reason)) else 0
     if code in _LASTING_CODES:
         cause = _LASTING_CODES[code]
+    elif words := next((words for words in _LASTING_WORDS if words in reason), None):
+        cause = _LASTING_WORDS[words]
     elif status in (301, 307) or "redirect without LOCATION" in reason:
         cause = _ELSEWHERE
     elif status in (401, 403) or type(error).__name__ in ("PermissionDeniedError", "UnauthenticatedError"):

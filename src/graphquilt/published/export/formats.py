@@ -49,6 +49,9 @@ _ARRAYS: Final[dict[Content, str]] = {
 }
 _MOST_BYTES_OF_A_NODE: Final = 2560
 """The longest form is a vector as text. That leaves room for an id of 500 characters, in any format."""
+_LONG_ID = 1024
+_MOST_PADDING = 16
+"""An array of ids is refused if one is over that long, and so many times as long as their mean."""
 
 
 class File(Frozen):
@@ -282,6 +285,12 @@ def _column_array(blobs: Blobs, file: File) -> Iterator[bytes]:
     if values.dtype == object:
         if any(text.endswith("\0") for text in values):
             raise UsageError(f"some ids for {file.name} end in a NUL, which NumPy would drop; use Parquet")
+        longest = max(values, key=len, default="")
+        if len(longest) > max(_LONG_ID, _MOST_PADDING * sum(map(len, values)) / max(len(values), 1)):
+            raise UsageError(
+                f"NumPy would pad every id for {file.name} to the {len(longest):,} characters of the one "
+                f"that begins {longest[:40]!r}; use Parquet"
+            )
         values = values.astype(str)
     array = io.BytesIO()
     np.save(array, values)

@@ -1,0 +1,83 @@
+"""A lake goes on changing while a night reads it, and before that night is repeated."""
+
+import signal
+
+import pytest
+
+import graphquilt
+from graphquilt.runs import submission
+from graphquilt.storage.object_stores import locate
+from support.shapes import communities, edge_table
+from tests.runs.calm_run import DIGEST
+from tests.runs.commands import Commands
+
+KILLED = -signal.SIGKILL
+
+
+@pytest.fixture
+def cli(tmp_path):
+    commands = Commands(tmp_path)
+    (lake := tmp_path / "lake").mkdir()
+    commands.graph.rename(lake / "early.csv")
+    commands.graph = lake
+    return commands
+
+
+def repeated(cli):
+    process = cli.start_run("a")
+    _, said = process.communicate()
+    assert process.returncode == 0, said
+    return said
+
+
+def rewrite(cli):
+    (cli.graph / "early.csv").rename(cli.graph / "compacted.csv")
+
+
+@pytest.mark.parametrize("point", ["after-submission", "before-publication", "after-publication"])
+@pytest.mark.parametrize("late", ["src,dst\n7,8\n", "src,dst\n"], ids=["with rows", "just begun"])
+def test_a_repeated_run_goes_on_without_a_late_file_and_says_so(cli, point, late):
+    cli.run("a", expect=KILLED, GRAPHQUILT_CRASH_AT=point)
+    finished = cli.receipted("a")
+    (cli.graph / "late.csv").write_text(late)
+    assert ("it goes on without them" in repeated(cli)) == ("7" in late)
+    assert cli.status()["digest"] == DIGEST
+    assert all(cli.starts("a")[task] == 1 for task in finished)
+
+
+def test_a_repeated_run_whose_files_were_rewritten_takes_a_new_snapshot(cli):
+    cli.run("a", expect=KILLED, GRAPHQUILT_CRASH_AT="after-submission")
+    rewrite(cli)
+    assert "takes a new snapshot" in repeated(cli)
+    assert cli.current() == "a"
+    cli.call("verify")
+
+
+def test_but_no_saved_partition_is_given_up_for_that(cli):
+    cli.run("a", expect=KILLED, GRAPHQUILT_CRASH_AT="before-publication")
+    rewrite(cli)
+    assert "use a new run ID" in cli.run("a", expect=2)
+    assert cli.receipted("a", "train")
+
+
+def test_nor_does_an_id_pass_to_another_graph(cli):
+    cli.run("a", expect=KILLED, GRAPHQUILT_CRASH_AT="after-submission")
+    cli.graph = cli.graph / "early.csv"
+    assert "use a new run ID" in cli.run("a", expect=2)
+
+
+def test_a_compaction_in_mid_run_costs_only_a_new_snapshot(tmp_path, s3_url, monkeypatch):
+    store, key = locate(s3_url)
+    edge_table(*communities(400)).to_pandas().to_parquet(file := tmp_path / "edges.parquet")
+    store.put(f"{key}/small.parquet", file)
+    compactions = [lambda: store.rename(f"{key}/small.parquet", f"{key}/large.parquet")]
+
+    def compact(point):
+        if point == "after-submission" and compactions:
+            compactions.pop()()
+
+    monkeypatch.setattr(submission, "crash_point", compact)
+    with graphquilt.embed(s3_url, tmp_path / "home", run_id="a", workers=1) as run:
+        assert run.id == "a" and not compactions
+        with graphquilt.embed(s3_url, tmp_path / "calm", workers=1) as calm:
+            assert (run.vectors("node", range(400)) == calm.vectors("node", range(400))).all()
