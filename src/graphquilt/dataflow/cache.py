@@ -52,6 +52,13 @@ def left_for(task: Task, output: str) -> Any:
     return find(task.blobs, task.spec.cache.index, output, task.index)
 
 
+def left_by_all(task: Task, output: str) -> list[BlobRef]:
+    """The blobs of every task, as for a shuffle."""
+    assert task.spec.cache is not None
+    index = task.spec.cache.index
+    return _read(task.blobs, index, contents(task.blobs, index)[output])
+
+
 def outputs(blobs: Blobs, index: BlobRef) -> list[BlobRef]:
     return _read(blobs, index, chain.from_iterable(contents(blobs, index).values()))
 

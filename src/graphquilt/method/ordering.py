@@ -1,18 +1,26 @@
-"""Sorting arcs into an order that does not depend on the one in which they came."""
+"""Sorting arcs into an order that does not depend on the one in which they came, and keeping them so."""
 
 from itertools import pairwise
+from typing import TypeAlias
 
 import numpy as np
 
-from graphquilt.kernels.columns import I32, I64
-from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.columns import I32, I64, Mask
+from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import take
 from graphquilt.kernels.randomness import mix
 
+UNUSED = -1
+"""The new row of an old one that no arc needs any more."""
+_BEYOND = (1 << 31) - 1
 _BLOCK_BITS = 6
 """The arcs of so many tails are sorted together, within the cache."""
 _HASH_BITS = 50
 _KEY_BITS = 63
+
+_Sorted: TypeAlias = tuple[I64, I32, I32, I64, I32]
+"""Some arcs' bounds or lengths, heads, kinds, times and logarithms."""
+_SORTED = "Tuple((i8[::1], i4[::1], i4[::1], i8[::1], i4[::1]))"
 
 
 def in_order(
@@ -38,12 +46,16 @@ def in_order(
     return order, lengths, heads
 
 
+@inline
+def _rest_of(kind: int, time: int, logarithm: int) -> int:
+    return kind << _HASH_BITS | mix(time, logarithm) >> (_KEY_BITS - _HASH_BITS)
+
+
 @kernel("i8[::1](i4[::1], i8[::1], i4[::1], i8)")
 def _rests(kinds: I32, times: I64, logarithms: I32, kind_bits: int) -> I64:
     rests = np.empty(len(kinds), np.int64)
     for arc in range(len(kinds)):
-        rest = kinds[arc] << _HASH_BITS | mix(times[arc], logarithms[arc]) >> (_KEY_BITS - _HASH_BITS)
-        rests[arc] = rest << (_KEY_BITS - _HASH_BITS - kind_bits)
+        rests[arc] = _rest_of(kinds[arc], times[arc], logarithms[arc]) << (_KEY_BITS - _HASH_BITS - kind_bits)
     return rests
 
 
@@ -103,3 +115,82 @@ def _break_ties(order: I32, rests: I64, tied: I32, inverted: I64) -> None:
             end += 1
         run = order[tied[first] - 1 : tied[end - 1] + 1]
         run[:] = run[np.argsort(rests[run], kind="mergesort")]
+
+
+@kernel("b1[::1](i4[::1])")
+def _have_kept_their_order(new_rows: I32) -> Mask:
+    """The most rows whose new ones ascend: a longest increasing subsequence. Most extend the longest."""
+    ends = np.empty(len(new_rows), np.int32)
+    lengths = np.full(len(new_rows), -1, np.int32)
+    longest = 0
+    for row, new in enumerate(new_rows):
+        if new != UNUSED:
+            length = np.searchsorted(ends[:longest], new) if longest and new < ends[longest - 1] else longest
+            ends[length], lengths[row] = new, length
+            longest = max(longest, length + 1)
+    is_kept = np.zeros(len(new_rows), np.bool_)
+    for row in range(len(new_rows) - 1, -1, -1):
+        is_kept[row] = longest and lengths[row] == longest - 1
+        longest -= is_kept[row]
+    return is_kept
+
+
+@kernel("UniTuple(i4[::1], 2)(i8[::1], i4[::1], b1[::1], i4[::1])")
+def take_out_strays(bounds: I64, heads: I32, stays: Mask, new_rows: I32) -> tuple[I32, I32]:
+    """Clear `stays` for the arcs that new rows would put out of order. Returns those, and their new tails."""
+    is_in_order = _have_kept_their_order(new_rows)
+    strays = np.empty(len(heads) + 1, np.int32)
+    found = np.uint64(0)
+    for arc in range(len(heads)):
+        strays[found] = arc
+        found += np.uint64(stays[arc] & ~is_in_order[np.uint32(heads[arc])])
+    tails = np.empty(found, np.int32)
+    tail = 0
+    for at, arc in enumerate(strays[:found]):
+        while bounds[tail + 1] <= arc:
+            tail += 1
+        tails[at], stays[arc] = new_rows[tail], False
+    return strays[:found], tails
+
+
+@inline
+def _rest(arcs: _Sorted, arc: int) -> int:
+    _, _, kinds, times, logarithms = arcs
+    return _rest_of(kinds[arc], times[arc], logarithms[arc])
+
+
+@kernel(f"Tuple((i4[::1], i8[::1], i4[::1]))({_SORTED}, {_SORTED}, i4[::1], b1[::1], i4[::1])")
+def merged(kept: _Sorted, added: _Sorted, order: I32, stays: Mask, new_rows: I32) -> tuple[I32, I64, I32]:
+    """What `in_order` would give for the `added` arcs together with those of the `kept` ones that stay.
+
+    The kept ones come with their bounds and heads by old rows, and have no strays. The added ones come with
+    what `in_order` gave for them alone. In the resulting order, the added arcs count on from the kept ones.
+    """
+    bounds, kept_heads = kept[:2]
+    added_lengths, added_heads = added[:2]
+    firsts = np.zeros(len(added_lengths), np.uint64)
+    ends = np.zeros_like(firsts)
+    for tail in range(len(bounds) - 1):
+        if bounds[tail] < bounds[tail + 1] and 0 <= new_rows[tail] < len(firsts):
+            firsts[new_rows[tail]], ends[new_rows[tail]] = bounds[tail], bounds[tail + 1]
+    for arc in range(len(kept_heads)):  # A head that goes is -1, which precedes every added one.
+        kept_heads[arc] = new_rows[np.uint32(kept_heads[arc])] | np.int32(stays[arc]) - 1
+    both = np.empty(len(order) + len(stays) + 1, np.int32)
+    heads = np.empty_like(both)
+    lengths = np.empty_like(added_lengths)
+    done = at = np.uint64(0)
+    for tail in range(len(lengths)):
+        arc, end, before = firsts[tail], ends[tail], done
+        for left in range(added_lengths[tail], -1, -1):
+            head = added_heads[at] if left else _BEYOND
+            while arc < end and kept_heads[arc] <= head:
+                if kept_heads[arc] == head and _rest(kept, arc) > _rest(added, order[at]):
+                    break
+                both[done], heads[done] = arc, kept_heads[arc]
+                done += np.uint64(kept_heads[arc] >= 0)
+                arc += np.uint64(1)
+            both[done], heads[done] = len(stays) + order[at] if left else 0, head
+            done += np.uint64(left > 0)
+            at += np.uint64(left > 0)
+        lengths[tail] = done - before
+    return both[:done], lengths, heads[:done]

@@ -26,7 +26,7 @@ _KEYS_AT_ONCE: Final = 4096
 
 class KeptSummaries(Summaries):
     ranks: I32
-    """Those that the nodes have in the cache."""
+    """Those that the nodes have in the cache, whose codes the relations have too."""
 
 
 class Mentions(Columns):
@@ -70,7 +70,7 @@ def patch_directory(
         row_of_rank = np.where(is_live, len(keys) + is_live.cumsum() - 1, -1)
         live = last_keys.where(is_live)
         keys = Keys.joined([keys, replace(live, types=take(labels.kept_types, live.types))])
-        summaries.append(kept)
+        summaries.append(replace(kept, relations=take(labels.kept_relations, kept.relations)))
         summed_up = row_of_rank[kept.ranks]
         mentioned = np.append(mentioned, row_of_rank[mentions.nodes])
         origins = np.append(origins, mentions.origins)

@@ -13,10 +13,13 @@ import numpy as np
 
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import F64, I32, I64
-from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.randomness import derive, hashes, mix
 from graphquilt.pipeline.facts import DistinctEdges, share_of_relation
+from graphquilt.pipeline.index.summaries import ArcsByTail
 from graphquilt.settings import Frozen
 
+_SEED = derive("fingerprint")
 _SAMPLED_ROWS = 50_000
 """A relation with a fiftieth of the rows is then counted to within 3%."""
 _FEWEST_OF_A_RELATION = 256, 2048
@@ -43,6 +46,10 @@ class Shares(NamedTuple):
     def of_relation(self, name: str) -> float:
         return share_of_relation(self.of_graph, self.fewest, self.rows.get(name, 0))
 
+    def limits(self, names: Sequence[str]) -> I64:
+        """The highest fingerprint that is sampled, for each of these relations."""
+        return np.array([_highest(self.of_relation(name)) for name in names], np.int64)
+
 
 def _highest(share: float) -> int:
     return int(share * (1 << 63)) - 1
@@ -55,11 +62,21 @@ class Fingerprints(Frozen):
     @classmethod
     def of(cls, shares: Shares, sources: I64, targets: I64, relations: I32, names: Sequence[str]) -> Self:
         """The ends are hashes of keys, and the relations are positions among the names."""
-        fingerprints = hashes(derive("fingerprint"), 3 * sources + targets)
-        limits = np.array([_highest(shares.of_relation(name)) for name in names], np.int64)
-        rows = np.flatnonzero(fingerprints <= limits[relations])
+        fingerprints = hashes(_SEED, 3 * sources + targets)
+        rows = np.flatnonzero(fingerprints <= shares.limits(names)[relations])
+        return cls._by_relation(fingerprints[rows], relations[rows], names)
+
+    @classmethod
+    def of_arcs(cls, shares: Shares, arcs: ArcsByTail, key_hashes: I64, names: Sequence[str]) -> Self:
+        """Of those that leave their edges' sources."""
+        of_tails, limits = key_hashes[arcs.first_tail :], shares.limits(names)
+        found = _sample_arcs(arcs.bounds, arcs.heads, arcs.kinds, arcs.repeats, of_tails, key_hashes, limits)
+        return cls._by_relation(*found, names)
+
+    @classmethod
+    def _by_relation(cls, fingerprints: I64, relations: I32, names: Sequence[str]) -> Self:
         sampled = defaultdict[str, set[int]](set)
-        for code, fingerprint in zip(relations[rows].tolist(), fingerprints[rows].tolist(), strict=True):
+        for code, fingerprint in zip(relations.tolist(), fingerprints.tolist(), strict=True):
             sampled[names[code]].add(fingerprint)
         return cls(by_relation={name: sorted(some) for name, some in sampled.items()})
 
@@ -70,6 +87,21 @@ class Fingerprints(Frozen):
             for name, fingerprints in sample.by_relation.items():
                 by_relation[name].update(fingerprints)
         return cls(by_relation={name: sorted(some) for name, some in by_relation.items()})
+
+
+@kernel("Tuple((i8[::1], i4[::1]))(i8[::1], i4[::1], i4[::1], i4[::1], i8[::1], i8[::1], i8[::1])")
+def _sample_arcs(
+    bounds: I64, heads: I32, kinds: I32, repeats: I32, of_tails: I64, of_heads: I64, limits: I64
+) -> tuple[I64, I32]:
+    fingerprints, relations = np.empty(len(heads), np.int64), np.empty_like(heads)
+    found = 0
+    for tail in range(len(bounds) - 1):
+        for arc in range(np.uint64(bounds[tail]), np.uint64(bounds[tail + 1])):
+            fingerprint = mix(_SEED, 3 * of_tails[tail] + of_heads[np.uint32(heads[arc])])
+            if fingerprint <= limits[np.uint32(kinds[arc] >> 1)] and repeats[arc] and not kinds[arc] & 1:
+                fingerprints[found], relations[found] = fingerprint, kinds[arc] >> 1
+                found += 1
+    return fingerprints[:found], relations[:found]
 
 
 def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I64) -> int:
@@ -89,7 +121,10 @@ def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I
 
 
 def count_distinct(shares: Shares, samples: Iterable[Fingerprints]) -> DistinctEdges:
-    by_relation = Fingerprints.merged(samples).by_relation
+    """The samples may have more than these `shares`."""
+    found = Fingerprints.merged(samples).by_relation
+    limits = dict(zip(found, shares.limits(list(found)).tolist(), strict=True))
+    by_relation = {name: [each for each in some if each <= limits[name]] for name, some in found.items()}
     limit = _highest(shares.of_graph)
     descending = sorted((each for each in chain(*by_relation.values()) if each <= limit), reverse=True)
     return DistinctEdges(

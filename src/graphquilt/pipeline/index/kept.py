@@ -1,21 +1,48 @@
-"""Telling the shards of the kept edges, as `parse` does of the new ones."""
+"""Telling the shards of the kept edges, as `parse` does of the new ones, and while it does."""
+
+from collections import Counter
 
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32
-from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import group, take
 from graphquilt.method import handles
 from graphquilt.pipeline.common import locate
 from graphquilt.pipeline.index.directory import KeptSummaries
 from graphquilt.pipeline.index.distinct import Fingerprints, Shares
-from graphquilt.pipeline.index.labels import Labels
-from graphquilt.pipeline.index.roll import Identities, by_row, kept_arcs, kept_nodes
+from graphquilt.pipeline.index.labels import KeptLabels
+from graphquilt.pipeline.index.origins import matching
+from graphquilt.pipeline.index.reserve import Reserve
+from graphquilt.pipeline.index.roll import Identities, Tails, kept_arcs
 from graphquilt.pipeline.index.summaries import ArcsByTail, Summaries, summarize
 from graphquilt.pipeline.layout import layout
+from graphquilt.settings import Frozen
 
-_ARCS_AT_ONCE = 1 << 17
+_ARCS_AT_ONCE = 1 << 15
+
+
+class Stock(Frozen):
+    """What tonight keeps of the cache."""
+
+    origins: list[int]
+    rows: dict[str, int]
+    """How many edges those have, for each relation that the cache has a code for."""
+    reserve: Reserve
+
+
+@step("index", per="run")
+def take_stock(task: Task) -> Stock:
+    """Find the splits that stay, so that the survey need not wait for the new ones."""
+    last = KeptLabels.read(task)
+    splits = [last.splits[place] for place in matching(task).kept.values()]
+    rows = Counter[str]()
+    for split in splits:
+        rows.update({name: edges.count for name, edges in split.relations.items()})
+    return Stock(
+        origins=[split.origin.number for split in splits],
+        rows={name: rows[name] for name in last.relations},
+        reserve=Reserve.of(task),
+    )
 
 
 class Surveyed(Outputs):
@@ -24,43 +51,29 @@ class Surveyed(Outputs):
 
 
 @step("index", per="kept")
-def survey_kept(task: Task, identities: Shuffle[Identities], labels: Labels) -> Surveyed:
+def survey_kept(task: Task, identities: Shuffle[Identities], stock: Stock) -> Surveyed:
     """Sum up and sample the arcs of one part of the cache, but for those whose splits have gone."""
-    nodes = kept_nodes(task)
-    keys = by_row(task, nodes, identities.rows)
-    names = labels.last_relations
-    shares = Shares.of(task.spec, labels.rows)
+    tails = Tails.kept(task)
+    hashes = tails.by_row(identities.rows, identities.bounds[-1]).hashes
+    names = list(stock.rows)
+    # The new splits can only lower each relation's share, so this samples enough.
+    shares = Shares.of(task.spec, {name: rows for name, rows in stock.rows.items() if rows})
+    is_live = np.bincount(stock.origins, minlength=1).astype(np.int32)
     summed_up, fingerprints = [], []
     for first, arcs in kept_arcs(task).in_blocks(_ARCS_AT_ONCE):
-        arcs.repeats[:] *= labels.are_live(arcs.origins)
+        arcs.repeats[:] *= take(np.append(is_live, np.int32(0)), arcs.origins.clip(max=len(is_live)))
         by_tail = ArcsByTail(
             arcs.bounds, arcs.heads, arcs.kinds, arcs.logarithms, arcs.times, arcs.repeats, first
         )
-        found = summarize(by_tail, keys.hashes, names, task.spec.settings, labels.reserve)
+        found = summarize(by_tail, hashes, names, task.spec.settings, stock.reserve)
         summed_up.append(Summaries.concatenated([found]))  # The copy has no spare room.
-
-        edges = _edges_among(arcs.kinds, arcs.repeats)
-        ends = take(arcs.tails, edges) + np.int32(first), take(arcs.heads, edges)
-        sources, targets = (take(keys.hashes, end) for end in ends)
-        fingerprints.append(Fingerprints.of(shares, sources, targets, take(arcs.kinds, edges) >> 1, names))
+        fingerprints.append(Fingerprints.of_arcs(shares, by_tail, hashes, names))
 
     found = Summaries.concatenated(summed_up)
-    found.relations[:] = take(labels.kept_relations, found.relations)
-    shards, ranks = locate(handles.numbers(nodes.own), layout(task.spec).shards)
+    shards, ranks = locate(handles.numbers(tails.handles), layout(task.spec).shards)
     with_arcs = np.flatnonzero(found.relation_counts)
     order, bounds = group(shards[with_arcs], layout(task.spec).shards)
     return Surveyed(
         summaries=Shuffle(KeptSummaries(**vars(found), ranks=ranks).take(with_arcs[order]), bounds),
         fingerprints=Fingerprints.merged(fingerprints),
     )
-
-
-@kernel("i4[::1](i4[::1], i4[::1])")
-def _edges_among(kinds: I32, repeats: I32) -> I32:
-    """The positions of the arcs that leave their edges' sources, and stand for some row."""
-    edges = np.empty_like(kinds)
-    found = np.uint64(0)
-    for arc in range(len(kinds)):
-        edges[found] = arc
-        found += np.uint64((kinds[arc] & 1 == 0) & (repeats[arc] > 0))
-    return edges[:found]

@@ -144,6 +144,13 @@ class KeptLabels(Frozen):
     types: Sequence[str] = ()
     relations: Sequence[str] = ()
 
+    @classmethod
+    def read(cls, task: Task) -> "KeptLabels":
+        if not task.spec.cache:
+            return cls()
+        [section] = task.blobs.read_sections([(cache.left_for(task, "list_labels.kept"), 0)])
+        return cls.model_validate_json(bytes(section))
+
 
 class Listed(Outputs):
     labels: Labels
@@ -193,10 +200,7 @@ def _reach(spec: RunSpec, splits: Sequence[SplitFacts], starts: dict[str, int], 
 @step("index", per="run")
 def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
     """Merge the facts of the new splits with those of the splits that the cache has."""
-    last = KeptLabels()
-    if task.spec.cache:
-        [section] = task.blobs.read_sections([(cache.left_for(task, "list_labels.kept"), 0)])
-        last = KeptLabels.model_validate_json(bytes(section))
+    last = KeptLabels.read(task)
     kept = matching(task).kept
     others = iter(new)
     splits = [

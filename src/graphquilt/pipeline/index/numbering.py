@@ -19,7 +19,7 @@ from graphquilt.method import handles, landmarks, signatures, tuning
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import DAY, UNDATED, ages_of
 from graphquilt.method.stamps import Losses
-from graphquilt.pipeline.common import Nodes, Rows, ShardSize, Signed
+from graphquilt.pipeline.common import Nodes, ShardSize, Signed
 from graphquilt.pipeline.facts import SAME_END, Census, Hub, Survivors, largest_that_fit, short_name
 from graphquilt.pipeline.held import Mark, Marked, are_giants
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run, last_run
@@ -31,6 +31,7 @@ from graphquilt.pipeline.index.foresight import KnownEnds, NewRows, foreseen
 from graphquilt.pipeline.index.labels import LabelCodes, Labels
 from graphquilt.pipeline.index.parse import SplitKeys
 from graphquilt.pipeline.index.reserve import unseen_last_night
+from graphquilt.pipeline.index.roll import Rolls
 from graphquilt.pipeline.index.route import announce
 from graphquilt.pipeline.index.stamps import Erased
 from graphquilt.pipeline.index.summaries import HAS_NEW_TEST_EDGE, IS_SAMPLED
@@ -74,8 +75,8 @@ class Numbered(Outputs):
     """With local handles."""
     replies: Shuffle[Marked]
     """For each split, the same of each key that it sent."""
-    renumbered: Rows
-    """Tonight's rank, or -1, for each rank in the cache."""
+    renumbered: Shuffle[Marked]
+    """The same for the roll of each part of the cache. A node that has gone has no live arc, and is zero."""
     mentions: Cached[Mentions]
     announced: Shuffle[Marked]
     counts: NodeCounts
@@ -88,6 +89,7 @@ def number(
     sent: Shuffle[SplitKeys],
     kept: Shuffle[KeptSummaries] | None,
     losses: Shuffle[Losses],
+    rolls: Rolls | None,
     labels: Labels,
     codes: LabelCodes,
 ) -> Numbered:
@@ -141,6 +143,8 @@ def number(
     }
     is_new = (history.partitions < 0) | history.awakened
     marked = Marked.of(task.spec, local, history.partitions, flags)
+    nobody = Marked(np.zeros(1, np.int64), np.zeros(1, np.int32))
+    tonight = Marked.concatenated([marked, nobody]).take(ranks[found.of_kept])
     return Numbered(
         keys=keys,
         nodes=Nodes(handles.in_shard(local, task.index, shards)),
@@ -155,7 +159,7 @@ def number(
         catalogues=Catalogues.of_shard(keys.types, by_relation, labels),
         marked=marked,
         replies=Shuffle(marked.take(take(ranks, found.of_sent)), sent.bounds),
-        renumbered=Rows(ranks[found.of_kept]),
+        renumbered=rolls.answer(tonight) if rolls else Shuffle(Marked.empty(), np.zeros(2, np.int64)),
         mentions=replace(found.mentions, nodes=take(ranks, found.mentions.nodes)),
         announced=announce(task, marked),
         counts=_count(task, keys.types, by_relation, labels, changes, survey, is_new, erased),

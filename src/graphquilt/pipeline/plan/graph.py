@@ -18,11 +18,11 @@ from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.collect import Collected, collect, forward
 from graphquilt.pipeline.index.dated import Compared, compare_days, merge_days
 from graphquilt.pipeline.index.foresight import find_ends
-from graphquilt.pipeline.index.kept import survey_kept
+from graphquilt.pipeline.index.kept import survey_kept, take_stock
 from graphquilt.pipeline.index.labels import Labels, Listed, list_labels
 from graphquilt.pipeline.index.numbering import NodeCounts, Numbered, census, number
 from graphquilt.pipeline.index.parse import parse
-from graphquilt.pipeline.index.roll import call_roll, identify, renumber_kept
+from graphquilt.pipeline.index.roll import identify
 from graphquilt.pipeline.index.route import route
 from graphquilt.pipeline.index.stamps import Checked, check_stamps
 from graphquilt.pipeline.pack.neighbours import Addressed, Found, address, find_neighbours
@@ -86,19 +86,20 @@ def partition(spec: RunSpec) -> Partitioned:
 def _index(spec: RunSpec) -> tuple[Listed, Numbered, Checked, Compared | None, Census, Collected]:
     """The new splits are read, and the cache has the edges of the others. Without it, every split is new."""
     parsed = parse()
-    roll = call_roll() if spec.cache else None
+    identified = identify() if spec.cache else None
+    kept = survey_kept(identities=identified.identities, stock=take_stock()) if identified else None
     listed = list_labels(new=every(parsed.labels))
     labels = listed.labels
-    kept = survey_kept(identities=identify(roll=roll), labels=labels) if roll else None
     checked = check_stamps(new=parsed.stamps)
     numbered = number(
         sent=parsed.keys,
         kept=kept.summaries if kept else None,
         losses=checked.losses,
+        rolls=identified.rolls if identified else None,
         labels=labels,
         codes=listed.codes,
     )
-    renumbered = renumber_kept(roll=roll, ranks=numbered.renumbered, marked=numbered.marked) if roll else None
+    renumbered = numbered.renumbered if kept else None
     routed = route(edges=parsed.edges, replies=numbered.replies, own=parsed.labels, labels=labels)
     forwarded = forward(renumbered=renumbered, labels=labels) if renumbered else None
     compared = ends = None
@@ -109,6 +110,14 @@ def _index(spec: RunSpec) -> tuple[Listed, Numbered, Checked, Compared | None, C
         ends = joined(
             find_ends(rows=compared.new_rows, keys=numbered.keys, history=numbered.history, labels=labels)
         )
+    # It comes before the census, so that it need not wait for that to approve the plan.
+    held = collect.for_each(holder(spec))(
+        announced=numbered.announced,
+        routed=routed.arcs,
+        forwarded=forwarded,
+        renumbered=renumbered if keeps_holders(spec) else None,
+        labels=labels,
+    )
     counts = census(
         labels=labels,
         counts=total(numbered.counts),
@@ -119,13 +128,6 @@ def _index(spec: RunSpec) -> tuple[Listed, Numbered, Checked, Compared | None, C
         their_ends=ends,
         new_edges=every(routed.fingerprints),
         kept_edges=every(kept.fingerprints) if kept else (),
-    )
-    held = collect.for_each(holder(spec))(
-        announced=numbered.announced,
-        routed=routed.arcs,
-        forwarded=forwarded,
-        renumbered=renumbered if keeps_holders(spec) else None,
-        labels=labels,
     )
     return listed, numbered, checked, compared, counts, held
 
