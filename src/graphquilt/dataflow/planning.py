@@ -169,6 +169,12 @@ class StepFunction(Generic[P, R]):
         divided.per = per
         return divided
 
+    def stashing(self) -> Self:
+        """The same step, `stashed`."""
+        stashed = copy(self)
+        stashed.stashed = True
+        return stashed
+
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         arguments = self._signature.bind(*args, **kwargs).arguments
         call = StepCall(step=self, arguments=arguments, name=self.function.__name__)

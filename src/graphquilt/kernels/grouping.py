@@ -109,6 +109,12 @@ def scatter(values: Values, positions: I32) -> Values:
     return cast(Values, scattered)
 
 
+def joined(*parts: Values) -> Values:
+    """End to end. If only one has any values, it is not copied."""
+    filled = [part for part in parts if len(part)]
+    return filled[0] if len(filled) == 1 else cast(Values, np.concatenate(parts))
+
+
 def inverse(order: I32 | I64) -> I32:
     """The inverse of a permutation, which says where each row went."""
     return scatter(np.arange(len(order), dtype=np.int32), np.require(order, np.int32, ["C", "W"]))

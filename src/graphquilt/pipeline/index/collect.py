@@ -11,7 +11,7 @@ import numpy as np
 from graphquilt.dataflow import Cached, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Mask, schema
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import group, take
+from graphquilt.kernels.grouping import group, joined, take
 from graphquilt.method import handles, ordering
 from graphquilt.pipeline.held import (
     ArcValues,
@@ -106,7 +106,7 @@ def collect(
         stays[sliced] &= of_sliced == task.index
 
     def of_sent(column: str, *others: Any) -> Any:
-        return _joined(*(each.pop(column) for each in sent), *others)
+        return joined(*(each.pop(column) for each in sent), *others)
 
     tails = of_sent("tail_ranks") * np.int64(shards) + of_sent("tail_shards") << handles.NUMBER_SHIFT
     tails = number_rows(own.handles, tails, shards)[1]
@@ -118,7 +118,7 @@ def collect(
 
     # A kept arc is out of order if its head has moved in or out, or has become a landmark or ceased to be.
     strays, their_tails = ordering.take_out_strays(kept.bounds, kept.heads, stays, new_rows)
-    tails, heads = _joined(tails, their_tails), _joined(heads, new_rows[kept.heads[strays]])
+    tails, heads = joined(tails, their_tails), joined(heads, new_rows[kept.heads[strays]])
     added = ArcValues(*(of_sent(name, take(getattr(kept, name), strays)) for name in _VALUES))
     order, lengths, heads = ordering.in_order(
         tails, heads, added.kinds, added.times, added.logarithms, len(own.marks)
@@ -131,14 +131,8 @@ def collect(
             stays,
             new_rows,
         )
-    columns = {name: take(_joined(kept.pop(name), added.pop(name)), order) for name in _VALUES}
+    columns = {name: take(joined(kept.pop(name), added.pop(name)), order) for name in _VALUES}
     return Collected(nodes, RawArcs(**columns, lengths=lengths, heads=heads), *call_roll(task, nodes))
-
-
-def _joined(*parts: Any) -> Any:
-    """A fresh night has only one that is not empty, which is not copied."""
-    filled = [part for part in parts if len(part)]
-    return filled[0] if len(filled) == 1 else np.concatenate(parts)
 
 
 @kernel("b1[::1](i8[::1], i4[::1], b1[::1], i8)")

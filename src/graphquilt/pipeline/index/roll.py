@@ -64,7 +64,7 @@ class Identified(Outputs):
     rolls: Rolls
 
 
-@step("index", per="shard")
+@step("index", per="shard", stashed=True)
 def identify(task: Task) -> Identified:
     """Tell each part who its nodes are."""
     assert task.spec.cache is not None

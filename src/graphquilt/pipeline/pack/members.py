@@ -4,8 +4,8 @@ import numpy as np
 
 from graphquilt.dataflow import Task
 from graphquilt.kernels.columns import I64
-from graphquilt.kernels.grouping import bounds_of, group
-from graphquilt.method.arcs import Arcs
+from graphquilt.kernels.grouping import bounds_of, group, joined, take
+from graphquilt.method.arcs import Arcs, count_arcs_in
 from graphquilt.pipeline.common import Adjacency, Owners
 from graphquilt.pipeline.cut.assignment import Members
 from graphquilt.pipeline.held import HeldNodes
@@ -21,13 +21,22 @@ def joined_members(
     The members come first and then their other neighbours, both in order of shard and rank.
     """
     shards = layout(task.spec).shards
-    if held and adjacency and owners:
-        staying = np.flatnonzero(owners.partitions == task.index)
-        sent = Members.concatenated(
-            [sent, Members.of(held.handles, adjacency.arcs, staying.astype(np.int32))]
-        )
-    own, rows = number_rows(sent.handles[:0], sent.handles, shards)
-    nodes, heads = number_rows(own, sent.head_handles, shards)
-    order, bounds = group(rows, len(own))
-    arcs = Arcs(bounds_of(sent.lengths), heads, sent.weights).of_nodes(order)
+    rows, arcs = held.handles if held else sent.handles[:0], (adjacency or Adjacency.empty()).arcs
+    stays = owners.partitions == task.index if owners else np.empty(0, np.bool_)
+    leaving = arcs.of_nodes(np.flatnonzero(~stays).astype(np.int32))
+    is_head = count_arcs_in(arcs.heads, len(rows)) > count_arcs_in(leaving.heads, len(rows))
+
+    # The arcs that stay are numbered by their rows, which are far fewer.
+    own, members = number_rows(rows[:0], np.append(sent.handles, rows[: len(stays)][stays]), shards)
+    nodes, heads = number_rows(own, joined(sent.pop("head_handles"), rows[is_head]), shards)
+    new_rows = np.zeros(len(rows), np.int32)
+    heads, new_rows[is_head] = np.split(heads, [len(sent.weights)])
+    both = Arcs(
+        bounds_of(np.append(sent.lengths, arcs.counts())),
+        joined(heads, take(new_rows, arcs.heads)),
+        joined(sent.weights, arcs.weights),
+    )
+    order, bounds = group(members, len(own))
+    chosen = np.flatnonzero(np.append(np.ones(len(sent.lengths), np.bool_), stays)).astype(np.int32)
+    arcs = both.of_nodes(chosen[order])
     return nodes, arcs._replace(bounds=arcs.bounds[bounds])  # This joins the slices of a giant.

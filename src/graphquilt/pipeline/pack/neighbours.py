@@ -50,7 +50,7 @@ class Found(Outputs):
     """In the order of their rows here."""
 
 
-@step("pack", per="partition")
+@step("pack", per="partition", stashed=True)
 def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Addresses], news: Shuffle[News]) -> Found:
     """Group the partition's outside neighbours by owner.
 

@@ -151,7 +151,8 @@ def _keep_cut(
         prices=prices,
     )
     noted = note_owners(own=numbered.marked, told=assigned.told, history=numbered.history)
-    packed = pack(
+    # Its inputs are on its own machine. The stash ends there, so that a full disk can do without the cache.
+    packed = pack.stashing()(
         sent=assigned.members,
         frame=frame.vectors,
         offered=frame.nodes,
