@@ -46,26 +46,31 @@ def landmarks_of_a_shard(spec: RunSpec) -> int:
     return quota(spec.snapshot.node_rows // layout(spec).shards, layout(spec).shards)
 
 
-def made_up_links(task: Task) -> Linked:
+def made_up(task: Task) -> tuple[Result, Result]:
+    """The results of `recall` and of `link`."""
     shards, count = layout(task.spec).shards, landmarks_of_a_shard(task.spec)
     own, random = np.arange(count) * shards + task.index, np.random.default_rng(task.index)
     tails = own.repeat(LINKS)
     near = tails // COMMUNITY * COMMUNITY + random.integers(COMMUNITY, size=len(tails))
     heads = np.where(random.random(len(tails)) < INSIDE, near, random.integers(2**62, size=len(tails)))
     links = handles_of(heads % (count * shards)) << 8 | random.integers(1, 16, len(tails))
-    columns = (
-        Links(links.reshape(-1, LINKS)),
-        Nodes(handles_of(own)),
-        Vectors(np.empty((0, WIDTH_8), np.uint8)),
-    )
-    return Linked(*(Lookup.write(task, rows) for rows in columns))
+    columns = Links(links.reshape(-1, LINKS)), Vectors(np.empty((0, WIDTH_8), np.uint8))
+    [offered] = Lookup.write(task, Nodes(handles_of(own))).parts
+    linked = Linked(*(Lookup.write(task, rows) for rows in columns))
+    return Result(blobs={"offered": offered}), outputs.store(task, linked)
 
 
 def no_counts(task: Task) -> Result:
     """`fit_planes` is given the counts of the nodes, but needs them only on a continued night."""
     changes = Changes(**dict.fromkeys(Changes.model_fields, 0))
     counts = NodeCounts(
-        by_type_code=[], connected={}, at_hubs={}, survivors={}, changes=changes, arcs_of_new_nodes=0
+        by_type_code=[],
+        connected={},
+        at_hubs={},
+        survivors={},
+        changes=changes,
+        arcs_of_new_nodes=0,
+        shards_with_erasures=0,
     )
     return Result(blobs={"counts": outputs.store(task, counts).blobs["result"]})
 
@@ -102,7 +107,7 @@ def main() -> None:
         done.results = {name: [Result()] for name, step in done.steps.items() if step.stage == "index"}
         tasks = (Task(spec, shard, done.blobs, done.space, {}, {}) for shard in range(layout(spec).shards))
         done.results["number"] = [no_counts(Task(spec, 0, done.blobs, done.space, {}, {}))]
-        done.results["link"] = [outputs.store(task, made_up_links(task)) for task in tasks]
+        done.results["recall"], done.results["link"] = map(list, zip(*map(made_up, tasks), strict=True))
         done.finish(until=steps[-1])
         print_table([
             {
@@ -113,6 +118,6 @@ def main() -> None:
                 "written MB": written(done.results[step]) >> 20,
                 "peak GiB": round(max(done.peaks[step]) / 2**30, 2),
             }
-            for step in steps[1:]
+            for step in steps[2:]
         ])  # fmt: skip
         print(f"strays: {strays(done, steps[-1]):.3f}")

@@ -63,7 +63,7 @@ def loose_nodes(done: Run):
 
 def trained_degrees(done: Run):
     """Of a run with one shard."""
-    name, nodes = names(done), done.output("number", 0, "nodes").handles
+    name, nodes = names(done), done.output("number", 0, "marked").handles
     seen = zip(handles.numbers(nodes).tolist(), handles.degrees(nodes).tolist(), strict=True)
     return {name[number]: degree for number, degree in seen}
 

@@ -127,7 +127,7 @@ class Identity(NamedTuple):
     """It is empty if a file has no checksum."""
     window: Window
     excerpts: tuple[int, ...] = ()
-    """A hash of each. They stay the same when a new file joins the split."""
+    """Only the snapshots of version 0.5 have any."""
 
 
 IDENTITIES = TypeAdapter(list[Identity])
@@ -144,12 +144,8 @@ class Split(Frozen):
         apart = {"settings": {"since", "until"}, "file": {"extents"}}
         text = self.model_dump_json(exclude={"excerpts": {"__all__": apart}, "of_its_table": True})
         is_pinned = all(excerpt.file.checksum for excerpt in self.excerpts)
-        texts = (excerpt.model_dump_json(exclude=apart).encode() for excerpt in self.excerpts)
-        return Identity(
-            xxhash.xxh3_128_hexdigest(text.encode()) * is_pinned,
-            Window.of(self.excerpts[0].settings),
-            tuple(map(xxhash.xxh3_64_intdigest, texts)),
-        )
+        digest = xxhash.xxh3_128_hexdigest(text.encode()) * is_pinned
+        return Identity(digest, Window.of(self.excerpts[0].settings))
 
 
 def listed_split(blobs: Blobs, snapshot: Snapshot, index: int) -> Split:

@@ -5,12 +5,9 @@ They are taken before any training, because no later step may read the previous 
 
 import numpy as np
 
-from graphquilt.dataflow import Task
 from graphquilt.kernels.columns import I64, Columns, Mask
 from graphquilt.kernels.quantization import Codes8
-from graphquilt.method import tuning
-from graphquilt.pipeline.history import NEW, History, last_codes
-from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.history import NEW, History
 
 
 class Returning(Columns):
@@ -31,21 +28,5 @@ def can_drift(history: History, has_edges: Mask) -> Mask:
     return np.asarray(are_returning(history, has_edges) & ~history.was_idle)
 
 
-def sample_of_all(task: Task, history: History, has_edges: Mask) -> Returning:
-    """The shard's share of one fair sample of the whole graph, if tonight's vectors are to be turned back."""
-    ranks = np.flatnonzero(can_drift(history, has_edges))
-    if not task.spec.is_turned:
-        ranks = ranks[:0]
-    share = -(-tuning.NODES_TO_TURN_BACK_BY // layout(task.spec).shards)
-    return with_codes(task, history, evenly(ranks, share))
-
-
 def evenly(ranks: I64, most: int) -> I64:
     return ranks[:: len(ranks) // most + 1]
-
-
-def with_codes(task: Task, history: History, ranks: I64) -> Returning:
-    return Returning(
-        numbers=ranks * layout(task.spec).shards + task.index,
-        codes=last_codes(task, history.tables[ranks], history.rows[ranks]),
-    )

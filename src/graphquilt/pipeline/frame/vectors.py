@@ -30,8 +30,7 @@ from graphquilt.pipeline.common import (
     locate_landmarks,
     look_up,
 )
-from graphquilt.pipeline.graph_sample import offer
-from graphquilt.pipeline.history import NEW, History, last_codes
+from graphquilt.pipeline.history import History
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import USUAL_ALIGNMENT_LIMIT
 
@@ -70,28 +69,22 @@ class LastNight(Columns):
 
 class Linked(Outputs):
     links: Lookup[Links]
-    nodes: Lookup[Nodes]
-    """Each shard's landmarks, and after them a random sample of its other nodes."""
     last_night: Lookup[LastNight]
     """Of the landmarks. It is empty unless the run continues another."""
 
 
 @step("frame", per="shard")
-def link(task: Task, pairs: Shuffle[Cooccurrences], own: Nodes, history: History, size: ShardSize) -> Linked:
+def link(
+    task: Task, pairs: Shuffle[Cooccurrences], before: Lookup[FrameVectors], history: History, size: ShardSize
+) -> Linked:
     """Link each of the shard's landmarks to the landmarks that it occurs with most often."""
     seen = pairs.rows
     links = landmarks.strongest_links(
         ranks=seen.ranks, others=seen.other_handles, counts=seen.counts, landmarks=size.landmarks
     )
-    returning = slice(size.landmarks if task.spec.continues else 0)
-    # A landmark must not get the edges that it has lost, or reserved ones, from its place in the frame.
-    rows = np.where(history.shrunken | history.was_idle, np.int32(NEW), history.rows)
-    last_night = last_codes(task, history.tables[returning], rows[returning])
-    return Linked(
-        links=Lookup.write(task, Links(links)),
-        nodes=offer(task, own, size),
-        last_night=Lookup.write(task, LastNight(last_night, history.changed[returning].astype(np.int32))),
-    )
+    codes = before.read().codes
+    last_night = LastNight(codes, history.changed[: len(codes)].astype(np.int32))
+    return Linked(Lookup.write(task, Links(links)), Lookup.write(task, last_night))
 
 
 class Piece(Graph):

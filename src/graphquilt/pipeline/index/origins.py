@@ -23,7 +23,6 @@ class Origin(NamedTuple):
     number: int
     identity: str
     window: Window
-    excerpts: tuple[int, ...]
     times: Span | None
     """Of all its rows, within the window or not."""
 

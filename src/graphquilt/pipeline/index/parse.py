@@ -156,7 +156,9 @@ def _read(task: Task, listed: Split, origin: int) -> _Read:
     weights, lifts = lifted(given)
     sums = moments(relations, weights, len(relation_names), lifts)
     facts = SplitFacts(
-        origin=Origin(origin, *identity, times=Span.around(rows.times for rows in split)),
+        origin=Origin(
+            origin, identity.digest, identity.window, times=Span.around(rows.times for rows in split)
+        ),
         tally=tally,
         types=types,
         relations=dict(zip(relation_names, sums, strict=True)),

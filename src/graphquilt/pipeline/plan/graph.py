@@ -1,26 +1,29 @@
 """The steps that turn tonight's rows into partitions: the index, the frame, the cut and the pack."""
 
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from graphquilt.dataflow import Lookup, every, joined, own, total
 from graphquilt.dataflow.planning import Per
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import tuning
-from graphquilt.pipeline.common import FrameVectors, Owners
-from graphquilt.pipeline.cut.assignment import Noted, assign, note_owners
+from graphquilt.pipeline.common import FrameVectors, Nodes, Owners
+from graphquilt.pipeline.cut.assignment import Assigned, Noted, assign, note_owners
 from graphquilt.pipeline.cut.votes import Voted, first_vote, last_vote, price, revise, vote, weigh
 from graphquilt.pipeline.facts import Census
-from graphquilt.pipeline.frame.continued import keep_frame
+from graphquilt.pipeline.frame.recall import Recalled, recall
 from graphquilt.pipeline.frame.seeds import apply_planes, fit_planes, settle_seeds, vote_on_seeds
 from graphquilt.pipeline.frame.vectors import Linked, Round, blur, diffuse, link, settle, start_piece
 from graphquilt.pipeline.held import keeps_holders
-from graphquilt.pipeline.history import Night
+from graphquilt.pipeline.index.approval import approve
+from graphquilt.pipeline.index.census import census
 from graphquilt.pipeline.index.collect import Collected, collect, forward
 from graphquilt.pipeline.index.dated import Compared, compare_days, merge_days
 from graphquilt.pipeline.index.foresight import find_ends
 from graphquilt.pipeline.index.kept import survey_kept, take_stock
 from graphquilt.pipeline.index.labels import Labels, Listed, list_labels
-from graphquilt.pipeline.index.numbering import NodeCounts, Numbered, census, number
+from graphquilt.pipeline.index.numbering import NodeCounts, Numbered, number
 from graphquilt.pipeline.index.parse import parse
 from graphquilt.pipeline.index.roll import identify
 from graphquilt.pipeline.index.route import route
@@ -39,6 +42,7 @@ class Partitioned(NamedTuple):
     compared: Compared | None
     census: Census
     held: Collected
+    recalled: Recalled
     owners: Owners
     noted: Noted
     packed: Packed
@@ -50,11 +54,32 @@ class Partitioned(NamedTuple):
 
 def partition(spec: RunSpec) -> Partitioned:
     # Index: give every node a number, and bring its edges to its holder.
-    listed, numbered, checked, compared, counts, held = _index(spec)
+    listed, numbered, checked, compared, held, take_census = _index(spec)
+    recalled = recall(
+        own=numbered.marked, signed=numbered.signed, history=numbered.history, size=numbered.size
+    )
 
     # Cut and pack: give every node to one partition, with its arcs and all that is to be published of it.
-    cut = _keep_cut if spec.keeps_cut else _cut_anew
-    packed, owners, noted = cut(spec, numbered, held, listed.labels, listed.night)
+    if spec.keeps_cut:
+        revised = revise(nodes=held.nodes, raw=held.arcs, labels=listed.labels, night=listed.night)
+        prices = price(sample=joined(revised.sample))
+        assigned = assign.for_each("partition")(held.nodes, revised.adjacency, revised.bids, prices)
+        counts = take_census()  # All that follows waits for it.
+        # Its inputs are no stashes in turn, so that a full disk can do without the kept arcs.
+        packed = pack.stashing()(
+            sent=assigned.members,
+            frame=recalled.frame,
+            offered=recalled.offered,
+            links=None,
+            sizes=every(numbered.size),
+            held=held.nodes,
+            adjacency=revised.adjacency,
+            owners=assigned.owners,
+        )
+    else:
+        counts = take_census()
+        assigned, packed = _cut_anew(spec, numbered, held, recalled, listed.labels)
+    noted = note_owners(own=numbered.marked, told=assigned.told, history=numbered.history)
     addresses = address(owners=noted.owners, sent=packed.enquiries, news=noted.news)
     neighbours = find_neighbours(enquired=packed.enquired, answers=addresses.answers, news=addresses.news)
     introduced = introduce(
@@ -73,7 +98,8 @@ def partition(spec: RunSpec) -> Partitioned:
         compared,
         counts,
         held,
-        owners,
+        recalled,
+        assigned.owners,
         noted,
         packed,
         addresses,
@@ -83,7 +109,9 @@ def partition(spec: RunSpec) -> Partitioned:
     )
 
 
-def _index(spec: RunSpec) -> tuple[Listed, Numbered, Checked, Compared | None, Census, Collected]:
+def _index(
+    spec: RunSpec,
+) -> tuple[Listed, Numbered, Checked, Compared | None, Collected, Callable[[], Census]]:
     """The new splits are read, and the cache has the edges of the others. Without it, every split is new."""
     parsed = parse()
     identified = identify() if spec.cache else None
@@ -110,7 +138,7 @@ def _index(spec: RunSpec) -> tuple[Listed, Numbered, Checked, Compared | None, C
         ends = joined(
             find_ends(rows=compared.new_rows, keys=numbered.keys, history=numbered.history, labels=labels)
         )
-    # It comes before the census, so that it need not wait for that to approve the plan.
+    approved = approve(labels=labels, counts=total(numbered.counts))
     held = collect.for_each(holder(spec))(
         announced=numbered.announced,
         routed=routed.arcs,
@@ -118,7 +146,9 @@ def _index(spec: RunSpec) -> tuple[Listed, Numbered, Checked, Compared | None, C
         renumbered=renumbered if keeps_holders(spec) else None,
         labels=labels,
     )
-    counts = census(
+    take_census = partial(
+        census,
+        approved,
         labels=labels,
         counts=total(numbered.counts),
         tonight=joined(numbered.imprints),
@@ -129,45 +159,16 @@ def _index(spec: RunSpec) -> tuple[Listed, Numbered, Checked, Compared | None, C
         new_edges=every(routed.fingerprints),
         kept_edges=every(kept.fingerprints) if kept else (),
     )
-    return listed, numbered, checked, compared, counts, held
+    return listed, numbered, checked, compared, held, take_census
 
 
 def holder(spec: RunSpec) -> Per:
     return "partition" if spec.keeps_cut else "shard"
 
 
-def _keep_cut(
-    spec: RunSpec, numbered: Numbered, held: Collected, labels: Labels, night: Night
-) -> tuple[Packed, Owners, Noted]:
-    """Each partition has its nodes of last night, and sends away those that vote for another."""
-    sizes = every(numbered.size)
-    revised = revise(nodes=held.nodes, raw=held.arcs, labels=labels, night=night)
-    frame = keep_frame(own=numbered.nodes, history=numbered.history, size=numbered.size)
-    prices = price(sample=joined(revised.sample))
-    assigned = assign.for_each("partition")(
-        nodes=held.nodes,
-        adjacency=revised.adjacency,
-        bids=revised.bids,
-        prices=prices,
-    )
-    noted = note_owners(own=numbered.marked, told=assigned.told, history=numbered.history)
-    # Its inputs are on its own machine. The stash ends there, so that a full disk can do without the cache.
-    packed = pack.stashing()(
-        sent=assigned.members,
-        frame=frame.vectors,
-        offered=frame.nodes,
-        links=None,
-        sizes=sizes,
-        held=held.nodes,
-        adjacency=revised.adjacency,
-        owners=assigned.owners,
-    )
-    return packed, assigned.owners, noted
-
-
 def _cut_anew(
-    spec: RunSpec, numbered: Numbered, held: Collected, labels: Labels, _: Night
-) -> tuple[Packed, Owners, Noted]:
+    spec: RunSpec, numbered: Numbered, held: Collected, recalled: Recalled, labels: Labels
+) -> tuple[Assigned, Packed]:
     sizes = every(numbered.size)
     weighed = weigh(nodes=held.nodes, raw=held.arcs, labels=labels, sizes=sizes)
     adjacency = weighed.adjacency
@@ -175,9 +176,9 @@ def _cut_anew(
 
     # Frame: embed the landmarks. Their vectors are the space into which every partition is rotated.
     linked = link(
-        pairs=weighed.cooccurrences, own=numbered.nodes, history=numbered.history, size=numbered.size
+        pairs=weighed.cooccurrences, before=own(recalled.frame), history=numbered.history, size=numbered.size
     )
-    frame = _embed_landmarks(spec, linked, counts=total(numbered.counts))
+    frame = _embed_landmarks(spec, linked, recalled.offered, counts=total(numbered.counts))
 
     # Cut: give every node to one partition.
     first = first_vote(
@@ -204,11 +205,10 @@ def _cut_anew(
     )
     prices = price(sample=joined(last.sample))
     assigned = assign(nodes=held.nodes, adjacency=adjacency, bids=last.bids, prices=prices)
-    noted = note_owners(own=numbered.marked, told=assigned.told, history=numbered.history)
     packed = pack(
-        sent=assigned.members, frame=frame.vectors, offered=linked.nodes, links=linked.links, sizes=sizes
+        sent=assigned.members, frame=frame.vectors, offered=recalled.offered, links=linked.links, sizes=sizes
     )
-    return packed, assigned.owners, noted
+    return assigned, packed
 
 
 class _Frame(NamedTuple):
@@ -219,8 +219,8 @@ class _Frame(NamedTuple):
     """The partition in which each landmark starts."""
 
 
-def _embed_landmarks(spec: RunSpec, linked: Linked, counts: NodeCounts) -> _Frame:
-    started = start_piece(links=linked.links, offered=linked.nodes, last_night=linked.last_night)
+def _embed_landmarks(spec: RunSpec, linked: Linked, offered: Lookup[Nodes], counts: NodeCounts) -> _Frame:
+    started = start_piece(links=linked.links, offered=offered, last_night=linked.last_night)
     piece = started.piece
     frame: Round = started
     if spec.continues:

@@ -55,7 +55,7 @@ class Examined(NamedTuple):
 def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedded) -> Examined:
     """Fit the bias on some of the held-out edges, and measure the recall of the others."""
     labels, night = graph.listed.labels, graph.listed.night
-    numbered, addresses = graph.numbered, graph.addresses
+    addresses = graph.addresses
     finished, proposals = embedded.finished, embedded.proposals
 
     aside, chosen, described = exams
@@ -68,7 +68,7 @@ def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedd
         ends=joined(described.ends),
         totals=joined(described.totals),
         earlier=joined(aside.latest_before),
-        last_night=joined(numbered.for_forecast),
+        last_night=joined(graph.recalled.for_forecast),
         addresses=addresses.own,
         finished=finished,
         labels=labels,
@@ -105,7 +105,9 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
 
     turn = None
     if spec.is_turned:
-        turn = turn_back(returning=joined(numbered.for_turning), addresses=addresses.own, finished=finished)
+        turn = turn_back(
+            returning=joined(graph.recalled.for_turning), addresses=addresses.own, finished=finished
+        )
     judges = choose_judges(
         volunteers=joined(numbered.volunteers),
         catalogues=joined(numbered.catalogues),

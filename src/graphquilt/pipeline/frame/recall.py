@@ -1,0 +1,54 @@
+"""What a shard needs of last night's vectors. It reads them together, since each read visits every part."""
+
+import numpy as np
+
+from graphquilt.dataflow import Lookup, Outputs, Task, step
+from graphquilt.kernels import quantization
+from graphquilt.method import handles, signatures, tuning
+from graphquilt.method.landmarks import seals_of
+from graphquilt.pipeline.common import FrameVectors, Nodes, ShardSize, Signed
+from graphquilt.pipeline.graph_sample import offer
+from graphquilt.pipeline.held import Mark, Marked
+from graphquilt.pipeline.history import NEW, History, last_codes
+from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.returning import Returning, can_drift, evenly
+
+
+class Recalled(Outputs):
+    offered: Lookup[Nodes]
+    """The shard's landmarks, and after them a random sample of its other nodes."""
+    frame: Lookup[FrameVectors]
+    """If the run continues another, last night's vectors of the landmarks. A kept cut needs no other frame.
+
+    They are zero for a landmark of which last night says nothing. It is then trained like any new node.
+    """
+    for_turning: Returning
+    """The shard's share of one fair sample of the whole graph, if tonight's vectors are to be turned back."""
+    for_forecast: Returning
+    """The drawn nodes, as they were before their newest edges. It is empty in a fresh run."""
+
+
+@step("frame", per="shard")
+def recall(task: Task, own: Marked, signed: Signed, history: History, size: ShardSize) -> Recalled:
+    """Lay out last night's vectors of the shard's landmarks and samples by tonight's numbers."""
+    spec, shards = task.spec, layout(task.spec).shards
+    nodes = handles.in_shard(own.handles, task.index, shards)
+    landmarks = np.arange(size.landmarks * spec.continues)
+    is_trained = ~signatures.are_untrained(signed.signatures)
+    turning = np.flatnonzero(can_drift(history, is_trained) & spec.is_turned)
+    turning = evenly(turning, -(-tuning.NODES_TO_TURN_BACK_BY // shards))
+    drawn = np.flatnonzero(own.has(Mark.DRAWN) & spec.continues)
+
+    ranks = np.concatenate([landmarks, turning, drawn])
+    rows = history.rows[ranks]
+    # A landmark must not get the edges that it has lost, or reserved ones, from its place in the frame.
+    is_misleading = (history.displaced if spec.keeps_cut else history.shrunken) | history.was_idle
+    rows[landmarks[is_misleading[landmarks]]] = NEW
+    codes = last_codes(task, history.tables[ranks], rows)
+    frame, of_turning, of_drawn = np.split(codes, np.cumsum([len(landmarks), len(turning)]))
+    return Recalled(
+        offered=offer(task, Nodes(nodes), size),
+        frame=Lookup.write(task, FrameVectors(frame, seals_of(nodes[landmarks], quantization.decode(frame)))),
+        for_turning=Returning(handles.numbers(nodes[turning]), of_turning),
+        for_forecast=Returning(handles.numbers(nodes[drawn]), of_drawn),
+    )
