@@ -11,6 +11,7 @@ import numpy as np
 from graphquilt.dataflow import Outputs, Shuffle, Task, cache, step
 from graphquilt.dataflow.transport import Runs, read_columns, read_shuffle
 from graphquilt.kernels.columns import I32, I64, Columns
+from graphquilt.kernels.grouping import joined
 from graphquilt.kernels.keys import Keys
 from graphquilt.pipeline.held import HeldNodes, Marked, RawArcs
 from graphquilt.pipeline.index.origins import KEPT_ARCS, Origins
@@ -32,7 +33,8 @@ class Tails(Marked):
 
     def by_row(self, answers: T, count: int) -> T:
         """So many answers to the part's roll, in the order of its rows."""
-        return answers.take(np.append(self.places, np.delete(np.arange(count), self.places)))
+        others: I32 = np.delete(np.arange(count, dtype=np.int32), self.places)
+        return answers.take(joined(self.places, others))
 
 
 def call_roll(task: Task, nodes: HeldNodes) -> tuple[Shuffle[Wanted], Tails]:

@@ -95,8 +95,13 @@ def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedd
 
 def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Examined) -> Concluded:
     """Each partition writes its vectors, each shard says where they are, and a manifest names it all."""
-    listed, numbered, checked, compared, counts, _, _, noted, packed, addresses, _, introduced, last_night = (
-        graph
+    listed, numbered, checked, compared, counts = graph[:5]
+    noted, packed, addresses, introduced, last_night = (
+        graph.noted,
+        graph.packed,
+        graph.addresses,
+        graph.introduced,
+        graph.last_night,
     )
     labels, night, members = listed.labels, listed.night, introduced.members
     finished, proposals = embedded.finished, embedded.proposals
