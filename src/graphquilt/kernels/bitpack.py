@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from graphquilt.kernels.columns import I64
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of
-from graphquilt.kernels.simd import count_ones, load_word, store_word
+from graphquilt.kernels.simd import count_ones, in_eights, load_word, store_word, unpack_eight
 
 Integers: TypeAlias = NDArray[Any]
 """An array of int64, int32 or uint8."""
@@ -39,6 +39,8 @@ _SHORT_LEAST_MASK = 0x7FFFFF
 _SHORT = -(1 << 63)
 _NARROW = 56
 """A value of at most so many bits lies within the eight bytes from its first one."""
+_CHUNK = 512
+"""So many values fill whole words, whatever their width."""
 
 
 @inline
@@ -96,37 +98,51 @@ def _measure(column: Integers, bounds: I64) -> I64:
 def _leave_out_repeats(values: Integers, marks: I64, kept: Integers) -> int:
     """Mark the values that differ from the one before, and return how many of them there are."""
     count = 0
-    last = values[0]
     for word in range(_words(len(values))):
-        some = values[64 * word : 64 * (word + 1)]
+        first = max(64 * word, 1)
+        some, before = values[first : 64 * (word + 1)], values[first - 1 :]
         bits = 0
-        any_differs = count == 0
         for bit in range(len(some)):
-            any_differs |= some[bit] != last
-        for bit in range(len(some) if any_differs else 0):
-            differs = count == 0 or some[bit] != last
-            kept[count] = last = some[bit]
-            count += differs
-            bits |= differs << bit
-        marks[word] = bits
+            bits |= (some[bit] != before[bit]) << bit
+        marks[word] = bits = bits if word else bits << 1 | 1
+        while bits:
+            kept[count] = values[np.uint64(64 * word + count_ones(~bits & bits - 1))]
+            count += 1
+            bits &= bits - 1
     return count
 
 
 @inline
-def _write_narrow(values: Integers, least: int, width: int, words: I64) -> None:
-    """Each store may reach into the word after the last, which is put back."""
-    size = _words(len(values) * width)
+def _write_narrow(values: I64, width: int, words: I64, size: int) -> None:
+    """Each store may reach into the word after so many, which is put back."""
     after = words[size]
     words[size - 1] = 0
     at = word = used = np.uint64(0)
     for i in range(np.uint64(len(values))):
-        word |= (np.uint64(values[i]) - np.uint64(least)) << used
+        word |= np.uint64(values[i]) << used
         store_word(words, at, word)
         used += np.uint64(width)
         at += used >> np.uint64(3)
         word >>= used & np.uint64(56)
         used &= np.uint64(7)
     words[size] = after
+
+
+@inline
+def _write_joined(values: Integers, least: int, width: int, words: I64, spare: I64) -> None:
+    """Neighbours are joined into wider values, with SIMD, for as long as those stay narrow."""
+    for first in range(0, len(values), _CHUNK):
+        some, ones, others = values[first : first + _CHUNK], spare[: _CHUNK + 1], spare[_CHUNK + 1 :]
+        count, joined = len(some), width
+        for i in range(count):
+            ones[i] = some[i] - least
+        while 2 * joined <= _NARROW:
+            ones[count] = 0
+            count = (count + 1) // 2
+            for i in range(count):
+                others[i] = ones[2 * i] | ones[2 * i + 1] << joined
+            ones, others, joined = others, ones, 2 * joined
+        _write_narrow(ones[:count], joined, words[first * width // 64 :], _words(len(some) * width))
 
 
 @inline
@@ -150,6 +166,7 @@ def _write_values(values: Integers, least: int, width: int, words: I64) -> None:
 @kernel(*(f"void({kind}[::1], i8[::1], i8[:, ::1], i8[::1], i8[::1])" for kind in _KINDS))
 def _write(column: Integers, bounds: I64, shapes: I64, words: I64, cursors: I64) -> None:
     kept = np.empty(np.diff(bounds).max() + 1, column.dtype)
+    spare = np.empty(2 * _CHUNK + 2, np.int64)
     for group, at in enumerate(cursors):
         values = column[bounds[group] : bounds[group + 1]]
         least, header, size = shapes[:, group]
@@ -168,14 +185,16 @@ def _write(column: Integers, bounds: I64, shapes: I64, words: I64, cursors: I64)
             for i in range(len(values)):
                 target[i] = values[i] - least
         elif 0 < width <= _NARROW:
-            _write_narrow(values, least, width, words[at:])
+            _write_joined(values, least, width, words[at:], spare)
         else:
             _write_values(values, least, width, words[at:])
         cursors[group] += size
 
 
 @inline
-def _bits_at(words: I64, position: int, mask: np.uint64) -> np.uint64:
+def _field(words: I64, position: int, width: int, mask: np.uint64) -> np.uint64:
+    if width <= _NARROW:
+        return np.uint64(load_word(words, position >> 3) >> np.uint64(position & 7) & mask)
     word = np.uint64(position >> 6)
     used = np.uint64(position & 63)
     low = np.uint64(words[word]) >> used
@@ -212,33 +231,30 @@ def _read_group(words: I64, at: int, edges: I64, column: Integers) -> int:
         first = edges[run]
         values = column[done : done + edges[run + 1] - first]
         done += len(values)
-        if header & _WITHOUT_REPEATS:
+        whole = in_eights(len(values))
+        if not width:
+            values[:] = least
+        elif header & _WITHOUT_REPEATS:
             passed += _ones_between(marks, edges[run - 1] if run else 0, first)
-            start = 0
-            while start < len(values):
-                some = values[start : start + 64 - ((first + start) & 63)]
-                bits = marks[(first + start) >> 6] >> ((first + start) & 63)
-                start += len(some)
-                if not bits:
-                    some[:] = least + _bits_at(words, 64 * at + (passed - 1) * width, mask)
-                for i in range(len(some) if bits else 0):
-                    passed += (bits >> i) & 1
-                    some[i] = least + _bits_at(words, 64 * at + (passed - 1) * width, mask)
+            for i in range(0, whole, 8):
+                steps = np.int64(_field(marks, first + i, 8, np.uint64(255)))
+                unpack_eight(
+                    values, i, words, 64 * at + (passed - 1 + (steps & 1)) * width, width, least, steps
+                )
+                passed += count_ones(steps)
+            for i in range(whole, len(values)):
+                passed += np.int64(_field(marks, first + i, 1, np.uint64(1)))
+                values[np.uint64(i)] = least + _field(words, 64 * at + (passed - 1) * width, width, mask)
         elif width == 8:
             source = words[at:].view(np.uint8)[first:]
             for i in range(len(values)):
                 values[i] = least + source[i]
-        elif 0 < width <= _NARROW:
-            position = np.uint64(64 * at + first * width)
-            for i in range(len(values)):
-                word = load_word(words, position >> np.uint64(3))
-                values[i] = least + (word >> (position & np.uint64(7)) & mask)
-                position += np.uint64(width)
-        elif width:
-            for i in range(len(values)):
-                values[i] = least + _bits_at(words, 64 * at + (first + i) * width, mask)
         else:
-            values[:] = least
+            position = 64 * at + first * width
+            for i in range(0, whole, 8):
+                unpack_eight(values, i, words, position + i * width, width, least, 255)
+            for i in range(whole, len(values)):
+                values[np.uint64(i)] = least + _field(words, position + i * width, width, mask)
     return at + _words(stored * width)
 
 
@@ -278,7 +294,7 @@ class Unpacker:
     """Reads columns in the order in which they were packed, and joins the groups that these sections hold."""
 
     def __init__(self, sections: Sequence[memoryview]) -> None:
-        padding = bytes(16)  # The kernel reads a little past a group's last word.
+        padding = bytes(64)  # The kernel reads a little past a group's last word.
         self._words = np.frombuffer(bytearray().join([*sections, padding]), np.int64)
         self._cursors = bounds_of([section.nbytes // 8 for section in sections])[:-1]
 

@@ -122,9 +122,17 @@ def inverse(order: I32 | I64) -> I32:
 
 def bounds_of(counts: I32 | I64 | list[int]) -> I64:
     """The offsets of consecutive groups of these sizes: group g is bounds[g]:bounds[g + 1]."""
-    bounds = np.zeros(len(counts) + 1, np.int64)
-    bounds[1:] = counts
-    return np.cumsum(bounds, out=bounds)
+    return _running_sums(np.require(counts, np.int64, ["C", "W"]))
+
+
+@kernel("i8[::1](i8[::1])")
+def _running_sums(counts: I64) -> I64:
+    """NumPy's own takes five times as long."""
+    bounds = np.empty(len(counts) + 1, np.int64)
+    bounds[0] = total = 0
+    for at, count in enumerate(counts):
+        bounds[at + 1] = total = total + count
+    return bounds
 
 
 def paired(major: I64, minor: I32 | I64 | int) -> I64:

@@ -258,6 +258,41 @@ def store_word(builder, values, byte, word):
     builder.store(word, _word_at(builder, values, byte), align=1)
 
 
+@_operation(types.int64)
+def in_eights(builder, count):
+    """How many of so many values to `unpack_eight`. Without AVX-512 it is none, since a loop is faster."""
+    return builder.and_(count, count.type(-8 * _has("avx512f")))
+
+
+@_operation(types.void)
+def unpack_eight(builder, column, at, words, bit, width, least, steps):
+    """Set column[at : at + 8] to `least` plus fields of so many bits, of which the first is at this `bit`.
+
+    Each of the others is the next field if its bit of `steps` is set, and else the same. It reads 64 bytes.
+    """
+    if not _has("avx512f"):
+        return
+    kind, word = _integers(64, 8), bit.type
+    loaded = builder.bitcast(_word_at(builder, words, builder.lshr(bit, word(3))), kind.as_pointer())
+    loaded = builder.load(loaded, align=1)
+    passed = builder.and_(_eight_times(builder, steps), kind([(2 << lane) - 2 for lane in range(8)]))
+    starts = builder.mul(_call(builder, "ctpop.v8i64", kind, passed), _eight_times(builder, width))
+    starts = builder.add(starts, _eight_times(builder, builder.and_(bit, word(7))))
+    firsts = builder.lshr(starts, kind([6] * 8))
+    lows, highs = (
+        _call(builder, "x86.avx512.permvar.di.512", kind, loaded, builder.add(firsts, kind([later] * 8)))
+        for later in (0, 1)
+    )
+    mask = builder.lshr(word(-1), builder.sub(word(64), width))
+    fields = builder.and_(
+        _call(builder, "fshr.v8i64", kind, highs, lows, starts), _eight_times(builder, mask)
+    )
+    values, target = builder.add(fields, _eight_times(builder, least)), column(at)
+    narrow = ir.VectorType(target.type.pointee, 8)
+    values = values if narrow == kind else builder.trunc(values, narrow)
+    builder.store(values, builder.bitcast(target, narrow.as_pointer()), align=1)
+
+
 def _word_at(builder, values, byte):
     start = builder.bitcast(values(byte.type(0)), cgutils.voidptr_t)
     return builder.bitcast(builder.gep(start, [byte]), ir.IntType(64).as_pointer())

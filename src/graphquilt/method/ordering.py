@@ -18,9 +18,9 @@ _BLOCK_BITS = 6
 _HASH_BITS = 50
 _KEY_BITS = 63
 
-_Sorted: TypeAlias = tuple[I64, I32, I32, I64, I32]
-"""Some arcs' bounds or lengths, heads, kinds, times and logarithms."""
-_SORTED = "Tuple((i8[::1], i4[::1], i4[::1], i8[::1], i4[::1]))"
+Raw: TypeAlias = tuple[I32, I32, I64, I64, I32, I32, I64, I32]
+"""Arcs' kinds, logarithms, times, tickets, repeats and origins, their counts by tail, and their heads."""
+_RAW = "Tuple((i4[::1], i4[::1], i8[::1], i8[::1], i4[::1], i4[::1], i8[::1], i4[::1]))"
 
 
 def in_order(
@@ -154,43 +154,48 @@ def take_out_strays(bounds: I64, heads: I32, stays: Mask, new_rows: I32) -> tupl
 
 
 @inline
-def _rest(arcs: _Sorted, arc: int) -> int:
-    _, _, kinds, times, logarithms = arcs
+def _rest(arcs: Raw, arc: int) -> int:
+    kinds, logarithms, times = arcs[0], arcs[1], arcs[2]
     return _rest_of(kinds[arc], times[arc], logarithms[arc])
 
 
-@kernel(f"Tuple((i4[::1], i8[::1], i4[::1]))({_SORTED}, {_SORTED}, i4[::1], b1[::1], i4[::1])")
-def merged(kept: _Sorted, added: _Sorted, order: I32, stays: Mask, new_rows: I32) -> tuple[I32, I64, I32]:
-    """What `in_order` would give for the `added` arcs together with those of the `kept` ones that stay.
+@inline
+def _copy(source: Raw, arc: int, head: int, target: Raw, at: int) -> None:
+    target[0][at], target[1][at], target[2][at] = source[0][arc], source[1][arc], source[2][arc]
+    target[3][at], target[4][at], target[5][at] = source[3][arc], source[4][arc], source[5][arc]
+    target[7][at] = head
 
-    The kept ones come with their bounds and heads by old rows, and have no strays. The added ones come with
-    what `in_order` gave for them alone. In the resulting order, the added arcs count on from the kept ones.
+
+@kernel(f"void({_RAW}, b1[::1], i4[::1], {_RAW}, {_RAW})")
+def merge(kept: Raw, stays: Mask, new_rows: I32, added: Raw, both: Raw) -> None:
+    """Fill `both` with the `added` arcs and those of the `kept` ones that stay, as `in_order` would.
+
+    Both are in order, the kept ones by their old rows and without strays. There must be room for one more.
     """
-    bounds, kept_heads = kept[:2]
-    added_lengths, added_heads = added[:2]
-    firsts = np.zeros(len(added_lengths), np.uint64)
+    kept_lengths, kept_heads = kept[6:]
+    added_lengths, added_heads = added[6:]
+    lengths = both[6]
+    firsts = np.zeros(len(lengths), np.uint64)
     ends = np.zeros_like(firsts)
-    for tail in range(len(bounds) - 1):
-        if bounds[tail] < bounds[tail + 1] and 0 <= new_rows[tail] < len(firsts):
-            firsts[new_rows[tail]], ends[new_rows[tail]] = bounds[tail], bounds[tail + 1]
+    passed = 0
+    for tail, length in enumerate(kept_lengths):
+        if length and 0 <= new_rows[tail] < len(lengths):
+            firsts[new_rows[tail]], ends[new_rows[tail]] = passed, passed + length
+        passed += length
     for arc in range(len(kept_heads)):  # A head that goes is -1, which precedes every added one.
         kept_heads[arc] = new_rows[np.uint32(kept_heads[arc])] | np.int32(stays[arc]) - 1
-    both = np.empty(len(order) + len(stays) + 1, np.int32)
-    heads = np.empty_like(both)
-    lengths = np.empty_like(added_lengths)
-    done = at = np.uint64(0)
+    done, at, one = np.uint64(0), np.uint64(0), np.uint64(1)
     for tail in range(len(lengths)):
         arc, end, before = firsts[tail], ends[tail], done
         for left in range(added_lengths[tail], -1, -1):
             head = added_heads[at] if left else _BEYOND
             while arc < end and kept_heads[arc] <= head:
-                if kept_heads[arc] == head and _rest(kept, arc) > _rest(added, order[at]):
+                if kept_heads[arc] == head and _rest(kept, arc) > _rest(added, at):
                     break
-                both[done], heads[done] = arc, kept_heads[arc]
+                _copy(kept, arc, kept_heads[arc], both, done)
                 done += np.uint64(kept_heads[arc] >= 0)
-                arc += np.uint64(1)
-            both[done], heads[done] = len(stays) + order[at] if left else 0, head
-            done += np.uint64(left > 0)
-            at += np.uint64(left > 0)
+                arc += one
+            if left:
+                _copy(added, at, head, both, done)
+                done, at = done + one, at + one
         lengths[tail] = done - before
-    return both[:done], lengths, heads[:done]

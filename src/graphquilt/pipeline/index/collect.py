@@ -4,6 +4,7 @@ The kept arcs are in order already, so only the others are sorted. A node's raw 
 partition a night late, so they are written only once a night. A fresh night patches an empty graph.
 """
 
+from dataclasses import replace
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -123,16 +124,20 @@ def collect(
     order, lengths, heads = ordering.in_order(
         tails, heads, added.kinds, added.times, added.logarithms, len(own.marks)
     )
-    if renumbered:
-        order, lengths, heads = ordering.merged(
-            (kept.bounds, kept.pop("heads"), kept.kinds, kept.times, kept.logarithms),
-            (lengths, heads, added.kinds, added.times, added.logarithms),
-            order,
-            stays,
-            new_rows,
-        )
-    columns = {name: take(joined(kept.pop(name), added.pop(name)), order) for name in _VALUES}
-    return Collected(nodes, RawArcs(**columns, lengths=lengths, heads=heads), *call_roll(task, nodes))
+    arcs = RawArcs(**{name: take(added.pop(name), order) for name in _VALUES}, lengths=lengths, heads=heads)
+    return Collected(
+        nodes, _merged(kept, stays, new_rows, arcs) if renumbered else arcs, *call_roll(task, nodes)
+    )
+
+
+def _merged(kept: RawArcs, stays: Mask, new_rows: I32, added: RawArcs) -> RawArcs:
+    count = len(added.heads) + np.count_nonzero(stays)
+    names = [*_VALUES, "lengths", "heads"]
+    both = {name: np.empty(count + 1, getattr(added, name).dtype) for name in names if name != "lengths"}
+    spacious = RawArcs(**both, lengths=np.empty_like(added.lengths))
+    old, new, merged = (tuple(getattr(each, name) for name in names) for each in (kept, added, spacious))
+    ordering.merge(old, stays, new_rows, new, merged)
+    return replace(spacious, **{name: column[:count] for name, column in both.items()})
 
 
 @kernel("b1[::1](i8[::1], i4[::1], b1[::1], i8)")

@@ -6,6 +6,7 @@ the result does not depend on how the arcs were divided.
 
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import cache
 from typing import Annotated, Final, NamedTuple, Self
 
 import numpy as np
@@ -77,16 +78,21 @@ class Summaries(Columns):
         )
 
 
+@cache
+def _seeds(relation: str, weights: str, factor: float) -> list[tuple[int, int]]:
+    """For its edges and its neighbours, on each side. An edge that is weighed otherwise counts as another."""
+    return [(derive(relation, weights, factor), derive(relation, side)) for side in range(2)]
+
+
 def summarize(
     arcs: ArcsByTail, key_hashes: I64, relations: Sequence[str], settings: RunSettings, reserve: Reserve
 ) -> Summaries:
     """There is a hash for each tail and each head."""
-    # An edge that the settings weigh differently from last night counts as another edge.
-    of_edges = [
-        derive(name, settings.weights, settings.relation_weights.get(name, 1.0)) for name in relations
-    ]
-    of_neighbours = [derive(name, side) for name in relations for side in range(2)]
-    seeds = np.array([np.repeat(of_edges, 2), of_neighbours], np.int64)
+    seeds = np.array(
+        [_seeds(name, settings.weights, settings.relation_weights.get(name, 1.0)) for name in relations],
+        np.int64,
+    )
+    seeds = seeds.reshape(-1, 2).T.copy()
     nodes = len(arcs.bounds) - 1
     most_lowest = np.minimum(arcs.repeats, NEIGHBOURS).sum() if len(arcs.repeats) else len(arcs.heads)
     sizes = {None: nodes, "relation_counts": len(arcs.heads), "lowest_counts": most_lowest + NEIGHBOURS}

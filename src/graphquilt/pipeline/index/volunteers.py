@@ -11,6 +11,7 @@ import numpy as np
 
 from graphquilt.dataflow import Task
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
+from graphquilt.kernels.grouping import take
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
@@ -77,11 +78,12 @@ class Volunteers(Columns):
         if tried := trials(labels)[:_MOST_TRIED]:
             ranks = ranks[degrees.of()[ranks] <= _MOST_EDGES]
         their_types, sales = types[ranks], labels.sales
+        by_type = np.bincount(their_types, minlength=len(labels.types))
         for at, (type, relation) in enumerate(tried):
-            count = -(-size_of_a_panel(shards * int(np.count_nonzero(their_types == type))) // shards)
+            count = -(-size_of_a_panel(shards * int(by_type[type])) // shards)
             relations = sales[type] if relation is None else [relation]
             buyers = ~degrees.have_only_others(relations)[ranks] & (their_types != type)
-            everyone = np.isin(their_types, their_types[buyers])
+            everyone = take(np.bincount(their_types[buyers], minlength=len(by_type)) > 0, their_types)
             for panel, are_in in (Panel.BUYERS, buyers), (Panel.EVERYONE, everyone):
                 drawn = ranks[are_in][:count].astype(np.int64)
                 columns = at, panel, drawn * shards + task.index, types[drawn], np.arange(len(drawn))
