@@ -243,7 +243,7 @@ def _read_group(words: I64, at: int, edges: I64, column: Integers) -> int:
                 )
                 passed += count_ones(steps)
             for i in range(whole, len(values)):
-                passed += np.int64(_field(marks, first + i, 1, np.uint64(1)))
+                passed += marks[(first + i) >> 6] >> (first + i & 63) & 1
                 values[np.uint64(i)] = least + _field(words, 64 * at + (passed - 1) * width, width, mask)
         elif width == 8:
             source = words[at:].view(np.uint8)[first:]

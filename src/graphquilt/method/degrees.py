@@ -39,7 +39,8 @@ class Degrees(Columns):
 
     def have_only_others(self, relations: Sequence[int]) -> Mask:
         """Whether each node has edges, but none in these relations."""
-        among = np.isin(self.relations, relations).astype(np.int64)
+        is_given = np.bincount(np.array(relations, np.int64), minlength=self.relations.max(initial=0) + 1)
+        among = take(is_given, self.relations)
         return np.asarray(
             (self.relation_counts > 0) & (_sums(self.relation_counts, self.relations, among, -1) == 0)
         )

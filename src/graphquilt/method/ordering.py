@@ -154,13 +154,13 @@ def take_out_strays(bounds: I64, heads: I32, stays: Mask, new_rows: I32) -> tupl
 
 
 @inline
-def _rest(arcs: Raw, arc: int) -> int:
+def _rest(arcs: Raw, arc: np.uint64) -> int:
     kinds, logarithms, times = arcs[0], arcs[1], arcs[2]
     return _rest_of(kinds[arc], times[arc], logarithms[arc])
 
 
 @inline
-def _copy(source: Raw, arc: int, head: int, target: Raw, at: int) -> None:
+def _copy(source: Raw, arc: np.uint64, head: int, target: Raw, at: np.uint64) -> None:
     target[0][at], target[1][at], target[2][at] = source[0][arc], source[1][arc], source[2][arc]
     target[3][at], target[4][at], target[5][at] = source[3][arc], source[4][arc], source[5][arc]
     target[7][at] = head
