@@ -4,11 +4,12 @@
     python -m benchmarks lake --edges 20e6 --nights 2 --hours 23 --from-night 2
 
 It moves `synth --lake` on in place, and runs each night as a scheduler would, with its date as its ID. With
-`--hours`, that many hourly refreshes follow each night. It exits with 1 if any run did not become current.
+`--hours`, that many hourly steps follow each night. It exits with 1 if any run did not become current.
 Options that are not listed here go to `graphquilt run`.
 """
 
 import json
+import resource
 import subprocess
 import sys
 import tempfile
@@ -25,9 +26,11 @@ END_OF_NIGHT_ZERO = datetime.fromisoformat("2026-01-01")
 def run(lake: Path, home: Path, night: int, hour: int, options: Sequence[str]) -> dict[str, Any]:
     now = END_OF_NIGHT_ZERO + timedelta(days=night, hours=hour)
     run_id = f"{now:%Y-%m-%d}-at-{hour}" if hour else f"{now - timedelta(days=1):%Y-%m-%d}"
-    refresh = ["--incremental", "--date", now.isoformat()] if hour else []
-    command = [*GRAPHQUILT, "run", lake, "--home", home, "--run-id", run_id, *refresh, *options]
+    step = ["--incremental", "--date", now.isoformat()] if hour else []
+    command = [*GRAPHQUILT, "run", lake, "--home", home, "--run-id", run_id, *step, *options]
+    cpu = -sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    cpu += sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     if ended.returncode not in (0, 3):
         sys.exit(ended.stderr)
     asked = [*GRAPHQUILT, "status", "--json", "--home", home, "--run", run_id]
@@ -36,7 +39,7 @@ def run(lake: Path, home: Path, night: int, hour: int, options: Sequence[str]) -
         "run": run_id,
         "state": status["state"],
         "edges": status["edges"],
-        "cpu_seconds": round(sum(stage["cpu_seconds"] for stage in status["stages"]), 1),
+        "cpu_seconds": round(cpu, 1),
         "recall": (status["holdout"] or {}).get("recall"),
         "reason": status["reason"] or "",
     }
@@ -49,7 +52,7 @@ def main() -> None:
     parser.add_argument("--nights", type=int, default=60)
     parser.add_argument("--every", type=int, default=1, help="run only on one night in so many")
     parser.add_argument("--hours", type=int, default=0)
-    parser.add_argument("--from-night", type=int, default=0, help="the first that refreshes follow")
+    parser.add_argument("--from-night", type=int, default=0, help="the first that steps follow")
     options, run_options = parser.parse_known_args()
 
     runs = []
@@ -66,7 +69,7 @@ def main() -> None:
     print_table(runs)
     last_day = runs[-options.hours - 1 :]
     cost = 1e6 * sum(each["cpu_seconds"] / each["edges"] for each in last_day)
-    print(f"the last night and its refreshes took {cost:.1f} CPU us a row")
+    print(f"the last night and its steps took {cost:.1f} CPU us a row")
     stopped = sum(each["state"] != "published" for each in runs)
     print(f"{stopped} of {len(runs)} runs did not become current")
     sys.exit(1 if stopped else 0)

@@ -7,7 +7,7 @@ Each machine is a network namespace with a store and a worker, as in the runbook
 `--mbit` for each slot, in both directions. The catalog and the client are not held. All of it lies inside one
 more namespace, which no packet leaves. `sent` is the bytes that the machines send for each edge.
 
-It runs a fresh night of `synth --lake`, two more nights, and a refresh.
+It runs a fresh night of `synth --lake`, and two more nights.
 """
 
 import json
@@ -25,8 +25,7 @@ from benchmarks.common import make_parser, print_table
 from benchmarks.traffic import enter_namespace
 
 CATALOG = ["c0", "c1", "c2", "c3"]
-RUNS = {"fresh": (0, 0), "first": (1, 0), "second": (2, 0), "refresh": (2, 1)}
-"""Each with its night and hour."""
+RUNS = ("fresh", "first", "second")
 
 
 def call(*command: object) -> None:
@@ -102,11 +101,11 @@ def main() -> None:
         ).returncode:
             time.sleep(1)
 
-        for name, (night, hour) in list(RUNS.items())[: options.runs]:
-            moment = f"--edges={options.edges}", f"--night={night}", f"--hour={hour}"
+        for night, name in enumerate(RUNS[: options.runs]):
+            moment = f"--edges={options.edges}", f"--night={night}"
             call(sys.executable, "-m", "graphquilt", "synth", scratch / "lake", "--lake", *moment)
             sent, began = sent_by(machines), time.perf_counter()
-            call(*graphquilt, "run", scratch / "lake", home, *["--incremental"] * bool(hour))
+            call(*graphquilt, "run", scratch / "lake", home)
             sent, seconds = sent_by(machines) - sent, time.perf_counter() - began
             status = json.loads(subprocess.check_output([*graphquilt, "status", home, "--json"]))
             cpu = sum(stage["cpu_seconds"] for stage in status["stages"])

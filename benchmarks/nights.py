@@ -96,9 +96,7 @@ def main() -> None:
     parser.add_argument("--every", type=int, default=5, help="compare one night in so many with a fresh run")
     parser.add_argument("--sources", type=int, default=20_000, help="how many sources a night's recall asks")
     parser.add_argument("--processes", type=int, default=8)
-    parser.add_argument("--incremental", action="store_true", help="train only new and changed nodes")
     options = parser.parse_args()
-    kind = "incremental" if options.incremental else "full"
 
     nights, marks, found, last = [], [], [], None
     with tempfile.TemporaryDirectory() as scratch:
@@ -110,10 +108,10 @@ def main() -> None:
                 recipe = Recipe(edges=int(options.edges), seed=options.seed, night=night)
                 write_graph(graph, recipe, options.processes)
             spec, blobs = prepare(graph, Path(scratch, "blobs"), partitions=options.partitions)
-            continued = spec.model_copy(update={"previous": last and last.manifest, "continuation": kind})
+            continued = spec.model_copy(update={"previous": last and last.manifest})
             tonight = run(continued, blobs, options.processes, space=f"night-{night}")
             if last:
-                nights.append({"night": night, **health(last, tonight, kind)})
+                nights.append({"night": night, **health(last, tonight)})
                 print(nights[-1], file=sys.stderr)
             if last and night % options.every == 0:
                 runs = {"continued": tonight, "fresh": run(spec, blobs, options.processes, space="fresh")}

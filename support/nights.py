@@ -99,12 +99,12 @@ def own_recall(done: Run) -> float:
     return round(float(done.facts("score", "recall")[0] or 0), 3)
 
 
-def health(last: Run, tonight: Run, asked_for: str = "full") -> Row:
+def health(last: Run, tonight: Run) -> Row:
     arcs, errors = 2 * np.array(tonight.facts("train", "edges")), tonight.facts("train", "errors")
     work = arcs + tuning.WORK_OF_A_NODE * np.array(tonight.facts("train", "nodes"))
     trained_arcs = sum(tonight.facts("pack", "arcs"))
     trouble = concerns(figures(tonight), figures(last), CheckSettings())
-    trouble += ["replanned"] * (tonight.spec.continuation != asked_for)
+    trouble += ["replanned"] * (tonight.spec.continuation != "full")
     trouble += ["retrained"] * any(len(each) > 1 for each in errors)
     return {
         "cosine": round(cosine_of_returning_nodes(last.published(), tonight.published()), 3),

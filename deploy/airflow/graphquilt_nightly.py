@@ -13,7 +13,7 @@ these Airflow variables:
 In `graphquilt_nightly`, a night that is made after a later one is a backfill: it is exported, and readers
 keep the current run. `airflow backfill create` makes any nights again, in folders like 2027-01-05-backfill.
 
-`graphquilt_hourly` also refreshes a lake every hour, and needs graphquilt_window. The first run of each day
+`graphquilt_hourly` also takes a step every hour, and needs graphquilt_window. The first run of each day
 in UTC is the night, and is exported to a folder such as 2027-01-05T0000.
 """
 
@@ -105,7 +105,7 @@ def run_and_export() -> str:
         for run in runs.values():
             if (run["current"] or run["state"] == "running") and not (run["date"] or run["backfill"]):
                 latest = max(latest, reach(run))
-        # A lake is read up to midnight, since today's rows are still arriving, or as far as any refresh.
+        # A lake is read up to midnight, since today's rows are still arriving, or as far as any other night.
         date = latest if latest.startswith(f"{night}T") and not is_made_again else f"{night}T00:00:00Z"
         date = runs[run_id]["date"] if run_id in runs else date
         words = [graphs, f"--window={window}"]
@@ -143,7 +143,7 @@ def graphquilt_nightly() -> None:
     run_and_export()
 
 
-# No refresh may overtake the night, so one DAG makes both. An hour's rows have 15 minutes to arrive.
+# A step may become a night, so one DAG makes both. An hour's rows have 15 minutes to arrive.
 @dag(
     schedule="15 * * * *",
     start_date=datetime(2027, 1, 1, tzinfo=UTC),

@@ -89,7 +89,7 @@ def embed(
         backfill: Use nothing that is later than the date, and leave the current run alone.
         fresh: Ignore the previous run.
         forget: Train from nothing, in the previous run's space, so as to leave no trace of erased rows.
-        incremental: Train only the nodes that are new or changed, as a quick refresh between nights.
+        incremental: Lay the new rows over the current night as a step, unless a night is needed.
         reread: Read every file, and use no graph kept from the last run. The vectors are the same.
         promote: If false, the run is held, and readers do not get it until `graphquilt promote`.
         deadline: Fail the run after so long, such as "6h" or "90m".

@@ -34,7 +34,9 @@ from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.retention import INTERRUPTED
+from graphquilt.runs.steps import Steps
 from graphquilt.runs.submission import REMINDER_SECONDS, SNAPSHOT_TRIES, Submission, Submitter
+from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import CatalogDamagedError
 
 T = TypeVar("T")
@@ -76,6 +78,14 @@ def carried_out(
         blobs = stack.enter_context(closing(home.blobs()))
         if home.log_file:
             stack.enter_context(logs.diverted_to(home.log_file))
+        exports = ExportClient(ledger, blobs, say, has_fleet=home.cluster is not None)
+        if step := once_reached(partial(_as_a_step, request, home, ledger, blobs), request.deadline):
+            stack.callback(once_reached(partial(ledger.hold, step.night)).release)
+            exported = exports.request_with(step, export)
+            current = once_reached(Steps(ledger).current)
+            yield Outcome(step, current, lambda: exports.wait(exported) if exported else None)
+            require_noted_end(home)
+            return
         caller = None
         if not home.cluster:  # This comes first, so that the pipeline loads there and here at the same time.
             caller = Caller(
@@ -95,7 +105,6 @@ def carried_out(
             once_reached(caller.turns.fail_abandoned, request.deadline)
             on_full_disk = partial(caller.turns.fail_abandoned, spare_distant=False)
         submitter = Submitter(ledger, blobs, home.config, say, on_full_disk=on_full_disk)
-        exports = ExportClient(ledger, blobs, say, has_fleet=caller is None)
         for tries_left in reversed(range(SNAPSHOT_TRIES)):
             with _on_ctrl_c(_NOT_SUBMITTED.format(run_id=request.run_id)):
                 record = stack.enter_context(submitter.submitted(replace(request, export=export)))
@@ -135,6 +144,16 @@ def carried_out(
     elif not home.cluster:
         with suppress(GraphquiltError):  # The run's own failure matters more.
             home.storage.mend_the_logs_end()
+
+
+def _as_a_step(request: Submission, home: Home, ledger: Ledger, blobs: Blobs) -> RunRecord | None:
+    if request.incremental:
+        from graphquilt.following.jobs import step_once  # Numba must not delay a night's task processes.
+
+        return step_once(request, home.config, ledger, blobs, say)
+    if Steps(ledger).named(request.run_id):
+        raise UsageError(f"run {request.run_id} is incremental: repeat it as such, or use a new run ID")
+    return None
 
 
 def _leave_to_its_version(ledger: Ledger, run_id: str) -> None:

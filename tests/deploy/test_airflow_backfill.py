@@ -94,7 +94,7 @@ def test_a_lake_is_read_up_to_the_night_and_a_night_may_be_made_again(airflow, t
 
 @pytest.fixture
 def lake(airflow, tmp_path):
-    """Shopper N buys in the Nth hour of the year. Calling this starts another scheduler's refresh."""
+    """Shopper N buys in the Nth hour of the year. Calling this starts another scheduler's `--incremental`."""
     hours = np.arange(24 * 9)
     write(tmp_path / "graphs", hours, time=np.datetime64("2026-01-01T00:30:00") + 3600 * hours)
     airflow.variables["graphquilt_window"] = "90d"
@@ -127,11 +127,11 @@ def test_with_hourly_refreshes_each_day_has_a_night_that_is_current_and_exported
 
     crash(monkeypatch, "before-publication", airflow.hour, 6, 0)
     night(6, 0)
-    crash(monkeypatch, "before-publication", airflow.hour, 6, 1)
+    crash(monkeypatch, "before-committing-step", airflow.hour, 6, 1)
     refresh(6, 1)
     assert last_hour(airflow.hour(6, 0)) == (6, 0), "someone has cleared the night's task"
 
-    crash(monkeypatch, "before-publication", airflow.hour, 6, 23)
+    crash(monkeypatch, "before-committing-step", airflow.hour, 6, 23)
     refresh(6, 23)  # It has run into the next day, so Airflow skips the hour of midnight.
     night(7, 1)
     assert airflow.hour(7, 0) is None
@@ -139,13 +139,12 @@ def test_with_hourly_refreshes_each_day_has_a_night_that_is_current_and_exported
     crash(monkeypatch, "before-publication", airflow.hour, 8, 0)  # It is left running, and is not retried.
     night(8, 1)
     refresh(8, 2)
-    with closing(airflow.cli.home.catalog()) as catalog:
-        assert [run.spec.is_incremental for run in Ledger(catalog).runs()[-2:]] == [False, True]
+    assert airflow.cli.status()["night"] == "2026-01-08T0100"
 
 
-def test_a_night_queues_behind_a_refresh_that_is_still_under_way(airflow, lake):
+def test_a_night_queues_behind_an_incremental_night_that_is_still_under_way(airflow, lake):
     airflow.hour(5, 0)
-    refresh = lake("2026-01-05T2300")
+    refresh = lake("2026-01-05T2300", "--reread")
     with closing(airflow.cli.home.catalog()) as catalog:
         eventually(lambda: Ledger(catalog).stored("2026-01-05T2300"))
     assert last_hour(airflow.hour(6, 0)) == (6, 0)
@@ -154,17 +153,24 @@ def test_a_night_queues_behind_a_refresh_that_is_still_under_way(airflow, lake):
     assert (night["run_id"], night["continues"]) == ("2026-01-06T0000", "2026-01-05T2300")
 
 
-def test_the_nightly_dag_is_exported_beside_another_schedulers_refreshes(airflow, lake, monkeypatch):
+def test_another_schedulers_steps_neither_hold_nor_stretch_the_night(airflow, lake):
     airflow.night(5)
     airflow.cli.finish(lake("2026-01-06T0100"))
+    assert airflow.cli.status()["night"] == "2026-01-05"
+    assert (last_hour(airflow.night(6)), airflow.cli.current()) == ((6, 0), "2026-01-06")
+
+
+def test_the_nightly_dag_is_exported_beside_another_schedulers_nights(airflow, lake, monkeypatch):
+    airflow.night(5)
+    airflow.cli.finish(lake("2026-01-06T0100", "--reread"))
     assert (last_hour(airflow.night(6)), airflow.cli.current()) == ((6, 1), "2026-01-06")
 
     crash(monkeypatch, "before-publication", airflow.night, 7)
-    airflow.cli.finish(lake("2026-01-07T0200"))
+    airflow.cli.finish(lake("2026-01-07T0200", "--reread"))
     assert (last_hour(airflow.night(7)), airflow.cli.current()) == ((7, 0), "2026-01-07T0200")
 
 
-def test_so_it_is_beside_a_refresh_that_has_no_date(airflow, lake):
+def test_so_it_is_beside_one_that_has_no_date(airflow, lake):
     airflow.night(5)
-    airflow.cli.finish(lake("refresh", "--until=2026-01-06T01:00"))
+    airflow.cli.finish(lake("refresh", "--until=2026-01-06T01:00", "--reread"))
     assert (last_hour(airflow.night(6)), airflow.cli.current()) == ((6, 1), "2026-01-06")

@@ -66,7 +66,7 @@ class Menu:
     hopeless: Recipe
     shrunken: Recipe
     later_nights: list[Recipe]
-    """Each continues the one before it, and the first continues `next_night`. They are incremental."""
+    """Each continues the one before it, and the first continues `next_night`. `--incremental` makes them."""
     probes: list[Probe]
 
 

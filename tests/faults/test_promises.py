@@ -86,7 +86,7 @@ def test_every_promise_is_kept_through_chains_of_exported_nights(tmp_path: Path)
     pieces = [event.got["pieces"] for event in events if event.op == "reference"]
     assert pieces[0] > 1, "the frame was not made in several pieces"
     assert "fresh" in kinds.values()
-    assert (kinds["next-night"], kinds["night-3"]) == ("full", "incremental")
+    assert (kinds["next-night"], kinds["night-3"]) == ("full", "full"), "another folder needs a night"
 
 
 @pytest.mark.parametrize("mode", ["dask", pytest.param("ray", marks=pytest.mark.integration)])

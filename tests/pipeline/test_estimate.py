@@ -62,7 +62,7 @@ def test_the_third_copy_of_every_kept_run_is_counted(machines, copies):
 
 def test_the_cache_saves_time_and_takes_disk():
     usual, frugal = production(), production(low_disk=True)
-    assert usual.refresh_seconds < usual.continued_seconds < usual.seconds == frugal.continued_seconds
+    assert usual.continued_seconds < usual.seconds == frugal.continued_seconds
     assert frugal.disk_gb < usual.disk_gb
 
 

@@ -32,7 +32,7 @@ def scores_by_numpy(folder, sources, allowed, had):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_every_way_of_asking_agrees_with_numpy_on_a_night_and_its_refresh(tmp_path, seed):
+def test_every_way_of_asking_agrees_with_numpy_on_a_night_and_its_step(tmp_path, seed):
     rng, home = np.random.default_rng(seed), tmp_path / "home"
     orders = pd.DataFrame(
         {
@@ -54,7 +54,9 @@ def test_every_way_of_asking_agrees_with_numpy_on_a_night_and_its_refresh(tmp_pa
 
     with serving(home, only={"product": stock}) as client:
         for rows in EDGES - 30, EDGES:
-            with graphquilt.embed(orders[:rows], home, incremental=rows == EDGES, **QUIETLY) as run:
+            tables = [part for part in (orders[: EDGES - 30], orders[EDGES - 30 : rows]) if len(part)]
+            with graphquilt.embed(tables, home, incremental=rows == EDGES, **QUIETLY) as run:
+                assert (run.id != run.night) == (rows == EDGES)
                 run.export(export := tmp_path / f"export-{rows}", relation=relation)
                 filters = {"exclude_edges": edges, "only": stock, "relation": relation}
                 filters["exclude_relation"] = "any"

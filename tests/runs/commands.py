@@ -12,6 +12,7 @@ from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import TaskId
+from graphquilt.runs.steps import Steps
 
 
 def toy_environment() -> dict[str, str]:
@@ -55,7 +56,7 @@ class Commands:
 
     def current(self) -> str | None:
         with closing(self.home.catalog()) as catalog:
-            current = Ledger(catalog).current()
+            current = Steps(Ledger(catalog)).current()
         return current.id if current else None
 
     def receipted(self, run_id: str, step: str | None = None) -> set[TaskId]:

@@ -16,7 +16,7 @@ CODE_VERSION, layout = real.CODE_VERSION, real.layout
 
 def _damage_first(work, task):
     file = Path(os.environ["DAMAGE_BEFORE_PUBLISH"])
-    damaged = file.parents[3] / f"damaged-{task.space}"  # A refresh puts it back, so this happens once.
+    damaged = file.parents[3] / f"damaged-{task.space}"
     if not damaged.exists():
         damaged.touch()
         with file.open("r+b") as blob:

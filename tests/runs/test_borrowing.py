@@ -68,12 +68,18 @@ def test_a_snapshot_is_taken_again_if_the_cache_goes_before_it_is_queued(nights,
     assert all(is_there(nights, ref) for ref in refs)
 
 
+def refresh_of_0_5(nights):
+    spec = nights.submit("refresh").spec.model_copy(update={"continuation": "incremental"})
+    assert nights.ledger.change(nights.ledger.stored("refresh"), expect={}, spec=spec)
+    return nights.ledger.run("refresh")
+
+
 def test_a_blob_that_a_refresh_publishes_again_is_kept_and_verified_with_that_run(nights):
     night = nights.submit("night")
     shared = nights.blobs.put_sections(night.space_of("publish"), [b"vectors"])
     unshared = nights.blobs.put_sections(night.space_of("publish"), [b"others"])
     nights.complete(night)
-    refresh = nights.submit("refresh", incremental=True)
+    refresh = refresh_of_0_5(nights)
     nights.complete(refresh)
     empty = {"types": (), "relations": (), "shards": (), "partition_count": 1, "night": 1}
     manifest = Manifest(**empty, ranking=Ranking(temperature=1), cells=(shared,))
@@ -93,7 +99,7 @@ def test_a_refreshs_lost_manifest_keeps_what_came_before_it_and_not_what_came_af
     night = nights.submit("night")
     shared = nights.blobs.put_sections(night.space_of("publish"), [b"vectors"])
     nights.complete(night)
-    nights.complete(nights.submit("refresh", incremental=True))
+    nights.complete(refresh_of_0_5(nights))
     nights.complete(later := nights.submit("later"))
     nights.blobs.delete([nights.ledger.run("refresh").manifest])
     assert nights.clean_up(keep=2) == ["refresh", "later"]

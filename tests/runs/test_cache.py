@@ -225,10 +225,7 @@ def test_any_history_gives_the_runs_that_rereading_does(tmp_path, seed):
     for happenings in history:
         for name in happenings:
             getattr(lake, name)()
-        is_refresh = bool(len(happenings) and lake.random.random() < 0.3)
-        kept, reread = (
-            night(lake, home, incremental=is_refresh, reread=home.name == "reread") for home in homes
-        )
+        kept, reread = (night(lake, home, reread=home.name == "reread") for home in homes)
         assert outcome(homes[0], kept) == outcome(homes[1], reread), happenings
         assert reread.spec.cache is None and reread.borrows_from is None
         used += kept.spec.cache is not None
@@ -256,7 +253,7 @@ def test_a_night_reads_and_copies_only_the_new_files(lake, tmp_path, monkeypatch
     assert copied < 1.5 * sum(file.stat().st_size for file in new)
 
 
-def test_a_refresh_hands_on_no_cache_that_has_erased_rows(lake, tmp_path):
+def test_an_incremental_run_hands_on_no_cache_that_has_erased_rows(lake, tmp_path):
     home, person = tmp_path / "home", "someone-who-came-once"
     others = set(lake._files())
     lake._add(lake.today, lake._rows(lake.today, 3, src=[person] * 3))
@@ -264,7 +261,7 @@ def test_a_refresh_hands_on_no_cache_that_has_erased_rows(lake, tmp_path):
     arcs = cached(home, before, "collect.arcs")
     (set(lake._files()) - others).pop().unlink()
     refresh = night(lake, home, incremental=True)
-    assert refresh.spec.is_incremental and refresh.spec.cache.new_splits == 1
+    assert refresh.spec.cache.new_splits == 1
     keys = read_columns(Home(home).blobs(), Keys, cached(home, refresh, "number.keys"))
     assert person not in keys.ids(textual=True).to_pylist()
     assert not any(file_of(home, ref).exists() for ref in arcs)
@@ -358,18 +355,17 @@ def test_a_backup_has_no_cache_and_a_rollback_does_without(lake, tmp_path):
     assert night(lake, home).facts.digest[:16] in said.output
 
 
-@pytest.mark.parametrize("is_refresh", [False, True])
-def test_a_cache_that_is_lost_in_mid_run_costs_no_saved_partition(lake, tmp_path, monkeypatch, is_refresh):
+@pytest.mark.parametrize("is_small", [False, True])
+def test_a_cache_that_is_lost_in_mid_run_costs_no_saved_partition(lake, tmp_path, monkeypatch, is_small):
     home, calm = tmp_path / "home", tmp_path / "calm"
     night(lake, home)
     night(lake, calm)
-    lake._add(lake.today, lake._rows(lake.today, 10)) if is_refresh else lake.slide()
-    expected = night(lake, calm, incremental=is_refresh)
-    assert expected.spec.borrows_cache == is_refresh
+    lake._add(lake.today, lake._rows(lake.today, 10)) if is_small else lake.slide()
+    expected = night(lake, calm)
     monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.lost_cache")
     monkeypatch.setenv("LOSING_HOME", str(home))
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
-    found = night(lake, home, incremental=is_refresh)
+    found = night(lake, home)
     assert (tmp_path / "lost").exists() and found.spec.cache is None
     assert found.facts == expected.facts
     with closing(Home(home).catalog()) as catalog:
@@ -409,22 +405,6 @@ def test_a_cluster_repairs_its_cache_and_does_not_wait_for_a_lost_one(lake, tmp_
     assert next_night().spec.cache is None
 
 
-def test_a_cluster_repairs_what_its_refreshes_have_from_their_night(lake, tmp_path, cluster):
-    home, calm = cluster.home.path, tmp_path / "calm"
-    assert night(lake, home).facts == night(lake, calm).facts
-    for store in cluster.names("store"):
-        lake._add(lake.today, lake._rows(lake.today, 10))
-        refresh = night(lake, home, incremental=True)
-        assert refresh.spec.borrows_cache and not refresh.facts.holdout.inherited
-        assert refresh.facts == night(lake, calm, incremental=True, reread=True).facts
-        cluster.kill(store)
-        cluster.wipe(store)
-        cluster.start(store)
-        with closing(cluster.home.blobs()) as blobs:
-            refs = [*cache.all_blobs(blobs, refresh.cache), *Manifest.read(blobs, refresh.manifest).refs]
-            eventually(lambda refs=refs: min(blobs.audit(refs, deep=False)) >= 2)
-
-
 def test_a_sparse_graph_is_planned_again_only_on_its_first_night(lake, tmp_path):
     lake._add(lake.today, lake._rows(lake.today, 9000, dst=np.arange(9000) + 1000))
     assert night(lake, tmp_path / "home").restarts == 1
@@ -443,34 +423,12 @@ def test_a_graph_keeps_its_layout_and_its_cache_until_it_has_grown_by_a_tenth(la
     assert found == [(4, False), (4, True), (8, False), (8, True)]
 
 
-def test_refreshes_hand_on_the_nights_cache(lake, tmp_path):
-    home, calm = tmp_path / "home", tmp_path / "calm"
-    night(lake, calm)
-    arcs = cached(home, night(lake, home), "collect.arcs")
-    (home / "graphquilt.toml").write_text("keep_runs = 1\nkeep_hours = 0\n")
-    lake._add(lake.today, lake._rows(lake.today, 20, src_type=["a"] * 20))  # This shifts the types' codes.
-    for is_refresh in (True, True, False):
-        lake._add(lake.today, lake._rows(lake.today, 20))
-        record = night(lake, home, incremental=is_refresh)
-        assert record.spec.cache and record.spec.borrows_cache == is_refresh
-        assert record.facts == night(lake, calm, incremental=is_refresh, reread=True).facts
-        assert [file_of(home, ref).exists() for ref in arcs] == [is_refresh] * len(arcs)
-        assert (cached(home, record, "collect.arcs") == arcs) == is_refresh
-
-
 @pytest.mark.parametrize("stage", ["index", "stitch"])
-@pytest.mark.parametrize("before", ["a night", "a refresh"])
-@pytest.mark.parametrize("is_refresh", [False, True])
-def test_the_caches_give_way_to_a_run_that_waits_for_room(
-    lake, tmp_path, monkeypatch, stage, before, is_refresh
-):
+def test_the_caches_give_way_to_a_run_that_waits_for_room(lake, tmp_path, monkeypatch, stage):
     usual, tight = tmp_path / "usual", tmp_path / "tight"
     night(lake, usual), night(lake, tight)
-    if before == "a refresh":
-        lake.add_late_rows()
-        night(lake, usual, incremental=True), night(lake, tight, incremental=True)
     lake.slide()
-    expected = outcome(usual, night(lake, usual, incremental=is_refresh))
+    expected = outcome(usual, night(lake, usual))
     give_up = time.monotonic() + 400
     waits = []
 
@@ -496,7 +454,7 @@ def test_the_caches_give_way_to_a_run_that_waits_for_room(
         patch.setattr(driver, "ROOM_SECONDS", 0.05)
         patch.setattr(Dealer, "_start_ready_tasks", start_if_there_is_room)
         patch.setattr(Schedule, "advance", advance_and_complain)
-        second = night(lake, tight, incremental=is_refresh)
+        second = night(lake, tight)
     assert waits and not second.cache and outcome(tight, second) == expected
     assert command("verify", "--home", tight).exit_code == 0
     lake.slide()

@@ -270,7 +270,7 @@ def test_the_debt_outlasts_refreshes_backfills_holds_failures_and_rollbacks(nigh
     scripted(nights, "first", 0)
     assert scripted(nights, "erasing", 2, LOST, incremental=True) == (False, 32)
     assert scripted(nights, "backfill", 1, backfill=True) == ORDINARY
-    assert scripted(nights, "refresh", 32, incremental=True) == (False, 32)
+    assert scripted(nights, "refresh", 31, incremental=True) == (False, 32)
     assert scripted(nights, "held", 32, HALF) == FORGOT
     failing = nights.submit("failed", date=on(33))
     nights.writer(failing).conclude(End("failed", "no room"))

@@ -340,17 +340,6 @@ def test_a_delta_table_is_corrected_in_place_by_its_latest_version(nights, marke
     assert night("again", market[1], version) == state
 
 
-def test_the_full_nights_are_remembered_behind_any_number_of_refreshes(nights, monkeypatch):
-    monkeypatch.setattr("graphquilt.runs.ledger.SUCCESSION_LENGTH", 10)
-    nights.publish("mon", "tue")
-    for hour in range(24):
-        assert nights.complete(nights.submit(f"refresh-{hour}", incremental=True)) == "published"
-        nights.clean_up(keep=3)
-    nights.roll_back()
-    assert list(nights.ledger.nights())[:2] == ["mon", "tue"]
-    assert len(nights.ledger.succession()) <= 12
-
-
 def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):
     """The nights after it lie between the one before it and the burst, but each also has its own changes."""
     edges = np.random.default_rng(5).integers(0, 3000, (2, 30_000))
@@ -365,17 +354,6 @@ def test_a_burst_of_edges_that_fades_is_no_backfill(nights, tmp_path):
 def test_a_backfill_is_known_after_a_fresh_night_that_moved_on(nights, market, before, missed):
     for night in before:
         assert nights.complete(nights.submit(f"n{night}", fresh=night == 4), market[night]) == "published"
-    assert nights.complete(nights.submit("missed"), market[missed]) == "held"
-
-
-@pytest.mark.parametrize("missed", range(4))
-def test_refreshes_do_not_hide_a_backfill(nights, market, missed):
-    for night in sorted({*range(5)} - {missed}):
-        assert nights.complete(nights.submit(f"n{night}"), market[night]) == "published"
-        for number in range(8):
-            census = market[night].model_copy(update={"checksum": f"{night}-{number}"})
-            refresh = nights.submit(f"n{night}-{number}", incremental=True)
-            assert nights.complete(refresh, census) == "published"
     assert nights.complete(nights.submit("missed"), market[missed]) == "held"
 
 

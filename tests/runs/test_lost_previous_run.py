@@ -23,7 +23,6 @@ from graphquilt.tools.synth.recipe import Recipe
 from graphquilt.tools.synth.writing import write_graph
 from tests.local_cluster import LocalCluster, eventually
 from tests.runs.commands import Commands
-from tests.runs.test_embedded import KILLED
 
 
 @pytest.fixture(scope="module")
@@ -107,7 +106,7 @@ def most_trainings_of_a_partition(cli):
     return max(count for task, count in cli.starts("two").items() if task.step == "train")
 
 
-@pytest.mark.parametrize("flag", ["--incremental", "--partitions=3"])
+@pytest.mark.parametrize("flag", ["--seed=0", "--partitions=3"])
 def test_damage_that_comes_after_training_costs_nothing(tmp_path, graph, flag):
     cli = Commands(tmp_path)
     _, environment = late_damage(cli, graph)
@@ -117,11 +116,9 @@ def test_damage_that_comes_after_training_costs_nothing(tmp_path, graph, flag):
     assert most_trainings_of_a_partition(cli) == 1
     assert cli.status("two")["drift"] < 0.1
     assert "is sound" in cli.call("verify", "--run=two")
-    is_mended = command(cli.home.path, "verify").exit_code == 0
-    assert is_mended == (flag == "--incremental"), "only a refresh has the first night's bytes to put back"
 
 
-@pytest.mark.parametrize("flag", ["--incremental", "--partitions=3"])
+@pytest.mark.parametrize("flag", ["--seed=0", "--partitions=3"])
 def test_damage_that_comes_before_training_is_made_good_by_any_kind_of_night(tmp_path, graph, flag):
     cli = Commands(tmp_path)
     manifest, _ = first_night(cli.home.path, graph)
@@ -133,40 +130,6 @@ def test_damage_that_comes_before_training_is_made_good_by_any_kind_of_night(tmp
     with closing(cli.home.catalog()) as catalog:
         assert Ledger(catalog).run("two").spec.lost == (ref.digest,)
     assert cli.status("two")["drift"] < 0.1
-    assert "is sound" in cli.call("verify", "--run=two")
-
-
-def test_what_a_refresh_publishes_does_not_depend_on_which_stores_answer(tmp_path, graph):
-    cli = Commands(tmp_path)
-    manifest, _ = first_night(cli.home.path, graph)
-    fault = {
-        PIPELINE_VARIABLE: "tests.runs.shared_faults",
-        "UNREACHED_SPACE": manifest.parts[0].vectors.space,
-    }
-    cli.call("run", graph, "--run-id=two", "--workers=1", "--incremental", **fault)
-    assert command(cli.home.path, "verify").exit_code == 0
-
-
-def test_a_refresh_is_not_published_without_a_blob_that_it_shares(tmp_path, graph):
-    cli = Commands(tmp_path)
-    file, _ = late_damage(cli, graph)
-    words = "run", graph, "--run-id=two", "--workers=1", "--incremental"
-    fault = {PIPELINE_VARIABLE: "tests.runs.shared_faults", "LOST_BEFORE_MANIFEST": file}
-    assert "it has saved partitions" in " ".join(cli.call(*words, expect=1, **fault).split())
-    cli.call(*words, **fault)
-    assert "is sound" in cli.call("verify", "--run=two")
-
-
-def test_a_resumed_refresh_is_not_published_without_a_blob_that_it_shares(tmp_path, graph):
-    cli = Commands(tmp_path)
-    file, _ = late_damage(cli, graph)
-    words = "run", graph, "--run-id=two", "--workers=1", "--incremental"
-    real = {PIPELINE_VARIABLE: "graphquilt.pipeline.plan"}
-    cli.call(*words, expect=KILLED, GRAPHQUILT_CRASH_AT="before-publication", **real)
-    aside = file.rename(tmp_path / "aside")
-    assert "1 lost blob(s)" in " ".join(cli.call(*words, expect=1, **real).split())
-    aside.rename(file)
-    cli.call(*words, **real)
     assert "is sound" in cli.call("verify", "--run=two")
 
 

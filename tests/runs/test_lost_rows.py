@@ -260,12 +260,9 @@ def week_until(day, peak=None):
     )
 
 
-@pytest.mark.parametrize("continuation", ["full", "incremental"])
 @pytest.mark.parametrize("days", [(7, 8, 9, 10, 11), (8, 11)], ids=["every night", "after a weekend"])
-def test_a_peak_day_that_leaves_a_window_holds_nothing(chain, days, continuation):
-    assert [chain.night(week_until(day, peak=1), continuation=continuation) for day in days] == [""] * len(
-        days
-    )
+def test_a_peak_day_that_leaves_a_window_holds_nothing(chain, days):
+    assert [chain.night(week_until(day, peak=1)) for day in days] == [""] * len(days)
 
 
 def test_a_peak_day_may_come_and_may_leave_beside_a_longer_window(chain):

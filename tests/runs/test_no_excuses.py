@@ -1,4 +1,4 @@
-"""Nothing that earlier runs did changes a verdict: not a return, a weekend, or the turn of a refresh."""
+"""Nothing that earlier runs did changes a verdict: not a return, a weekend, or the time of day."""
 
 import numpy as np
 import pyarrow as pa
@@ -45,37 +45,30 @@ TIMETABLES = {
 
 @pytest.mark.parametrize("old_row", [False, True], ids=["a plain window", "a very old row"])
 @pytest.mark.parametrize("hours", TIMETABLES.values(), ids=TIMETABLES)
-def test_any_refresh_may_move_a_dated_window_and_none_may_lose_as_many_nodes_otherwise(
-    tmp_path, hours, old_row
-):
+def test_any_run_may_move_a_dated_window_and_none_may_lose_as_many_nodes_otherwise(tmp_path, hours, old_row):
     chain, keep = Chain(tmp_path), "3d" if old_row else None
     assert not chain.night(window(hours[0], old_row=old_row))
     for hour in hours[1:]:
         sound = window(hour, old_row=old_row)
-        assert chain.night(
-            Table(with_other_shoppers(sound, share=0.3), keep=keep), continuation="incremental"
-        )
-        assert not chain.night(Table(sound, keep=keep), continuation="incremental")
+        assert chain.night(Table(with_other_shoppers(sound, share=0.3), keep=keep))
+        assert not chain.night(Table(sound, keep=keep))
 
 
 @pytest.mark.parametrize("hours", TIMETABLES.values(), ids=TIMETABLES)
-def test_a_window_without_times_needs_its_turnover_declared_and_then_any_refresh_may_move_it(tmp_path, hours):
+def test_a_window_without_times_needs_its_turnover_declared_and_then_any_run_may_move_it(tmp_path, hours):
     nights = [[window(hour, is_dated=False)] for hour in hours]
     assert any(Chain(tmp_path).held(*nights))
     chain = Chain(tmp_path, max_turnover={"bought": 0.7}, max_shrink=0.3)
-    assert [chain.night(*tables, continuation="incremental") for tables in nights] == [""] * len(hours)
+    assert [chain.night(*tables) for tables in nights] == [""] * len(hours)
     assert "max_turnover" in chain.night(with_other_shoppers(nights[-1][0], share=0.75))
 
 
-@pytest.mark.parametrize("continuation", ["incremental", "full"], ids=["a refresh", "one that starts again"])
-def test_a_promoted_loss_of_nodes_does_not_excuse_the_next(tmp_path, continuation):
+def test_a_promoted_loss_of_nodes_does_not_excuse_the_next(tmp_path):
     chain = Chain(tmp_path)
     for day in range(3):
         assert bool(chain.night(purchases(range(36 * day, 36 * day + 72), is_dated=False))) == (day > 0)
         chain.promote()
-    assert "max_turnover" in chain.night(
-        purchases(range(108, 180), is_dated=False), continuation=continuation
-    )
+    assert "max_turnover" in chain.night(purchases(range(108, 180), is_dated=False))
 
 
 @pytest.mark.parametrize("is_dated", [False, True])
@@ -108,4 +101,4 @@ def test_an_old_copy_of_a_small_relations_window_is_not_the_end_of_a_wreck(tmp_p
     for tables in nights:
         chain.night(*tables)
         chain.promote()
-    assert "relation 'viewed'" in chain.night(*nights[-1 - age], continuation="incremental")
+    assert "relation 'viewed'" in chain.night(*nights[-1 - age])

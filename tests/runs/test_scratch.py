@@ -58,7 +58,7 @@ def test_a_log_on_a_full_disk_fails_no_command(capsys):
     assert not capsys.readouterr().err
 
 
-def test_a_refresh_is_published_though_the_cache_is_lost_after_its_last_task(tmp_path, monkeypatch):
+def test_a_night_is_published_though_the_cache_is_lost_after_its_last_task(tmp_path, monkeypatch):
     monkeypatch.setattr("graphquilt.inputs.splits.split_rows", lambda _: ROWS)
     lake, home = Lake(tmp_path / "lake", seed=0), tmp_path / "home"
     night(lake, home)
@@ -70,7 +70,7 @@ def test_a_refresh_is_published_though_the_cache_is_lost_after_its_last_task(tmp
         return leave(*arguments)
 
     monkeypatch.setattr(caches, "leave", leave_after_a_loss)
-    assert night(lake, home, incremental=True).manifest
+    assert night(lake, home).manifest
 
 
 def is_repeated_under_low_disk(*, is_in_home):

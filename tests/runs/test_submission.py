@@ -198,12 +198,7 @@ def test_history_of_a_newer_version_is_skipped(nights):
     assert [entry.kind for entry in nights.ledger.history(run)] == ["started"]
 
 
-def test_a_run_is_incremental_only_on_request_and_a_night_cannot_rejoin_one(nights):
-    nights.publish("monday")
-    assert nights.submit("tuesday").spec.continuation == "full"
-    assert nights.submit("noon", incremental=True).spec.is_incremental
-    with pytest.raises(UsageError, match="is incremental"):
-        nights.submit("noon")
+def test_a_run_cannot_be_both_fresh_and_incremental(nights):
     with pytest.raises(UsageError, match="both fresh and incremental"):
         nights.submit("confused", fresh=True, incremental=True)
 

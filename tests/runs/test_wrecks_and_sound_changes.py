@@ -17,7 +17,6 @@ from tests.runs.chain import Chain, sample_few
 from tests.runs.nights import FULL, ending, on
 
 FIRST_DAY = 19_700
-BOTH_KINDS = pytest.mark.parametrize("continuation", ["full", "incremental"])
 
 
 @pytest.fixture
@@ -382,10 +381,9 @@ def test_a_few_rows_that_are_dated_too_late_hold_no_later_night(chain, late):
     assert not chain.night(log([100] * 102 + [0] * 5 + [5, 5, 5, 100])), "a holiday, with no run"
 
 
-@BOTH_KINDS
-def test_a_shuffled_newest_day_is_held_though_it_is_a_small_part_of_the_log(chain, continuation):
+def test_a_shuffled_newest_day_is_held_though_it_is_a_small_part_of_the_log(chain):
     *old, sound, last = (edges(*purchases(day, 2000, shoppers=5000)) for day in range(30))
-    how = {"continuation": continuation, "holdout_share": 0.01}
+    how = {"holdout_share": 0.01}
     assert not chain.night(pa.concat_tables(old), holdout_share=0.01)
     assert not chain.night(pa.concat_tables([*old, sound]), **how)
     wreck = pa.concat_tables([*old, sound, shuffled(last, share=1)])
@@ -393,17 +391,15 @@ def test_a_shuffled_newest_day_is_held_though_it_is_a_small_part_of_the_log(chai
     assert not chain.night(pa.concat_tables([*old, sound, last]), **how)
 
 
-@BOTH_KINDS
-def test_a_shuffled_day_is_held_in_a_shop_too_small_to_score_its_newest_edges(chain, continuation):
-    how = {"continuation": continuation}
+def test_a_shuffled_day_is_held_in_a_shop_too_small_to_score_its_newest_edges(chain):
     assert not chain.night(log([200] * 40))
-    assert not chain.night(sound := log([200] * 41), **how)
+    assert not chain.night(sound := log([200] * 41))
     assert figures(chain.latest).holdout.newest.edges < 20
     shoppers, products, times = purchases(41, 200)
     wreck = shuffled(last := edges(shoppers, products, times), share=1)
-    assert "fit their sources no better" in chain.night(pa.concat_tables([sound, wreck]), **how)
+    assert "fit their sources no better" in chain.night(pa.concat_tables([sound, wreck]))
     robot = edges(np.full(400, 7), np.arange(400), np.full(400, 41.999))
-    assert not chain.night(pa.concat_tables([sound, last, robot]), **how)
+    assert not chain.night(pa.concat_tables([sound, last, robot]))
 
 
 @pytest.mark.parametrize("idle", [1, 2])
@@ -462,9 +458,8 @@ def test_a_small_relation_that_is_loaded_twice_is_held(chain, monkeypatch):
     assert "'refunded' repeat each other" in chain.night(orders, pa.concat_tables([refunds] * 2))
 
 
-@BOTH_KINDS
 @pytest.mark.parametrize("rows", [20, 600])
-def test_so_is_one_without_times(chain, monkeypatch, rows, continuation):
+def test_so_is_one_without_times(chain, monkeypatch, rows):
     monkeypatch.setattr("graphquilt.pipeline.index.distinct._SAMPLED_ROWS", 300)
     orders, refunds = (
         edges(*purchases(0, 20_000)[:2]),
@@ -472,21 +467,20 @@ def test_so_is_one_without_times(chain, monkeypatch, rows, continuation):
     )
     assert not chain.night(orders, refunds[:rows])
     twice = pa.concat_tables([refunds[:rows]] * 2)
-    assert "'refunded' repeat each other" in chain.night(orders, twice, continuation=continuation)
-    assert not chain.night(orders, refunds, continuation=continuation)
+    assert "'refunded' repeat each other" in chain.night(orders, twice)
+    assert not chain.night(orders, refunds)
 
 
 def home_stores(stores):
     return edges(np.arange(len(stores)), stores, relation="shops_at", types=("shopper", "store"))
 
 
-@BOTH_KINDS
 @pytest.mark.parametrize(("stores", "hub"), [(25, 99), (25, 0), (3, 99)])
-def test_a_false_hub_is_held_though_it_takes_from_other_hubs(chain, stores, hub, continuation):
+def test_a_false_hub_is_held_though_it_takes_from_other_hubs(chain, stores, hub):
     orders, sound = edges(*purchases(0, 20_000, shoppers=4000)[:2]), np.arange(4000) % stores
     assert not chain.night(orders, home_stores(sound))
     wreck = home_stores(np.where(np.arange(4000) < 800, hub, sound))
-    assert "a few nodes have gained" in chain.night(orders, wreck, continuation=continuation)
+    assert "a few nodes have gained" in chain.night(orders, wreck)
 
 
 def test_a_states_rows_may_move_between_values_but_a_false_hub_is_held_there_too(chain):
@@ -537,25 +531,24 @@ def test_a_window_of_one_day_may_have_a_declared_deal_each_day_but_no_larger_one
     assert "a few nodes have gained" in chain.night(rows(3, 0.1, 0.1))
 
 
-@BOTH_KINDS
-def test_noise_among_a_few_nodes_is_held(chain, continuation):
+def test_noise_among_a_few_nodes_is_held(chain):
     sound = edges(*purchases(0, 80_000, shoppers=14_000)[:2])
     assert not chain.night(
         pa.concat_tables([sound, edges(*purchases(1, 25_000, 220)[:2])]), holdout_share=0.01
     )
     noise = edges(*np.random.default_rng(0).integers(220, size=(2, 25_000)))
     assert "recall on held-out edges fell" in chain.night(
-        pa.concat_tables([sound, noise]), continuation=continuation, holdout_share=0.01
+        pa.concat_tables([sound, noise]), holdout_share=0.01
     )
-    assert chain.latest.spec.continuation == continuation
+    assert chain.latest.spec.continuation == "full"
 
 
-def test_a_market_that_came_by_refreshes_holds_no_night(chain):
+def test_a_market_that_came_in_small_parts_holds_no_night(chain):
     tables = [edges(*purchases(0, 40_000, shoppers=8000)[:2])]
     assert not chain.night(*tables, holdout_share=0.01)
     for hour in range(1, 4):
         tables.append(edges(*10**6 * hour + np.random.default_rng(hour).integers(200, size=(2, 4000))))
-        assert not chain.night(*tables, continuation="incremental", holdout_share=0.01)
+        assert not chain.night(*tables, holdout_share=0.01)
     assert not chain.night(*tables, holdout_share=0.01)
 
 

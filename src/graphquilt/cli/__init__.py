@@ -55,7 +55,16 @@ def _options(
 
 
 _COMMANDS: dict[str, list[Callable[..., None]]] = {
-    "Runs": [runs.run, runs.status, runs.runs, runs.cancel, runs.promote, runs.rollback, runs.verify],
+    "Runs": [
+        runs.run,
+        runs.follow,
+        runs.status,
+        runs.runs,
+        runs.cancel,
+        runs.promote,
+        runs.rollback,
+        runs.verify,
+    ],
     "Reading": [reading.export, reading.outputs, searching.recommend, searching.similar, serving.serve],
     "Analysis": [analysis.groups, analysis.explain, analysis.compare],
     "Graphs": [graphs.synth, graphs.upload, graphs.graphs],

@@ -2,6 +2,8 @@
 
 import json
 import math
+import signal
+import threading
 import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -62,7 +64,7 @@ def run(
         Option("--forget", help="Train from nothing, in the same space, to leave no trace of erased rows."),
     ] = False,
     incremental: Annotated[
-        bool, Option("--incremental", help="Train only new and changed nodes, as a quick refresh.")
+        bool, Option("--incremental", help="Lay the new rows over the current night, as a step.")
     ] = False,
     reread: Annotated[
         bool, Option("--reread", help="Read every file, and use no graph kept from the last run.")
@@ -136,6 +138,44 @@ def run(
             _announce_export(exported, is_published=outcome.record.is_deliverable)
     if outcome.record.exit_code:
         raise Exit(outcome.record.exit_code)
+
+
+def follow(
+    graph: Annotated[str, Argument(help="A folder, a URL, or a .toml file of tables.")],
+    home: HomeOption,
+    every: Annotated[str, Option(help="How often to look for new files, such as 30s or 5m.")] = "10s",
+    state: Annotated[
+        Path | None, Option(help="A folder on a fast disk for the day's nodes, which then outlast a stop.")
+    ] = None,
+    column: options.Columns = None,
+    default: options.Defaults = None,
+    time_unit: options.TimeUnit = None,
+    max_bad_rows: options.MaxBadRows = None,
+    csv_ids: options.CsvIds = None,
+    csv_header: options.CsvHeader = None,
+    csv_delimiter: options.CsvDelimiter = None,
+) -> None:
+    """Lay new rows over the current night as their files come, until it is stopped."""
+    stop = threading.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: stop.set())
+    from graphquilt.embedding import settings_of
+    from graphquilt.following import jobs
+    from graphquilt.progress import say
+    from graphquilt.runs.windows import Input
+    from graphquilt.settings import validated
+
+    reading = options.input_settings(
+        settings_of(home, None).input,
+        columns=column,
+        defaults=default,
+        time_unit=time_unit,
+        max_bad_rows=max_bad_rows,
+        csv_ids=csv_ids,
+        csv_header=csv_header,
+        csv_delimiter=csv_delimiter,
+    )
+    jobs.follow(Input(graph, reading), home, validated(jobs.Pace, {"every": every}).every, state, stop, say)
 
 
 def status(
@@ -472,13 +512,15 @@ def _export_options(
 
 def _record_if_free(home: Home, run_id: str, options: ExportOptions) -> "RunRecord | None":
     from graphquilt.runs.exporting.outputs import Outputs
+    from graphquilt.runs.steps import Steps
 
     if not home.exists():
         return None
     with open_ledger(home) as ledger:
         Outputs(ledger).require_free(options, run_id)
-        stored = ledger.stored(run_id)
-    return stored.record if stored else None
+        step = Steps(ledger).named(run_id)
+        stored = ledger.stored(step.night if step else run_id)
+        return stored.record.at(step, ledger.line(stored.record)[0]) if stored else None
 
 
 def _announce_export(export: "ExportStatus", *, is_published: bool) -> None:

@@ -106,11 +106,8 @@ def plan(
         echo(json.dumps({"nodes": node_count, "edges": edge_count, **found._asdict()}))
         return
     echo(f"{node_count:,} nodes, {edge_count:,} edges, {found.partitions:,} partition(s)")
-    fresh, continued, refresh = (
-        timedelta(seconds=math.ceil(each))
-        for each in (found.seconds, found.continued_seconds, found.refresh_seconds)
-    )
-    echo(f"A fresh night would take about {fresh}, a continued one {continued}, and a refresh {refresh}.")
+    fresh, continued = (timedelta(seconds=math.ceil(s)) for s in (found.seconds, found.continued_seconds))
+    echo(f"A fresh night would take about {fresh}, and a continued one {continued}.")
     memory = math.ceil(found.memory_gib)
     disk = math.ceil(found.disk_gb)
     echo(f"Each machine would need up to {memory:,} GiB of memory and {disk:,} GB of disk.")

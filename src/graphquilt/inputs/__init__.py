@@ -11,6 +11,7 @@ iceberg        opens an Iceberg table without obeying its properties
 deletions      records the rows that those have deleted without rewriting a file
 files          reads a file's bytes from a disk, a bucket or blobs, and copies them into blobs
 known          spares it the files that the last snapshot had
+roster         lists the files that it saw, for the steps on its run
 stored         keeps a graph's files in the home, for many runs
 schema         decides which of a file's columns supplies each value
 id_kinds       decides whether the ids in text are integers
@@ -31,4 +32,8 @@ pages          starts in the middle of a large row group
 values         turns a column into ids, labels, weights or times, with `times` and `casts`
 attributes     turns a column that describes nodes into edges
 rows           keeps the good rows, and counts the bad ones
+
+A step between nights takes no snapshot:
+
+arrivals       finds the files that have come since, and reads them
 """

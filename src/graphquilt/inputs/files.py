@@ -208,6 +208,8 @@ class SourceFile:
     """When it was last modified, in seconds since the epoch, if that is known."""
     stamp: str = ""
     """Where it is, and something that changes whenever its bytes do. It is empty if nothing does."""
+    edition: str = ""
+    """Like the `stamp`, but it is there even if a write in the same instant might not change it."""
     flaw: str = ""
     """What is wrong with the write of which it is a part. All those parts have the same text."""
     censor: Callable[[int, memoryview], memoryview] = lambda _, data: data
@@ -258,8 +260,11 @@ def open_local(path: Path, name: str, holds: FileKind) -> SourceFile:
             raise BadInputError(f"{name}: it changed while the snapshot was being taken")
         return data[:size]
 
-    stamp = f"{path.absolute()} {_version_of(listed)}" if _shows_changes(listed) else ""
-    return SourceFile(name, holds, listed.st_size, read, written=listed.st_mtime, stamp=stamp)
+    edition = str(_version_of(listed))
+    stamp = f"{path.absolute()} {edition}" if _shows_changes(listed) else ""
+    return SourceFile(
+        name, holds, listed.st_size, read, written=listed.st_mtime, stamp=stamp, edition=edition
+    )
 
 
 def _shows_changes(found: os.stat_result) -> bool:
@@ -285,8 +290,9 @@ def open_object(url: str, listed: "ObjectMeta", name: str, holds: FileKind) -> S
     pinned = InputFile(name=name, holds=holds, size=listed["size"], checksum=listed["e_tag"] or "", url=url)
     read = partial(_read_object, url, pinned.checksum)
     written = listed["last_modified"].timestamp()
-    stamp = f"{url} {pinned.size} {written} {pinned.checksum}" if pinned.checksum else ""
-    return SourceFile(name, holds, pinned.size, read, pinned, written=written, stamp=stamp)
+    edition = f"{url} {pinned.size} {written} {pinned.checksum}"
+    stamp = edition if pinned.checksum else ""
+    return SourceFile(name, holds, pinned.size, read, pinned, written=written, stamp=stamp, edition=edition)
 
 
 def _read_object(url: str, etag: str, start: int, stop: int) -> memoryview:

@@ -69,7 +69,7 @@ def inspect(
 
     `only` has the names of the tables and of the files that are wanted, if not all are.
     """
-    listings = _list_tables(graph, settings, blobs, catalog, earlier.origins if earlier else ())
+    listings = list_tables(graph, settings, blobs, catalog, earlier.origins if earlier else ())
     if only is not None:
         listings = [each.of_only(only) for each in listings]
     known = KnownFiles()
@@ -83,7 +83,7 @@ def inspect(
         listed = list(map(windowing.unsurveyed, listed))
     _refuse_flawed_writes(listed)
     kept = windowing.apply_windows(listed, keeps_undated=keeps_undated)
-    files, remarks, kept_strings = _with_kinds_of_ids(_bind(kept, assumed), published_strings)
+    files, remarks, kept_strings = with_kinds_of_ids(bound(kept, assumed), published_strings)
     return Inspected(files, remarks, listed, kept_strings)
 
 
@@ -97,17 +97,19 @@ def _refuse_flawed_writes(files: Sequence[BoundFile]) -> None:
 
 
 def has_times(graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog) -> bool:
-    files = _open_tables(_list_tables(graph, settings, blobs, catalog, origins=()), KnownFiles())
+    files = _open_tables(list_tables(graph, settings, blobs, catalog, origins=()), KnownFiles())
     return any("time" in file.binding for file in files)
 
 
-def _list_tables(
+def list_tables(
     graph: Graph,
     settings: InputSettings,
     blobs: Blobs | None,
     catalog: Catalog | None,
-    origins: Sequence[Origin],
+    origins: Sequence[Origin] = (),
+    enters: Callable[[str], bool] | None = None,
 ) -> list[_Listing]:
+    """Only the folders for which `enters` holds are listed."""
     described = tables_of(graph, settings)
     is_alone = len(described) == 1
     listings = []
@@ -116,7 +118,7 @@ def _list_tables(
         holds: FileKind = "nodes" if table.lists_nodes else "edges"
         where = location(table)
         folders = windowing.FolderTimes(own_settings)
-        sieve = sources.Sieve(folders.may_be_inside)
+        sieve = sources.Sieve(folders.may_be_inside, enters)
         all_files: Callable[[], list[SourceFile]]
         if not where:
             given = table.source
@@ -164,7 +166,7 @@ def _open_tables(listings: Sequence[_Listing], known: KnownFiles) -> list[BoundF
     spool = Spool()
     files = []
     for table, folders, passed_over, all_files in listings:
-        open_file = partial(_open_file, table=table, known=known, spool=spool)
+        open_file = partial(opened_file, table=table, known=known, spool=spool)
         found = table.files
         opened = list(filter(None, in_parallel(open_file, found)))
         edges = [file for file in opened if file.source.holds == "edges"]
@@ -214,7 +216,7 @@ def _has_column(file: SourceFile, column: str, settings: InputSettings, known: K
     return False
 
 
-def _open_file(file: SourceFile, table: FoundTable, known: KnownFiles, spool: Spool) -> BoundFile | None:
+def opened_file(file: SourceFile, table: FoundTable, known: KnownFiles, spool: Spool) -> BoundFile | None:
     """An empty file is left out, because writers give the columns of an empty table arbitrary types."""
     try:
         file = _readable(file, table.settings, known, spool)
@@ -249,7 +251,7 @@ def _shape(file: BoundFile) -> schema.Shape:
     return schema.Shape(source.name, source.holds, fields, table.settings, table.declared.is_attribute)
 
 
-def _bind(files: Sequence[BoundFile], assumed: schema.Assumed | None) -> list[BoundFile]:
+def bound(files: Sequence[BoundFile], assumed: schema.Assumed | None) -> list[BoundFile]:
     shapes: dict[object, schema.Shape] = {}
     likenesses = []
     for file in files:
@@ -267,7 +269,7 @@ def _deleted(file: SourceFile, metadata: Metadata) -> dict[int, Deleted]:
         return file.deleted.by_block([block.rows for block in metadata.blocks])
 
 
-def _with_kinds_of_ids(
+def with_kinds_of_ids(
     files: list[BoundFile], published_strings: Callable[[], set[str]]
 ) -> tuple[list[BoundFile], list[str], set[str]]:
     """Settle, for each column of ids that are text, whether they are integers.

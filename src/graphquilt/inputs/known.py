@@ -65,8 +65,8 @@ def _key(file: SourceFile, settings: InputSettings) -> str:
     return xxhash.xxh3_128_hexdigest(ascii(facts).encode(), _KEY_SEED)
 
 
-def write_known(blobs: Blobs, space: str, files: list[KnownFile]) -> BlobRef | None:
-    return blobs.put_sections(space, [zlib.compress(_LIST.dump_json(files), level=1)]) if files else None
+def write_known(blobs: Blobs, space: str, files: list[KnownFile], roster: bytes) -> BlobRef:
+    return blobs.put_sections(space, [zlib.compress(_LIST.dump_json(files), level=1), roster])
 
 
 def _read(blobs: Blobs, listing: BlobRef | None) -> list[KnownFile]:

@@ -27,6 +27,7 @@ from graphquilt.inputs.files import (
 from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.inspection import inspect
 from graphquilt.inputs.known import KnownFile, write_known
+from graphquilt.inputs.roster import roster_of
 from graphquilt.inputs.rows import CheckedRows, checked_rows, read_excerpt
 from graphquilt.inputs.spans import Window
 from graphquilt.inputs.splits import (
@@ -134,7 +135,7 @@ def take_snapshot(
         node_rows=_rows(files, "nodes"),
         splits=len(splits),
         listing=blobs.put_sections(space, sections),
-        known_files=write_known(blobs, space, known),
+        known_files=write_known(blobs, space, known, roster_of(listed)),
         written=_written(files),
         remarks=tuple(remarks),
         origins=origins if _fit_in_a_record(origins) else (),
@@ -195,6 +196,11 @@ def read_rows(
     files = inspect(
         graph, settings, blobs, catalog, published_strings, assumed=assumed, keeps_undated=keeps_undated
     ).files
+    yield from rows_of(files, keeps_undated=keeps_undated)
+
+
+def rows_of(files: Sequence[BoundFile], *, keeps_undated: bool = False) -> Iterator[CheckedRows]:
+    """A split's worth at a time, from where the files lie."""
     for ranges in _divide(files):
         for rows in ranges:
             source = files[rows.file].source

@@ -42,11 +42,15 @@ def _any_name(_name: str) -> bool:
 class Sieve:
     """Unless `matters` holds for its name, a file in a folder of edges is neither listed nor judged.
 
-    That is so only if the folder has others.
+    That is so only if the folder has others. Of the folders directly in it, only those that it `enters` are
+    looked at, and the last.
     """
 
-    def __init__(self, matters: Callable[[str], bool] = _any_name) -> None:
+    def __init__(
+        self, matters: Callable[[str], bool] = _any_name, enters: Callable[[str], bool] | None = None
+    ) -> None:
         self.matters = matters
+        self.enters = enters
         self.passed_over: list[SourceFile] = []
 
 
@@ -125,7 +129,7 @@ def _in_table(
         return delta_files(folder, holds, version)
     if "version-hint.text" in (metadata := _entries(f"{folder}/metadata")):
         return iceberg_files(folder, holds, version, metadata)
-    openers = _files_under(folder)
+    openers = _files_under(folder, sieve.enters)
     naming.refuse_table_formats(folder, sorted(openers))
     in_folder = cache(lambda name: holds == "nodes" or sieve.matters(f"{table}/{name}"))
     for is_wanted in (in_folder, _any_name):
@@ -159,8 +163,19 @@ def _entries(folder: str) -> list[str]:
     return files + [f"{PurePosixPath(prefix).name}/" for prefix in found["common_prefixes"]]
 
 
-def _files_under(folder: str) -> dict[str, Callable[[str, FileKind], SourceFile]]:
+def _files_under(
+    folder: str, enters: Callable[[str], bool] | None = None
+) -> dict[str, Callable[[str, FileKind], SourceFile]]:
     """How to open each file, by its path within the folder."""
+    top = sorted(name for name in _entries(folder) if not naming.is_hidden(name)) if enters else []
+    if enters and not all(map(enters, top)) and all(name.endswith("/") for name in top):
+        entered = [name for name in top if enters(name) or name == top[-1]]
+        found_in = in_parallel(lambda name: _files_under(f"{folder}/{name[:-1]}"), entered)
+        return {
+            name + rest: opener
+            for name, openers in zip(entered, found_in, strict=True)
+            for rest, opener in openers.items()
+        }
     if not is_object_url(folder):
         paths = _walk(Path(folder), seen={})
         return {path.relative_to(folder).as_posix(): partial(open_local, path) for path in paths}

@@ -128,7 +128,7 @@ def apply_windows(files: list[BoundFile], *, keeps_undated: bool) -> list[BoundF
                 f"{file.source.name}: it has no times, unlike the table's other files, so the window cannot "
                 "apply to it. To keep it whole, give it as a table of its own"
             )
-    cut = (_within_window(file, keeps_undated=keeps_undated) for file in files)
+    cut = (within_window(file, keeps_undated=keeps_undated) for file in files)
     kept = [file for file in cut if file.metadata.rows]
     left = {(file.table, file.source.holds) for file in kept}
     for file in windowed:
@@ -140,7 +140,7 @@ def apply_windows(files: list[BoundFile], *, keeps_undated: bool) -> list[BoundF
 
 
 def is_outside(file: BoundFile) -> bool:
-    return not _within_window(file, keeps_undated=True).metadata.rows
+    return not within_window(file, keeps_undated=True).metadata.rows
 
 
 def is_named_long_before(name: str, settings: InputSettings) -> bool:
@@ -184,7 +184,7 @@ def _is_within(span: Span, period: Span) -> bool:
     return Span.around([period, span]) == period
 
 
-def _within_window(file: BoundFile, *, keeps_undated: bool) -> BoundFile:
+def within_window(file: BoundFile, *, keeps_undated: bool) -> BoundFile:
     """Drop the blocks that are known to be outside the window."""
     if not (spans := spans_of(file)):
         return file

@@ -272,3 +272,31 @@ STANDARD_ERRORS = 2.5
 """A fitted choice must lead the usual one by this much, since every night is a new chance to be wrong."""
 STANDARD_ERRORS_OF_A_FIRST_HALF_LIFE = 1.5
 """A fresh run has only the default to give up, and a small graph's later nights cannot mend a wrong one."""
+
+
+# Steps between nights: see `spring`, and journal/a-spring-between-nights.md.
+
+STIFFNESS = 0.6
+STIFFNESS_EXPONENT = 0.75
+"""Of the spring, by the node's degree that night. At 1.0, few accounts that were taken over would show."""
+STIFFNESS_OF_A_NEW_NODE = 0.05
+"""It is tied to a random vector, so that new nodes with the same neighbours differ."""
+USUAL_DAMPING = 16**DAMPING_EXPONENT
+"""An arc to a node of 16 edges pulls by about 1."""
+ARCS_OF_A_SPRING = 32
+"""Only a node's latest arcs pull it, so a hub costs no more than another node."""
+ROUNDS_OF_A_STEP = 4
+"""With one, the members of a ring would only move towards where its goods were."""
+PULL_OF_NEW_ON_NEW = 2.0
+PULL_OF_NEW_ON_OLD = 0.3
+"""New nodes hold together, and hardly drag an old one. Otherwise a ring that trickles in falls apart."""
+HEAVIEST_PULL = 1e6
+"""As a multiple of the node's usual edge. It keeps the sums finite, whatever the weights."""
+USUAL_REACH = 1.6
+LEAST_BASKET = 0.5
+"""These stand in for what a night knew of a query, and did not publish."""
+SURGE_OF_A_TARGET = 5
+"""A target is crowded if it gets so many times its usual share of the rows."""
+FEWEST_PROBES_OF_A_FILE = 200
+WORST_ERROR_OF_A_FILE = 0.85
+"""Its rows are set aside beyond this. Chance scores 1, give or take 0.07 with the fewest probes."""

@@ -344,7 +344,3 @@ class RunFacts(Facts):
     """This and the census are None for runs that were published before there was one."""
     follows: str | None = None
     """Only the ledger's `nights` have this: the run that it continued, if it raised no concern."""
-    follows_night: str | None = None
-    """Likewise: the last full night before it, if it and the refreshes between them all follow on."""
-    is_refresh: bool = False
-    """Likewise: whether it was incremental."""

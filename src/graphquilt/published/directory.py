@@ -110,6 +110,10 @@ class StoredBuckets(NamedTuple):
             ), sizes
         return Entries(keys, partitions, packed.next(np.int32), rows.astype(np.int32)), sizes
 
+    def counts(self) -> tuple[F32, Degrees, Degrees]:
+        """Their base biases, their degrees and their popularity."""
+        return _counts(self.degrees, len(self.keys) // 2)
+
     def biases(self, types: I32, formula: BiasFormula) -> tuple[F32, Degrees]:
         return _biases(self.degrees, len(self.keys) // 2, types, formula)
 
@@ -143,12 +147,15 @@ def _degrees(sections: Sequence[memoryview]) -> tuple[F32, Degrees]:
     return rows.base_bias, Degrees(rows.relation_counts, rows.relations, rows.edge_counts)
 
 
+def _counts(sections: Sequence[memoryview], buckets: int) -> tuple[F32, Degrees, Degrees]:
+    base_bias, degrees = _degrees(sections[:buckets])
+    if sections[buckets:]:
+        return base_bias, degrees, _degrees(sections[buckets:])[1]
+    return base_bias, degrees, replace(degrees, edge_counts=POPULARITY_SCALE * degrees.edge_counts)
+
+
 def _biases(
     sections: Sequence[memoryview], buckets: int, types: I32, formula: BiasFormula
 ) -> tuple[F32, Degrees]:
-    base_bias, degrees = _degrees(sections[:buckets])
-    if sections[buckets:]:
-        _, popularity = _degrees(sections[buckets:])
-    else:
-        popularity = replace(degrees, edge_counts=POPULARITY_SCALE * degrees.edge_counts)
+    base_bias, degrees, popularity = _counts(sections, buckets)
     return formula.biases(types, base_bias, degrees, popularity), degrees

@@ -1,6 +1,6 @@
 """Reading a few nodes of a published run by key. `published.scan` reads them all."""
 
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple, Protocol, Self
 
 import numpy as np
@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import bounds_of, distinct, paired
 from graphquilt.kernels.keys import Keys
-from graphquilt.published.directory import read_buckets
+from graphquilt.published.directory import Entries, StoredBuckets, read_buckets
 from graphquilt.published.format import BiasFormula, Manifest, gather_codes, published_vectors
 from graphquilt.published.overlay import Rows, View
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -71,10 +71,21 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
     return located
 
 
-def _find_in_night(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | None) -> Located:
+def hits_in_buckets(
+    blobs: Blobs, manifest: Manifest, keys: Keys, *, with_degrees: bool
+) -> Iterator[tuple[StoredBuckets, Entries, I64, I32]]:
+    """Some buckets at a time, with their entries, the keys that are among those, and where those are."""
     shards, buckets = manifest.locate(keys)
     _, firsts, bucket_of = np.unique(paired(shards, buckets), return_index=True, return_inverse=True)
     wanted = [(manifest.shards[shards[at]], int(buckets[at])) for at in firsts]
+    for start in range(0, len(wanted), _BUCKETS_AT_ONCE):
+        stored = read_buckets(blobs, wanted[start : start + _BUCKETS_AT_ONCE], with_degrees=with_degrees)
+        entries, sizes = stored.entries(shards[firsts[start : start + _BUCKETS_AT_ONCE]])
+        hits = entries.keys.find_in_groups(bounds_of(sizes), keys, groups=bucket_of - start)
+        yield stored, entries, np.flatnonzero(hits >= 0), hits[hits >= 0]
+
+
+def _find_in_night(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | None) -> Located:
     located = Located(
         tables=np.zeros(len(keys), np.int32),
         rows=np.full(len(keys), -1, np.int32),
@@ -83,13 +94,7 @@ def _find_in_night(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFo
         degrees=np.zeros(len(keys), np.int64),
         has_edges=np.zeros(len(keys), np.bool_),
     )
-    for start in range(0, len(wanted), _BUCKETS_AT_ONCE):
-        some = wanted[start : start + _BUCKETS_AT_ONCE]
-        stored = read_buckets(blobs, some, with_degrees=formula is not None)
-        entries, sizes = stored.entries(shards[firsts[start : start + _BUCKETS_AT_ONCE]])
-        hits = entries.keys.find_in_groups(bounds_of(sizes), keys, groups=bucket_of - start)
-        asked = np.flatnonzero(hits >= 0)
-        hits = hits[asked]
+    for stored, entries, asked, hits in hits_in_buckets(blobs, manifest, keys, with_degrees=bool(formula)):
         located.tables[asked] = entries.tables[hits]
         located.rows[asked] = entries.rows[hits]
         located.partitions[asked] = entries.partitions[hits]

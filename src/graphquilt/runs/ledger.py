@@ -99,7 +99,7 @@ AWAITED: Final = "awaited"
 COUNTED: Final = "counted"
 SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
-"""The current run and a week before it, however many refreshes came between the full nights."""
+"""The current run and a week before it."""
 _KEYS_PER_COMMIT: Final = 500
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
@@ -463,25 +463,14 @@ class Ledger:
             if (current := self.current()) and current.id != record.id:
                 put[_replaced_key(current)] = b"%f" % _now()
             delete += self._rejections(record) + [DOUBT] * (IN_DOUBT in record.concerns)
-            nights = readable_values(self.catalog, _night_key(""), RunFacts.model_validate_json)
             if record.facts:
-                follows = None if record.concerns else record.builds_on
-                continued = nights.get(follows or "")
-                last_night = continued.follows_night if continued and continued.is_refresh else follows
-                if known := nights.get(record.id):  # After a rollback, what it continued may be forgotten.
-                    last_night = known.follows_night
-                update = {
-                    "follows": follows,
-                    "follows_night": last_night,
-                    "is_refresh": record.spec.is_incremental,
-                }
-                night = nights[record.id] = record.facts.model_copy(update=update)
+                night = record.facts.model_copy(
+                    update={"follows": None if record.concerns else record.builds_on}
+                )
                 put[_night_key(record.id)] = night.model_dump_json().encode()
-            full = [each for each in succession if each in nights and not nights[each].is_refresh]
-            older = full[-NIGHTS_REMEMBERED:]
-            remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:] + older))
+            remembered = set(map(_night_key, succession[-NIGHTS_REMEMBERED:]))
             delete += self.catalog.scan(_night_key("")).keys() - remembered
-            listed = {*succession[-SUCCESSION_LENGTH:], *older}
+            listed = set(succession[-SUCCESSION_LENGTH:])
             listed |= {each for each in succession if each not in listed and self.catalog.get(run_key(each))}
             put[SUCCESSION] = " ".join(each for each in succession if each in listed).encode()
         if record.state != "running":

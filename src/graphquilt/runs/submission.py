@@ -36,7 +36,7 @@ from graphquilt.runs import forgetting, promotion, undated
 from graphquilt.runs.copies import are_readable
 from graphquilt.runs.dates import Date, date_of_id
 from graphquilt.runs.exporting.records import ExportRecord, require_relation
-from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, past_key, run_key
+from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, named_step_key, past_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import SPACE_PREFIX, PastRun, RecordChanges, RunOptions, RunRecord, Stopwatch
@@ -82,9 +82,9 @@ class Submission:
     # it moves every vector, and comes by itself within `forget_days` of an erasure. Turn it on if that is too
     # late. See journal/a-night-that-forgets.md.
     forget: bool = False
-    # Trains an hour's rows in a third of a night's CPU time for training. Off, because it never moves a node
-    # whose own edges are as they were. Turn it on for a quick refresh between nights.
-    # See journal/a-refresh-is-a-night.md.
+    # Lays the new rows over the current night as a step, at a cost that does not grow with the graph. Off,
+    # because it trains nothing and forgets no row. Turn it on between nights.
+    # See journal/a-spring-between-nights.md.
     incremental: bool = False
     # Ignores the last run's cache, and so replaces it. It changes no bit. Off, because it reads every file
     # again. Turn it on to check the cache, or if `verify` finds it damaged. See journal/the-cache.md.
@@ -421,7 +421,10 @@ class Submitter:
             expect = {
                 hold.key: entry.revision,
                 past_key(draft.id): self._refuse_spent_id(draft.id),
+                named_step_key(draft.id): ABSENT,
             }
+            if self._ledger.catalog.get(named_step_key(draft.id)):
+                raise UsageError(f"a step has taken the ID {draft.id} meanwhile: use a new run ID")
             self._require_order(draft)
             changes = RecordChanges()
             if start := promotion.start_of(self._ledger, draft):

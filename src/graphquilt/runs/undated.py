@@ -6,7 +6,7 @@ a best effort, and is not to be extended: a date is the remedy for whatever it m
 
 import operator
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import pairwise
 from pathlib import Path
 from statistics import median_low
@@ -35,9 +35,9 @@ def why_earlier(ledger: Ledger, run: RunRecord, current: RunRecord) -> str | Non
         return f"its ID or its path was first submitted before the input of run {current.id}"
     asked = run.spec.snapshot.asked
     is_in_place = run.place == current.place or bool(asked and asked == current.spec.snapshot.asked)
-    for line in map(_line, _with_and_without_refreshes(nights)):
-        if _is_among(run.facts, line, may_correct=is_in_place or _end_in_turn(line)):
-            return f"its edges are those of a night before run {current.id}, unless it corrects that run"
+    line = _line(nights)
+    if _is_among(run.facts, line, may_correct=is_in_place or _end_in_turn(line)):
+        return f"its edges are those of a night before run {current.id}, unless it corrects that run"
     if _has_older_files(run, current) and not (moves_on or is_in_place):
         return f"its files are older than those of run {current.id}"
     return None
@@ -84,18 +84,6 @@ def _has_older_files(run: RunRecord, current: RunRecord) -> bool:
     theirs = current.spec.snapshot.written
     is_believed = theirs <= current.snapshot_cost.ended + _SAME_DELIVERY_SECONDS
     return is_believed and 0 < run.spec.snapshot.written < theirs - _SAME_DELIVERY_SECONDS
-
-
-def _with_and_without_refreshes(runs: Mapping[str, RunFacts]) -> Iterator[Mapping[str, RunFacts]]:
-    """Refreshes are soon forgotten, and change too little to show what is usual from night to night."""
-    yield runs
-    if refreshes := [run_id for run_id, facts in runs.items() if facts.is_refresh]:
-        # A refresh that does not follow on from a night may have gone back in time, so it stays in the line.
-        yield {
-            run_id: facts.model_copy(update={"follows": facts.follows_night or facts.follows})
-            for run_id, facts in runs.items()
-            if run_id not in refreshes or not facts.follows_night
-        }
 
 
 def _line(nights: Mapping[str, RunFacts]) -> list[RunFacts]:

@@ -34,8 +34,7 @@ _LOW_PEAK_BYTES: Final = 45.0
 """The most that a continued night has on the disks at once, with its own cache, and with `low_disk`."""
 
 _CONTINUED_SHARE: Final = 0.7
-_REFRESH_SHARE: Final = 0.35
-"""Of a fresh night's time, if the cache has nearly all the rows. Both were measured on one machine."""
+"""Of a fresh night's time, if the cache has nearly all the rows. It was measured on one machine."""
 _START_SECONDS: Final = 5
 _IDLE_PROCESS_GIB: Final = 0.5
 _STORED_INPUTS: Final = 2
@@ -66,7 +65,6 @@ class Estimate(NamedTuple):
     seconds: float
     """Of a fresh night."""
     continued_seconds: float
-    refresh_seconds: float
     memory_gib: float
     disk_gb: float
     """These two are for one machine. The disk has two inputs, the kept runs, a cache and tonight's peak."""
@@ -104,7 +102,6 @@ def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_r
         partitions=layout.partitions,
         seconds=_START_SECONDS + seconds,
         continued_seconds=_START_SECONDS + seconds * (1 if settings.low_disk else _CONTINUED_SHARE),
-        refresh_seconds=_START_SECONDS + seconds * (1 if settings.low_disk else _REFRESH_SHARE),
         memory_gib=memory_gib,
         disk_gb=disk_gb,
         export_gb=nodes * _EXPORT_BYTES_PER_NODE / 1e9,

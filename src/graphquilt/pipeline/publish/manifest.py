@@ -103,6 +103,7 @@ def write_manifest(
         statistics={
             "cut": statistics.model_dump(mode="json"),
             "holdout": holdout.model_dump(mode="json"),
+            "weights": {name: labels.relations[name].model_dump() for name in labels.relations_with_edges},
             "worst_published_error": max(inspected.errors().values(), default=None),
         },
     )

@@ -1,6 +1,4 @@
-"""A refresh publishes only what has changed, and every way of reading it gives the same whole run."""
-
-from datetime import UTC, datetime, timedelta
+"""A step publishes only what has changed, and every way of reading it gives the same whole run."""
 
 import numpy as np
 import pyarrow as pa
@@ -18,12 +16,13 @@ from tests.pipeline.test_time import SHOPPERS, log
 HOUR = 3600
 NIGHT = log(days=30, size=20_000) * np.array([[1], [1], [24 * HOUR]])
 ERASED = 5
-UNTOUCHED = [1, 2, 3]
-DATE_OF_NIGHT = datetime.fromtimestamp(NIGHT[2].max(), UTC)
 
 
 def embed(home, run_id, events, **options):
-    edges = table(events[:2]).append_column("time", [events[2].astype("datetime64[s]")])
+    """Each hour after the night is a table of its own."""
+    hours = (events[2] - NIGHT[2].max()).clip(min=0)
+    parts = (events[:, hours == hour] for hour in np.unique(hours))
+    edges = [table(part[:2]).append_column("time", [part[2].astype("datetime64[s]")]) for part in parts]
     return graphquilt.embed(edges, home, run_id=run_id, partitions=4, workers=2, progress=False, **options)
 
 
@@ -47,16 +46,15 @@ def home(tmp_path_factory):
     return home
 
 
-def test_each_refresh_changes_few_rows(home, tmp_path):
+def test_each_step_changes_few_rows(home, tmp_path):
     changed, removed = check_changes(home, tmp_path / "first", "night", "one")
     assert ("shopper", SHOPPERS + 1) in changed
     assert not removed
     again, removed = check_changes(home, tmp_path / "second", "one", "two")
     assert len(changed) < 100 > len(again)
     assert not removed
-    with graphquilt.open(home, "night") as night, graphquilt.open(home) as two:
-        assert two.manifest.vector_tables[:4] == night.manifest.vector_tables
-        assert sum(ref.count for ref in two.manifest.vector_tables[4:]) == len(changed | again)
+    with graphquilt.open(home) as two:
+        assert (two.id, two.night) == ("two", "night")
 
 
 @pytest.mark.parametrize(("kind", "end"), [("shopper", 0), ("product", 1)])
@@ -98,34 +96,7 @@ def test_superseded_rows_do_not_make_the_search_of_a_small_type_inexact(home, mo
         assert run.nearest(queries, "shopper", approximate=True) == run.nearest(queries, "shopper")
 
 
-def test_a_refresh_long_after_its_night_shares_nothing_so_that_popularity_fades(tmp_path):
-    with embed(tmp_path, "night", NIGHT) as night:
-        night_bias, night_vectors = night.biases("product", [0]), night.vectors("shopper", UNTOUCHED)
-        hours = int(night.manifest.ranking.half_life_days * 7)
-    with embed(
-        tmp_path,
-        "later",
-        until(1),
-        incremental=True,
-        promote=False,
-        as_of=DATE_OF_NIGHT + timedelta(hours=hours),
-    ) as run:
-        assert len(run.manifest.parts) == 4
-        assert run.biases("product", [0]) < night_bias
-        assert np.array_equal(run.vectors("shopper", UNTOUCHED), night_vectors)
-
-
-@pytest.mark.parametrize("lost", ["nodes", "vectors", "queries"])
-def test_a_refresh_shares_nothing_with_a_night_that_has_lost_a_blob(tmp_path, lost):
-    with embed(tmp_path, "night", NIGHT) as night:
-        ref = getattr(night.manifest.parts[1], lost)
-    [file] = tmp_path.rglob(f"{ref.space}/{ref.digest}")
-    file.unlink()
-    with embed(tmp_path, "one", until(1), incremental=True) as run:
-        assert not {*run.manifest.refs} & {*night.manifest.refs}
-
-
-def test_a_refresh_names_no_blob_with_the_vector_of_an_erased_node(tmp_path):
+def test_an_incremental_run_names_no_blob_with_the_vector_of_an_erased_node(tmp_path):
     def has_it(run):
         tables = (
             run.blobs.gather_rows([(ref, np.arange(ref.count, dtype="u4"))])
@@ -154,5 +125,5 @@ def test_no_partition_is_saved_before_all_of_last_night_is_read(tmp_path, monkey
     looks = []
     embed(tmp_path, "night", NIGHT).close()
     monkeypatch.setattr(Dealer, "deal", deal)
-    embed(tmp_path, "one", until(1), incremental=True).close()
+    embed(tmp_path, "one", until(1)).close()
     assert looks == [False] * 20

@@ -1,0 +1,9 @@
+"""Making steps, which lay the rows that have come since a night over it. `method.spring` moves the nodes.
+
+jobs      `graphquilt follow`, and `run --incremental` unless that must make a night
+follower  takes steps
+batch     gathers a step's rows, and records them
+copies    tells the rows that a compaction has written again
+day       keeps the nodes that steps have touched, on this machine's disk
+night     looks up the nodes that a step is the first to touch
+"""

@@ -1,0 +1,157 @@
+"""Gathering the rows of one step, and the record from which that step can be taken again."""
+
+from collections.abc import Container, Mapping, Sequence
+from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from pydantic import ConfigDict
+
+from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
+from graphquilt.errors import BadInputError
+from graphquilt.following.copies import Earlier, Piece, copies_among
+from graphquilt.inputs.roster import ANY_TIME, FileKey, Seen
+from graphquilt.inputs.rows import CheckedRows
+from graphquilt.inputs.schema import ENDS
+from graphquilt.inputs.spans import Span
+from graphquilt.kernels.columns import I32, I64
+from graphquilt.kernels.grouping import take
+from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.method.recency import UNDATED
+from graphquilt.method.spring import Rows
+from graphquilt.method.weights import lifted, logarithms
+from graphquilt.pipeline.index.labels import MOST_RELATIONS, MOST_TYPES, check_count
+from graphquilt.published.format import NodeType
+from graphquilt.settings import Frozen, InputColumn
+from graphquilt.storage.blobs import BlobRef, Blobs
+
+_KEYS, _ROWS, _FIRST_PIECE = range(3)
+
+
+class Facts(Frozen):
+    """What a step records."""
+
+    model_config = ConfigDict(ser_json_inf_nan="constants", allow_inf_nan=True)
+
+    files: list[Seen]
+    """Those that it has finished with."""
+    pieces: list[Piece]
+    types: list[NodeType]
+    relations: list[str]
+    """The night's come first in both."""
+    data: BlobRef
+    """Its sections are the keys, the rows that were not set aside, and the hashes of each piece."""
+
+    def read(self, blobs: Blobs) -> tuple[Keys, Rows]:
+        keys, rows = blobs.read_sections([(self.data, _KEYS), (self.data, _ROWS)])
+        return unpack_sections(Keys, [keys]).rows.with_hashes(), unpack_sections(Rows, [rows]).rows
+
+    def earlier(self, blobs: Blobs) -> Earlier:
+        def read(section: int) -> I64:
+            return np.frombuffer(blobs.read_sections([(self.data, section)])[0], np.int64)
+
+        return [(piece, partial(read, at)) for at, piece in enumerate(self.pieces, _FIRST_PIECE)]
+
+
+class _Read(NamedTuple):
+    piece: Piece
+    hashes: I64
+    keys: Keys
+    """Every source, and then every target."""
+    rows: Rows
+
+
+class Batch:
+    """The new rows of some files. It adds to the `types` and the `relations`."""
+
+    def __init__(self, types: dict[str, bool], relations: list[str], factors: Mapping[str, float]) -> None:
+        self.types, self.relations, self._factors = dict(types), list(relations), factors
+        self.files: list[Seen] = []
+        self._read: list[_Read] = []
+        self.rows = 0
+
+    @property
+    def pieces(self) -> list[Piece]:
+        return [each.piece for each in self._read]
+
+    def add(
+        self, file: FileKey, checked: CheckedRows, recorded: Earlier, gone: Container[FileKey], own: int
+    ) -> int:
+        """Returns how many pieces that adds. The last so many, which are its `own`, are of the same file."""
+        columns, count = checked.columns, len(checked.columns["src"])
+        types, relations = dict(self.types), list(self.relations)
+        keys = Keys.joined([_keys(checked, ids, label, types) for ids, label in ENDS["edges"].items()])
+        names = columns["relation"].dictionary.to_pylist()
+        relations += [name for name in sorted(names) if name not in relations and self._factors.get(name, 1)]
+        check_count("types", len(types), MOST_TYPES)
+        check_count("relations", len(relations), MOST_RELATIONS)
+        codes = _codes(relations, columns["relation"])
+        weights = np.asarray(columns["weight"]) if "weight" in columns else np.ones(count)
+        times = np.asarray(columns["time"]).astype(np.int64) if "time" in columns else np.full(count, UNDATED)
+        ends = keys.hashes(list(types)).reshape(2, -1)
+        is_useful = (ends[0] != ends[1]) & (weights > 0) & (codes >= 0)
+        logs = logarithms(*lifted(np.where(is_useful, weights, 1)))
+        whole = np.array([derive(name) for name in relations] + [0], np.int64)[codes]
+        for column in (*ends, logs, times):
+            whole = hashes(0, whole ^ column)
+        kept = np.flatnonzero(is_useful)
+        kept = kept[np.argsort(whole[kept])]
+        span = Span(int(times.min()), int(times.max())) if count and "time" in columns else ANY_TIME
+        earlier = recorded + [(each.piece, each.hashes.view) for each in self._read]
+        kept = kept[~copies_among(earlier[: len(earlier) - own], whole[kept], span, gone)]
+        if not len(kept):
+            return 0
+        self.types, self.relations, self.rows = types, relations, self.rows + len(kept)
+        places = np.arange(2 * count, dtype=np.int32).reshape(2, -1)
+        rows = Rows(places[0], places[1], codes, logs, times).take(np.sort(kept))
+        self._read.append(_Read(Piece.of(file, span, whole[kept]), whole[kept], keys, rows))
+        return 1
+
+    def joined(self) -> tuple[Keys, Rows, I32]:
+        """The distinct keys, the rows in order of time, and the piece that each is of."""
+        keys = Keys.joined([each.keys for each in self._read])
+        firsts, places = keys.distinct()
+        starts = np.cumsum([0, *(len(each.keys) for each in self._read)])
+        pieces = np.arange(len(self._read), dtype=np.int32).repeat([each.piece.rows for each in self._read])
+        rows = Rows.concatenated([Rows.empty(), *(each.rows for each in self._read)])
+        rows = replace(
+            rows, sources=places[rows.sources + starts[pieces]], targets=places[rows.targets + starts[pieces]]
+        )
+        order = np.argsort(rows.times, kind="stable")
+        return keys.take(firsts), rows.take(order), pieces[order]
+
+    def recorded(self, blobs: Blobs, space: str, keys: Keys, rows: Rows, types: list[NodeType]) -> Facts:
+        sections = [
+            *pack_sections(Shuffle(keys.without_hashes(), np.array([0, len(keys)]))),
+            *pack_sections(Shuffle(rows, np.array([0, len(rows.times)]))),
+            *(each.hashes for each in self._read),
+        ]
+        data = blobs.put_sections(space, sections)
+        return Facts(files=self.files, pieces=self.pieces, types=types, relations=self.relations, data=data)
+
+
+def _keys(checked: CheckedRows, ids: InputColumn, label: InputColumn, types: dict[str, bool]) -> Keys:
+    """Text whose ids all look like integers may be of a type whose ids are strings."""
+    column, field = checked.columns[ids], checked.excerpt.binding[ids]
+    names = sorted(checked.columns[label].dictionary.to_pylist())
+    if field.is_text and any(types.get(name) for name in names):
+        column = column.cast(pa.large_string())
+    is_textual = not pa.types.is_integer(column.type)
+    for name in names:
+        if types.setdefault(name, is_textual) != is_textual:
+            expected = "strings" if types[name] else "integers"
+            raise BadInputError(
+                f"{checked.excerpt.file.name}: column '{field.name}': the night's ids of the type {name!r} "
+                f"are {expected}, and these are not"
+            )
+    return Keys.of(_codes(list(types), checked.columns[label]), column)
+
+
+def _codes(names: Sequence[str], column: pa.DictionaryArray) -> I32:
+    """-1 for a name that is not among them."""
+    codes = {name: code for code, name in enumerate(names)}
+    by_entry = np.array([codes.get(name, -1) for name in column.dictionary.to_pylist()], np.int32)
+    return take(by_entry, np.asarray(column.indices))

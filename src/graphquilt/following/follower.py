@@ -1,0 +1,277 @@
+"""Taking steps. Each is a function of the night and of the rows that it and the steps before it recorded.
+
+So any number of followers may run, and any may be killed: one whose commit loses takes the winner's step
+again for itself, and then looks for what is still new.
+"""
+
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from dataclasses import replace
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.errors import BadInputError
+from graphquilt.following.batch import Batch, Facts
+from graphquilt.following.copies import Earlier
+from graphquilt.following.day import Day
+from graphquilt.following.night import Night
+from graphquilt.inputs.arrivals import Arrivals, Found
+from graphquilt.inputs.roster import FileKey, read_roster
+from graphquilt.kernels.columns import I32, I64, Mask
+from graphquilt.kernels.grouping import inverse
+from graphquilt.kernels.keys import Keys
+from graphquilt.method import spring, tuning
+from graphquilt.method.recency import UNDATED
+from graphquilt.method.spring import Nodes, Records, Rows
+from graphquilt.published.format import NodeType
+from graphquilt.published.overlay import Touched
+from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.records import Step
+from graphquilt.runs.stepping import StepWriter
+from graphquilt.runs.steps import Steps, Tip, history, is_whole
+from graphquilt.runs.windows import Input
+from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.catalog.holds import Hold
+
+ROWS_OF_A_STEP = 400_000
+"""A step takes no further file once it has so many, which bounds its memory."""
+_SMALL_FILE: Final = 4 * tuning.FEWEST_PROBES_OF_A_FILE
+"""Those with fewer rows are checked together."""
+
+
+class OvertakenError(Exception):
+    """Another follower, a night or a rollback came first."""
+
+
+class _Loaded(NamedTuple):
+    keys: Keys
+    hashes: I64
+    slots: I64
+    nodes: Nodes
+
+    def touched_by(self, rows: Rows) -> tuple["_Loaded", Rows]:
+        is_touched = np.bincount(rows.ends(), minlength=len(self.slots)) > 0
+        if is_touched.all():
+            return self, rows
+        at, places = np.flatnonzero(is_touched), np.cumsum(is_touched, dtype=np.int32) - 1
+        rows = replace(rows, sources=places[rows.sources], targets=places[rows.targets])
+        return _Loaded(self.keys.take(at), self.hashes[at], self.slots[at], self.nodes.take(at)), rows
+
+
+class Follower:
+    def __init__(
+        self,
+        ledger: Ledger,
+        blobs: Blobs,
+        say: Callable[[str], None],
+        *,
+        is_following: bool,
+        folder: Path | None = None,
+    ) -> None:
+        """Unless it `is_following`, it raises for a file that it cannot read. `folder` is the `Day`'s."""
+        self._ledger, self._blobs, self._say, self._is_following = ledger, blobs, say, is_following
+        self._steps = Steps(ledger)
+        self._stack = ExitStack()
+        self._hold: Hold | None = None
+        self._writer = self._stack.enter_context(closing(StepWriter(ledger, blobs, followed=is_following)))
+        self.day = self._stack.enter_context(closing(Day(folder)))
+        self._night_key: object = None
+        self._noted: list[Step] = []
+        self._refused: dict[FileKey, str] = {}
+        self._said: set[str] = set()
+
+    def close(self) -> None:
+        self._stack.close()
+        if self._hold:
+            self._hold.release()
+
+    def come_to(self, tip: Tip) -> None:
+        """Learn what the steps up to there have recorded. An overlay that has lost a blob is given up."""
+        self.tip, night = tip, tip.night
+        is_another = self._night_key != (key := (night.work_space, night.manifest))
+        if is_another or not (self._hold and self._hold.alive):
+            earlier, self._hold = self._hold, self._ledger.hold(night.id)
+            if earlier:
+                earlier.release()
+        if is_another:
+            self.night, self._night_key = Night(self._blobs, night), key
+            self._forget()
+        if self._noted[-1:] == ([tip.step] if tip.step else []):
+            return
+        recorded = history(self._blobs, tip.step)
+        if [step for step, _ in recorded[: len(self._noted)]] != self._noted:
+            self._forget()
+        for step, facts in recorded[len(self._noted) :]:
+            self._note(step, Facts.model_validate_json(facts))
+
+    def _forget(self) -> None:
+        night = self.night
+        self.arrivals = Arrivals(read_roster(self._blobs, night.record.spec.snapshot.known_files), night.end)
+        self._noted, self._facts = [], list[Facts]()
+        self._earlier: Earlier = []
+        self._types, self._relations = list(night.manifest.types), list(night.manifest.relations)
+        self._refused.clear()
+
+    def _note(self, step: Step, facts: Facts) -> None:
+        self._noted.append(step)
+        self._facts.append(facts)
+        self._earlier += facts.earlier(self._blobs)
+        self._types, self._relations = facts.types, facts.relations
+        for seen in facts.files:
+            self.arrivals.note(seen)
+
+    def drop_if_lost(self, tip: Tip) -> bool:
+        """Its rows are then taken from the input again."""
+        if is_whole(self._blobs, tip.step):
+            return False
+        self._say(f"part of the steps on run {tip.night.id} is lost, so they are made again")
+        self._steps.drop(tip)
+        return True
+
+    def replay(self) -> None:
+        """Bring the day to the last step."""
+        names = [self._name(None), *map(self._name, self._noted)]
+        if self.day.step not in names:
+            self.day.clear()
+        done = names.index(self.day.step) if self.day.step else 0
+        for step, facts in zip(self._noted[done:], self._facts[done:], strict=True):
+            keys, rows = facts.read(self._blobs)
+            loaded = self._moved(self._load(keys, [kind.name for kind in facts.types]), rows, facts.relations)
+            self.day.apply(self._name(step), *loaded)
+
+    def _name(self, step: Step | None) -> str:
+        return f"{self.tip.night.work_space} {step.contents.digest}" if step else ""
+
+    def find(self, source: Input) -> Found:
+        return self.arrivals.find(*source, self._blobs, self._ledger.catalog, is_following=self._is_following)
+
+    def take(self, found: Found, run_id: str | None = None, should_stop: Callable[[], bool] = bool) -> None:
+        """Take as many steps as the new rows need. The last gets the ID, and is then taken even if empty."""
+        batch, faults = self._batch(), list(found.faults)
+        for arrival in found.arrivals:
+            file, own = arrival.seen[:3], 0
+            try:
+                if file in self._refused:
+                    raise BadInputError(self._refused[file])
+                for checked in arrival.rows({name for name, is_text in batch.types.items() if is_text}):
+                    if batch.rows >= ROWS_OF_A_STEP:
+                        self._step(batch, None)
+                        if should_stop():
+                            return
+                        batch = self._batch()
+                    own += batch.add(file, checked, self._earlier, found.gone, own)
+                batch.files.append(arrival.seen)
+            except BadInputError as error:
+                if not self._is_following:
+                    raise
+                faults.append(self._refused.setdefault(file, str(error)))
+        for fault in sorted(set(faults) - self._said):
+            self._say(f"warning: a file is left out until it changes: {fault}")
+        self._said = set(faults)
+        if batch.rows or run_id:
+            self._step(batch, run_id)
+        for seen in batch.files:
+            self.arrivals.note(seen)
+
+    def _batch(self) -> Batch:
+        types = {kind.name: kind.textual for kind in self._types}
+        return Batch(types, self._relations, self.night.record.spec.settings.relation_weights)
+
+    def _step(self, batch: Batch, run_id: str | None) -> None:
+        began, before = time.monotonic(), self.tip.step
+        self.replay()
+        keys, rows, pieces = batch.joined()
+        loaded = self._load(keys, list(batch.types))
+        is_unsound, reason = self._check(batch, loaded.nodes, rows, pieces)
+        loaded, rows = loaded.touched_by(rows.where(~is_unsound))
+        is_added = (loaded.slots < 0) & (loaded.nodes.records["row"] < 0)
+        counts = np.bincount(loaded.keys.types[is_added], minlength=len(batch.types))
+        counts[: len(self._types)] += [kind.nodes for kind in self._types]
+        types = [
+            NodeType(name=name, textual=textual, nodes=count)
+            for (name, textual), count in zip(batch.types.items(), counts.tolist(), strict=True)
+        ]
+        facts = batch.recorded(self._blobs, self.tip.night.step_input_space, loaded.keys, rows, types)
+        loaded = self._moved(loaded, rows, batch.relations)
+        latest = before.latest if before else self.night.end or UNDATED
+        tip = self._writer.add(
+            self.tip,
+            _as_touched(loaded),
+            types=types,
+            relations=batch.relations,
+            latest=max(latest, spring.believed_end(rows.times)),
+            edges=len(rows.times),
+            set_aside=int(is_unsound.sum()),
+            reason=reason,
+            facts=facts.model_dump_json().encode(),
+            inputs=[facts.data],
+            run_id=run_id,
+        )
+        if not (tip and tip.step):
+            raise OvertakenError
+        crash_point("after-committing-step")
+        self.tip = tip
+        self._note(tip.step, facts)
+        self.day.apply(self._name(tip.step), *loaded)
+        if reason:
+            self._say(f"warning: {reason}")
+        if self._is_following:
+            took = f"{len(rows.times):,} rows, {len(loaded.slots):,} nodes, {time.monotonic() - began:.1f} s"
+            self._say(f"step {tip.step.id}: {took}")
+
+    def _load(self, keys: Keys, type_names: list[str]) -> _Loaded:
+        hashes = keys.hashes(type_names)
+        slots = self.day.find(keys, hashes)
+        old, new = np.flatnonzero(slots >= 0), np.flatnonzero(slots < 0)
+        both = self.day.read(slots[old]), self.night.look_up(keys.take(new), hashes[new])
+        nodes = Nodes.joined(both).take(inverse(np.append(old, new)))
+        return _Loaded(keys, hashes, slots, nodes)
+
+    def _check(self, batch: Batch, nodes: Nodes, rows: Rows, pieces: I32) -> tuple[Mask, str | None]:
+        """Which rows fail the ranking check, and what their user is told."""
+        listed = batch.pieces
+        groups = np.array(
+            [at + 1 if piece.rows >= _SMALL_FILE else 0 for at, piece in enumerate(listed)], np.int32
+        )
+        since = len(pieces) + (self.tip.step.edges if self.tip.step else 0)
+        errors = spring.ranking_errors(nodes, rows, groups[pieces], since / self.night.edges)
+        failed = [group for group, error in errors.items() if error > tuning.WORST_ERROR_OF_A_FILE]
+        is_unsound = np.isin(groups, failed)
+        if not failed:
+            return is_unsound[pieces], None
+        name = listed[int(np.argmax(groups == failed[0]))].file[1]
+        return is_unsound[pieces], (
+            f"{is_unsound[pieces].sum():,} rows wait for the next night, such as those of {name}. Their "
+            f"targets suit their sources hardly better than at random: the error is {errors[failed[0]]:.2f}, "
+            f"chance scores 1, and the limit is {tuning.WORST_ERROR_OF_A_FILE}"
+        )
+
+    def _moved(self, loaded: _Loaded, rows: Rows, relations: list[str]) -> _Loaded:
+        slots, nodes = self.day.allot(loaded.slots), spring.counted(loaded.nodes, rows)
+        weights = self.night.weights(relations, rows.relations, rows.logarithms)
+        spring.move(nodes, slots, rows, *weights, self.day.records)
+        if len(new := np.flatnonzero(nodes.records["tie"] == 0)):
+            usual = self.night.usual_base_bias(loaded.keys.types[new], nodes.degrees().of()[new])
+            nodes.records["base_bias"][new] = usual
+        return loaded._replace(slots=slots, nodes=nodes)
+
+
+def _as_touched(loaded: _Loaded) -> Touched:
+    def column(field: str) -> Records:
+        return np.ascontiguousarray(loaded.nodes.records[field])
+
+    return Touched(
+        keys=loaded.keys,
+        vectors=column("vector"),
+        queries=column("query"),
+        base_bias=column("base_bias"),
+        degrees=loaded.nodes.degrees(),
+        popularity=loaded.nodes.degrees("popularity"),
+        partitions=column("partition"),
+        tables=column("table"),
+        rows=column("row"),
+    )

@@ -1,0 +1,178 @@
+"""The two ways to take steps: `run --incremental`, and `graphquilt follow`."""
+
+import hashlib
+import os
+import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from pathlib import Path
+from typing import Final
+
+from graphquilt.errors import BadInputError, BlobLostError, GraphquiltError, UnavailableError, UnknownRunError
+from graphquilt.following.day import Day
+from graphquilt.following.follower import Follower, OvertakenError
+from graphquilt.home import Config, Home
+from graphquilt.paths import private_folder
+from graphquilt.pin import connected
+from graphquilt.published.format import read_outline
+from graphquilt.runs.dates import DAY, date_of_id
+from graphquilt.runs.ledger import Ledger, past_key
+from graphquilt.runs.records import RunOptions, RunRecord
+from graphquilt.runs.steps import Steps, Tip
+from graphquilt.runs.submission import Submission
+from graphquilt.runs.windows import Input, bounded
+from graphquilt.settings import Frozen, Seconds
+from graphquilt.storage.blobs import Blobs
+
+OLDEST_NIGHT: Final = 2 * DAY
+"""New nodes keep their head start until the next night, and after some days they would flood the lists."""
+_AUDIT_SECONDS: Final = 300
+_RETRY_SECONDS: Final = 2
+_Say = Callable[[str], None]
+
+
+def step_once(
+    request: Submission, config: Config, ledger: Ledger, blobs: Blobs, say: _Say
+) -> RunRecord | None:
+    """The night at the step that has the request's ID, or None if an ordinary night must be made."""
+    steps = Steps(ledger)
+    date = request.date or date_of_id(request.run_id)
+    terms = RunOptions(window=request.window, until=date.end if date and request.window else None)
+    source = bounded(Input(request.source, config.input), terms)
+    with closing(Follower(ledger, blobs, say, is_following=False)) as follower:
+        while not steps.named(request.run_id):
+            if ledger.stored(request.run_id) or ledger.catalog.get(past_key(request.run_id)):
+                return None
+            if not (tip := steps.tip()):
+                return None
+            try:
+                why = _unfit_for_steps(tip.night, blobs) or _needs_a_night(request, config, tip.night)
+                if not (why or follower.drop_if_lost(tip)):
+                    why = _step(follower, tip, source, request.run_id)
+            except (OvertakenError, UnknownRunError):
+                continue
+            except (BadInputError, BlobLostError) as error:
+                why = str(error)
+            if why:
+                say(f"this is made as a whole night, and not as a step: {why}")
+                return None
+    return steps.find(request.run_id, blobs)
+
+
+def _step(follower: Follower, tip: Tip, source: Input, run_id: str) -> str | None:
+    follower.come_to(tip)
+    if not follower.arrivals.has_roster:
+        return f"run {tip.night.id} has no list of its files"
+    found = follower.find(source)
+    if found.gone:
+        return f"{min(found.gone)[1]} was rewritten or removed, or is read in another way"
+    if found.faults:
+        return found.faults[0]
+    follower.take(found, run_id)
+    return None
+
+
+def _unfit_for_steps(night: RunRecord, blobs: Blobs) -> str | None:
+    if time.time() - (night.ended or 0) > OLDEST_NIGHT:
+        return f"run {night.id} was made over two days ago"
+    if night.manifest and not read_outline(blobs, night.manifest).part_count:
+        return f"run {night.id} was made by version 0.4 or earlier"
+    return None
+
+
+def _needs_a_night(request: Submission, config: Config, night: RunRecord) -> str | None:
+    settings, date = config.run_settings(request.overrides), request.date or date_of_id(request.run_id)
+    if request.backfill or request.reread or not request.promote:
+        return "a step is neither held, nor a backfill, nor reread"
+    if night.cache is None:
+        return f"run {night.id} has no list of its files"
+    for name in ("weights", "relation_weights"):
+        if getattr(settings, name) != getattr(night.spec.settings, name):
+            return f"run {night.id} has other {name}"
+    if date and night.moment and date.end - night.moment > OLDEST_NIGHT:
+        return f"its date is over two days after run {night.id}"
+    if date and night.date and date.is_before(night.date):
+        return f"its date is before that of run {night.id}"
+    if date and request.window and night.newest_edge and date.end <= night.newest_edge:
+        return f"its window ends before that of run {night.id}"
+    return None
+
+
+class Pace(Frozen):
+    every: Seconds
+
+
+def follow(
+    source: Input, home: Home, every: float, state: Path | None, stop: threading.Event, say: _Say
+) -> None:
+    """Take a step whenever files have come, until told to `stop`. Only a named `state` outlasts that."""
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "graphquilt"
+    folder = private_folder(
+        state or cache, f"follower-{hashlib.sha256(home.location.encode()).hexdigest()[:16]}"
+    )
+    tell = _Once(say)
+    while not stop.is_set():
+        try:
+            with ExitStack() as stack:
+                if not home.exists():
+                    raise UnavailableError("waiting for the first night to be published")
+                ledger, blobs = stack.enter_context(connected(home))
+                follower = Follower(ledger, blobs, say, is_following=True, folder=folder)
+                stack.callback(follower.close)
+                _follow(follower, source, Steps(ledger), blobs, every, stop, tell)
+        except (
+            UnavailableError
+        ) as error:  # After a restore, or with other machines, only new clients will do.
+            tell(f"warning: no step for now: {error}")
+            stop.wait(min(every, _RETRY_SECONDS))
+            home = Home(home.location)
+    if not state:
+        Day.remove(folder)
+
+
+class _Once:
+    """Says nothing twice in a row."""
+
+    def __init__(self, say: _Say) -> None:
+        self._say, self._last = say, ""
+
+    def __call__(self, message: str) -> None:
+        if message and message != self._last:
+            self._say(message)
+        self._last = message
+
+
+def _follow(
+    follower: Follower,
+    source: Input,
+    steps: Steps,
+    blobs: Blobs,
+    every: float,
+    stop: threading.Event,
+    tell: _Say,
+) -> None:
+    audit_due = due = 0.0
+    while not stop.wait(max(due - time.monotonic(), 0)):
+        due = time.monotonic() + every
+        if not (tip := steps.tip()):
+            tell("waiting for the first night to be published")
+            continue
+        try:
+            if time.monotonic() >= audit_due:
+                if follower.drop_if_lost(tip):
+                    raise OvertakenError
+                audit_due = time.monotonic() + _AUDIT_SECONDS
+            if why := _unfit_for_steps(tip.night, blobs):
+                raise GraphquiltError(f"no further step is taken, since {why}: make a night")
+            follower.come_to(tip)
+            if follower.night.end is None and not follower.arrivals.has_roster:
+                raise GraphquiltError(f"run {tip.night.id} has no times and no list of files: make a night")
+            follower.replay()
+            follower.take(follower.find(source), should_stop=stop.is_set)
+            tell("")
+        except (OvertakenError, UnknownRunError):
+            due = 0
+        except (BadInputError, BlobLostError) as error:
+            audit_due = 0 if isinstance(error, BlobLostError) else audit_due
+            tell(f"warning: no step for now: {error}")

@@ -1,0 +1,106 @@
+"""What a step needs of the night that it builds on."""
+
+from functools import cached_property
+
+import numpy as np
+
+from graphquilt.following.day import RECORD
+from graphquilt.kernels.columns import F32, F64, I32, I64
+from graphquilt.kernels.grouping import inverse
+from graphquilt.kernels.keys import Keys, hash_ranges
+from graphquilt.method import spring
+from graphquilt.method.degrees import Degrees
+from graphquilt.method.recency import UNDATED
+from graphquilt.method.spring import Nodes
+from graphquilt.method.weights import Moments, Tempering
+from graphquilt.published.directory import read_buckets
+from graphquilt.published.format import Manifest, gather_codes
+from graphquilt.published.lookup import hits_in_buckets
+from graphquilt.runs.records import RunRecord
+from graphquilt.storage.blobs import Blobs
+
+_SAMPLED_BUCKETS = 64
+_DEGREES = 17
+"""Nodes with so many edges or more have much the same base bias."""
+
+
+class Night:
+    def __init__(self, blobs: Blobs, record: RunRecord) -> None:
+        self._blobs = blobs
+        self.record = record
+        self.manifest = Manifest.read(blobs, record.contents)
+        self.edges = max(record.facts.edges if record.facts else 0, 1)
+        self.end = record.newest_edge if self.manifest.has_queries else None
+
+    def look_up(self, keys: Keys, hashes: I64) -> Nodes:
+        """The nodes, tied to their springs. Those that the night lacks have the row -1."""
+        manifest, records = self.manifest, np.zeros(len(keys), RECORD)
+        records["row"], records["partition"] = -1, hash_ranges(hashes, manifest.partition_count)
+        known = np.flatnonzero(keys.types < len(manifest.types))
+        found, degrees, popularity = [], [], []
+        for stored, entries, asked, hits in hits_in_buckets(
+            self._blobs, manifest, keys.take(known), with_degrees=True
+        ):
+            found.append(at := known[asked])
+            base_bias, *counts = stored.counts()
+            records["table"][at], records["row"][at] = entries.tables[hits], entries.rows[hits]
+            records["partition"][at], records["base_bias"][at] = entries.partitions[hits], base_bias[hits]
+            degrees.append(counts[0].take(hits))
+            popularity.append(counts[1].take(hits))
+        at = np.flatnonzero(records["row"] >= 0)
+        places = records["table"][at], records["row"][at]
+        records["vector"][at] = records["query"][at] = gather_codes(
+            self._blobs, manifest.vector_tables, *places
+        )
+        if manifest.has_queries:
+            records["query"][at] = gather_codes(self._blobs, manifest.query_tables, *places)
+        absent = np.flatnonzero(records["row"] < 0)
+        none = Degrees(np.zeros(len(absent), np.int64), np.empty(0, np.int32), np.empty(0, np.int64))
+        order = inverse(np.concatenate([*found, absent]))
+        whole, recent = (Degrees.concatenated([*some, none]).take(order) for some in (degrees, popularity))
+        nodes = Nodes(records, spring.counts_of(whole, recent), whole.relation_counts)
+        spring.tie(nodes, hashes, UNDATED if self.end is None else self.end)
+        return nodes
+
+    def usual_base_bias(self, types: I32, degrees: I64) -> F32:
+        """For new nodes."""
+        cells = types.clip(max=len(self.manifest.types)), degrees.clip(max=_DEGREES)
+        return np.asarray(self._base_biases[cells])
+
+    @cached_property
+    def _base_biases(self) -> F32:
+        """The means of a sample, by type and degree. Where that is thin, they lean on the wider means."""
+        shards = self.manifest.shards[:_SAMPLED_BUCKETS]
+        wanted = [each for shard in shards for each in shard.buckets[: _SAMPLED_BUCKETS // len(shards)]]
+        stored = read_buckets(self._blobs, wanted, with_degrees=True)
+        base_bias, degrees, _ = stored.counts()
+        sums, counts = np.zeros((2, len(self.manifest.types) + 1, _DEGREES + 1))
+        cells = stored.entries(np.zeros(len(wanted), np.int64))[0].keys.types, degrees.of().clip(max=_DEGREES)
+        np.add.at(sums, cells, base_bias)
+        np.add.at(counts, cells, 1)
+        sums, counts = sums * (np.arange(_DEGREES + 1) > 0), counts * (np.arange(_DEGREES + 1) > 0)
+        of_types = (sums.sum(axis=1) + sums.sum() / max(counts.sum(), 1)) / (counts.sum(axis=1) + 1)
+        return np.asarray((sums + of_types[:, None]) / (counts + 1), np.float32)
+
+    def weights(self, names: list[str], relations: I32, logarithms: I32) -> tuple[F32, F32]:
+        """Those of some edges, as the night would have made them, and the usual one of each relation.
+
+        If it has no record of a relation's weights, all that one's edges weigh as much.
+        """
+        settings, recorded = self.record.spec.settings, self.manifest.statistics.get("weights")
+        factors = np.array([settings.relation_weights.get(name, 1.0) for name in names])
+        weights, usual = np.ones(len(relations)), np.ones(len(names))
+        if recorded and isinstance(recorded, dict):
+            sums = [Moments.model_validate(recorded[name]) for name in self.manifest.relations]
+            tempering = Tempering.of(sums) if settings.weights == "tempered" else Tempering.literal(sums)
+            means = np.array([each.logs // each.count for each in sums], np.int32)
+            usual[: len(sums)] = tempering.apply(np.arange(len(sums), dtype=np.int32), means)
+            usual[len(sums) :] = usual[: len(sums)].max()
+            weights, known = usual[relations], relations < len(sums)
+            weights[known] = tempering.apply(relations[known], logarithms[known])
+        return _in_range(weights * factors[relations]), _in_range(usual * factors)
+
+
+def _in_range(weights: F64) -> F32:
+    limits = np.finfo(np.float32)
+    return weights.clip(limits.tiny, limits.max).astype(np.float32)

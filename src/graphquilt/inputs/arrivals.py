@@ -1,0 +1,162 @@
+"""Finding the files that have rows which neither the night nor a step has dealt with, and reading those.
+
+A night has every row up to its newest edge, but for those that came late. They cannot be told from the copies
+that a compaction makes, and so wait for the next night.
+"""
+
+import math
+import time
+from collections.abc import Iterator
+from dataclasses import replace
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from graphquilt.errors import BadInputError
+from graphquilt.inputs.files import SourceFile
+from graphquilt.inputs.found import BoundFile, FoundTable
+from graphquilt.inputs.inspection import bound, list_tables, opened_file, with_kinds_of_ids
+from graphquilt.inputs.known import KnownFiles
+from graphquilt.inputs.roster import ANY_TIME, FileKey, Seen, key_of, period_of, span_of, table_keys
+from graphquilt.inputs.rows import CheckedRows, check_tallies
+from graphquilt.inputs.snapshot import rows_of
+from graphquilt.inputs.spans import Span, Window
+from graphquilt.inputs.spool import Spool
+from graphquilt.inputs.tables import Graph
+from graphquilt.inputs.windowing import within_window
+from graphquilt.settings import InputSettings
+from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.bucket import in_parallel
+from graphquilt.storage.catalog import Catalog
+
+_QUIET_SECONDS = 2
+"""Text that is still being written has no flaw to show it, and its last line may be cut short."""
+
+
+class Arrival(NamedTuple):
+    seen: Seen
+    """As it will be once the file has been read."""
+    file: BoundFile | None
+    """Its table's window has just the rows that are new. It is None if there are none."""
+
+    def rows(self, strings: set[str]) -> Iterator[CheckedRows]:
+        """`strings` are the types whose ids are such."""
+        if self.file and self.file.metadata.rows:
+            for rows in rows_of(with_kinds_of_ids(bound([self.file], None), strings.copy)[0]):
+                check_tallies([rows.tally] if rows.tally.skipped else [])
+                yield rows
+
+
+class Found(NamedTuple):
+    arrivals: list[Arrival]
+    """Oldest first, and a file that may be a compaction after its originals."""
+    gone: set[FileKey]
+    """The files that were rewritten or removed, other than by expiry."""
+    faults: list[str]
+    """Why some files cannot be read, at least for now."""
+
+
+class Arrivals:
+    def __init__(self, roster: list[Seen] | None, end: int | None) -> None:
+        """`end` is the time of the night's newest edge."""
+        self.has_roster = roster is not None
+        self._of_the_night = {seen[:3] for seen in roster or ()}
+        self._seen = {seen[:3]: seen for seen in roster or ()}
+        self._end = math.inf if end is None else end
+
+    def note(self, seen: Seen) -> None:
+        self._seen[seen[:3]] = seen
+
+    def find(
+        self, graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog, *, is_following: bool
+    ) -> Found:
+        """One that `is_following` looks only into recent folders."""
+
+        def is_recent(name: str) -> bool:
+            return not is_following or self._end == math.inf or period_of(name).latest >= self._end
+
+        listings = list_tables(graph, settings, blobs, catalog, enters=is_recent if is_following else None)
+        keys = table_keys(listing.table for listing in listings)
+        present = {
+            key_of(keys[table], file): (table, file)
+            for table, _, passed_over, _ in listings
+            for file in table.files + passed_over
+        }
+        gone = {key for key in self._seen.keys() - present.keys() if is_recent(key[1])}
+        gone -= {key for key in gone if self._seen[key].span.earliest >= self._seen[key].until}
+        gone -= set() if is_following else self._expired(gone, keys)
+        wanted = {id(file) for table in keys for file in table.files if file.holds == "edges"}
+        faults, spool = [], Spool()
+
+        def look_at(key: FileKey) -> Arrival | None:
+            table, file = present[key]
+            try:
+                if file.flaw:
+                    raise BadInputError(file.flaw)
+                return self._arrival(key, table, file, gone, spool)
+            except BadInputError as error:
+                faults.append(str(error))
+                return None
+
+        pending = [
+            key
+            for key, (table, file) in present.items()
+            if id(file) in wanted
+            and self._is_pending(key, table)
+            and not (is_following and file.is_text and 0 <= time.time() - file.written < _QUIET_SECONDS)
+        ]
+        arrivals = sorted(
+            filter(None, in_parallel(look_at, pending)),
+            key=lambda each: (each.seen.span.latest, each.file.metadata.rows if each.file else 0, each.seen),
+        )
+        return Found(arrivals, gone, sorted(faults))
+
+    def _expired(self, gone: set[FileKey], tables: dict[FoundTable, str]) -> set[FileKey]:
+        """Those that the window has left behind. Without one, those that are older than all that remain."""
+        starts: dict[str, float] = {}
+        for key, seen in self._seen.items():
+            if key not in gone:
+                starts[seen.table] = min(starts.get(seen.table, math.inf), seen.span.earliest)
+        starts |= {key: since for table, key in tables.items() if (since := Window.of(table.settings).since)}
+        return {key for key in gone if self._seen[key].span.latest < starts.get(key[0], -math.inf)}
+
+    def _is_pending(self, key: FileKey, table: FoundTable) -> bool:
+        if (seen := self._seen.get(key)) is None:
+            return True
+        until = Window.of(table.settings).bounds[1]
+        return seen.until < until and seen.span.latest >= seen.until and seen.span.earliest < until
+
+    def _arrival(
+        self,
+        key: FileKey,
+        table: FoundTable,
+        source: SourceFile,
+        gone: set[FileKey],
+        spool: Spool,
+    ) -> Arrival:
+        since, until = Window.of(table.settings).bounds
+        if (file := opened_file(source, table, KnownFiles(), spool)) is None:
+            return Arrival(Seen(*key, ANY_TIME, math.inf), None)
+        span = span_of(file)
+        if "time" not in file.binding:
+            is_new = self._may_add_to(key[0], ANY_TIME, gone)
+            return Arrival(Seen(*key, span, math.inf), file if is_new else None)
+        if self._end == math.inf:
+            raise BadInputError(f"{source.name}: its edges have times, and those of the night had none")
+        if earlier := self._seen.get(key):
+            start = earlier.until
+        else:  # If times are only dates, the night's last day goes on.
+            is_new = span.earliest >= self._end and self._may_add_to(key[0], Span(self._end, math.inf), gone)
+            start = self._end + (not is_new)
+        seen = Seen(*key, span, until)
+        if (start := max(start, since)) > span.latest or start >= until:
+            return Arrival(seen, None)
+        narrowed = table.settings.model_copy(update={"since": datetime.fromtimestamp(start, UTC)})
+        if file := opened_file(source, replace(table, settings=narrowed), KnownFiles(), spool):
+            file = within_window(file, keeps_undated=False)
+        return Arrival(seen, file)
+
+    def _may_add_to(self, table: str, span: Span, gone: set[FileKey]) -> bool:
+        """Whether a new file's rows of these times are new, though the night has rows of them too."""
+        is_known = any(key[0] == table for key in self._of_the_night)
+        lost = (self._seen[key] for key in gone & self._of_the_night if key[0] == table or not is_known)
+        return self.has_roster and not any(seen.span.latest >= span.earliest for seen in lost)

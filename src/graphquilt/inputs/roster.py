@@ -1,0 +1,95 @@
+"""A night's *roster* lists the files that it saw, so that a step can tell which have come or gone."""
+
+import math
+import zlib
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import NamedTuple, TypeAlias
+
+import xxhash
+from pydantic import ConfigDict, TypeAdapter
+
+from graphquilt.errors import BlobLostError
+from graphquilt.inputs.files import SourceFile
+from graphquilt.inputs.found import BoundFile, FoundTable
+from graphquilt.inputs.naming import period_in
+from graphquilt.inputs.spans import Span, Window
+from graphquilt.inputs.tables import canonical
+from graphquilt.inputs.windowing import spans_of
+from graphquilt.storage.blobs import BlobRef, Blobs
+
+ANY_TIME = Span(-math.inf, math.inf)
+_DAY = 86_400
+FileKey: TypeAlias = tuple[str, str, str]
+"""The first three fields of `Seen`."""
+
+
+class Seen(NamedTuple):
+    table: str
+    """See `table_keys`."""
+    name: str
+    version: str
+    span: Span
+    """All its rows' times lie within this."""
+    until: float
+    """Its rows before this time are dealt with, and so are those that have none."""
+
+
+_LIST = TypeAdapter(list[Seen], config=ConfigDict(ser_json_inf_nan="constants"))
+
+
+def table_keys(tables: Iterable[FoundTable]) -> dict[FoundTable, str]:
+    """A table is known by its place and by what its columns mean, whatever its window."""
+    keys, twins = {}, Counter[str]()
+    for table in dict.fromkeys(tables):
+        how = table.settings.model_dump_json(include={"columns", "defaults", "time_unit"})
+        key = _short([canonical(table.location), how])
+        keys[table] = f"{key}-{twins[key]}"
+        twins[key] += 1
+    return keys
+
+
+def key_of(table: str, file: SourceFile) -> FileKey:
+    """A table in memory is known by its bytes, and its one file is named after its place among the tables."""
+    version = file.edition or (file.pinned.checksum if file.pinned else "")
+    return table, file.name if version else "a table in memory", _short([version, file.deleted])
+
+
+def _short(facts: object) -> str:
+    return xxhash.xxh3_64_hexdigest(ascii(facts).encode())
+
+
+def span_of(file: BoundFile) -> Span:
+    """As far as that is known without reading its rows."""
+    if (field := file.binding.get("time")) is None:
+        return ANY_TIME
+    spans = spans_of(file) or file.metadata.times.get(field.stored_as or "") or [None]
+    if all(spans) or file.metadata.survey.is_complete:
+        return Span.around([*spans, file.metadata.survey.span]) or ANY_TIME
+    return ANY_TIME
+
+
+def period_of(name: str) -> Span:
+    """The times that a file's folder stands for, in any zone."""
+    period = period_in(name)
+    return Span(period.earliest - _DAY, period.latest + _DAY) if period else ANY_TIME
+
+
+def roster_of(files: list[BoundFile]) -> bytes:
+    keys = table_keys(file.table for file in files)
+    roster = []
+    for file in files:
+        span, name = span_of(file), file.source.name
+        until = Window.of(file.table.settings).bounds[1] if "time" in file.binding else math.inf
+        span = period_of(name) if span == ANY_TIME and "time" in file.binding else span
+        roster.append(Seen(*key_of(keys[file.table], file.source), span, until))
+    return zlib.compress(_LIST.dump_json(roster), level=1)
+
+
+def read_roster(blobs: Blobs, known_files: BlobRef | None) -> list[Seen] | None:
+    """It goes with the run's cache. Runs before version 0.6 have none."""
+    with suppress(BlobLostError):
+        if known_files and known_files.count > 1:
+            return _LIST.validate_json(zlib.decompress(blobs.read_sections([(known_files, 1)])[0]))
+    return None

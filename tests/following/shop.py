@@ -1,0 +1,135 @@
+"""A small shop with eight markets, whose lake gains files. It knows what degrees a reader must get."""
+
+import os
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+
+import graphquilt
+from graphquilt.published.scan import vectors_of
+
+MIDNIGHT = pd.Timestamp("2027-01-10", tz="UTC")
+MARKETS, SHOPPERS, PRODUCTS = 8, 1600, 400
+QUIETLY = {"workers": 1, "progress": False, "partitions": 1}
+
+
+def purchases(shoppers, products, minutes=0.0, relation="bought", **more) -> pd.DataFrame:
+    shoppers, products = np.broadcast_arrays(np.atleast_1d(shoppers), products)
+    times = MIDNIGHT + pd.to_timedelta(np.broadcast_to(np.multiply(minutes, 60), len(shoppers)).round(), "s")
+    columns = {"src_type": "shopper", "src": [f"s{each}" for each in shoppers], "relation": relation}
+    return pd.DataFrame(columns | {"dst_type": "product", "dst": products, "time": times} | more)
+
+
+def trade(count: int, first: float, last: float, seed: int = 0) -> pd.DataFrame:
+    """Between those minutes. A node's market is its number modulo `MARKETS`."""
+    random = np.random.default_rng([seed, count, abs(int(first))])
+    shoppers = random.integers(SHOPPERS, size=count)
+    products = random.integers(PRODUCTS // MARKETS, size=count) * MARKETS + shoppers % MARKETS
+    return purchases(shoppers, products, random.uniform(first, last - 0.02, count))
+
+
+def hour(number: int, count: int = 300) -> pd.DataFrame:
+    return trade(count, 60 * number, 60 * number + 60)
+
+
+class Shop:
+    def __init__(self, folder: Path, home: Path | str | None = None, *, dated: bool = True) -> None:
+        self.folder, self.lake, self.home, self.dated = (
+            folder,
+            folder / "lake",
+            home or folder / "home",
+            dated,
+        )
+        self.files: dict[str, pd.DataFrame] = {}
+        for day in range(1, 4):
+            self.write(f"date=2027-01-{10 - day:02}/a", trade(4000, -1440 * day, -1440 * (day - 1)))
+
+    def path(self, name: str) -> Path:
+        return self.lake / "edges" / f"{name}.parquet"
+
+    def write(self, name: str, *rows: pd.DataFrame) -> None:
+        self.files[name] = whole = pd.concat(rows, ignore_index=True)
+        self.path(name).parent.mkdir(parents=True, exist_ok=True)
+        whole.drop(columns=[] if self.dated else "time").to_parquet(self.folder / "draft", index=False)
+        (self.folder / "draft").rename(self.path(name))
+
+    def remove(self, *names: str) -> None:
+        for name in names:
+            del self.files[name]
+            self.path(name).unlink()
+
+    def night(self, run_id: str = "night", **options) -> None:
+        options = (
+            QUIETLY | ({"workers": None} if (Path(self.home) / "cluster.toml").exists() else {}) | options
+        )
+        graphquilt.embed(self.lake, self.home, run_id=run_id, **options).close()
+
+    def step(self, **options):
+        return graphquilt.embed(self.lake, self.home, incremental=True, **QUIETLY | options)
+
+    def expected(self, without=()) -> Counter:
+        rows = pd.concat(rows for name, rows in self.files.items() if name not in without)
+        return Counter(
+            [*zip(rows.src_type, rows.src, strict=True), *zip(rows.dst_type, rows.dst, strict=True)]
+        )
+
+    def degrees(self) -> Counter:
+        with graphquilt.open(self.home) as run:
+            return Counter({node: degree for node, (degree, _) in nodes_of(run).items()})
+
+    def wait_for(self, expected: Counter | None = None) -> None:
+        eventually(lambda: self.degrees() == (expected or self.expected()))
+
+    @contextmanager
+    def followed(self, *words: object, **environment: str) -> Iterator["Followed"]:
+        command = [
+            sys.executable,
+            "-m",
+            "graphquilt",
+            "follow",
+            self.lake,
+            "--home",
+            self.home,
+            "--every=0.1s",
+        ]
+        log = self.folder / f"log-{time.monotonic_ns()}"
+        environment = os.environ | {"XDG_CACHE_HOME": str(self.folder / "cache")} | environment
+        with log.open("w") as output, Followed([*command, *words], stderr=output, env=environment) as process:
+            process.log = log
+            try:
+                yield process
+            finally:
+                process.kill()
+                print(log.read_text())
+
+
+class Followed(subprocess.Popen):
+    log: Path
+
+    def says(self, words: str) -> None:
+        eventually(lambda: words in self.log.read_text())
+
+
+def nodes_of(run) -> dict[tuple[str, object], tuple[int, bytes]]:
+    """Each one's degree and vector."""
+    nodes = {}
+    for batch in run.scan():
+        columns = batch.select(["type", "id", "degree"]).to_pydict().values()
+        for kind, id, degree, vector in zip(*columns, vectors_of(batch), strict=True):
+            assert (kind, id) not in nodes
+            nodes[kind, id] = degree, vector.tobytes()
+    return nodes
+
+
+def eventually(holds: Callable[[], bool], seconds: float = 180) -> None:
+    deadline = time.monotonic() + seconds
+    while not holds():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)

@@ -1,0 +1,182 @@
+"""`graphquilt follow` doubles no row and loses none, whatever happens to it or to the files."""
+
+import json
+import shutil
+import signal
+import threading
+
+import pytest
+
+import graphquilt
+from graphquilt.following import jobs
+from graphquilt.following.day import Day
+from graphquilt.home import Home
+from graphquilt.runs.windows import Input
+from graphquilt.settings import InputSettings
+from tests.earlier_homes import command
+from tests.following.shop import Shop, hour, nodes_of, trade
+
+TODAY = "date=2027-01-10"
+
+
+def digest(shop: Shop) -> str:
+    return json.loads(command(shop.home, "status", "--json"))["digest"]
+
+
+def feed(shop: Shop, *hours: int) -> None:
+    for number in hours:
+        shop.write(f"{TODAY}/{number}", hour(number))
+        shop.wait_for()
+
+
+@pytest.mark.parametrize("where", ["folder", "bucket", "cluster"])
+def test_it_takes_files_as_they_come_and_catches_up_on_a_new_night(tmp_path, request, where):
+    homes = {
+        "bucket": lambda: request.getfixturevalue("s3_url"),
+        "cluster": lambda: request.getfixturevalue("cluster").home.path,
+    }
+    shop = Shop(tmp_path, homes.get(where, lambda: None)())
+    with shop.followed() as follower:
+        follower.says("waiting for the first night")
+        shop.night("first", date="2027-01-09", window="4d")
+        feed(shop, 0, 1, 2)
+        shop.night("second", date="2027-01-10T01:30", window="4d")
+        shop.wait_for()
+        feed(shop, 3)
+        with graphquilt.open(shop.home) as run:
+            assert run.night == "second" != run.id
+        follower.terminate()
+        assert follower.wait() == 0
+    assert not list((tmp_path / "cache/graphquilt").iterdir())
+
+
+@pytest.mark.parametrize("dated", [True, False])
+@pytest.mark.parametrize("order", ["the copy comes first", "the originals go first", "it is split"])
+def test_a_compaction_doubles_no_row(tmp_path, dated, order):
+    shop = Shop(tmp_path, dated=dated)
+    shop.night()
+    names = [f"{TODAY}/{number}" for number in range(3)]
+    with shop.followed():
+        feed(shop, 0, 1, 2)
+        rows = [shop.files[name] for name in names] + [hour(3, 2000)]
+        if order == "the originals go first":
+            shop.remove(*names)
+        if order == "it is split":
+            shop.write(f"{TODAY}/piece", rows[0][:100])
+            shop.write(f"{TODAY}/3", rows[3])
+            shop.wait_for(shop.expected(without=[f"{TODAY}/piece"]))
+            return
+        shop.write(f"{TODAY}/compacted", *rows)
+        shop.wait_for(shop.expected(without=names))
+
+
+def test_a_compaction_of_the_nights_files_adds_only_the_rows_after_it(shop):
+    with shop.followed():
+        shop.write("date=2027-01-09/compacted", shop.files["date=2027-01-09/a"], hour(0))
+        shop.wait_for(shop.expected(without=["date=2027-01-09/a"]))
+
+
+def test_an_edge_that_is_really_repeated_counts_again(tmp_path):
+    shop = Shop(tmp_path, dated=False)
+    shop.night()
+    with shop.followed():
+        feed(shop, 0)
+        shop.write(f"{TODAY}/1", hour(0)[:60], hour(1), hour(1)[:5])
+        shop.wait_for()
+
+
+def test_a_file_that_cannot_be_read_is_reported_and_taken_once_it_can(shop):
+    with shop.followed() as follower:
+        shop.write(f"{TODAY}/0", hour(0).assign(dst="seven"))
+        shop.path(f"{TODAY}/1").write_bytes(b"PAR1 and no more yet")
+        shop.write(f"{TODAY}/2", hour(2))
+        shop.wait_for(shop.expected(without=[f"{TODAY}/0"]))
+        follower.says("0.parquet")
+        follower.says("1.parquet")
+        feed(shop, 0, 1)
+
+
+def test_old_folders_are_not_listed(shop):
+    (shop.lake / "edges/date=2027-01-01").mkdir()
+    shop.path("date=2027-01-01/empty").touch()
+    with shop.followed():
+        feed(shop, 0)
+
+
+@pytest.mark.parametrize("point", ["before-committing-step", "after-committing-step", "while-keeping-step"])
+def test_a_follower_that_is_killed_leaves_the_same_bits(shop, tmp_path, point):
+    calm = Shop(tmp_path / "calm")
+    calm.night()
+    with calm.followed():
+        feed(calm, 0, 1, 2)
+    with shop.followed(GRAPHQUILT_CRASH_AT=f"{point}:2") as follower:
+        feed(shop, 0)
+        shop.write(f"{TODAY}/1", hour(1))
+        assert follower.wait() == -signal.SIGKILL
+    with shop.followed():
+        shop.wait_for()
+        feed(shop, 2)
+    assert digest(shop) == digest(calm)
+
+
+def test_two_followers_and_incremental_runs_take_turns_and_leave_the_same_bits(shop, tmp_path):
+    calm = Shop(tmp_path / "calm")
+    calm.night()
+    with shop.followed() as one, shop.followed() as other:
+        for number in range(12):
+            paused = [[], [one], [other], [one, other]][number % 4]
+            for each in paused:
+                each.send_signal(signal.SIGSTOP)
+            for each in shop, calm:
+                each.write(f"{TODAY}/{number}", hour(number))
+            calm.step().close()
+            if len(paused) == 2:
+                shop.step().close()
+            shop.wait_for()
+            for each in paused:
+                each.send_signal(signal.SIGCONT)
+    with graphquilt.open(shop.home) as run, graphquilt.open(calm.home) as expected:
+        assert nodes_of(run) == nodes_of(expected)
+
+
+def test_a_named_state_outlasts_a_stop_and_is_not_believed_after_a_rollback(shop, tmp_path):
+    with shop.followed("--state", tmp_path / "state") as follower:
+        feed(shop, 0, 1)
+        follower.terminate()
+        assert follower.wait() == 0
+    [folder] = (tmp_path / "state").iterdir()
+    day = Day(folder)
+    assert day.step
+    day.close()
+    command(shop.home, "rollback", "night")
+    shop.remove(f"{TODAY}/0")
+    with shop.followed("--state", tmp_path / "state"):
+        shop.wait_for()
+
+
+@pytest.mark.parametrize("space", ["overlay_space", "step_input_space"])
+def test_a_lost_overlay_is_made_again(shop, space):
+    with shop.followed():
+        feed(shop, 0, 1)
+    with graphquilt.open(shop.home) as run:
+        shutil.rmtree(shop.home / "blobs" / getattr(run.chosen.record, space))
+    with shop.followed() as follower:
+        follower.says("step night.1")
+        shop.wait_for()
+
+
+def test_it_follows_a_night_that_has_no_list_of_its_files_by_the_times_alone(shop):
+    shop.write("date=2027-01-09/b", trade(100, -60, -30))
+    shop.night("second")
+    command(shop.home, "rollback")
+    with shop.followed():
+        shop.write(f"{TODAY}/0", hour(0))
+        shop.wait_for(shop.expected(without=["date=2027-01-09/b"]))
+
+
+def test_it_stops_after_two_days_without_a_night(shop, monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setattr(jobs, "OLDEST_NIGHT", 0)
+    with pytest.raises(graphquilt.GraphquiltError, match="over two days ago: make a night") as raised:
+        jobs.follow(Input(shop.lake, InputSettings()), Home(shop.home), 0.1, None, threading.Event(), print)
+    assert raised.value.exit_code == 1
