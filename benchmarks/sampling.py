@@ -20,6 +20,7 @@ _ROLES = {
     b"role_process\0coordinator": "coordinator",
     b"graphquilt\0node": "supervisor",
     b"membership/proxy.py": "etcd",
+    b"-m\0benchmarks": "sampler",
 }
 
 

@@ -28,7 +28,7 @@ from benchmarks import common, sampling
 
 TICK_SECONDS = 0.02
 ROLES = {"tasks": "tasks", "store": "stores"} | dict.fromkeys(
-    ("worker", "coordinator", "supervisor", "etcd"), "control"
+    ("worker", "coordinator", "supervisor", "etcd", "sampler"), "control"
 )
 
 Line: TypeAlias = dict[str, Any]

@@ -1,0 +1,113 @@
+# The fleet's table
+
+**The questions.** On a lake with UUIDs and times, of which a thirtieth is new each night, where does a fleet's time go in 24dd1696? Are the machines busy, or do they wait,
+and for what? One machine cannot say: its nodes share cores and a page cache, have equal speeds, and send over loopback. The tails of [earlier fleets](where-a-fleets-time-goes.md)
+showed on 240 machines and not on 120, so about 200 are the fewest that answer it. Eight come first, to prove the scripts.
+
+And would 250 machines of four cores hold such a lake of 40 B rows, and for how many core-hours? A few machines with the same load on each answer that.
+
+## The answer: the machines are busy moving data
+
+**This is a thirtieth of the full size:** 1.30 B rows and 68 M nodes, in 512 partitions. 192 virtual machines of one core and 4 GiB had the target's load for each core, and four more held the catalog.
+The full size would have taken most of the round's budget. These are single runs of `python -m benchmarks fleet run --edges-each 6.7e6`, with default settings and no faults.
+Traffic passes through tunnels that use the machines' own cores, so sending is dearer than on a real network. Processors differ too.
+
+| | Fresh | The second night | The third |
+|---|---|---|---|
+| **Seconds** | **351** | **272** | **254** |
+| **The limit** | **14** | **15** | **16** |
+| This plan's own work, spread evenly and with no wait | 154 | 125 | 118 |
+| Half of the machines had finished, summed over the phases | 219 | 171 | 168 |
+| ... 90% | 276 | 211 | 198 |
+| ... all | 343 | 260 | 245 |
+| CPU µs an edge: computing; moving data | 6.1; 16.7 | 4.9; 13.6 | 4.7; 12.7 |
+| Bytes sent for an edge | 697 | 465 | 406 |
+| Splits read, of about 1,290 | All | 48 | 46 |
+| Tasks raced; failed | 40; 2 | 31; 0 | 61; 0 |
+| Own recall | .200 | .201 | .204 |
+
+**How the limit is counted.** An edge needs 1.25 µs of a core for this version's arithmetic and memory traffic, by a count of its multiply-adds and cache misses at a core's measured peak rates.
+It needs 64 bytes on the network, which is what a night that sends only what changed would take. Each costs the kernel and the tunnel what they were measured to spend on a byte in that night, 14 to 17 ns.
+The sum is spread over all cores. Links of 1 Gbit/s would need 3.5 s, and the disks less. Both figures for an edge are arithmetic, and a fresh night must send more. So the third night takes **16 times its limit**.
+
+**How to read the tables.** A phase ends with a step at whose end at most a quarter of the slots have work, and is named after its dearest steps. Phases under 1% of the night have no row.
+`half`, `90%` and `all` are seconds from the phase's start until so many machines had finished. The ten columns after them are per cent of the cores' time up to the 90%, from each machine's own counters.
+`sending` is the stores, and the tasks' calls to them. The tunnel is among the `other programs`, and `host` is time that was taken from the virtual machine. An idle core is charged to what its slot waited for.
+The causes divide the time that the last tenth took beyond the middle half. A core is *slower* by the median of its tasks' CPU times over their steps' medians, and the rest of its extra computing is *more work*.
+
+### The third night
+
+| phase | tasks | a task: median, 99% | half | 90% | all | computing | sending | kernel, other programs | control | disk | host | idle: reads | idle: puts | idle: else | idle: no task | why the last tenth were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| identify, parse | 302 | 1.1, 7.8 | 2.4 | 4.0 | 8.3 | 10 | 15 | 21 | 2 | 0 | 7 | 5 | 10 | 0 | 29 | more work 56%, its core was taken 31% |
+| survey_kept | 769 | 1.4, 3.7 | 5.0 | 6.4 | 7.5 | 24 | 15 | 21 | 2 | 0 | 7 | 5 | 9 | 1 | 16 | awaited reads 34%, more work 27%, got its work late 17%, awaited puts 15% |
+| number | 761 | 0.5, 10.5 | 10.4 | 14.5 | 16.4 | 24 | 13 | 19 | 2 | 0 | 7 | 4 | 7 | 1 | 22 | its core was taken 33%, more work 28%, awaited puts 15%, got its work late 11% |
+| forward, keep_frame | 768 | 0.7, 3.1 | 4.1 | 4.8 | 6.2 | 3 | 18 | 17 | 2 | 0 | 5 | 37 | 4 | 0 | 13 | awaited reads 78% |
+| collect, revise | 1024 | 1.8, 6.6 | 11.9 | 14.8 | 18.2 | 10 | 17 | 22 | 2 | 0 | 7 | 12 | 12 | 1 | 16 | its core was taken 51%, got its work late 17% |
+| pack, set_aside | 2037 | 0.8, 4.5 | 13.5 | 14.6 | 15.7 | 14 | 22 | 24 | 3 | 0 | 7 | 7 | 15 | 1 | 7 | its core was taken 68%, a slower core 16% |
+| read_last_night, describe_ends | 1289 | 1.5, 4.7 | 12.3 | 12.6 | 13.5 | 2 | 23 | 22 | 2 | 0 | 6 | 27 | 8 | 0 | 9 | its core was taken 53%, more work 23%, got its work late 11% |
+| find_neighbours, train | 1027 | 0.9, 2.8 | 7.0 | 8.2 | 10.1 | 12 | 17 | 22 | 3 | 0 | 7 | 7 | 11 | 0 | 21 | awaited reads 36%, got its work late 25%, its core was taken 25% |
+| gather_halo, stitch-1 | 1024 | 2.5, 7.6 | 15.8 | 18.5 | 22.1 | 19 | 20 | 20 | 2 | 0 | 8 | 15 | 2 | 1 | 14 | its core was taken 78%, a slower core 20% |
+| stitch-2 | 512 | 4.2, 12.1 | 13.0 | 16.0 | 20.8 | 23 | 21 | 21 | 2 | 0 | 10 | 6 | 2 | 1 | 14 | more work 27%, got its work late 24%, its core was taken 19%, awaited reads 16% |
+| stitch-3 | 512 | 4.2, 10.7 | 12.3 | 15.2 | 20.9 | 24 | 20 | 21 | 2 | 0 | 10 | 6 | 2 | 1 | 13 | its core was taken 53%, more work 28% |
+| last_stitch | 512 | 4.6, 13.2 | 14.3 | 16.3 | 20.6 | 25 | 19 | 20 | 2 | 0 | 9 | 8 | 3 | 1 | 12 | a slower core 32%, its core was taken 22%, awaited reads 18%, more work 13% |
+| rank_targets-1, fold | 1026 | 1.5, 6.3 | 11.6 | 12.3 | 13.1 | 9 | 19 | 20 | 2 | 0 | 6 | 27 | 3 | 0 | 13 | its core was taken 52%, more work 23%, got its work late 20% |
+| publish, rank_targets-2 | 1026 | 4.5, 12.2 | 25.9 | 28.2 | 32.2 | 14 | 24 | 24 | 2 | 0 | 9 | 11 | 8 | 1 | 8 | its core was taken 67%, got its work late 17%, a slower core 15% |
+| write_directory | 768 | 0.5, 7.4 | 6.7 | 8.7 | 11.6 | 9 | 21 | 23 | 2 | 0 | 8 | 6 | 12 | 0 | 17 | its core was taken 44%, awaited reads 21%, awaited puts 19%, more work 15% |
+| All 21 | 13927 | 1.5, 9.1 | 167.5 | 197.5 | 244.9 | 16 | 20 | 21 | 2 | 0 | 8 | 11 | 7 | 1 | 14 | its core was taken 38%, more work 17%, awaited reads 11%, got its work late 10% |
+
+### The second night
+
+| phase | tasks | a task: median, 99% | half | 90% | all | computing | sending | kernel, other programs | control | disk | host | idle: reads | idle: puts | idle: else | idle: no task | why the last tenth were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| identify, parse | 304 | 1.8, 10.9 | 3.7 | 5.2 | 13.3 | 8 | 17 | 25 | 3 | 0 | 9 | 4 | 13 | 0 | 21 | more work 53%, its core was taken 36% |
+| survey_kept | 513 | 1.9, 8.8 | 6.6 | 10.4 | 12.3 | 23 | 13 | 17 | 2 | 0 | 7 | 5 | 7 | 1 | 25 | awaited reads 41%, more work 20%, its core was taken 16%, awaited puts 16% |
+| number | 766 | 1.1, 9.5 | 10.1 | 14.3 | 18.2 | 18 | 14 | 18 | 2 | 0 | 6 | 8 | 10 | 1 | 21 | its core was taken 36%, got its work late 30%, awaited puts 10% |
+| route | 48 | 1.0, 2.0 | 0.0 | 5.0 | 6.1 | 1 | 2 | 7 | 2 | 0 | 2 | 0 | 2 | 0 | 84 | got its work late 73% |
+| forward | 515 | 2.3, 9.9 | 7.6 | 10.8 | 15.2 | 10 | 19 | 23 | 2 | 0 | 8 | 9 | 10 | 0 | 18 | more work 31%, awaited puts 27%, its core was taken 25%, awaited reads 14% |
+| collect, revise | 1024 | 2.2, 8.0 | 13.5 | 16.2 | 19.9 | 14 | 18 | 25 | 2 | 0 | 9 | 7 | 12 | 1 | 11 | its core was taken 41%, a fault or a lost race 22%, got its work late 19%, a slower core 11% |
+| pack, set_aside | 2037 | 0.7, 4.1 | 12.8 | 14.1 | 14.5 | 13 | 22 | 22 | 3 | 0 | 7 | 7 | 14 | 0 | 11 | its core was taken 40%, awaited puts 26%, awaited reads 25% |
+| read_last_night, describe_ends | 1288 | 1.2, 6.0 | 12.8 | 13.2 | 13.8 | 2 | 23 | 22 | 2 | 0 | 6 | 30 | 7 | 0 | 7 | its core was taken 52%, a fault or a lost race 37% |
+| train, find_neighbours | 1028 | 0.9, 2.8 | 7.3 | 8.3 | 9.7 | 12 | 19 | 23 | 2 | 0 | 7 | 6 | 10 | 0 | 20 | awaited reads 47%, its core was taken 22%, got its work late 17% |
+| stitch-1, gather_halo | 1024 | 2.3, 7.0 | 14.4 | 17.6 | 21.8 | 21 | 23 | 22 | 2 | 0 | 10 | 6 | 2 | 1 | 13 | its core was taken 59%, got its work late 21%, a slower core 16% |
+| stitch-2 | 512 | 4.2, 10.1 | 12.8 | 15.1 | 18.0 | 24 | 20 | 21 | 2 | 0 | 10 | 6 | 2 | 1 | 14 | more work 30%, its core was taken 22%, awaited reads 20%, got its work late 15% |
+| stitch-3 | 512 | 4.1, 10.1 | 12.2 | 15.2 | 19.1 | 23 | 20 | 21 | 2 | 0 | 10 | 5 | 2 | 1 | 15 | more work 30%, got its work late 28%, its core was taken 19%, awaited reads 15% |
+| last_stitch | 512 | 4.7, 12.9 | 14.3 | 16.4 | 18.2 | 27 | 20 | 21 | 2 | 0 | 10 | 6 | 3 | 1 | 9 | its core was taken 39%, got its work late 27%, a slower core 20% |
+| rank_targets-1, fold | 1027 | 1.2, 6.7 | 11.8 | 12.7 | 15.3 | 8 | 18 | 20 | 2 | 0 | 6 | 19 | 3 | 0 | 23 | its core was taken 49%, got its work late 23%, more work 20% |
+| publish, rank_targets-2 | 1025 | 3.8, 10.8 | 23.0 | 25.6 | 27.4 | 15 | 26 | 25 | 2 | 0 | 10 | 6 | 8 | 1 | 8 | its core was taken 59%, got its work late 24%, a slower core 16% |
+| write_directory | 768 | 0.4, 7.1 | 6.5 | 8.7 | 11.0 | 9 | 22 | 23 | 2 | 0 | 8 | 5 | 13 | 0 | 19 | its core was taken 51%, awaited puts 27%, more work 20% |
+| All 21 | 13163 | 1.7, 9.0 | 170.6 | 210.6 | 259.7 | 16 | 20 | 22 | 2 | 0 | 8 | 9 | 7 | 1 | 16 | its core was taken 33%, more work 20%, got its work late 14% |
+
+### The fresh night
+
+| phase | tasks | a task: median, 99% | half | 90% | all | computing | sending | kernel, other programs | control | disk | host | idle: reads | idle: puts | idle: else | idle: no task | why the last tenth were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| parse | 1289 | 5.0, 14.1 | 37.0 | 39.8 | 44.0 | 20 | 17 | 26 | 2 | 0 | 9 | 5 | 16 | 1 | 5 | its core was taken 58%, a slower core 21%, awaited puts 11% |
+| number | 513 | 1.5, 29.7 | 25.4 | 37.6 | 48.5 | 18 | 13 | 23 | 2 | 0 | 10 | 6 | 3 | 1 | 25 | more work 48%, its core was taken 23%, got its work late 20% |
+| route | 1289 | 1.2, 4.7 | 10.6 | 11.9 | 15.5 | 16 | 20 | 25 | 2 | 0 | 9 | 6 | 13 | 1 | 8 | its core was taken 58%, more work 21%, got its work late 13% |
+| collect, weigh | 512 | 4.4, 13.1 | 12.7 | 18.1 | 31.2 | 14 | 15 | 22 | 2 | 0 | 9 | 6 | 10 | 1 | 21 | its core was taken 26%, awaited reads 19%, awaited puts 19%, got its work late 17% |
+| start_piece, diffuse-1, blur-7 | 577 | 0.4, 1.0 | 0.0 | 16.8 | 16.9 | 1 | 3 | 7 | 2 | 0 | 3 | 2 | 1 | 0 | 82 | got its work late 48%, its core was taken 17%, awaited reads 14%, more work 13% |
+| first_vote | 256 | 2.0, 4.3 | 2.9 | 4.0 | 5.9 | 26 | 13 | 16 | 2 | 0 | 7 | 6 | 4 | 1 | 24 | its core was taken 28%, awaited reads 26%, more work 22%, got its work late 13% |
+| vote-1 | 256 | 3.0, 4.4 | 3.3 | 4.3 | 7.4 | 7 | 11 | 15 | 2 | 0 | 7 | 37 | 3 | 0 | 17 | its core was taken 38%, more work 25%, awaited puts 18% |
+| vote-2 | 256 | 1.8, 3.8 | 2.5 | 3.8 | 6.2 | 8 | 14 | 19 | 2 | 0 | 8 | 17 | 4 | 0 | 27 | its core was taken 35%, more work 27%, awaited reads 13%, got its work late 12% |
+| last_vote | 256 | 0.9, 1.7 | 1.4 | 2.2 | 4.1 | 7 | 13 | 18 | 2 | 0 | 7 | 16 | 5 | 0 | 30 | awaited reads 47%, its core was taken 16%, got its work late 16%, more work 15% |
+| pack, set_aside, train | 2027 | 1.8, 6.8 | 23.8 | 25.8 | 26.6 | 22 | 19 | 22 | 2 | 0 | 9 | 5 | 11 | 1 | 8 | its core was taken 65%, awaited puts 27% |
+| stitch-1, find_neighbours, describe_ends | 1537 | 1.6, 6.9 | 17.3 | 18.5 | 22.5 | 12 | 23 | 24 | 2 | 0 | 10 | 20 | 3 | 1 | 5 | its core was taken 64%, a fault or a lost race 18%, a slower core 13% |
+| stitch-2 | 512 | 3.4, 9.7 | 10.0 | 11.0 | 13.4 | 14 | 24 | 23 | 2 | 0 | 11 | 14 | 4 | 1 | 8 | its core was taken 64%, more work 11%, got its work late 10% |
+| stitch-3 | 512 | 3.6, 9.2 | 11.5 | 13.1 | 15.8 | 12 | 20 | 20 | 2 | 0 | 9 | 19 | 3 | 1 | 14 | its core was taken 53%, got its work late 25%, a slower core 17% |
+| last_stitch | 512 | 4.0, 12.1 | 12.2 | 14.0 | 15.2 | 19 | 20 | 20 | 2 | 0 | 9 | 13 | 4 | 1 | 11 | its core was taken 38%, got its work late 32%, a slower core 17% |
+| fold | 476 | 0.9, 2.0 | 4.4 | 5.0 | 5.2 | 2 | 15 | 18 | 2 | 0 | 5 | 15 | 9 | 0 | 35 | its core was taken 35%, awaited puts 35%, more work 19%, got its work late 11% |
+| rank_targets-1 | 549 | 2.2, 5.8 | 9.0 | 9.8 | 10.7 | 10 | 14 | 18 | 2 | 0 | 6 | 26 | 0 | 1 | 23 | its core was taken 58%, got its work late 18%, a slower core 15% |
+| publish, rank_targets-2 | 1025 | 4.1, 12.7 | 25.2 | 27.6 | 30.4 | 12 | 25 | 24 | 2 | 0 | 9 | 11 | 9 | 1 | 7 | its core was taken 69%, a slower core 16%, got its work late 14% |
+| write_directory | 768 | 0.4, 8.2 | 7.0 | 9.1 | 11.7 | 10 | 22 | 22 | 2 | 0 | 8 | 4 | 13 | 0 | 20 | its core was taken 52%, awaited puts 25% |
+| All 25 | 13661 | 2.1, 17.4 | 219.2 | 276.3 | 342.7 | 15 | 17 | 22 | 2 | 0 | 9 | 10 | 7 | 1 | 18 | its core was taken 37%, more work 16%, got its work late 13% |
+
+## What follows
+
+- **The tail is a fifth of the night, and we had guessed most of it.** Up to the 90%, cores compute for 16% of the time, move data for 41%, and are idle for 33%. So give each machine less to do, and above all less to send.
+- **A step that reads from every store takes 4 to 10 s, however little it computes.** A local one takes 1 s. Six such steps between `pack` and `train` take about 20 s, and compute for 0.6.
+- **The last machines were mostly not the slow ones.** Their own store and tunnel had taken their core. A tenth of the cores were at least 1.3 times as slow as the median, and the worst 2.4.
+  That lasts: the correlation between one night's speeds and the next's is 0.8.
+- **With one slot, a core idles while its task awaits a store**, for 18% of the time.
+- **The new day is only 46 tasks,** so three quarters of the fleet wait about 8 s for them.
+- **Two tasks of the fresh night's `collect` were killed for want of memory,** one at 2.7 GB. Their retries passed. The benchmark itself then still held 0.6 GB on each worker, which it no longer does.
