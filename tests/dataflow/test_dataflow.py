@@ -261,3 +261,22 @@ def test_only_what_no_other_task_reads_is_stashed_and_a_lost_chain_is_made_again
     assert seen == [([], 3, 0), ([1010], 3, 1), ([1020, 1021], 3, 2)]
     assert [ref.affinity for ref in set(stashed)].count(2) == 3
     assert (calls.count("several"), calls.count("summed")) == ((9, 6) if is_lost else (3, 3))
+
+
+def test_all_the_shuffles_of_a_task_come_in_one_read(tmp_path, monkeypatch):
+    reads, seen = [], []
+    read = FolderBlobs.read
+    monkeypatch.setattr(FolderBlobs, "read", lambda *given: reads.append(read(*given)))
+
+    @step("index", per="shard")
+    def tell(task: Task) -> Shuffle[Numbers]:
+        return Shuffle(Numbers(np.array([task.index, -task.index])), np.arange(3))
+
+    @step("index", per="partition")
+    def look(task: Task, first: Shuffle[Mixed], second: Shuffle[Numbers]) -> Size:
+        seen.append((second.rows.values.tolist(), first.rows.text.tolist()))
+        return Size(rows=0)
+
+    run(tmp_path, look(make().sent, tell()))
+    assert seen == [([0, 1, 2], [0, 8, 1, 8, 2, 8]), ([0, -1, -2], [9, 9, 9])]
+    assert len(reads) == TASKS["partition"]

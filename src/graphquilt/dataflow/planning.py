@@ -67,13 +67,17 @@ class Placeholder:
     def is_stashed(self) -> bool:
         return self.field.name in self.call.stashed
 
-    def load(self, task: Task) -> Any:
+    def load(self, task: Task, inbox: transport.Inbox) -> Any:
         if self.is_stashed:
             return self.field.kind.deferred(partial(self._unstash, task))
         if self.reading == "own":
             return outputs.load(task, self.field, [task.own[self.call.name]])
         results = task.every[self.call.name]
-        if task.broadcast and not is_a(self.field.kind, Shuffle, Lookup):
+        if is_a(self.field.kind, Shuffle):
+            return inbox.expect(
+                get_args(self.field.kind)[0], [each.blobs[self.field.name] for each in results]
+            )
+        if task.broadcast and not is_a(self.field.kind, Lookup):
             task = replace(task, blobs=task.broadcast)
         if self.reading == "joined":
             return outputs.load(task, self.field, results)
@@ -120,8 +124,9 @@ class StepCall:
 
     def invoke(self, function: Callable[..., R], task: Task) -> R:
         """Call a function that has the step's parameters with this task's inputs."""
+        inbox = transport.Inbox(task)
         given = self.arguments.values()
-        return function(task, *(each.load(task) if isinstance(each, Placeholder) else each for each in given))
+        return function(task, *(it.load(task, inbox) if isinstance(it, Placeholder) else it for it in given))
 
     def __call__(self, task: Task) -> Result:
         return self.store(task, self.invoke(self.step.function, task))

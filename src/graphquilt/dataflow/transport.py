@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import islice, pairwise
 from typing import Any, Generic, TypeVar
 
 import numpy as np
@@ -176,6 +176,29 @@ def pack_sections(shuffle: Shuffle[Any]) -> list[I64]:
             raise ValueError(f"column {column.name} has {len(array)} rows, and its bounds say {bounds[-1]}")
         columns.append((_as_integers(column, array), bounds * column.width))
     return bitpack.pack(columns)
+
+
+class Inbox:
+    """A task's shuffles. All come once one is used, since to ask every store is dear, even for little."""
+
+    def __init__(self, task: Task) -> None:
+        self._task = task
+        self._expected: list[Sequence[BlobRef]] = []
+        self._arrived: dict[int, list[memoryview]] = {}
+
+    def expect(self, kind: type[T], refs: Sequence[BlobRef]) -> Shuffle[T]:
+        self._expected.append(refs)
+        at = len(self._expected) - 1
+        return Shuffle.deferred(lambda: unpack_sections(kind, self._take(at)))
+
+    def _take(self, at: int) -> list[memoryview]:
+        if at not in self._arrived:
+            wanted = [(ref, self._task.index) for refs in self._expected for ref in refs]
+            sections = iter(self._task.blobs.read_sections(wanted))
+            self._arrived = {
+                each: list(islice(sections, len(refs))) for each, refs in enumerate(self._expected)
+            }
+        return self._arrived.pop(at)
 
 
 def read_shuffle(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef], receiver: int) -> Shuffle[T]:
