@@ -8,6 +8,7 @@ import stat
 import sys
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import Final
 
@@ -120,10 +121,15 @@ def close_to_others(folder: Path) -> None:
             folder.chmod(0o700)
 
 
+@cache
+def _c_library() -> ctypes.CDLL:
+    return ctypes.CDLL(None, use_errno=True)
+
+
 def memory_file(label: str) -> int:
     """The descriptor of a new file that is in no folder. conda-forge's Python lacks `os.memfd_create`."""
     close_on_exec = 1
-    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(label.encode(), close_on_exec)
+    descriptor: int = _c_library().memfd_create(label.encode(), close_on_exec)
     if descriptor < 0:
         raise OSError(number := ctypes.get_errno(), os.strerror(number))
     return descriptor

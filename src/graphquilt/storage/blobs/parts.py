@@ -24,8 +24,10 @@ _BLOCK_BYTES = 256 << 10
 """Linux may read megabytes ahead in each file of a shuffle, and then evict them before they are wanted."""
 _PARTS_AHEAD = 4
 _LARGE_BYTES = 1 << 20
-_DENSE = 2
+_DENSE = 8
 """If at least one row in so many is wanted, a gather reads all from its first to its last."""
+_FEW_ROWS = 256
+"""So many reads take as long as making a new map and touching its pages."""
 _MOST_TABLES = 4096
 """Each mapped table holds a file descriptor."""
 NOTHING = memoryview(b"")
@@ -94,6 +96,12 @@ class PartReader:
             if span <= _DENSE * len(indices):
                 table = self._read_table(space, digest, width, first, span)
                 return table.take(indices - first, axis=0).data.cast("B")
+            if len(indices) <= _FEW_ROWS and self._open_table is _map_table:
+                file, stride = self._file(space, digest).descriptor, width + ROW_CHECKSUM_BYTES
+                rows = b"".join(
+                    [os.pread(file, stride, HEADER.size + stride * at) for at in indices.tolist()]
+                )
+                return memoryview(rows) if len(rows) == stride * len(indices) else NOTHING
             # Huge pages are for a gather that would bring nearly every block from the disk anyway.
             table = self._table(space, digest, width, huge=span * width <= _BLOCK_BYTES * len(indices))
             return mapped_rows.take(table, indices)
