@@ -1,11 +1,13 @@
 """A page of a mapped table that the disk cannot read."""
 
+import os
 import subprocess
 import sys
 
 import numpy as np
 import pytest
 
+from graphquilt.errors import BlobLostError
 from graphquilt.storage.blobs import mapped_rows
 from graphquilt.storage.blobs.folder import FolderBlobs
 
@@ -46,3 +48,13 @@ def test_a_sparse_gather_of_more_rows_than_one_call_takes_gives_them_in_order():
     assert mapped_rows.take(table, indices) == table[indices].tobytes()
     with pytest.raises(IndexError):
         mapped_rows.take(table, np.array([0, len(table)], np.uint32))
+
+
+def test_a_few_rows_of_many_tables_are_not_given_if_one_table_is_cut_short(tmp_path):
+    blobs = FolderBlobs(tmp_path)
+    rows = np.arange(3000, dtype=np.uint32).reshape(3, -1, 1).view(np.uint8)
+    wanted = [(blobs.put_table("run", each), np.array([999, 0], np.uint32)) for each in rows]
+    assert blobs.gather_rows(wanted).view(np.uint32).ravel().tolist() == [999, 0, 1999, 1000, 2999, 2000]
+    os.truncate(tmp_path / "run" / wanted[-1][0].digest, 4096)
+    with pytest.raises(BlobLostError):
+        blobs.gather_rows(wanted)

@@ -27,7 +27,8 @@ _LARGE_BYTES = 1 << 20
 _DENSE = 8
 """If at least one row in so many is wanted, a gather reads all from its first to its last."""
 _FEW_ROWS = 256
-"""So many reads take as long as making a new map and touching its pages."""
+"""So many reads take as long as making a new map and touching its pages. That adds up only if a request
+visits many tables."""
 _MOST_TABLES = 4096
 """Each mapped table holds a file descriptor."""
 NOTHING = memoryview(b"")
@@ -68,6 +69,7 @@ class PartReader:
         self._open_table = _cached_table if cache_tables else _map_table
         self._files: dict[tuple[str, str], _File] = {}
         self._tables: dict[tuple[str, str, int], NDArray[np.uint8]] = {}
+        self._has_mapped_anew = False
 
     def section(self, space: str, digest: str, index: int) -> memoryview:
         try:
@@ -96,7 +98,7 @@ class PartReader:
             if span <= _DENSE * len(indices):
                 table = self._read_table(space, digest, width, first, span)
                 return table.take(indices - first, axis=0).data.cast("B")
-            if len(indices) <= _FEW_ROWS and self._open_table is _map_table:
+            if len(indices) <= _FEW_ROWS and self._has_mapped_anew:
                 file, stride = self._file(space, digest).descriptor, width + ROW_CHECKSUM_BYTES
                 rows = b"".join(
                     [os.pread(file, stride, HEADER.size + stride * at) for at in indices.tolist()]
@@ -130,6 +132,7 @@ class PartReader:
     def _table(self, space: str, digest: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
         if (table := self._tables.get((space, digest, width))) is None:
             table = self._open_table(self._path_of(space, digest), width, huge=huge)
+            self._has_mapped_anew = self._open_table is _map_table
             if self._open_table is _cached_table and len(self._tables) < _MOST_OPEN:
                 self._tables[space, digest, width] = table
         return table
