@@ -9,7 +9,6 @@ import pytest
 
 import graphquilt
 from graphquilt.following import jobs
-from graphquilt.following.day import Day
 from graphquilt.home import Home
 from graphquilt.runs.windows import Input
 from graphquilt.settings import InputSettings
@@ -103,13 +102,15 @@ def test_old_folders_are_not_listed(shop):
         feed(shop, 0)
 
 
-@pytest.mark.parametrize("point", ["before-committing-step", "after-committing-step", "while-keeping-step"])
+@pytest.mark.parametrize(
+    "point", ["before-committing-step:2", "after-committing-step:2", "while-keeping-step"]
+)
 def test_a_follower_that_is_killed_leaves_the_same_bits(shop, tmp_path, point):
     calm = Shop(tmp_path / "calm")
     calm.night()
     with calm.followed():
         feed(calm, 0, 1, 2)
-    with shop.followed(GRAPHQUILT_CRASH_AT=f"{point}:2") as follower:
+    with shop.followed(GRAPHQUILT_CRASH_AT=point) as follower:
         feed(shop, 0)
         shop.write(f"{TODAY}/1", hour(1))
         assert follower.wait() == -signal.SIGKILL
@@ -144,10 +145,7 @@ def test_a_named_state_outlasts_a_stop_and_is_not_believed_after_a_rollback(shop
         feed(shop, 0, 1)
         follower.terminate()
         assert follower.wait() == 0
-    [folder] = (tmp_path / "state").iterdir()
-    day = Day(folder)
-    assert day.step
-    day.close()
+    assert any(file.stat().st_size > 100_000 for file in (tmp_path / "state").rglob("*"))
     command(shop.home, "rollback", "night")
     shop.remove(f"{TODAY}/0")
     with shop.followed("--state", tmp_path / "state"):

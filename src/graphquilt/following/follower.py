@@ -17,12 +17,13 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BadInputError
 from graphquilt.following.batch import Batch, Facts
 from graphquilt.following.copies import Earlier
-from graphquilt.following.day import Day
 from graphquilt.following.night import Night
+from graphquilt.following.pages import PLACED, Pages
+from graphquilt.following.table import KEYED, NodeTable, lock
 from graphquilt.inputs.arrivals import Arrivals, Found
 from graphquilt.inputs.roster import FileKey, read_roster
 from graphquilt.kernels.columns import I32, I64, Mask
-from graphquilt.kernels.grouping import inverse
+from graphquilt.kernels.grouping import group, inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import spring, tuning
 from graphquilt.method.recency import UNDATED
@@ -37,6 +38,7 @@ from graphquilt.runs.windows import Input
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog.holds import Hold
 
+_RECORD = np.dtype([*KEYED, *PLACED, *spring.NODE])
 ROWS_OF_A_STEP = 400_000
 """A step takes no further file once it has so many, which bounds its memory."""
 _SMALL_FILE: Final = 4 * tuning.FEWEST_PROBES_OF_A_FILE
@@ -72,13 +74,18 @@ class Follower:
         is_following: bool,
         folder: Path | None = None,
     ) -> None:
-        """Unless it `is_following`, it raises for a file that it cannot read. `folder` is the `Day`'s."""
+        """Unless it `is_following`, it raises for a file that it cannot read. Its tables lie in the `folder`."""
         self._ledger, self._blobs, self._say, self._is_following = ledger, blobs, say, is_following
         self._steps = Steps(ledger)
         self._stack = ExitStack()
         self._hold: Hold | None = None
         self._writer = self._stack.enter_context(closing(StepWriter(ledger, blobs, followed=is_following)))
-        self.day = self._stack.enter_context(closing(Day(folder)))
+        if locked := folder and lock(folder):
+            self._stack.enter_context(locked)
+        self._day = self._stack.enter_context(
+            closing(NodeTable(folder, "day", _RECORD, is_named=bool(locked)))
+        )
+        self._pages = self._stack.enter_context(closing(Pages(folder, is_named=bool(locked))))
         self._night_key: object = None
         self._noted: list[Step] = []
         self._refused: dict[FileKey, str] = {}
@@ -98,7 +105,7 @@ class Follower:
             if earlier:
                 earlier.release()
         if is_another:
-            self.night, self._night_key = Night(self._blobs, night), key
+            self.night, self._night_key = Night(self._blobs, night, self._pages), key
             self._forget()
         if self._noted[-1:] == ([tip.step] if tip.step else []):
             return
@@ -135,16 +142,16 @@ class Follower:
     def replay(self) -> None:
         """Bring the day to the last step."""
         names = [self._name(None), *map(self._name, self._noted)]
-        if self.day.step not in names:
-            self.day.clear()
-        done = names.index(self.day.step) if self.day.step else 0
+        if self._day.name not in names:
+            self._day.clear()
+        done = names.index(self._day.name) if self._day.name else 0
         for step, facts in zip(self._noted[done:], self._facts[done:], strict=True):
-            keys, rows = facts.read(self._blobs)
-            loaded = self._moved(self._load(keys, [kind.name for kind in facts.types]), rows, facts.relations)
-            self.day.apply(self._name(step), *loaded)
+            loaded, rows = self._load(*facts.read(self._blobs), [kind.name for kind in facts.types])
+            loaded = self._moved(loaded, rows, facts.relations)
+            self._day.apply(self._name(step), *loaded)
 
     def _name(self, step: Step | None) -> str:
-        return f"{self.tip.night.work_space} {step.contents.digest}" if step else ""
+        return f"{self.night.name} {step.contents.digest}" if step else ""
 
     def find(self, source: Input) -> Found:
         return self.arrivals.find(*source, self._blobs, self._ledger.catalog, is_following=self._is_following)
@@ -185,7 +192,7 @@ class Follower:
         began, before = time.monotonic(), self.tip.step
         self.replay()
         keys, rows, pieces = batch.joined()
-        loaded = self._load(keys, list(batch.types))
+        loaded, rows = self._load(keys, rows, list(batch.types))
         is_unsound, reason = self._check(batch, loaded.nodes, rows, pieces)
         loaded, rows = loaded.touched_by(rows.where(~is_unsound))
         is_added = (loaded.slots < 0) & (loaded.nodes.records["row"] < 0)
@@ -216,20 +223,27 @@ class Follower:
         crash_point("after-committing-step")
         self.tip = tip
         self._note(tip.step, facts)
-        self.day.apply(self._name(tip.step), *loaded)
+        self._day.apply(self._name(tip.step), *loaded)
         if reason:
             self._say(f"warning: {reason}")
         if self._is_following:
             took = f"{len(rows.times):,} rows, {len(loaded.slots):,} nodes, {time.monotonic() - began:.1f} s"
             self._say(f"step {tip.step.id}: {took}")
 
-    def _load(self, keys: Keys, type_names: list[str]) -> _Loaded:
+    def _load(self, keys: Keys, rows: Rows, type_names: list[str]) -> tuple[_Loaded, Rows]:
+        """The nodes that earlier steps have touched come first."""
         hashes = keys.hashes(type_names)
-        slots = self.day.find(keys, hashes)
-        old, new = np.flatnonzero(slots >= 0), np.flatnonzero(slots < 0)
-        both = self.day.read(slots[old]), self.night.look_up(keys.take(new), hashes[new])
-        nodes = Nodes.joined(both).take(inverse(np.append(old, new)))
-        return _Loaded(keys, hashes, slots, nodes)
+        slots = self._day.find(keys, hashes)
+        order, (_, old, _) = group((slots < 0).astype(np.int32), 2)
+        keys, hashes, slots, places = keys.take(order), hashes[order], slots[order], inverse(order)
+        records = np.zeros(len(slots), _RECORD)
+        touched = self._day.read(slots[:old], records[:old])
+        others = self.night.look_up(keys.take(np.arange(old, len(slots))), hashes[old:], records[old:])
+        nodes = Nodes(
+            records, np.append(touched.counts, others.counts), np.append(touched.lengths, others.lengths)
+        )
+        rows = replace(rows, sources=places[rows.sources], targets=places[rows.targets])
+        return _Loaded(keys, hashes, slots, nodes), rows
 
     def _check(self, batch: Batch, nodes: Nodes, rows: Rows, pieces: I32) -> tuple[Mask, str | None]:
         """Which rows fail the ranking check, and what their user is told."""
@@ -239,7 +253,7 @@ class Follower:
         )
         since = len(pieces) + (self.tip.step.edges if self.tip.step else 0)
         errors = spring.ranking_errors(nodes, rows, groups[pieces], since / self.night.edges)
-        failed = [group for group, error in errors.items() if error > tuning.WORST_ERROR_OF_A_FILE]
+        failed = [number for number, error in errors.items() if error > tuning.WORST_ERROR_OF_A_FILE]
         is_unsound = np.isin(groups, failed)
         if not failed:
             return is_unsound[pieces], None
@@ -251,9 +265,9 @@ class Follower:
         )
 
     def _moved(self, loaded: _Loaded, rows: Rows, relations: list[str]) -> _Loaded:
-        slots, nodes = self.day.allot(loaded.slots), spring.counted(loaded.nodes, rows)
+        slots, nodes = self._day.allot(loaded.slots), spring.counted(loaded.nodes, rows)
         weights = self.night.weights(relations, rows.relations, rows.logarithms)
-        spring.move(nodes, slots, rows, *weights, self.day.records)
+        spring.move(nodes, slots, rows, *weights, self._day.records)
         if len(new := np.flatnonzero(nodes.records["tie"] == 0)):
             usual = self.night.usual_base_bias(loaded.keys.types[new], nodes.degrees().of()[new])
             nodes.records["base_bias"][new] = usual

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import shutil
 import threading
 import time
 from collections.abc import Callable
@@ -10,8 +11,8 @@ from pathlib import Path
 from typing import Final
 
 from graphquilt.errors import BadInputError, BlobLostError, GraphquiltError, UnavailableError, UnknownRunError
-from graphquilt.following.day import Day
 from graphquilt.following.follower import Follower, OvertakenError
+from graphquilt.following.table import lock
 from graphquilt.home import Config, Home
 from graphquilt.paths import private_folder
 from graphquilt.pin import connected
@@ -127,8 +128,9 @@ def follow(
             tell(f"warning: no step for now: {error}")
             stop.wait(min(every, _RETRY_SECONDS))
             home = Home(home.location)
-    if not state:
-        Day.remove(folder)
+    if not state and (locked := lock(folder)):
+        with locked:
+            shutil.rmtree(folder)
 
 
 class _Once:

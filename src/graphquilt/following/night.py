@@ -4,63 +4,82 @@ from functools import cached_property
 
 import numpy as np
 
-from graphquilt.following.day import RECORD
+from graphquilt.following.pages import PUBLISHED, Pages
 from graphquilt.kernels.columns import F32, F64, I32, I64
-from graphquilt.kernels.grouping import inverse
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.method import spring
-from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import UNDATED
-from graphquilt.method.spring import Nodes
+from graphquilt.method.spring import Nodes, Records
 from graphquilt.method.weights import Moments, Tempering
-from graphquilt.published.directory import read_buckets
+from graphquilt.published.directory import KEYS_PER_BUCKET, read_buckets
 from graphquilt.published.format import Manifest, gather_codes
 from graphquilt.published.lookup import hits_in_buckets
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
 
+_SHARE_BEFORE_COPYING = 0.05
+"""Of the directory's buckets. To copy a bucket's nodes costs about as much as to look one of them up."""
 _SAMPLED_BUCKETS = 64
 _DEGREES = 17
 """Nodes with so many edges or more have much the same base bias."""
 
 
 class Night:
-    def __init__(self, blobs: Blobs, record: RunRecord) -> None:
-        self._blobs = blobs
+    def __init__(self, blobs: Blobs, record: RunRecord, pages: Pages) -> None:
+        self._blobs, self._pages, self._lookups = blobs, pages, 0
+        self.name = f"{record.work_space} {record.contents.digest}"
+        pages.turn_to(self.name)
         self.record = record
         self.manifest = Manifest.read(blobs, record.contents)
         self.edges = max(record.facts.edges if record.facts else 0, 1)
         self.end = record.newest_edge if self.manifest.has_queries else None
 
-    def look_up(self, keys: Keys, hashes: I64) -> Nodes:
-        """The nodes, tied to their springs. Those that the night lacks have the row -1."""
-        manifest, records = self.manifest, np.zeros(len(keys), RECORD)
+    def look_up(self, keys: Keys, hashes: I64, records: Records) -> Nodes:
+        """Fill these blank records, and tie them to their springs. A node that the night lacks has the row -1."""
+        manifest = self.manifest
         records["row"], records["partition"] = -1, hash_ranges(hashes, manifest.partition_count)
-        known = np.flatnonzero(keys.types < len(manifest.types))
-        found, degrees, popularity = [], [], []
-        for stored, entries, asked, hits in hits_in_buckets(
-            self._blobs, manifest, keys.take(known), with_degrees=True
-        ):
-            found.append(at := known[asked])
-            base_bias, *counts = stored.counts()
-            records["table"][at], records["row"][at] = entries.tables[hits], entries.rows[hits]
-            records["partition"][at], records["base_bias"][at] = entries.partitions[hits], base_bias[hits]
-            degrees.append(counts[0].take(hits))
-            popularity.append(counts[1].take(hits))
-        at = np.flatnonzero(records["row"] >= 0)
-        places = records["table"][at], records["row"][at]
-        records["vector"][at] = records["query"][at] = gather_codes(
-            self._blobs, manifest.vector_tables, *places
-        )
-        if manifest.has_queries:
-            records["query"][at] = gather_codes(self._blobs, manifest.query_tables, *places)
-        absent = np.flatnonzero(records["row"] < 0)
-        none = Degrees(np.zeros(len(absent), np.int64), np.empty(0, np.int32), np.empty(0, np.int64))
-        order = inverse(np.concatenate([*found, absent]))
-        whole, recent = (Degrees.concatenated([*some, none]).take(order) for some in (degrees, popularity))
-        nodes = Nodes(records, spring.counts_of(whole, recent), whole.relation_counts)
+        if self._pages.are_whole(manifest):
+            slots = self._pages.table.find(keys, hashes)
+            at = np.flatnonzero(slots >= 0)
+            found = self._pages.table.read(slots[at])
+        else:
+            if self._lookups * KEYS_PER_BUCKET > _SHARE_BEFORE_COPYING * sum(
+                each.nodes for each in manifest.types
+            ):
+                self._pages.begin(self._blobs, manifest)
+            self._lookups += len(keys)
+            at, found = self._from_the_directory(keys)
+        for field in "partition", "table", "row", "vector", "query", "base_bias":
+            records[field][at] = found.records[field]
+        lengths = np.zeros(len(keys), np.int64)
+        lengths[at] = found.lengths
+        nodes = Nodes(records, found.counts, lengths)
         spring.tie(nodes, hashes, UNDATED if self.end is None else self.end)
         return nodes
+
+    def _from_the_directory(self, keys: Keys) -> tuple[I64, Nodes]:
+        """Which of the keys it has, and their nodes."""
+        blobs, manifest = self._blobs, self.manifest
+        known = np.flatnonzero(keys.types < len(manifest.types))
+        places, found = [known[:0]], [Nodes(np.empty(0, PUBLISHED), np.empty(0, spring.COUNT), known[:0])]
+        for stored, entries, asked, hits in hits_in_buckets(
+            blobs, manifest, keys.take(known), with_degrees=True
+        ):
+            base_bias, degrees, popularity = stored.counts()
+            records, degrees = np.zeros(len(hits), PUBLISHED), degrees.take(hits)
+            records["table"], records["row"] = entries.tables[hits], entries.rows[hits]
+            records["partition"], records["base_bias"] = entries.partitions[hits], base_bias[hits]
+            places.append(known[asked])
+            found.append(
+                Nodes(records, spring.counts_of(degrees, popularity.take(hits)), degrees.relation_counts)
+            )
+        order = np.argsort(at := np.concatenate(places))
+        nodes = Nodes.joined(found).take(order)
+        rows = nodes.records["table"].copy(), nodes.records["row"].copy()
+        nodes.records["vector"] = nodes.records["query"] = gather_codes(blobs, manifest.vector_tables, *rows)
+        if manifest.has_queries:
+            nodes.records["query"] = gather_codes(blobs, manifest.query_tables, *rows)
+        return at[order], nodes
 
     def usual_base_bias(self, types: I32, degrees: I64) -> F32:
         """For new nodes."""
