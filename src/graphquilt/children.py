@@ -28,6 +28,8 @@ FOR_ONE_CORE: Final = {
     "ARROW_DEFAULT_MEMORY_POOL": "system",
 }
 """The environment of a process that computes."""
+_M_TRIM_THRESHOLD: Final = -1
+_M_MMAP_MAX: Final = -4
 _PR_SET_PDEATHSIG: Final = 1
 _PR_SET_CHILD_SUBREAPER: Final = 36
 _PR_GET_CHILD_SUBREAPER: Final = 37
@@ -137,3 +139,10 @@ def has_ended(name: str) -> bool:
     with suppress(PermissionError):
         return namespace == pid_namespace() and start_of(int(pid)) is None
     return False
+
+
+def keep_freed_memory() -> None:
+    """For a process that computes, but did not start with that environment."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_MAX, 0)
+        mallopt(_M_TRIM_THRESHOLD, 1 << 30)

@@ -102,6 +102,14 @@ def test_old_folders_are_not_listed(shop):
         feed(shop, 0)
 
 
+def test_a_file_in_an_earlier_hours_folder_is_found_too(shop):
+    (shop.lake / "edges/_SUCCESS").touch()
+    with shop.followed():
+        for number in 0, 9, 10, 3:
+            shop.write(f"{TODAY}/hour={number:02}/a", hour(number))
+            shop.wait_for()
+
+
 @pytest.mark.parametrize(
     "point", ["before-committing-step:2", "after-committing-step:2", "while-keeping-step"]
 )

@@ -74,7 +74,7 @@ class Follower:
         is_following: bool,
         folder: Path | None = None,
     ) -> None:
-        """Unless it `is_following`, it raises for a file that it cannot read. Its tables lie in the `folder`."""
+        """Only one that `is_following` passes over a bad file. Its tables lie in the `folder`."""
         self._ledger, self._blobs, self._say, self._is_following = ledger, blobs, say, is_following
         self._steps = Steps(ledger)
         self._stack = ExitStack()
@@ -85,7 +85,9 @@ class Follower:
         self._day = self._stack.enter_context(
             closing(NodeTable(folder, "day", _RECORD, is_named=bool(locked)))
         )
-        self._pages = self._stack.enter_context(closing(Pages(folder, is_named=bool(locked))))
+        # A copy of the night costs as much as to read its directory twice. A follower will need it for long.
+        pages = Pages(folder, is_named=bool(locked), patience=0.02 if is_following else 2)
+        self._pages = self._stack.enter_context(closing(pages))
         self._night_key: object = None
         self._noted: list[Step] = []
         self._refused: dict[FileKey, str] = {}

@@ -10,6 +10,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Final
 
+from graphquilt.children import keep_freed_memory
 from graphquilt.errors import BadInputError, BlobLostError, GraphquiltError, UnavailableError, UnknownRunError
 from graphquilt.following.follower import Follower, OvertakenError
 from graphquilt.following.table import lock
@@ -113,6 +114,7 @@ def follow(
         state or cache, f"follower-{hashlib.sha256(home.location.encode()).hexdigest()[:16]}"
     )
     tell = _Once(say)
+    keep_freed_memory()
     while not stop.is_set():
         try:
             with ExitStack() as stack:
@@ -128,6 +130,10 @@ def follow(
             tell(f"warning: no step for now: {error}")
             stop.wait(min(every, _RETRY_SECONDS))
             home = Home(home.location)
+        except OSError as error:
+            raise GraphquiltError(
+                f"{error}. The day's nodes are kept in {folder}; --state moves them"
+            ) from error
     if not state and (locked := lock(folder)):
         with locked:
             shutil.rmtree(folder)

@@ -11,14 +11,12 @@ from graphquilt.method import spring
 from graphquilt.method.recency import UNDATED
 from graphquilt.method.spring import Nodes, Records
 from graphquilt.method.weights import Moments, Tempering
-from graphquilt.published.directory import KEYS_PER_BUCKET, read_buckets
+from graphquilt.published.directory import read_buckets
 from graphquilt.published.format import Manifest, gather_codes
 from graphquilt.published.lookup import hits_in_buckets
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
 
-_SHARE_BEFORE_COPYING = 0.05
-"""Of the directory's buckets. To copy a bucket's nodes costs about as much as to look one of them up."""
 _SAMPLED_BUCKETS = 64
 _DEGREES = 17
 """Nodes with so many edges or more have much the same base bias."""
@@ -26,7 +24,7 @@ _DEGREES = 17
 
 class Night:
     def __init__(self, blobs: Blobs, record: RunRecord, pages: Pages) -> None:
-        self._blobs, self._pages, self._lookups = blobs, pages, 0
+        self._blobs, self._pages = blobs, pages
         self.name = f"{record.work_space} {record.contents.digest}"
         pages.turn_to(self.name)
         self.record = record
@@ -35,7 +33,7 @@ class Night:
         self.end = record.newest_edge if self.manifest.has_queries else None
 
     def look_up(self, keys: Keys, hashes: I64, records: Records) -> Nodes:
-        """Fill these blank records, and tie them to their springs. A node that the night lacks has the row -1."""
+        """Fill these blank records, and tie them to their springs. A new node has the row -1."""
         manifest = self.manifest
         records["row"], records["partition"] = -1, hash_ranges(hashes, manifest.partition_count)
         if self._pages.are_whole(manifest):
@@ -43,11 +41,7 @@ class Night:
             at = np.flatnonzero(slots >= 0)
             found = self._pages.table.read(slots[at])
         else:
-            if self._lookups * KEYS_PER_BUCKET > _SHARE_BEFORE_COPYING * sum(
-                each.nodes for each in manifest.types
-            ):
-                self._pages.begin(self._blobs, manifest)
-            self._lookups += len(keys)
+            self._pages.note_lookups(len(keys), self._blobs, manifest)
             at, found = self._from_the_directory(keys)
         for field in "partition", "table", "row", "vector", "query", "base_bias":
             records[field][at] = found.records[field]

@@ -15,6 +15,7 @@ from graphquilt.errors import GraphquiltError
 from graphquilt.following.table import KEYED, MOST_NODES, NodeTable
 from graphquilt.kernels.quantization import WIDTH_8
 from graphquilt.method.spring import Nodes, counts_of
+from graphquilt.published.directory import KEYS_PER_BUCKET
 from graphquilt.published.format import Manifest
 from graphquilt.published.parts import read_part
 from graphquilt.storage.blobs import Blobs
@@ -30,7 +31,9 @@ _BYTES_OF_A_NODE = 2 * 500
 
 
 class Pages:
-    def __init__(self, folder: Path | None, *, is_named: bool) -> None:
+    def __init__(self, folder: Path | None, *, is_named: bool, patience: float) -> None:
+        """It copies once lookups have read so many times as many buckets as the directory has."""
+        self._patience, self._read = patience, 0.0
         self.table = NodeTable(folder, "night", PUBLISHED, is_named=is_named)
         self._pool = ThreadPoolExecutor(1)
         self._copying: Future[None] | None = None
@@ -52,7 +55,7 @@ class Pages:
     def turn_to(self, night: str) -> None:
         """Forget any other night."""
         self._halt()
-        self._night = night
+        self._night, self._read = night, 0
         if self.table.name.rpartition(" ")[0] != night:
             self.table.clear()
 
@@ -60,12 +63,17 @@ class Pages:
         is_idle = self._copying is None or self._copying.done()
         return is_idle and self.table.name == f"{self._night} {len(manifest.parts)}"
 
-    def begin(self, blobs: Blobs, manifest: Manifest) -> None:
-        """Unless that is under way, or the disk lacks the room. It goes on where it last ended."""
-        if self._copying is None or self._copying.done():
-            nodes = sum(kind.nodes for kind in manifest.types)
-            if nodes < MOST_NODES and (nodes - len(self.table)) * _BYTES_OF_A_NODE < self.table.free_bytes():
-                self._copying = self._pool.submit(self._copy, blobs, manifest, nodes)
+    def note_lookups(self, count: int, blobs: Blobs, manifest: Manifest) -> None:
+        """A copy that was broken off goes on where it ended."""
+        nodes = sum(kind.nodes for kind in manifest.types)
+        is_due = self._read > self._patience and (self._copying is None or self._copying.done())
+        if (
+            is_due
+            and nodes < MOST_NODES
+            and (nodes - len(self.table)) * _BYTES_OF_A_NODE < self.table.free_bytes()
+        ):
+            self._copying = self._pool.submit(self._copy, blobs, manifest, nodes)
+        self._read += min(count * KEYS_PER_BUCKET / max(nodes, 1), 1)
 
     def _copy(self, blobs: Blobs, manifest: Manifest, nodes: int) -> None:
         try:
@@ -74,6 +82,8 @@ class Pages:
                 if not self._stop.is_set():
                     self._add(blobs, manifest, number)
         except (GraphquiltError, OSError) as error:
+            if isinstance(error, OSError):
+                self.table.clear()
             log.warning("the night is not yet copied, so lookups are slower: %s", error)
 
     def _add(self, blobs: Blobs, manifest: Manifest, number: int) -> None:

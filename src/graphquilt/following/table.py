@@ -39,7 +39,7 @@ MOST_NODES = _SLOT = (1 << 31) - 1
 _HEAD = np.dtype(
     [("era", "S40"), ("name", "S240"), *((each, "i8") for each in ("nodes", "text", "counts", "due"))]
 )
-_AHEAD = 16
+_AHEAD = 8
 
 
 class _Change(NamedTuple):
@@ -185,6 +185,7 @@ class NodeTable:
         places = _ranges(records["counts_at"], nodes.lengths)
         change = _Change(head, slots[:old], records, entries, keys.text, places, nodes.counts)
         if self._is_named:
+            self._head["due"] = 0
             (journal := self._files["journal"]).seek(0)
             for array in change:
                 np.save(journal, array)
@@ -243,10 +244,19 @@ def _find(
     wanted_text: U8,
     hashes: I64,
 ) -> I64:
-    slots = np.full(len(hashes), -1, np.int64)
+    places, slots = (hashes >> 31) % len(index), np.full(len(hashes), -1, np.int64)
     for i, name in enumerate(hashes):
-        prefetch_item(index, (hashes[min(i + _AHEAD, len(hashes) - 1)] >> 31) % len(index))
-        at, length = (name >> 31) % len(index), bounds[i + 1] - bounds[i]
+        # An entry, a record and a text are each likely to be far from the cache, and each names the next.
+        far, middle, near = (
+            min(i + 3 * _AHEAD, len(slots) - 1),
+            min(i + 2 * _AHEAD, len(slots) - 1),
+            min(i + _AHEAD, len(slots) - 1),
+        )
+        prefetch_item(index, places[far])
+        prefetch_item(words, max((index[places[middle]] & _SLOT) - 1, 0))
+        if index[places[near]] >> 31 == hashes[near] >> 31:
+            prefetch_item(text, starts[max((index[places[near]] & _SLOT) - 1, 0)])
+        at, length = places[i], bounds[i + 1] - bounds[i]
         while index[at] and slots[i] < 0:
             slot = (index[at] & _SLOT) - 1
             is_same = index[at] >> 31 == name >> 31 and words[slot] == wanted_words[i]

@@ -16,6 +16,7 @@ from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
 from graphquilt.inputs.inspection import bound, list_tables, opened_file, with_kinds_of_ids
 from graphquilt.inputs.known import KnownFiles
+from graphquilt.inputs.naming import period_in
 from graphquilt.inputs.roster import ANY_TIME, FileKey, Seen, key_of, period_of, span_of, table_keys
 from graphquilt.inputs.rows import CheckedRows, check_tallies
 from graphquilt.inputs.snapshot import rows_of
@@ -28,6 +29,8 @@ from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import Catalog
 
+_HOUR = 3600
+_SHARE_FOR_LISTING = 0.05
 _QUIET_SECONDS = 2
 """Text that is still being written has no flaw to show it, and its last line may be cut short."""
 
@@ -62,19 +65,31 @@ class Arrivals:
         self._of_the_night = {seen[:3] for seen in roster or ()}
         self._seen = {seen[:3]: seen for seen in roster or ()}
         self._end = math.inf if end is None else end
+        self._latest_folder = self._look_further_at = -math.inf
 
     def note(self, seen: Seen) -> None:
         self._seen[seen[:3]] = seen
+        if period := period_in(seen.name):
+            self._latest_folder = max(self._latest_folder, period.earliest)
 
     def find(
         self, graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog, *, is_following: bool
     ) -> Found:
-        """One that `is_following` looks only into recent folders."""
+        """One that `is_following` looks only into the folders since the night.
+
+        If that is slow, it mostly looks only into those of the latest hours.
+        """
+        began = time.monotonic()
+        is_quick = began < self._look_further_at
 
         def is_recent(name: str) -> bool:
+            if is_quick and (period := period_in(name)) and period.latest < self._latest_folder - _HOUR:
+                return False
             return not is_following or self._end == math.inf or period_of(name).latest >= self._end
 
         listings = list_tables(graph, settings, blobs, catalog, enters=is_recent if is_following else None)
+        if is_following and not is_quick:
+            self._look_further_at = began + (time.monotonic() - began) / _SHARE_FOR_LISTING
         keys = table_keys(listing.table for listing in listings)
         present = {
             key_of(keys[table], file): (table, file)

@@ -42,7 +42,7 @@ def _any_name(_name: str) -> bool:
 class Sieve:
     """Unless `matters` holds for its name, a file in a folder of edges is neither listed nor judged.
 
-    That is so only if the folder has others. Of the folders directly in it, only those that it `enters` are
+    That is so only if the folder has others. Of the folders within it, only those that it `enters` are
     looked at, and the last.
     """
 
@@ -167,11 +167,14 @@ def _files_under(
     folder: str, enters: Callable[[str], bool] | None = None
 ) -> dict[str, Callable[[str, FileKind], SourceFile]]:
     """How to open each file, by its path within the folder."""
-    top = sorted(name for name in _entries(folder) if not naming.is_hidden(name)) if enters else []
-    if enters and not all(map(enters, top)) and all(name.endswith("/") for name in top):
-        entered = [name for name in top if enters(name) or name == top[-1]]
-        found_in = in_parallel(lambda name: _files_under(f"{folder}/{name[:-1]}"), entered)
-        return {
+    top = sorted(_entries(folder)) if enters else []
+    folders = [name for name in top if name.endswith("/") and not naming.is_hidden(name)]
+    if enters and not all(map(enters, folders)):
+        entered = [name for name in folders if enters(name) or name == folders[-1]]
+        found_in = in_parallel(
+            lambda name: _files_under(f"{folder}/{name[:-1]}", lambda sub: enters(name + sub)), entered
+        )
+        return {name: partial(open_file, f"{folder}/{name}") for name in top if not name.endswith("/")} | {
             name + rest: opener
             for name, openers in zip(entered, found_in, strict=True)
             for rest, opener in openers.items()
