@@ -75,7 +75,10 @@ class Shop:
         return graphquilt.embed(self.lake, self.home, incremental=True, **QUIETLY | options)
 
     def expected(self, without=()) -> Counter:
-        rows = pd.concat(rows for name, rows in self.files.items() if name not in without)
+        return self.degrees_in(pd.concat(rows for name, rows in self.files.items() if name not in without))
+
+    @staticmethod
+    def degrees_in(rows: pd.DataFrame) -> Counter:
         return Counter(
             [*zip(rows.src_type, rows.src, strict=True), *zip(rows.dst_type, rows.dst, strict=True)]
         )

@@ -1,4 +1,4 @@
-"""`--lake`: every run reads one folder that changes in place, so runs use the cache and share blobs."""
+"""`--lake`: every run reads one folder that changes in place, so runs use the cache."""
 import contextlib, subprocess, time
 from pathlib import Path
 
@@ -13,8 +13,8 @@ from lab import until
 EPISODES = "night night night night twin twin spoil spoil behind twice cancel hold rollback orphan deadline".split()
 STATES = [(0, 48), (0, 49), (0, 50), (0, 51), (0, 51), (4, 52), (8, 56), (8, 57), (12, 60)]
 """The quarters of days that the lake holds, from and until. State 4 brings a late file, and state 6 compacts a day."""
-REFRESHES = (1, 2, 3, 4, 7)
-"""Four in a row outlast the night that they follow, since three runs are kept."""
+INCREMENTAL = (1, 2, 3, 4, 7)
+"""These say `--incremental`. Each state rewrites a file, so they must be nights all the same."""
 
 
 def visitor(state):
@@ -61,15 +61,6 @@ class Truth(truth.Truth):
         return to
 
 
-class QuietTruth(Truth):
-    """`--refreshes`: each state only adds a few rows, so that a refresh is small, and shares its night's blobs."""
-    KIND = "-refreshes"
-
-    def _files(self, state):
-        late = super()._files(1)["edges/12/0.parquet"]
-        return super()._files(0) | {f"edges/12/{n}.parquet": late.slice(40 * n, 40) for n in range(state)}
-
-
 class Episodes:
     """What the operator does differently."""
 
@@ -80,7 +71,7 @@ class Episodes:
         last = self.asked.get(after or self.current())
         state = 0 if fresh or not last else (last["depth"] + 1) % len(STATES)
         run = f"n{len(self.asked):03}"
-        request = dict(run=run, graph=str(state), seed=0, fresh=not state, depth=state, after=after, incremental=state in REFRESHES,
+        request = dict(run=run, graph=str(state), seed=0, fresh=not state, depth=state, after=after, incremental=state in INCREMENTAL,
                        export=self.rng.random() < 0.6) | request
         self.answers.write_input(request["graph"], self.place(run), run)
         self.asked[run] = request | dict(at=time.time())
@@ -136,9 +127,6 @@ class Episodes:
                             str(state) for state in range(len(STATES)) if visitor(state).to_bytes(8, "little") in data)
             return {space: sorted(states) for space, states in found.items()}
 
-        if self.asked[self.current()]["incremental"]:  # A refresh hands on its night's cache.
-            self.submit(night := self.new(incremental=False, export=False))
-            until(lambda: self.current() == night["run"], seconds)
         start = time.time()
         until(lambda: not list(check.traces(dict(spaces=look(), runs=self.listed), self.asked)), seconds, 2)
         self.log("traces", start=start, spaces=look(), runs=self.listed)

@@ -192,9 +192,8 @@ class Truth:
         run, home = request["run"], self.folder / request["run"]
         if continues:
             shutil.copytree(self.folder / continues, home)
-        how = ["--incremental"] * bool(request.get("incremental") and continues)
         done = subprocess.run([GQ, "run", self.folder / "lake", "--home", home, "--run-id", run, "--date", request["date"], "--window", f"{WINDOW}d", "--workers", "1",
-                               "--partitions", str(PARTITIONS), "--reread", *how], capture_output=True, text=True)
+                               "--partitions", str(PARTITIONS), "--reread"], capture_output=True, text=True)
         assert done.returncode in (0, 3), done.stderr
         if done.returncode:
             sh(GQ, "promote", run, "--home", home)
@@ -270,7 +269,7 @@ class Operator:
         return code
 
     def new(self, step=1, **request):
-        if request.get("incremental"):
+        if request.get("hourly"):
             self.hour += 1
             request["date"] = (self.day + dt.timedelta(1, minutes=20 * self.hour)).isoformat(timespec="minutes")
         elif "date" not in request:
@@ -283,7 +282,7 @@ class Operator:
 
     def submit(self, request, **how):
         args = ["run", "s3://shop/lake", "--run-id", request["run"], "--date", request["date"], "--window", f"{WINDOW}d", "--partitions", PARTITIONS, "--export", "s3://shop/exports/{run}"]
-        args += [f"--{flag}" for flag in ("fresh", "incremental", "no-promote", "backfill") if request.get(flag)]
+        args += [f"--{flag}" for flag in ("fresh", "no-promote", "backfill") if request.get(flag)]
         args += [f"--{flag}={request[flag]}" for flag in ("deadline", "max-alignment-error") if flag in request]
         return self.job("run", *args, *self.where, **how, **request)
 
@@ -299,12 +298,12 @@ class Operator:
     def do_night(self):
         self.submit(self.new())
 
-    def do_refresh(self):
-        self.submit(self.new(incremental=True))
+    def do_hourly(self):
+        self.submit(self.new(hourly=True))
 
     def do_queue(self):
         call = self.queued(self.new(), at="d0")
-        self.submit(self.new(incremental=self.rng.random() < 0.5), at="d1"), call.result()
+        self.submit(self.new(hourly=self.rng.random() < 0.5), at="d1"), call.result()
 
     def do_twice(self):
         request = self.new()
@@ -323,7 +322,7 @@ class Operator:
             self.job("promote", "promote", request["run"], run=request["run"])
 
     def do_rollback(self):
-        call = self.queued(request := self.new(incremental=self.rng.random() < 0.4))
+        call = self.queued(request := self.new(hourly=self.rng.random() < 0.4))
         self.reach(request, call)
         time.sleep(self.rng.choice([0, 0, 0.5]))
         self.command("rollback", "rollback"), call.result()
@@ -339,7 +338,7 @@ class Operator:
             self.submit(self.new(date=str((self.day - dt.timedelta(1)).date()), backfill=True, after=first["run"]))
 
     def beside_a_night(self, kind, *args, read, **request):
-        place, call = f"{kind}/{time.time():.0f}/", self.pool.submit(self.rng.choice([self.do_night, self.do_refresh]))
+        place, call = f"{kind}/{time.time():.0f}/", self.pool.submit(self.rng.choice([self.do_night, self.do_hourly]))
         time.sleep(self.rng.uniform(0, 5))
         self.job(kind, *args, f"s3://shop/{place}", place=place, read=lambda: read(place), **request), call.result()
 
@@ -354,7 +353,7 @@ class Operator:
             changed = set(zip(new["type"].to_pylist(), new["id"].to_pylist()))
             kept = old.filter([node not in changed for node in zip(old["type"].to_pylist(), old["id"].to_pylist())])
             return summary(pa.concat_tables([kept, new.filter(pc.invert(new["removed"])).drop_columns("removed").cast(kept.schema)]))
-        if self.submit(request := self.new(incremental=True)) == 0 and until(lambda: request["run"] in self.complete, 100):
+        if self.submit(request := self.new(hourly=True)) == 0 and until(lambda: request["run"] in self.complete, 100):
             if (since := self.complete[request["run"]][1]) in (self.marked("exports/") or ()):
                 self.beside_a_night("changes", "export", "--run", request["run"], "--changed-since", since, read=applied, run=request["run"], since=since)
 
@@ -442,7 +441,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path)
     for flag, default in dict(engine="dask", seed=0, minutes=10.0, patience=200.0, faults="", lake="", client="", workers=3, nanny=0,
-                              episodes="night,refresh,refresh,queue,twice,refuse,cancel,hold,rollback,deadline,backfill,table,changes,backup,verify").items():
+                              episodes="night,hourly,hourly,queue,twice,refuse,cancel,hold,rollback,deadline,backfill,table,changes,backup,verify").items():
         parser.add_argument(f"--{flag}", default=default, type=type(default))
     options = parser.parse_args()
     out = options.out.resolve()
