@@ -139,6 +139,7 @@ written, so the older ones describe code that has since changed, in words that h
 | Entry | What it decides |
 |---|---|
 | [Fixing the input](input-snapshots.md) | Snapshots |
+| [A lake that changes under a night](a-lake-that-changes-under-a-night.md) | Late files, compactions, and what each file costs the client |
 | [Refusing input that would be misread](refusing-doubtful-input.md) | Table formats, stray files and doubtful columns |
 | [Tables as they are](tables-as-they-are.md) | Described tables, Delta and Iceberg, windows and bad rows; why not `pyarrow.dataset` |
 | [Which run becomes current](which-run-becomes-current.md), [holes in the order of runs](holes-in-the-order.md) | Holds, rollbacks and late nights |

@@ -126,7 +126,7 @@ def silent_input(monkeypatch):
     """The input's server never answers. Things can be made to happen at each try."""
     moves = []
 
-    def take_snapshot(*_, **__):
+    def take_snapshot(*_):
         for move in moves:
             move()
         raise UnavailableError("waiting for s3://graphs")

@@ -6,13 +6,14 @@ An object is pinned by its ETag. Any other file could change unnoticed, so it is
 import io
 import math
 import os
+import posixpath
 import re
 import time
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Final, Literal, NamedTuple, TypeAlias
 
 import numpy as np
@@ -182,7 +183,7 @@ class ColumnNames(NamedTuple):
         return names
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, slots=True)
 class SourceFile:
     """A file that has been listed, and not yet read."""
 
@@ -226,8 +227,8 @@ class SourceFile:
 
 def format_suffix(name: str) -> str:
     """The suffix that tells a file's format, which is ".csv" for "orders.CSV.gz"."""
-    path = PurePosixPath(name.lower())
-    return PurePosixPath(path.stem).suffix if path.suffix in CODECS else path.suffix
+    stem, suffix = posixpath.splitext(name.lower())
+    return posixpath.splitext(stem)[1] if suffix in CODECS else suffix
 
 
 def is_text(name: str) -> bool:
@@ -242,29 +243,36 @@ def open_file(location: str, name: str, holds: FileKind) -> SourceFile:
         return open_object(location, store.head(key), name, holds)
 
 
-def open_local(path: Path, name: str, holds: FileKind) -> SourceFile:
+def open_local(path: str | Path, name: str, holds: FileKind) -> SourceFile:
     if name != name.encode(errors="replace").decode():
         raise BadInputError(f"{name}: the file's name is not UTF-8; rename it")
-    listed = path.stat()
+    listed = os.stat(path)  # noqa: PTH116 - a `Path` for each of a million files would take a gigabyte.
+    read = _LocalFile(os.fspath(path), name, version := _version_of(listed))
+    edition = str(version)
+    stamp = f"{Path(path).absolute()} {edition}" if _shows_changes(listed) else ""
+    return SourceFile(
+        name, holds, listed.st_size, read, written=listed.st_mtime, stamp=stamp, edition=edition
+    )
 
-    def read(start: int, stop: int) -> memoryview:
+
+@dataclass(frozen=True, slots=True)
+class _LocalFile:
+    path: str
+    name: str
+    version: tuple[int, ...]
+
+    def __call__(self, start: int, stop: int) -> memoryview:
         data = np.empty(stop - start, np.uint8).data  # It comes in huge pages, as `bytes` do not.
         try:
-            with path.open("rb") as file:
+            with Path(self.path).open("rb") as file:
                 file.seek(start)
                 size = file.readinto(data)
                 now = os.fstat(file.fileno())
         except OSError as error:
-            raise failure_to_read(f"{name}: {error.strerror}", error) from error
-        if _version_of(now) != _version_of(listed):
-            raise BadInputError(f"{name}: it changed while the snapshot was being taken")
+            raise failure_to_read(f"{self.name}: {error.strerror}", error) from error
+        if _version_of(now) != self.version:
+            raise BadInputError(f"{self.name}: it changed while the snapshot was being taken")
         return data[:size]
-
-    edition = str(_version_of(listed))
-    stamp = f"{path.absolute()} {edition}" if _shows_changes(listed) else ""
-    return SourceFile(
-        name, holds, listed.st_size, read, written=listed.st_mtime, stamp=stamp, edition=edition
-    )
 
 
 def _shows_changes(found: os.stat_result) -> bool:

@@ -5,9 +5,10 @@ A file is recognised by its `SourceFile.stamp`.
 
 import zlib
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from itertools import chain, islice
 from typing import NamedTuple
 
 import xxhash
@@ -54,6 +55,7 @@ class KnownFile(NamedTuple):
 
 
 _LIST = TypeAdapter(list[KnownFile])
+_FILES_PER_SECTION = 1000
 _KEY_SEED = 1
 """Keys with the seed 0 name copies that have all their file's columns, which must not be handed on."""
 
@@ -65,15 +67,21 @@ def _key(file: SourceFile, settings: InputSettings) -> str:
     return xxhash.xxh3_128_hexdigest(ascii(facts).encode(), _KEY_SEED)
 
 
-def write_known(blobs: Blobs, space: str, files: list[KnownFile], roster: bytes) -> BlobRef:
-    return blobs.put_sections(space, [zlib.compress(_LIST.dump_json(files), level=1), roster])
+def write_known(blobs: Blobs, space: str, files: Iterable[KnownFile], roster: bytes) -> BlobRef:
+    """The roster is the second section, and all the others list files."""
+    each = iter(files)
+    groups = iter(lambda: list(islice(each, _FILES_PER_SECTION)), [])
+    first, *rest = (
+        zlib.compress(_LIST.dump_json(some), level=1) for some in chain([next(groups, [])], groups)
+    )
+    return blobs.put_sections(space, [first, roster, *rest])
 
 
-def _read(blobs: Blobs, listing: BlobRef | None) -> list[KnownFile]:
+def _read(blobs: Blobs, listing: BlobRef | None) -> Iterator[KnownFile]:
     with suppress(BlobLostError):
-        for section in blobs.read_sections([(listing, 0)] if listing else []):
-            return _LIST.validate_json(zlib.decompress(section))
-    return []
+        wanted = [(listing, at) for at in (0, *range(2, listing.count))] if listing else []
+        for section in blobs.read_sections(wanted):
+            yield from _LIST.validate_json(zlib.decompress(section))
 
 
 def known_blobs(blobs: Blobs, listing: BlobRef | None) -> list[BlobRef]:

@@ -3,7 +3,7 @@
 import json
 import re
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
 
 import pyarrow as pa
@@ -116,24 +116,25 @@ def summarized_files(file: SourceFile) -> set[str]:
     return {footer.row_group(index).column(0).file_path for index in range(footer.num_row_groups)} - {""}
 
 
-class _ReadBeganError(Exception):
-    pass
-
-
 def _check_chunks(footer: pq.FileMetaData, size: int) -> None:
     """Raise an error if the footer's description of any column chunk is damaged.
 
     Asking Arrow directly about a damaged chunk aborts the whole process, whereas reading it only raises an
     error. A buffered read examines every chunk before it fetches any, so we start one and stop it as soon
-    as it tries to fetch.
+    as it tries to fetch. Arrow would keep an exception of ours for good, with all that its frames hold.
     """
+    fetched = []
 
-    def stop(_start: int, _stop: int) -> memoryview:
-        raise _ReadBeganError
+    def stop(start: int, _stop: int) -> memoryview:
+        fetched.append(start)
+        return memoryview(b"")
 
-    with suppress(_ReadBeganError):
+    try:
         file = pq.ParquetFile(RangeFile(stop, size), metadata=footer, pre_buffer=True)
         next(file.iter_batches(use_threads=False), None)
+    except (pa.ArrowException, OSError):
+        if not fetched:
+            raise
 
 
 def _block(group: pq.RowGroupMetaData, size: int) -> Block:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence, Set
 from contextlib import contextmanager
 from datetime import datetime
 from functools import partial
-from itertools import accumulate, compress
+from itertools import accumulate
 
 from graphquilt.errors import brief
 from graphquilt.inputs import schema
@@ -55,18 +55,17 @@ _LONGEST_ORIGINS = 1 << 16
 
 
 @contextmanager
-def _without_garbage_collection() -> Iterator[None]:
-    """Many files make millions of objects and no garbage, and scanning those would double the time."""
-    was_enabled = gc.isenabled()
-    gc.disable()
+def _collecting_only_young_garbage() -> Iterator[None]:
+    """Many files make millions of lasting objects, and scanning those would double the time."""
+    young, middle, old = gc.get_threshold()
+    gc.set_threshold(young, middle, 1 << 30)
     try:
         yield
     finally:
-        if was_enabled:
-            gc.enable()
+        gc.set_threshold(young, middle, old)
 
 
-@_without_garbage_collection()
+@_collecting_only_young_garbage()
 def take_snapshot(
     graph: Graph,
     blobs: Blobs,
@@ -77,8 +76,8 @@ def take_snapshot(
     known_files: BlobRef | None = None,
     assumed: schema.Assumed | None = None,
     earlier: Snapshot | None = None,
-    *,
     only: Set[tuple[str, str]] | None = None,
+    *,
     keeps_undated: bool = False,
 ) -> Snapshot:
     """Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
@@ -107,20 +106,22 @@ def take_snapshot(
         for file, original, pin in zip(files, given, pinned, strict=True)
     ]
     of_tables = Counter(files[ranges[0].file].table.name for ranges in divided)
-    splits = [
-        Split(
-            excerpts=tuple(_excerpt(files[rows.file], pinned[rows.file], rows) for rows in ranges),
-            of_its_table=of_tables[files[ranges[0].file].table.name],
-        )
-        for ranges in divided
-    ]
+
+    def excerpt(rows: RowRange) -> Excerpt:
+        return _excerpt(files[rows.file], pinned[rows.file], rows)
+
+    sections, identities = [], []
+    for ranges in divided:  # One at a time, since a split takes ten times the room of its section.
+        of_its_table = of_tables[files[ranges[0].file].table.name]
+        split = Split(excerpts=tuple(map(excerpt, ranges)), of_its_table=of_its_table)
+        sections.append(split.model_dump_json(exclude_defaults=True).encode())
+        identities.append(split.identity)
     copies = list(dict.fromkeys(extent.blob for file in pinned for extent in file.extents))
-    sections = [split.model_dump_json(exclude_defaults=True).encode() for split in splits]
-    sections += json.dumps(copies).encode(), IDENTITIES.dump_json([split.identity for split in splits])
+    sections += json.dumps(copies).encode(), IDENTITIES.dump_json(identities)
     pin_of = {(file.table, file.source.name): pin for file, pin in zip(files, originals, strict=True)}
-    known = [
+    known = (
         KnownFile.of(file, pin_of.get((file.table, file.source.name))) for file in listed if file.source.stamp
-    ]
+    )
     tables = dict.fromkeys(file.table for file in files)
     origins = tuple(Origin(table.location, canonical(table.location), table.versions) for table in tables)
     timed = [file.table.settings for file in files if "time" in file.binding]
@@ -131,9 +132,9 @@ def take_snapshot(
         fingerprint=_fingerprint(files, originals, earlier),
         fingerprint_in_0_2=_fingerprint_in_0_2(files, originals),
         content=_content(files, originals),
-        edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, files, divided, splits, keeps_undated),
+        edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, files, divided, excerpt, keeps_undated),
         node_rows=_rows(files, "nodes"),
-        splits=len(splits),
+        splits=len(divided),
         listing=blobs.put_sections(space, sections),
         known_files=write_known(blobs, space, known, roster_of(listed)),
         written=_written(files),
@@ -248,7 +249,7 @@ def _rows_outside_window(
     blobs: Blobs,
     files: Sequence[BoundFile],
     divided: list[list[RowRange]],
-    splits: Sequence[Split],
+    excerpt_of: Callable[[RowRange], Excerpt],
     keeps_undated: bool,
 ) -> int:
     """The run's layout follows from its number of edges, so it must not count those that are left out."""
@@ -259,15 +260,11 @@ def _rows_outside_window(
         spans = spans_of(file)
         return bool(spans) and not all((span := spans[at]) and span.is_inside(window) for at in rows.blocks)
 
-    windowed = [
-        list(compress(split.excerpts, map(may_be_cut, ranges)))
-        for split, ranges in zip(splits, divided, strict=True)
-    ]
-    windowed = [excerpts for excerpts in windowed if excerpts]
+    windowed = [cut for ranges in divided if (cut := list(filter(may_be_cut, ranges)))]
     if not windowed:
         return 0
     sample = windowed[:: math.ceil(len(windowed) / SAMPLED_SPLITS)]
-    excerpts = [excerpt for some in sample for excerpt in some]
+    excerpts = [excerpt_of(rows) for some in sample for rows in some]
     sampled_rows = sum(excerpt.rows for excerpt in excerpts)
     inside = in_parallel(
         lambda excerpt: read_excerpt(blobs, excerpt, keeps_undated=keeps_undated).tally.rows, excerpts
@@ -276,7 +273,7 @@ def _rows_outside_window(
     if len(sample) < len(windowed):
         # Sorted rows may hide a window between two sampled splits, and too few partitions would not fit.
         outside = max(outside - sampled_rows // len(sample), 0)
-    return outside * sum(excerpt.rows for some in windowed for excerpt in some) // sampled_rows
+    return outside * sum(rows.rows for some in windowed for rows in some) // sampled_rows
 
 
 def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile], earlier: Snapshot | None) -> str:

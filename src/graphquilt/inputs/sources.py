@@ -1,5 +1,7 @@
 """Finding the files of a table or a graph, on a disk or in a bucket."""
 
+import os
+import stat
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
@@ -180,8 +182,7 @@ def _files_under(
             for rest, opener in openers.items()
         }
     if not is_object_url(folder):
-        paths = _walk(Path(folder), seen={})
-        return {path.relative_to(folder).as_posix(): partial(open_local, path) for path in paths}
+        return {name: partial(open_local, path) for name, path in _walk(Path(folder), "", seen={})}
     store, key = locate(folder)
     with bucket_errors(folder):
         found = {item["path"].removeprefix(key).lstrip("/"): item for item in store.list(key).collect()}
@@ -192,29 +193,34 @@ def _files_under(
     }
 
 
-def _walk(folder: Path, seen: dict[Path, Path]) -> Iterator[Path]:
-    """Unlike a glob, this follows links, and fails at a folder that it cannot read."""
+def _walk(folder: Path, prefix: str, seen: dict[Path, Path]) -> Iterator[tuple[str, str]]:
+    """Each file's name and path. Unlike a glob, this follows links, and fails where it cannot read."""
     if (first := seen.setdefault(folder.resolve(), folder)) != folder:
         raise BadInputError(f"{folder} and {first} are one folder, whose files would be read twice")
-    for path in sorted(folder.iterdir()):
-        if not path.is_dir():
-            yield path
-        elif not path.name.startswith(".") or path.name in naming.LOG_FOLDERS:
-            yield from _walk(path, seen)
+    for entry in sorted(os.scandir(folder), key=lambda entry: entry.name):
+        if not (Path(entry).is_dir() if entry.is_symlink() else entry.is_dir()):
+            yield prefix + entry.name, entry.path
+        elif not entry.name.startswith(".") or entry.name in naming.LOG_FOLDERS:
+            yield from _walk(Path(entry), f"{prefix}{entry.name}/", seen)
 
 
 def _check_links(folder: str, names: Iterable[str]) -> None:
     """A link may lead to a file that is read already, or into a table whose log lies outside the graph."""
-    targets = {name: Path(folder, name).resolve() for name in names}
+    real_folder = cache(os.path.realpath)
     seen: dict[object, str] = {}
-    for name, target in targets.items():
-        found = Path(folder, name).stat()
+    parents = set()
+    for name in names:
+        parent, _, last = f"{folder}/{name}".rpartition("/")
+        target = f"{real_folder(parent)}/{last}"
+        if stat.S_ISLNK((found := os.lstat(target)).st_mode):
+            found = os.lstat(target := os.path.realpath(target))
         identity = (found.st_dev, found.st_ino) if found.st_nlink > 1 else target
         if (first := seen.setdefault(identity, name)) != name:
             raise BadInputError(f"{folder}: {first} and {name} are one file, which would be read twice")
+        parents.add(target.rpartition("/")[0] or "/")
     graph = Path(folder).parent.resolve()
-    elsewhere = {parent for target in targets.values() for parent in target.parents} - {graph, *graph.parents}
-    _refuse_enclosing_tables(folder, map(str, elsewhere))
+    around = {each for parent in map(Path, parents) for each in (parent, *parent.parents)}
+    _refuse_enclosing_tables(folder, map(str, around - {graph, *graph.parents}))
 
 
 def _parents(folder: str) -> list[str]:

@@ -403,7 +403,7 @@ class Submitter:
             known_files,
             None,
             earlier,
-            only=only,
+            only,
         )
         try:
             lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])

@@ -5,7 +5,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import compress
+from itertools import compress, islice
 from pathlib import PurePosixPath
 from typing import TYPE_CHECKING, Final, NamedTuple, TypeVar
 
@@ -27,6 +27,7 @@ LATE_SECONDS: Final = 2 * 3600
 """By then a store refuses a request: its signature lasts for 15 minutes, or its token for an hour."""
 _TRIES: Final = 5
 _ANSWERS_REMEMBERED: Final = 3
+_MOST_SHARES: Final = 1024
 _REQUESTS_AT_ONCE: Final = 16
 _SLOW_BYTES_PER_SECOND: Final = 4 << 20
 _LARGEST_SINGLE_PUT: Final = 1 << 30
@@ -184,4 +185,9 @@ def in_parallel(request: Callable[[Item], T], items: Collection[Item]) -> list[T
     if len(items) < 2 or not threading.main_thread().is_alive():
         return [request(item) for item in items]
     with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as pool:
-        return list(pool.map(request, items))
+        size = len(items) // _MOST_SHARES + 1  # A future for each of a million items would take gigabytes.
+        each = iter(items)
+        shares = iter(lambda: list(islice(each, size)), [])
+        return [
+            result for some in pool.map(lambda share: list(map(request, share)), shares) for result in some
+        ]
