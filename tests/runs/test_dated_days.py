@@ -226,6 +226,62 @@ def test_an_old_days_times_may_be_cut_to_the_hour(shop):
     )
 
 
+@pytest.mark.parametrize(("by_day", "hours"), [(True, 9), (False, 1), (False, -1)])
+def test_a_log_whose_times_all_move_within_their_days_needs_a_promotion(shop, by_day, hours):
+    def until(today, hours):
+        *ends, days = rows_of(range(today))
+        return edges(*ends, (days // 1 if by_day else days // 1 + 0.3 + days % 1 / 3) + hours / 24)
+
+    assert not shop.night(until(14, 0))
+    assert "has its time zone changed" in shop.night(until(15, hours))
+    shop.promote()
+    assert not shop.night(until(16, hours))
+
+
+def test_a_whole_log_may_be_cut_to_the_day_and_each_day_may_be_stamped_again_once(shop):
+    def until(today, hour_of_the_last):
+        *ends, days = rows_of(range(today - 2 - (today == 3), today))
+        return edges(*ends, days // 1 + (days >= today - 1) * hour_of_the_last / 24)
+
+    assert not shop.night(edges(*rows_of(range(2))))
+    for night in (3, 0), (4, 9), (5, 9), (6, 9):
+        assert not shop.night(until(*night))
+
+
+@pytest.mark.parametrize("by_day", [False, True], ids=["by the second", "by the day"])
+@pytest.mark.parametrize(
+    ("since", "until", "copies"),
+    [(3, 4, 2), (3, 4, 3), (28, 29.2, 2), (29, 29.2, 2), (30, 31, 2)],
+    ids=["an old day", "thrice", "two days", "the hours that the last run had", "the new day"],
+)
+def test_a_day_that_is_loaded_again_with_the_same_times_is_held(shop, by_day, since, until, copies):
+    *ends, days = rows_of(range(31))
+    rows = edges(*ends, days // 1 if by_day else days)
+    assert not shop.night(rows.filter(days < 29.2))
+    again = [rows.filter((since <= days) & (days < until))] * (copies - 1)
+    assert f"are there {copies} times over (max_repeated" in shop.night(joined(rows, *again))
+    assert not shop.night(rows)
+
+
+def test_a_day_that_was_loaded_twice_and_promoted_holds_no_later_night(shop):
+    again = log([0, 0, 3000])
+    assert not shop.night(log([3000] * 12))
+    assert "of 2023-12-11 are there 2 times" in shop.night(joined(log([3000] * 13), again))
+    shop.promote()
+    assert not shop.night(joined(log([3000] * 14), again))
+
+
+@pytest.mark.parametrize("copies", [1, 2], ids=["once", "each always twice"])
+def test_rows_may_recur_within_their_day_as_a_log_fills_up(tmp_path, copies):
+    """There are few pairs, and only dates. So most rows come again, and some late ones come twice."""
+    chain, random = Chain(tmp_path), np.random.default_rng(0)
+    shoppers, days = random.integers(20, size=4000), np.sort(random.random(4000)) * 40
+    rows = edges(shoppers, shoppers + 20 * random.integers(3, size=4000), days // 1)
+    late = edges(np.arange(20), 100 + np.arange(20), np.full(20, 30))
+    for now in 36.3, 36.6, 37, 38.5, 40:
+        assert not chain.night(joined(*[rows.filter(days < now), *[late] * 2 * (now > 37)] * copies))
+
+
 @pytest.mark.parametrize("beside", [0, 1000], ids=["alone", "beside the day's own rows"])
 def test_a_day_that_is_loaded_again_with_later_times_is_held(shop, beside):
     shoppers, products, days = purchases(13, 1000)
@@ -350,6 +406,31 @@ def test_a_shop_with_two_dozen_customers_a_day_pools_its_days(shop):
     wrecks = [shuffled(day, share=1) for day in days[4:6]]
     reasons = [shop.night(joined(past, *days[:4], *wrecks[:new])) for new in (1, 2)]
     assert "fit their sources no better" in reasons[-1]
+
+
+def baskets(day, count, size, groups=range(20)):
+    """Each shopper keeps to one group of products, as in `purchases`."""
+    random = np.random.default_rng(day)
+    shoppers = random.choice([each for each in range(500) if each % 20 in groups], count, replace=False)
+    shoppers = shoppers.repeat(size)
+    products = random.integers(20, size=len(shoppers)) * 20 + shoppers % 20
+    return edges(shoppers, products, np.full(len(shoppers), day + 0.5))
+
+
+@pytest.mark.parametrize("is_second_night", [False, True], ids=["after a lead", "on the second night"])
+@pytest.mark.parametrize(("count", "size"), [(11, 20), (7, 20), (18, 1), (36, 1)])
+def test_a_shuffled_day_of_a_few_baskets_is_held(shop, count, size, is_second_night):
+    past, last = log([300] * 20), baskets(20, 30, 20)
+    assert is_second_night or not shop.night(past)
+    assert not shop.night(past := joined(past, last))
+    today = baskets(21, count, size)
+    assert "fit their sources no better" in shop.night(joined(past, shuffled(today, share=1)))
+    assert not shop.night(joined(past, today))
+
+
+def test_a_few_customers_of_one_taste_lead_by_nothing_and_pass(shop):
+    days = [log([300] * 20), baskets(20, 30, 20), baskets(21, 8, 20, groups=[3])]
+    assert not any(shop.night(joined(*days[:count])) for count in (1, 2, 3))
 
 
 def test_a_log_without_habits_needs_one_promotion(shop):

@@ -480,8 +480,13 @@ def a_nights_wrong_dates_end(shop):
 def the_zone_of_a_table_is_corrected(shop):
     shop.runs = max(shop.runs, 2)
     table = shop.log().between(0, shop.pick(30, 76))
-    ahead = -0.4 if shop.is_dated_by_the_day else 0.4  # Times that stay within their day may change.
-    return shop.holds(lambda _: [table.later(ahead)], [table])
+    return shop.holds(lambda _: [table.later(0.4)], [table])
+
+
+def the_zone_of_a_table_is_corrected_across_midnight(shop):
+    shop.runs = max(shop.runs, 2)
+    table = shop.log().between(0, shop.pick(30, 76))
+    return shop.holds(lambda _: [table.later(-0.4)], [table])
 
 
 OUTDATED = [
@@ -553,7 +558,14 @@ def test_a_sale_may_end_only_in_a_table_that_is_declared_a_state(scene, offers):
         assert (scene(Shop(seed)), scene(declared)) == (True, False), seed
 
 
-@pytest.mark.parametrize("scene", [a_nights_wrong_dates_end, the_zone_of_a_table_is_corrected])
+@pytest.mark.parametrize(
+    "scene",
+    [
+        a_nights_wrong_dates_end,
+        the_zone_of_a_table_is_corrected,
+        the_zone_of_a_table_is_corrected_across_midnight,
+    ],
+)
 def test_a_table_whose_rows_all_get_earlier_dates_needs_a_promotion(scene):
     """The night on which they got the later ones looks the same, but for the sign."""
     assert [seed for seed in range(VARIATIONS) if not scene(Shop(seed))] == []

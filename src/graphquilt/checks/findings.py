@@ -58,6 +58,15 @@ class RepeatedDay(Frozen):
     share: float
 
 
+class DoubledDay(Frozen):
+    """A day of a feed, and the share of its rows that now have so many times their copies."""
+
+    table: str
+    day: int
+    times: int
+    share: float
+
+
 class Rewritten(Frozen):
     """Of some rows of the continued run, those that now have another id at one end."""
 
@@ -99,9 +108,12 @@ class Overlap(Frozen):
     changed: LostDay | None = None
     """By its pairs, among several sources."""
     repeated: RepeatedDay | None = None
-    """Each of those four is the worst of any feed."""
+    doubled: DoubledDay | None = None
+    """Each of those five is the worst of any feed."""
     gone_back: str | None = None
     """A feed that now ends before it began."""
+    retimed: str | None = None
+    """A feed in which the rows of most days have moved to other times of those days."""
     rewritten: Rewritten | None = None
     common: CommonDays | None = None
     """This is None if the runs have no day in common."""
@@ -109,5 +121,5 @@ class Overlap(Frozen):
     @property
     def gravity(self) -> float:
         """The largest share of any loss or repeat."""
-        shares = [each.share for each in (self.emptied, self.changed, self.repeated) if each]
-        return max(*shares, self.lost.least_share if self.lost else 0, bool(self.gone_back))
+        shares = [each.share for each in (self.emptied, self.changed, self.repeated, self.doubled) if each]
+        return max(*shares, self.lost.least_share if self.lost else 0, bool(self.gone_back or self.retimed))

@@ -200,6 +200,16 @@ class Losses:
             if lost >= FEWEST_NODES and (count_distinct(gone.sources) >= FEWEST_NODES or 2 * lost > among):
                 yield self._lost_day(place, lost / among, lost)
 
+    def is_retimed(self) -> bool:
+        """A lake may round its times, which leaves fewer of them, or write each day again as it ages."""
+        days, then, now = self._before.pairs, self._pairs.times, self._now.times
+        stays = self._is_judged & (self._now.rows == self._pairs.rows)
+        has_moved = stays & (now != then)
+        kept = days.by_day(stays)
+        moved = np.count_nonzero(2 * days.by_day(has_moved) > kept)
+        is_rounded = count_distinct(now[has_moved]) < (1 - _NOTABLE) * count_distinct(then[has_moved])
+        return bool(moved > max(np.count_nonzero(kept) / 2, self._seconds / DAY)) and not is_rounded
+
     def _lost_day(self, place: int, share: float, count: int) -> LostDay:
         return LostDay(
             table=self._feed.title, day=self._heads.days[place], share=round(share, 4), count=count

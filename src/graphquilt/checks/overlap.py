@@ -12,6 +12,7 @@ from graphquilt.checks.feeds import Feed, Scope
 from graphquilt.checks.findings import (
     EDGES_PER_HUB,
     CommonDays,
+    DoubledDay,
     Log,
     LostDay,
     LostRows,
@@ -20,11 +21,11 @@ from graphquilt.checks.findings import (
     Rewritten,
 )
 from graphquilt.checks.losses import Losses, Relation, Samples
-from graphquilt.checks.repeats import repeated_days
+from graphquilt.checks.repeats import doubled_days, repeated_days
 from graphquilt.kernels.columns import F64, I64, Mask
 from graphquilt.method.recency import DAY, UNDATED
 
-T = TypeVar("T", LostDay, RepeatedDay)
+T = TypeVar("T", LostDay, RepeatedDay, DoubledDay)
 
 _MOST_TYPES: Final = 8
 _RECENT_DAYS: Final = 28
@@ -105,10 +106,11 @@ def compare(tonight: Night, before: Night, all_feeds: Sequence[Feed], name: str)
     emptied: list[LostDay] = []
     changed: list[LostDay] = []
     repeated: list[RepeatedDay] = []
+    doubled: list[DoubledDay] = []
     fronts: dict[int, int] = {}
     moves: dict[int, int] = {}
     stated = tonight.scope.stated or 0
-    gone_back = None
+    gone_back = retimed = None
     for feed in feeds:
         then, now = before.samples(feed.tables_before), believed.samples(feed.tables)
         front, moved = (
@@ -126,6 +128,9 @@ def compare(tonight: Night, before: Night, all_feeds: Sequence[Feed], name: str)
         emptied += losses.emptied_days()
         changed += losses.changed_days()
         repeated += repeated_days(feed.title, then.pairs, now.pairs)
+        doubled += doubled_days(feed.title, then.rows, now.rows)
+        if losses.is_retimed():
+            retimed = retimed or feed.title
         first = then.pairs.heads.days[then.pairs.heads.days != NO_DAY][0]
         if 0 < now.pairs.end < first * DAY and _is_known(feed, tonight.scope, before.scope):
             gone_back = gone_back or feed.title
@@ -138,7 +143,9 @@ def compare(tonight: Night, before: Night, all_feeds: Sequence[Feed], name: str)
         ),
         changed=_worst(changed),
         repeated=_worst(repeated),
+        doubled=_worst(doubled),
         gone_back=gone_back,
+        retimed=retimed,
         rewritten=_rewritten(tonight.counts, before.counts, is_expired),
         common=_common_days(believed, before, is_expired),
     )

@@ -23,6 +23,17 @@ def reasons(overlap: Overlap, relation: str, turnover: float | None, limits: Che
                 f"the rows {of_relation} in {overlap.gone_back} now end before they began: "
                 "if the tables have only changed places, give each a name"
             )
+        if overlap.retimed:
+            yield (
+                f"in {overlap.retimed}, most days' rows {of_relation} have other times than they had: "
+                "has its time zone changed? If it was meant, promote the run"
+            )
+    if (twice := overlap.doubled) and twice.share > limits.max_repeated:
+        yield (
+            f"in {twice.table}, {twice.share:.0%} of the rows {of_relation} of {_date(twice.day)} are there "
+            f"{twice.times} times over (max_repeated allows {100 * limits.max_repeated:g}%): was that day "
+            "loaded again? If it was meant, promote the run"
+        )
     if (day := overlap.repeated) and day.share > limits.max_repeated:
         yield (
             f"in {day.table}, the rows {of_relation} of {_date(day.day)} repeat {day.share:.0%} of the pairs "

@@ -1,4 +1,4 @@
-"""Finding a day that was loaded again with later times."""
+"""Finding a day that was loaded again, with the same times or with later ones."""
 
 from collections.abc import Iterator
 from typing import Final
@@ -7,7 +7,7 @@ import numpy as np
 
 from graphquilt.checks.counts import NO_DAY, Counts
 from graphquilt.checks.days import Days, count_distinct
-from graphquilt.checks.findings import FEWEST_NODES, RepeatedDay
+from graphquilt.checks.findings import FEWEST_NODES, DoubledDay, RepeatedDay
 from graphquilt.kernels.columns import F64
 
 _FEWEST_PAIRS: Final = 20
@@ -16,6 +16,34 @@ _BY_CHANCE: Final = 1 / 2
 """A day that has over this share of most days' pairs is just busy, in a shop with little to choose from."""
 _A_HABIT: Final = 0.9
 """An old day that had this share in common with another shows that they recur, as subscriptions do."""
+_FACTORS: Final = 2, 3, 5, 7
+_STANDARD_ERRORS: Final = 4
+
+
+def doubled_days(title: str, before: Days, tonight: Days) -> Iterator[DoubledDay]:
+    """By the rows that the last run had of each day, and by all of its rows.
+
+    Rows may recur at one time, above all in a log that is dated by the day. But then no more than about half
+    of them come an even number of times, however busy the day is.
+    """
+    rows = tonight.sampled
+    then = before.find(rows).rows
+    is_judged = before.covers(rows) & (rows.days != NO_DAY)
+    for factor in _FACTORS:
+        if 2 * np.count_nonzero(before.sampled.rows % factor) < len(before.sampled.rows):
+            continue  # This log always writes its rows so.
+        is_copied = rows.rows % (factor * np.maximum(then, 1)) == 0
+        for among in (is_judged & (then > 0), is_judged):
+            counts, copied = tonight.by_day(among), tonight.by_day(among & is_copied)
+            is_doubled = 2 * copied > counts + _STANDARD_ERRORS * np.sqrt(counts)
+            for place in np.flatnonzero(is_doubled).tolist():
+                if _has_several_nodes(rows.where(among & (tonight.places == place))):
+                    share = round(copied[place] / counts[place], 4)
+                    yield DoubledDay(table=title, day=tonight.heads.days[place], times=factor, share=share)
+
+
+def _has_several_nodes(keys: Counts) -> bool:
+    return max(count_distinct(keys.sources), count_distinct(keys.targets)) >= FEWEST_NODES
 
 
 def repeated_days(title: str, before: Days, tonight: Days) -> Iterator[RepeatedDay]:
@@ -24,7 +52,7 @@ def repeated_days(title: str, before: Days, tonight: Days) -> Iterator[RepeatedD
     is_new = (heads.days != NO_DAY) & (heads.rows > 2 * before.rows_on(heads.days))
     for place in np.flatnonzero(is_new)[-_MOST_NEW_DAYS:].tolist():
         day, pairs = int(heads.days[place]), tonight.sampled.where(tonight.places == place)
-        if count_distinct(pairs.sources) < FEWEST_NODES and count_distinct(pairs.targets) < FEWEST_NODES:
+        if not _has_several_nodes(pairs):
             continue
         of_old, of_new = _in_common(before, pairs, day)
         for shares in (of_old, of_new):

@@ -112,6 +112,10 @@ class Foreseen(Frozen):
     standard_error: float
     sources: int = 0
     """Version 0.5 did not count them."""
+    cosine: float = 0
+    """That with its own new targets."""
+    reserved: "Foreseen | None" = Field(default=None, exclude_if=lambda reserved: not reserved)
+    """The same of the latest rows that the continued run had and was not trained on."""
 
 
 class Survivors(Frozen):
@@ -230,9 +234,9 @@ class Census(Facts):
         connected = largest_that_fit(short.connected, short.edges)
         survivors = largest_that_fit(short.survivors, short.edges)
         renamed = largest_that_fit(short.renamed, short.edges)
-        return short.model_copy(
-            update={"connected": connected, "survivors": survivors, "renamed": renamed, "undated": None}
-        )
+        foreseen = {name: each.model_copy(update={"reserved": None}) for name, each in self.foreseen.items()}
+        shorter = {"connected": connected, "survivors": survivors, "renamed": renamed, "foreseen": foreseen}
+        return short.model_copy(update=shorter | {"undated": None})
 
     @property
     def has_short_names(self) -> bool:

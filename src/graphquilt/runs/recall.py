@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple, Self, TypeAlias
 
+from graphquilt.checks.findings import FEWEST_NODES
 from graphquilt.pipeline.facts import DayHits, Foreseen, Holdout, Recall, short_name
 
 _FEWEST_EDGES = 100
@@ -17,6 +18,11 @@ _FEWEST_SOURCES = 12
 """With fewer, the standard error of a lead is itself too uncertain."""
 _ENOUGH_SOURCES = 100
 """The new rows of so many must beat chance, even if no earlier night has."""
+_HARDLY_ANY = 1.5
+"""In standard errors. Until a night has shown a lead, that of `_FEWEST_EDGES` rows must reach this."""
+_OF_RESERVED = 0.5
+"""Reserved rows share their baskets with trained ones, so new rows are expected to have only this share of
+their lead."""
 _DAILY_SWING = 0.5
 """Each run has other newest edges, so a sound one may lose this share of their recall."""
 
@@ -123,13 +129,27 @@ def _beats_chance(found: Foreseen) -> bool:
 
 def _should_beat_chance(ours: Foreseen, theirs: Foreseen | None, max_loss: float) -> bool:
     """Whether there are enough to tell. An earlier lead shows that, by the limits of `lower_forecast`."""
-    if theirs is None:
-        return ours.sources >= _ENOUGH_SOURCES and max_loss < 1
+    has_many_rows = ours.edges >= _FEWEST_EDGES and ours.sources >= FEWEST_NODES
+    shows_nothing = has_many_rows and ours.lead < _HARDLY_ANY * ours.standard_error
+    if theirs is None and (ours.sources >= _ENOUGH_SOURCES or shows_nothing):
+        return max_loss < 1
+    if (theirs := theirs or _stand_in(ours.reserved)) is None:
+        return False
     # A few sources may agree by chance, so their error is at least what so many usually have.
     usual = theirs.standard_error * math.sqrt(_sources(theirs) / _sources(ours))
     noise = _STANDARD_ERRORS * math.hypot(max(ours.standard_error, usual), theirs.standard_error)
-    has_fallen = theirs.lead - max(ours.lead, 0) > _allowed_fall(theirs.lead, noise, max_loss)
-    return has_fallen and _sources(ours) >= _FEWEST_SOURCES and ours.edges >= _FEWEST_NEWEST
+    fall = theirs.lead - max(ours.lead, 0)
+    if _sources(ours) < _FEWEST_SOURCES:  # They may all have one taste, and then lead by nothing.
+        fall = min(fall, theirs.cosine - ours.cosine)
+    return fall > _allowed_fall(theirs.lead, noise, max_loss)
+
+
+def _stand_in(reserved: Foreseen | None) -> Foreseen | None:
+    """For an earlier lead, until a night has shown one."""
+    if not (reserved and _beats_chance(reserved)):
+        return None
+    excess = (1 - _OF_RESERVED) * reserved.lead
+    return reserved.model_copy(update={"lead": reserved.lead - excess, "cosine": reserved.cosine - excess})
 
 
 def _sources(found: Foreseen) -> int:
@@ -146,6 +166,8 @@ def _pooled_lead(earlier: Foreseen | None, later: Foreseen) -> Foreseen:
         edges=earlier.edges + later.edges,
         sources=before + _sources(later),
         lead=round(share * earlier.lead + (1 - share) * later.lead, 4),
+        cosine=round(share * earlier.cosine + (1 - share) * later.cosine, 4),
+        reserved=later.reserved,
         standard_error=round(
             math.hypot(share * earlier.standard_error, (1 - share) * later.standard_error), 4
         ),

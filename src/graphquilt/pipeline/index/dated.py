@@ -20,6 +20,7 @@ from graphquilt.pipeline.facts import largest_that_fit, short_name, with_short_n
 from graphquilt.pipeline.history import last_run
 from graphquilt.pipeline.index.foresight import NewRows
 from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.index.reserve import tickets_of, unseen_last_night
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
@@ -79,11 +80,15 @@ def compare_days(task: Task, labels: Labels, merged: Counts) -> Compared:
             overlaps[short_name(name)] = _with_short_types(found.overlap)
             if found.fronts:
                 fronts[name], moves[name] = found.fronts, found.moves
-        if log and theirs and sum(len(each.sources) for each in new_ends) < _NEW_ROWS:
-            rows = new_rows(ours, theirs)
-            sources, targets = rows.sources[:most_new], rows.targets[:most_new]
-            codes = np.full(len(sources), labels.dated_relations.index(name), np.int32)
-            new_ends.append(NewRows(codes, sources, targets))
+        if (
+            log
+            and theirs
+            and task.spec.follows
+            and sum(len(each.sources) for each in new_ends) < 2 * _NEW_ROWS
+        ):
+            code = labels.dated_relations.index(name)
+            new_ends.append(NewRows.of(code, new_rows(ours, theirs), most_new, are_old=False))
+            new_ends.append(NewRows.of(code, _reserved_rows(task, theirs), most_new, are_old=True))
     sizes = with_short_names(labels.rows)
     expiries = list(labels.reach.expiries(last_run(task).reach)) if last else []
     findings = Findings(
@@ -95,6 +100,13 @@ def compare_days(task: Task, labels: Labels, merged: Counts) -> Compared:
     [packed] = pack_sections(Shuffle(tonight.counts, np.array([0, len(tonight.counts.keys)])))
     counts = task.blobs.put_sections(task.space, [scope.model_dump_json().encode(), packed])
     return Compared(counts, findings, NewRows.concatenated(new_ends))
+
+
+def _reserved_rows(task: Task, last: Night) -> Counts:
+    """The sampled rows that the last run had and was not trained on, the latest first."""
+    rows = last.believed().samples().rows.sampled
+    rows = rows.where(tickets_of(rows.sources, rows.targets) < (unseen_last_night(task) or 0))
+    return rows.take(np.argsort(-rows.times, kind="stable"))
 
 
 def _has_lost_rows(tonight: Counts, before: Counts, expiries: list[Expiry]) -> bool:

@@ -6,12 +6,13 @@ A source's targets are set against the day's other targets, so best sellers coun
 """
 
 import math
-from typing import Final
+from typing import Final, Self
 
 import numpy as np
 
+from graphquilt.checks.counts import Counts
 from graphquilt.dataflow import Task, step
-from graphquilt.kernels.columns import F64, I32, I64, Columns
+from graphquilt.kernels.columns import F64, I32, I64, Columns, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.pipeline.facts import Foreseen, short_name
@@ -25,13 +26,22 @@ _FEWEST_SOURCES: Final = 3
 
 
 class NewRows(Columns):
-    """Some of the rows that are later than all that their relation had in the continued run."""
+    """Some rows that are later than all that their relation had in the continued run, and some old ones."""
 
     relations: I32
     """Places in `Labels.dated_relations`."""
     sources: I64
     targets: I64
     """Both are hashes of keys."""
+    are_old: Mask
+    """If so, the continued run had reserved the row."""
+
+    @classmethod
+    def of(cls, relation: int, rows: Counts, most: int, *, are_old: bool) -> Self:
+        sources, targets = rows.sources[:most], rows.targets[:most]
+        return cls(
+            np.full(len(sources), relation, np.int32), sources, targets, np.full(len(sources), are_old)
+        )
 
 
 class KnownEnds(Columns):
@@ -51,29 +61,36 @@ def find_ends(task: Task, rows: NewRows, keys: Keys, history: History, labels: L
 def foreseen(rows: NewRows, ends: KnownEnds, labels: Labels) -> dict[str, Foreseen]:
     ends = ends.take(np.argsort(ends.hashes))
     rows = rows.where(np.isin(rows.sources, ends.hashes) & np.isin(rows.targets, ends.hashes))
+    found = {}
+    for code in np.unique(rows.relations).tolist():
+        its = rows.where(rows.relations == code)
+        if new := _lead(its.where(~its.are_old), ends):
+            reserved = _lead(its.where(its.are_old), ends)
+            found[short_name(labels.dated_relations[code])] = new.model_copy(update={"reserved": reserved})
+    return found
+
+
+def _lead(rows: NewRows, ends: KnownEnds) -> Foreseen | None:
+    """Each target has one row and each source one vote, so that neither a sale nor a robot decides."""
 
     def vectors(hashes: I64) -> F64:
         return published_vectors(ends.codes[ends.hashes.searchsorted(hashes)]).astype(np.float64)
 
-    found = {}
-    for code in np.unique(rows.relations).tolist():
-        its = rows.where(rows.relations == code)
-        # Each target has one row and each source one vote, so that neither a sale nor a robot decides.
-        targets, firsts = np.unique(its.targets, return_index=True)
-        sources, voters, counts = np.unique(its.sources[firsts], return_inverse=True, return_counts=True)
-        if len(sources) < _FEWEST_SOURCES:
-            continue
-        asking = vectors(sources)
-        chosen = np.zeros_like(asking)
-        np.add.at(chosen, voters, vectors(targets) / counts[voters, None])
-        leads = (_centred(asking) * _centred(chosen)).sum(axis=1)
-        found[short_name(labels.dated_relations[code])] = Foreseen(
-            edges=len(targets),
-            sources=len(sources),
-            lead=round(float(leads.sum()) / (len(leads) - 1), 4),
-            standard_error=round(float(leads.std(ddof=1)) / math.sqrt(len(leads)), 4),
-        )
-    return found
+    targets, firsts = np.unique(rows.targets, return_index=True)
+    sources, voters, counts = np.unique(rows.sources[firsts], return_inverse=True, return_counts=True)
+    if len(sources) < _FEWEST_SOURCES:
+        return None
+    asking = vectors(sources)
+    chosen = np.zeros_like(asking)
+    np.add.at(chosen, voters, vectors(targets) / counts[voters, None])
+    leads = (_centred(asking) * _centred(chosen)).sum(axis=1)
+    return Foreseen(
+        edges=len(targets),
+        sources=len(sources),
+        lead=round(float(leads.sum()) / (len(leads) - 1), 4),
+        standard_error=round(float(leads.std(ddof=1)) / math.sqrt(len(leads)), 4),
+        cosine=round(float((asking * chosen).sum()) / len(leads), 4),
+    )
 
 
 def _centred(vectors: F64) -> F64:
