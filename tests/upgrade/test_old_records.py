@@ -123,6 +123,26 @@ def test_rows_that_0_3_rolled_back_are_held_in_other_files_after_that_promotion_
         graphquilt.embed(write_edges(tmp_path / "wreck.csv", 3, backwards=True), home, **QUIETLY)
 
 
+def test_the_correction_of_rejected_rows_does_not_excuse_them_but_a_graph_may_have_a_fixed_size(
+    made_by_0_3, tmp_path
+):
+    def night(run_id, shopper):
+        """As many nodes and edges as the wreck has, of which one shopper has another id."""
+        rows = (made_by_0_3 / "wreck.csv").read_text().replace("s82,", f"{shopper},").splitlines()
+        (file := tmp_path / f"{run_id}.csv").write_text("\n".join([rows[0], *rows[:0:-1], ""]))
+        graphquilt.embed(file, home, run_id=run_id, **QUIETLY).close()
+
+    command(home := shutil.copytree(made_by_0_3 / "home", tmp_path / "home"), "upgrade")
+    with pytest.raises(HeldError, match="no checksum of the rows"):
+        night("corrected", "a")
+    command(home, "promote", "corrected")
+    for run_id, shopper in ("rewritten", "s82"), ("next", "b"):
+        with pytest.raises(HeldError, match="as many nodes and edges as a run that"):
+            night(run_id, shopper)
+    command(home, "promote", "next")
+    night("last", "c")
+
+
 def test_an_upgrade_may_be_killed_at_any_write_and_repeated(made_by_0_3, tmp_path):
     def upgrade_until(write, home):
         """Returns whether it got to its end."""

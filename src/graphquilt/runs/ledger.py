@@ -81,7 +81,7 @@ from graphquilt.runs.records import (
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Catalog, readable_values, value_of
 from graphquilt.storage.catalog.holds import FREED, Hold, Holds, space_key
-from graphquilt.upgrade.doubts import DOUBT, IN_DOUBT
+from graphquilt.upgrade import doubts
 
 CURRENT: Final = "current"
 SUCCESSION: Final = "succession"
@@ -462,7 +462,8 @@ class Ledger:
             put[CURRENT] = record.id.encode()
             if (current := self.current()) and current.id != record.id:
                 put[_replaced_key(current)] = b"%f" % _now()
-            delete += self._rejections(record) + [DOUBT] * (IN_DOUBT in record.concerns)
+            delete += self._rejections(record)
+            delete += doubts.settled(record.concerns, record.census, current.census if current else None)
             if record.facts:
                 night = record.facts.model_copy(
                     update={"follows": None if record.concerns else record.builds_on}

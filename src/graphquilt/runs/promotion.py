@@ -202,7 +202,7 @@ def _why_input_is_old(
         return None
     if ledger.is_rejected(run):
         return "a rollback rejected a run of the same input"
-    if doubt := doubts.why_held(ledger.catalog, tonight, current.census):
+    if doubt := doubts.why_held(ledger.catalog, tonight):
         return doubt
     if run.spec.snapshot.has_times and tonight is None:
         return None

@@ -1,6 +1,6 @@
 """Holds the nights that may have rows which 0.3 rolled back. It kept no checksum to know them by."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import TYPE_CHECKING, Final
 
 from graphquilt.storage.catalog import Catalog
@@ -11,8 +11,8 @@ if TYPE_CHECKING:
 DOUBT: Final = "doubt"
 """While this key is there, every night with new input is held. Promoting one deletes it."""
 SIZES: Final = "doubted-sizes/"
-"""These stay for good. There is one for each rejected run whose record was still there at the upgrade."""
-IN_DOUBT: Final = (
+"""There is one for each rejected run whose record was still there at the upgrade."""
+_IN_DOUBT: Final = (
     "version 0.3 kept no checksum of the rows that a rollback rejected, so these could be the same: "
     "if they are not, promote the run, which ends this check"
 )
@@ -26,9 +26,13 @@ def size_key(nodes: Mapping[str, int], edges: Mapping[str, int]) -> str:
     return f"{SIZES}{sum(nodes.values())}-{sum(edges.values())}"
 
 
-def why_held(catalog: Catalog, tonight: "Census | None", current: "Census | None") -> str | None:
-    """A size that the current run has too tells nothing, or a graph of a fixed size would always be held."""
+def why_held(catalog: Catalog, tonight: "Census | None") -> str | None:
     if catalog.get(DOUBT):
-        return IN_DOUBT
-    ours, theirs = (size_key(each.nodes, each.edges) if each else "" for each in (tonight, current))
-    return _SAME_SIZE if ours and ours != theirs and catalog.get(ours) else None
+        return _IN_DOUBT
+    return _SAME_SIZE if tonight and catalog.get(size_key(tonight.nodes, tonight.edges)) else None
+
+
+def settled(concerns: Collection[str], promoted: "Census | None", current: "Census | None") -> list[str]:
+    """The keys that a promotion deletes. Two sound runs of one size show that the graph's size is fixed."""
+    ours, theirs = (size_key(each.nodes, each.edges) if each else "" for each in (promoted, current))
+    return [DOUBT] * (_IN_DOUBT in concerns) + [ours] * (_SAME_SIZE in concerns and ours == theirs)
