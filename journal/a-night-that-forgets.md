@@ -75,7 +75,7 @@ Those of the very next night, in `tests/pipeline/test_erasure.py`, are as they w
 Two plain windows could make a night due for nothing: one that rolled on a dated day with no rows, and the first roll of one of two unnamed tables that began together. Both are mended.
 
 **The proofs.** "Nothing can tell the oldest rows from expiry" held only with no declaration, and within the pace of time. That stays, with the 45 minutes at a window's start: a night later those rows would have expired, and left the same trace.
-A hash that collides at both ends stays too, as any doubt about a gain would make every growing graph forget. For rows between two busy nodes that both gain, there is a fix, and [it is not built](#still-open-rows-between-busy-nodes).
+A hash that collides at both ends stays too, as any doubt about a gain would make every growing graph forget. For rows between two busy nodes that both gain, there is a fix, [stamps by pair](#stamps-by-pair).
 
 **What held.** A forgetting night gave one digest alone after a kill and a retry, and on a cluster that lost a worker. After two rollbacks, to before the erasure, the next night forgot, and so did one after a restore.
 Exports of changes have every row across it, and reduced ones keep their axes. A lost day, shuffled targets, a repeated day, permuted ids and doubled rows each held it, and a drift over the limit did not.
@@ -83,7 +83,7 @@ Ten nights of `synth --lake --edges 1e5` became due with night 8's erasure and n
 
 **The ported tests** have the scenes and the limits of ni13 and ni14. Their home loosened three checks for all three nights, where only the erasure needs that. The night that is due now passes the usual ones.
 
-## Still open: rows between busy nodes
+## Rows between busy nodes
 
 This is ue5. We erased the one row between two nodes, through `embed`, once for each line:
 
@@ -95,17 +95,34 @@ This is ue5. We erased the one row between two nodes, through `embed`, once for 
 | None | 1,100, then 1,110 | Yes |
 | None | 10,000, then 14,000 | **No** |
 
-The two mends below were weighed on paper only.
-
 **Keeping 10 bits of the hash within each day** is a change of one line, and no mend. So many gains hide a loss at one end with a chance of 1 − exp(−gains / 1,024), which is 98% at 4,000: that is the table's last line.
 It would also let each split send a giant's shard 1,024 entries for every relation and day, where it now sends one.
 
-**Stamps by pair** would mend it, since no shard's load then depends on a degree:
+## Stamps by pair
 
-- `parse` and `survey_kept` send each row once, to the shard of its pair's hash, as a relation, a slot and some bits of that hash. A split cannot know which nodes are busy, so it sends all its rows.
-- The hash's leading bits choose the shard, as a key's do, so that two runs with different numbers of shards can be compared. Enough bits follow that a gain seldom meets a loss, however many rows there are.
-- The shard sorts and publishes its stamps, and tests that last night's lie among them, but for the slots of `Reach.expired_since`. So a rolling window and late rows still make nothing due.
-- These should replace the counts at the nodes, whose flags are today only summed. That is one entry for each row instead of up to two, and a node that has gone needs no case of its own.
-- A last run without such stamps counts as having lost rows, as one of 0.5 does.
+They replace the counts at the nodes. A stamp is a row's relation, its slot, and 28 bits of each end's hash, and its shard is chosen by a mix of both ends. So no node is busy, and one that has gone needs no case of its own.
 
-It takes a new shuffle, a new section of the published run, and new figures for a shard's memory and for `plan`.
+- **A split is stamped once.** A shard's published blob has a section for each split. The cache is always the previous run's, so a kept split's section is copied from that run's blob unopened, and the cache holds none. A run that has lost a blob of the previous one therefore reads all its input.
+- **Only the splits that have gone are opened,** and their stamps are looked for among the new splits'. Without a cache those are all of both nights, which gives the same answer.
+- **It adds no barrier.** The step runs beside `list_labels`, so it cannot know what has expired. It sends the ends of all the rows that have gone to their nodes' shards, which drop the expired ones and flag the others' nodes.
+
+| Weighed on paper | Why not |
+|---|---|
+| Some bits of one hash of the pair, about 12 a row | It tells that a row is lost, but not whose, and training needs that |
+| Shards by the source | A giant source swamps one |
+| A blob for each split, which later runs name again | Nothing would be copied, which saves about 6 bytes a row for each copy of a run. But every run would depend on older runs' spaces, as only refreshes did, and that has had many bugs. It is the next saving |
+
+**Cost,** on night 2 of `benchmarks chain --edges 4e6 --processes 2 --steps`, one run each, side by side on a busy machine. The recall and the pinned digests are the same.
+
+| CPU µs a row, and bytes sent | Counts | Stamps |
+|---|---|---|
+| `parse` | 0.67, 12.0 | 0.69, 12.3 |
+| `survey_kept` | 0.27, 8.4 | 0.21, 4.0 |
+| `check_stamps` | | 0.08, 8.6 |
+| `number` | 0.51, 25.0 | 0.23, 14.5 |
+| `write_directory` | 0.45, 10.1 | 0.04, 4.5 |
+| The night | 7.99, 262 | 7.02, 251 |
+
+The published run is no smaller: by those bytes, the stamps take about 6.3 a row where the counts took 5.6. Fewer bits would hide no more losses in a small graph, but in one of billions they would flag most nodes.
+
+**The tests** are `test_an_erasure_between_busy_nodes_is_noticed_though_both_gain`, the two after it, and `tests/method/test_stamps.py`.

@@ -30,3 +30,43 @@ But a quarter of a day's rows would halve that, and so hold most of those as a f
 Reserved older rows could stand in for it, but they share baskets with trained ones, so we expect a larger lead of them than of any sound day. That was not tried.
 
 **The tests** are `test_a_shuffled_newest_day_is_held_though_it_is_a_small_part_of_the_log` and the two after it.
+
+## The fourth fix
+
+Two guards were left: a verdict took 12 sources and 20 rows, and before any lead it took 100 sources. So eleven large baskets passed, however plain the customers' habits were.
+
+- **The guards are gone.** The noise of a lead already grows as its sources get fewer, by the spread that earlier nights had. But a few sources may all have one taste. They then lead by nothing, and a shuffle does them no harm. So under a dozen, their cosine with their own targets must have fallen too.
+- **The last run's reserved rows stand in for an earlier lead,** at half of theirs. In eight replays of real logs their lead was 0.5 to 2.2 times that of new rows, and in one of four customers a day far more. This holds a second night of a few dozen rows where habits are strong, and gains nothing on the real logs.
+- **Before any lead, 100 rows of six sources must lead by one standard error.**
+
+We replayed Online Retail, Beauty, Amazon's office reviews and Ta-Feng with short windows, or with a part of their customers, and shuffled each day's known rows ten times. The rule was chosen on 586 nights. These are 233 others:
+
+| Log | Known customers a day | Sound nights held | Shuffled days held, before and now | The same, with no earlier lead |
+|---|---|---|---|---|
+| Online Retail, 7 days | 5 | 0 of 49 | 1%, 11% | 0, 5% |
+| 14 days | 8 | 0 of 51 | 14%, 31% | 0, 46% |
+| 60 days, half of the customers | 11 | 0 of 33 | 34%, 56% | 0, 73% |
+| 28 days | 12 | 0 of 34 | 63%, 79% | 0, 71% |
+| Beauty, a nineteenth | 29, with a row each | 0 of 33 | 7%, 7% | 0, 0 |
+| Office reviews | 11 | 0 of 33 | 5%, 5% | 0, 0 |
+
+Of the 586, two sound nights are held, where one was before. Both are of Online Retail, with about ten known customers.
+
+| Tried | Why not |
+|---|---|
+| Three standard errors, without the allowance of `max_recall_loss` | With 11 customers it held 56% in place of 41%, but also sound nights in a window of 7 days |
+| 2.5 or 2 standard errors | 73% or 82%, and sound nights of three or six logs |
+| 1.5 standard errors before any lead | It held 4 of 108 sound second nights of the smallest windows |
+| More weight for sources with more rows | No gain, and more sound nights were held |
+| More noise for a night with fewer rows than the last | It held fewer shuffled days than the old rule |
+
+## What no rule can tell
+
+Take a shop in which each customer, on each day, keeps to their taste with the chance p, and otherwise buys what a customer drawn at random would. Take also a broken join, which gives each customer what one drawn at random has bought.
+A sound day on which none of its n customers keeps to their taste has the very distribution of that wreck, after the same history, and its chance is (1 − p)^n.
+So a rule that holds a share h of the wrecks holds at least h × (1 − p)^n of the sound nights. With p = 0.2, to hold half of the wrecks costs 5% of the sound nights of ten customers, and under one in a thousand only from 28 on. More rows in a basket do not change that.
+
+The earlier proof failed because it gave no chance. This one does not cover strong habits, and those are now held. Real logs have such days: on a sound one of Online Retail, ten customers with 212 rows led by .020 ± .017, where .13 was usual.
+It bounds every rule, but does not show that ours is the best. The second table is what we know of that.
+
+**The tests** are `test_a_shuffled_day_of_a_few_baskets_is_held` and `test_a_few_customers_of_one_taste_lead_by_nothing_and_pass`.

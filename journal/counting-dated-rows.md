@@ -100,3 +100,20 @@ The successor of the test of the sample's size no longer bounds what the splits 
 
 **Sound nights.** Before these changes, `python -m benchmarks lake --edges 5e4 --nights 60` held 0 of 61 nights. After them, three nights and a refresh of that lake with a window passed, and so did four nights of `synth --times`.
 The sixty nights and the real logs were not run again.
+
+## Two more bad nights
+
+**A day that is there twice.** Only the whole relation's share of distinct rows was judged, so one day of ten could be doubled. The sample of rows already counts each row's copies.
+
+| The rule for a day | |
+|---|---|
+| Its distinct share falls | Not built. In a log that is dated by the day, it also falls on any busy day |
+| The rows that the last run had of it have more copies | Not built. So they have as such a day fills up, and a new day that is loaded twice would pass |
+| **Nine tenths of its rows have 2, 3, 5 or 7 times their copies,** among those that the last run had of it or among all | Chosen. Rows that recur by chance come an even number of times in at most half of the cases, however busy the day is. A log that always writes each row twice is excused |
+
+A day that is in both tables of a feed is such a day, and is now held. One that comes again in a table of another feed still passes, as does a part of a day.
+
+**A corrected zone,** in a log that is dated by the day. Mending ze5 had let times change within their day, and with that all of them. Now a feed is held if most of its days, and more than have passed, have other times for the same pairs.
+Rounding is told by leaving fewer distinct times, so an archive may take a week at once. `the_zone_of_a_table_is_corrected` is again the scene that 0.5 had, and the one across midnight stands beside it.
+
+**ue3 and ue4** were read again. Each has a wreck with the very same rows, which a test holds, so they have moved from the known issues to the limits, and their expected failures are gone.

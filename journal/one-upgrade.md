@@ -46,6 +46,8 @@ It gave ten commands of the real 0.5, `restore` and `adopt` among them, to a fol
 | yb4: the proof was wrong. 0.3 kept the counts of nodes and edges, and on two graphs this version counted the same. Its sketch of the edges differed on the typed one, so that is no use | A night of just that size is held for good, unless the current run has it too |
 
 **What stays of yb4.** Of a run that 0.3 had deleted there is only a hash of its files, so the one safe default would be to hold every night for ever.
+A second reader found that this holds, since 0.3's `PastRun` has nothing else of the input. The excuse for a size that the current run has too did not: that is just the size of the rejected night's correction.
+Such a night is now held too. A graph of a fixed size takes a second `promote`, which ends the check for that size. The kept run's signatures might tell even then, and were not tried.
 
 **The other replaced tests** of shutting out are as strict. Two in `test_order.py` forged records of 0.3 in a current home. They now upgrade it, and assert the same.
 

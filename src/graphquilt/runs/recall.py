@@ -17,9 +17,10 @@ _FEWEST_NEWEST = 20
 _FEWEST_SOURCES = 12
 """With fewer, the standard error of a lead is itself too uncertain."""
 _ENOUGH_SOURCES = 100
-"""The new rows of so many must beat chance, even if no earlier night has."""
-_HARDLY_ANY = 1.5
-"""In standard errors. Until a night has shown a lead, that of `_FEWEST_EDGES` rows must reach this."""
+"""The new rows of so many must beat chance, even if no earlier night has.
+
+Those of fewer must then lead by one standard error, if there are `_FEWEST_EDGES`.
+"""
 _OF_RESERVED = 0.5
 """Reserved rows share their baskets with trained ones, so new rows are expected to have only this share of
 their lead."""
@@ -130,7 +131,7 @@ def _beats_chance(found: Foreseen) -> bool:
 def _should_beat_chance(ours: Foreseen, theirs: Foreseen | None, max_loss: float) -> bool:
     """Whether there are enough to tell. An earlier lead shows that, by the limits of `lower_forecast`."""
     has_many_rows = ours.edges >= _FEWEST_EDGES and ours.sources >= FEWEST_NODES
-    shows_nothing = has_many_rows and ours.lead < _HARDLY_ANY * ours.standard_error
+    shows_nothing = has_many_rows and ours.lead < ours.standard_error
     if theirs is None and (ours.sources >= _ENOUGH_SOURCES or shows_nothing):
         return max_loss < 1
     if (theirs := theirs or _stand_in(ours.reserved)) is None:
