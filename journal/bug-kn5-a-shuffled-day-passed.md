@@ -43,14 +43,14 @@ We replayed Online Retail, Beauty, Amazon's office reviews and Ta-Feng with shor
 
 | Log | Known customers a day | Sound nights held | Shuffled days held, before and now | The same, with no earlier lead |
 |---|---|---|---|---|
-| Online Retail, 7 days | 5 | 0 of 49 | 1%, 11% | 0, 5% |
+| Online Retail, 7 days | 5 | 0 of 49 | 1%, 10% | 0, 5% |
 | 14 days | 8 | 0 of 51 | 14%, 31% | 0, 46% |
-| 60 days, half of the customers | 11 | 0 of 33 | 34%, 56% | 0, 73% |
-| 28 days | 12 | 0 of 34 | 63%, 79% | 0, 71% |
+| 60 days, half of the customers | 11 | 0 of 33 | 34%, 53% | 0, 73% |
+| 28 days | 12 | 0 of 34 | 63%, 77% | 0, 71% |
 | Beauty, a nineteenth | 29, with a row each | 0 of 33 | 7%, 7% | 0, 0 |
 | Office reviews | 11 | 0 of 33 | 5%, 5% | 0, 0 |
 
-Of the 586, two sound nights are held, where one was before. Both are of Online Retail, with about ten known customers.
+Of the 586, one sound night is held, as it was before. The last row below was mended after the 233 had been seen, which cost them up to three points.
 
 | Tried | Why not |
 |---|---|
@@ -59,6 +59,7 @@ Of the 586, two sound nights are held, where one was before. Both are of Online 
 | 1.5 standard errors before any lead | It held 4 of 108 sound second nights of the smallest windows |
 | More weight for sources with more rows | No gain, and more sound nights were held |
 | More noise for a night with fewer rows than the last | It held fewer shuffled days than the old rule |
+| The same noise for few as for many | It held night 26 of `synth --lake --edges 5e4`, on which 15 sources of its smallest relation led by .09 ± .06, where .37 was usual. So with under 12 sources or 20 rows, a lead that keeps one standard error now gets twice the noise. To pass every such lead missed a plain shuffle of seven baskets |
 
 ## What no rule can tell
 

@@ -128,20 +128,22 @@ def _beats_chance(found: Foreseen) -> bool:
     return _sources(found) >= _FEWEST_SOURCES and found.lead >= _STANDARD_ERRORS * found.standard_error
 
 
-def _should_beat_chance(ours: Foreseen, theirs: Foreseen | None, max_loss: float) -> bool:
+def _should_beat_chance(ours: Foreseen, known: Foreseen | None, max_loss: float) -> bool:
     """Whether there are enough to tell. An earlier lead shows that, by the limits of `lower_forecast`."""
+    shows_nothing = ours.lead < ours.standard_error
     has_many_rows = ours.edges >= _FEWEST_EDGES and ours.sources >= FEWEST_NODES
-    shows_nothing = has_many_rows and ours.lead < ours.standard_error
-    if theirs is None and (ours.sources >= _ENOUGH_SOURCES or shows_nothing):
+    if known is None and (ours.sources >= _ENOUGH_SOURCES or (has_many_rows and shows_nothing)):
         return max_loss < 1
-    if (theirs := theirs or _stand_in(ours.reserved)) is None:
+    if (theirs := known or _stand_in(ours.reserved)) is None:
         return False
     # A few sources may agree by chance, so their error is at least what so many usually have.
     usual = theirs.standard_error * math.sqrt(_sources(theirs) / _sources(ours))
     noise = _STANDARD_ERRORS * math.hypot(max(ours.standard_error, usual), theirs.standard_error)
     fall = theirs.lead - max(ours.lead, 0)
-    if _sources(ours) < _FEWEST_SOURCES:  # They may all have one taste, and then lead by nothing.
-        fall = min(fall, theirs.cosine - ours.cosine)
+    if _sources(ours) < _FEWEST_SOURCES or ours.edges < _FEWEST_NEWEST:
+        fall = min(fall, theirs.cosine - ours.cosine)  # They may all have one taste, which leads by nothing.
+        if known and not shows_nothing:  # So few have odd days. A stand-in is cautious already.
+            noise *= 2
     return fall > _allowed_fall(theirs.lead, noise, max_loss)
 
 
