@@ -105,6 +105,8 @@ class Shared:
         self.night = night
         """None if only steps have the type."""
         self.layers: WeakValueDictionary[str, Layer] = WeakValueDictionary()
+        self.latest: list[Layer] = []
+        """These stay for the next reader, even if the last has gone by then."""
         self.coming: dict[str, Future[Layer]] = {}
         """Merged segments that are being read in the background."""
         after_fork(self, lambda shared: shared.coming.clear())
@@ -230,7 +232,7 @@ class SteppedIndex:
                 layers += filter(None, pieces)
             else:
                 layers.append(shared.layers.setdefault(name, self._read(segment)))
-        shared.coming = coming
+        shared.latest, shared.coming = layers, coming
         return layers
 
     def _read_ahead(self, segment: Segment, earlier: Sequence[Layer]) -> Future[Layer]:
