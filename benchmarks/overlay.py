@@ -95,6 +95,7 @@ def main() -> None:
                 assert tip, "nobody else writes here"
                 return tip
 
+            add(events.touched())  # This loads the kernels.
             whole = cpu_of(lambda: run.preload(type))
             rows, writing, loads, nodes, segments = [costs_of_reading(run, type, ids)], 0.0, [], 0, []
             for _ in range(options.steps):

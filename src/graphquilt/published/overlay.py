@@ -38,7 +38,7 @@ from graphquilt.storage.formats import OVERLAY
 
 PIECE_NODES = 500_000
 """They take about 170 MB."""
-_BUCKET_NODES: Final = 64
+_BUCKET_NODES: Final = 192
 _HASH_BITS: Final = 31
 
 
