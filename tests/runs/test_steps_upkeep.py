@@ -125,6 +125,32 @@ def test_the_export_of_a_step_is_live_until_a_rollback_drops_it(home, tmp_path):
     assert command(home, "outputs", "--latest=vectors").strip() == str(tmp_path / "two")
 
 
+def test_a_steps_own_export_leaves_the_nights_on_record_and_no_other_stands_in_for_them(tmp_path):
+    def own_exports(run_id):
+        return [
+            each["options"]["place"] for each in status(home, "--run", run_id)["exports"] if each["with_run"]
+        ]
+
+    def latest():
+        return command(home, "outputs", "--latest=vectors").strip()
+
+    home, lake, first, second = tmp_path / "home", tmp_path / "lake", "2026-01-01T00:00", "2026-01-01T01:00"
+    lake.mkdir()
+    for number, run_id in enumerate((first, second)):
+        rows = "".join(f"s{at % 9},p{at % 7},2025-12-31T2{number}:00:{at:02}\n" for at in range(40))
+        (lake / f"{number}.csv").write_text("src,dst,time\n" + rows)
+        command(home, "run", lake, "--incremental", "--run-id", run_id, "--export", tmp_path / "{run}")
+    assert [own_exports(each) for each in (first, second)] == [
+        [str(tmp_path / each)] for each in (first, second)
+    ]
+    shown = status(home)
+    assert (shown["night"], shown["newest_edge"]) == (first, "2025-12-31T21:00:39Z")
+    command(home, "export", tmp_path / "other", "--precision=int8")
+    assert latest() == str(tmp_path / second)
+    command(home, "rollback")
+    assert latest() == str(tmp_path / first)
+
+
 def test_steps_stay_while_their_night_is_kept_or_read_and_then_leave_nothing(tmp_path):
     (tmp_path / "graphquilt.toml").write_text("keep_runs = 1\n")
     night(tmp_path, 1)

@@ -26,7 +26,7 @@ def print_status(status: RunStatus) -> None:
         echo(f"it is step {step.number:,} on run {step.night}. The steps took {step.edges:,} rows{aside}")
         if step.reason:
             echo(warning(step.reason))
-        echo("but for the counts and the digest, the rest is of that night")
+        echo("but for the newest edge, the counts, the digest and the exports, the rest is of that night")
     if status.date:
         echo(f"its date is {status.date}")
     if status.newest_edge:

@@ -45,8 +45,8 @@ class RunMetrics(Collector):
         yield _gauge("current_run_timestamp_seconds", "When its snapshot began.", run.snapshot_cost.started)
         yield _gauge("current_run_nodes", "Nodes of the current run.", run.facts.nodes)
         yield _gauge("current_run_edges", "Rows of edges of the current run.", run.facts.edges)
-        if run.newest_edge is not None:
-            yield _gauge("current_run_newest_edge_timestamp_seconds", "Its newest edge.", run.newest_edge)
+        if run.reach is not None:
+            yield _gauge("current_run_newest_edge_timestamp_seconds", "Its newest edge.", run.reach)
         if step := run.step:
             yield _gauge("current_step_timestamp_seconds", "When its last step was made.", step.made)
             yield _gauge("current_step_rows_set_aside", "Rows that its steps have set aside.", step.set_aside)

@@ -380,6 +380,13 @@ class RunRecord(Frozen):
         return self.census.end if self.census else None
 
     @property
+    def reach(self) -> int | None:
+        """The same, with any steps."""
+        if self.step and self.newest_edge is not None:
+            return max(self.newest_edge, self.step.latest)
+        return self.newest_edge
+
+    @property
     def moment(self) -> int | None:
         """The time that it stands for."""
         return self.date.end if self.date else self.newest_edge

@@ -49,7 +49,7 @@ class RunStatus(Frozen):
     run_id: str
     night: str
     step: Step | None
-    """If there is one, the ID, the counts and the digest are its own, and the rest is the night's."""
+    """Its own are the ID, the newest edge, the counts, the digest and the exports. The rest is the night's."""
     state: State
     reason: str | None
     """Why it was not made current, what it is waiting for, or why it was started again."""
@@ -120,7 +120,7 @@ def status(ledger: Ledger, run_id: str | None = None, blobs: Blobs | None = None
         current=current is not None and run.id in (current.id, current.night),
         rolled_back=run.rolled_back,
         date=str(run.date) if run.date else None,
-        newest_edge=None if run.newest_edge is None else str(moment(run.newest_edge)),
+        newest_edge=None if run.reach is None else str(moment(run.reach)),
         backfill=run.terms.backfill,
         concerns=concerns(ledger, run),
         census=promotion.census(ledger, run),
@@ -146,7 +146,7 @@ def status(ledger: Ledger, run_id: str | None = None, blobs: Blobs | None = None
         stages=stages(run, progress),
         steps=progress.steps,
         partitions=_partitions(ledger, run),
-        exports=[export.status(run) for export in Exports(ledger).all(run) if export.run_id == run.id],
+        exports=[export.status(run) for export in Exports(ledger).all(run)],
     )
 
 

@@ -128,7 +128,7 @@ class RunWatcher(Watcher[Run]):
         served, record = self.served.value.chosen if self.served else None, current.record
         if not (served and served.record.step and self._ledger and served.generation == current.generation):
             return False
-        reached = record.step.latest if record.step else record.newest_edge
+        reached = record.reach
         if record.order <= served.record.order or reached is None or reached >= served.record.step.latest:
             return False
         if not self._awaited or self._awaited[0] != current.night:

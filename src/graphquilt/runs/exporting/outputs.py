@@ -136,11 +136,11 @@ class Listed(NamedTuple):
 
 
 def latest_of(listed: list[Listed], name: str, run: RunRecord) -> Listed | None:
-    """The run's last live output of that name. If it has an export of its own, only a step's replaces it."""
+    """The last live output of that name, of a night or its steps. None stands in for a `run --export`."""
     named = [each for each in listed if (each.output.name, each.output.space) == (name, run.space)]
     own = [each for each in named if each.output.with_run]
-    of_steps = [each for each in named if each.output.step]
-    return next((each for each in reversed((own or named) + of_steps) if each.is_live), None)
+    in_order = sorted(own or named, key=lambda each: each.output.step.number if each.output.step else 0)
+    return next((each for each in reversed(in_order) if each.is_live), None)
 
 
 def require_not_replaced(output: Output) -> None:

@@ -2,6 +2,8 @@
 
 exports/SPACE/run     the export that `run --export` asked for
 exports/SPACE/HASH    one that `export` asked for, by the hash of its options
+
+That of a step ends in a hash of the step's ID.
 """
 
 import hashlib
@@ -89,8 +91,12 @@ class ExportRecord(ExportStatus):
 
     @property
     def key(self) -> str:
-        asked = hashed(self.options.model_dump_json() + (self.run_id if self.step else ""))
-        return f"{EXPORTS}{self.space}/{'run' if self.with_run else asked}"
+        asked = "run" if self.with_run else hashed(self.options.model_dump_json())
+        return f"{EXPORTS}{self.space}/{asked}" + (f"-{hashed(self.run_id)}" if self.step else "")
+
+    def is_of(self, run: RunRecord) -> bool:
+        """Given that it has the same space."""
+        return self.run_id == run.id if self.step else run.step is None
 
     def is_due(self, run: RunRecord) -> bool:
         if self.with_run:
@@ -135,7 +141,8 @@ class Exports:
         """The exports of this run or of every run, oldest first, less any that this version cannot read."""
         prefix = f"{EXPORTS}{run.space}/" if run else EXPORTS
         found = readable_values(self._catalog, prefix, ExportRecord.model_validate_json)
-        return sorted(found.values(), key=lambda export: export.requested)
+        own = (each for each in found.values() if not run or each.is_of(run))
+        return sorted(own, key=lambda export: export.requested)
 
     def stamp_of(self, export: ExportRecord) -> Stamp:
         """The last that any client gave its place."""
