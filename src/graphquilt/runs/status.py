@@ -49,7 +49,7 @@ class RunStatus(Frozen):
     run_id: str
     night: str
     step: Step | None
-    """Its own are the ID, the newest edge, the counts, the digest and the exports. The rest is the night's."""
+    """The ID, newest edge, counts, digest and exports are its own. The rest is the night's."""
     state: State
     reason: str | None
     """Why it was not made current, what it is waiting for, or why it was started again."""
