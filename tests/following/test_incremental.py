@@ -193,12 +193,29 @@ def test_ids_of_another_kind_are_refused_as_a_night_refuses_them(shop):
 
 
 def test_many_rows_take_several_steps(shop, monkeypatch):
-    monkeypatch.setattr(follower, "ROWS_OF_A_STEP", 500)
+    monkeypatch.setattr(follower, "ROWS_OF_A_STEP", 600)
     for number in range(5):
         shop.write(f"{TODAY}/{number}", hour(number))
     with shop.step(run_id="all") as run:
         assert (run.id, run.chosen.record.step.number) == ("all", 3)
     assert shop.degrees() == shop.expected()
+
+
+def test_a_file_that_was_half_taken_is_finished_and_its_compaction_adds_nothing(shop, monkeypatch):
+    def fail_at_the_second(name, reached=[]):  # noqa: B006
+        reached.append(name)
+        assert len(reached) != 2
+
+    monkeypatch.setattr(follower, "ROWS_OF_A_STEP", 400)
+    monkeypatch.setattr(follower, "crash_point", fail_at_the_second)
+    shop.write(f"{TODAY}/0", hour(0, 1300))
+    with pytest.raises(AssertionError):
+        shop.step()
+    shop.step().close()
+    assert shop.degrees() == shop.expected()
+    shop.write(f"{TODAY}/compacted", shop.files[f"{TODAY}/0"], hour(1))
+    shop.step().close()
+    assert shop.degrees() == shop.expected(without=[f"{TODAY}/0"])
 
 
 def test_the_next_night_takes_nothing_from_the_steps(shop, tmp_path):

@@ -1,6 +1,6 @@
 """Gathering the rows of one step, and the record from which that step can be taken again."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -11,8 +11,8 @@ from pydantic import ConfigDict
 
 from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
 from graphquilt.errors import BadInputError
-from graphquilt.following.copies import Earlier, Piece, copies_among
-from graphquilt.inputs.roster import ANY_TIME, FileKey, Seen
+from graphquilt.following.copies import Earlier, Piece, Reading
+from graphquilt.inputs.roster import ANY_TIME, Seen
 from graphquilt.inputs.rows import CheckedRows
 from graphquilt.inputs.schema import ENDS
 from graphquilt.inputs.spans import Span
@@ -77,10 +77,7 @@ class Batch:
     def pieces(self) -> list[Piece]:
         return [each.piece for each in self._read]
 
-    def add(
-        self, file: FileKey, checked: CheckedRows, recorded: Earlier, gone: Container[FileKey], own: int
-    ) -> int:
-        """Returns how many pieces that adds. The last so many, which are its `own`, are of the same file."""
+    def add(self, reading: Reading, checked: CheckedRows, recorded: Earlier) -> None:
         columns, count = checked.columns, len(checked.columns["src"])
         types, relations = dict(self.types), list(self.relations)
         keys = Keys.joined([_keys(checked, ids, label, types) for ids, label in ENDS["edges"].items()])
@@ -101,14 +98,13 @@ class Batch:
         kept = kept[np.argsort(whole[kept])]
         span = Span(int(times.min()), int(times.max())) if count and "time" in columns else ANY_TIME
         earlier = recorded + [(each.piece, each.hashes.view) for each in self._read]
-        kept = kept[~copies_among(earlier[: len(earlier) - own], whole[kept], span, gone)]
+        kept = kept[~reading.copies(earlier, whole[kept], span)]
         if not len(kept):
-            return 0
+            return
         self.types, self.relations, self.rows = types, relations, self.rows + len(kept)
         places = np.arange(2 * count, dtype=np.int32).reshape(2, -1)
         rows = Rows(places[0], places[1], codes, logs, times).take(np.sort(kept))
-        self._read.append(_Read(Piece.of(file, span, whole[kept]), whole[kept], keys, rows))
-        return 1
+        self._read.append(_Read(reading.piece(span, whole[kept]), whole[kept], keys, rows))
 
     def joined(self) -> tuple[Keys, Rows, I32]:
         """The distinct keys, the rows in order of time, and the piece that each is of."""

@@ -25,35 +25,45 @@ class Piece(NamedTuple):
     sample: list[int]
     """The lowest of their hashes."""
 
-    @classmethod
-    def of(cls, file: FileKey, span: Span, hashes: I64) -> "Piece":
-        return cls(file, span, len(hashes), hashes[:_SAMPLED].tolist())
-
 
 Earlier: TypeAlias = list[tuple[Piece, Callable[[], I64]]]
 """Each with a function that gives the hashes of its rows, in ascending order."""
 
 
-def copies_among(earlier: Earlier, hashes: I64, span: Span, gone: Container[FileKey]) -> Mask:
-    """Which of a file's rows are copies. Their hashes are in ascending order."""
-    pieces = [
-        (piece, read)
-        for piece, read in earlier
-        if piece.span.earliest <= span.latest and span.earliest <= piece.span.latest
-    ]
-    samples = np.array([each for piece, _ in pieces for each in piece.sample], np.int64)
-    is_suspect = any(piece.file in gone or piece.rows > 2 * len(hashes) for piece, _ in pieces)
-    if not (is_suspect or _counts(hashes, samples).any()):
-        return np.zeros(len(hashes), np.bool_)
-    repeats = np.arange(len(hashes)) - hashes.searchsorted(hashes)
-    anywhere, surely = np.zeros((2, len(hashes)), np.int64)
-    for piece, read in pieces:
-        counts = _counts(read(), hashes)
-        anywhere += counts
-        if piece.file in gone or 2 * np.count_nonzero(repeats < counts) > piece.rows:
-            surely += counts
-    is_copy = repeats < anywhere
-    return is_copy if 2 * is_copy.sum() > len(hashes) else repeats < surely
+class Reading:
+    """One file, which may come in several parts."""
+
+    def __init__(self, file: FileKey, gone: Container[FileKey]) -> None:
+        self._file, self._gone = file, gone
+        self._pieces, self._has_copies = 0, False
+
+    def piece(self, span: Span, hashes: I64) -> Piece:
+        self._pieces += 1
+        return Piece(self._file, span, len(hashes), hashes[:_SAMPLED].tolist())
+
+    def copies(self, earlier: Earlier, hashes: I64, span: Span) -> Mask:
+        """Which of a part's rows are copies. Their hashes are in ascending order."""
+        pieces = [
+            (piece, read)
+            for piece, read in earlier[: len(earlier) - self._pieces]
+            if piece.span.earliest <= span.latest and span.earliest <= piece.span.latest
+        ]
+        # Most files repeat nothing, which the samples show without a read.
+        samples = np.array([each for piece, _ in pieces for each in piece.sample], np.int64)
+        is_suspect = any(piece.file in self._gone or piece.rows > 2 * len(hashes) for piece, _ in pieces)
+        if not (self._has_copies or is_suspect or _counts(hashes, samples).any()):
+            return np.zeros(len(hashes), np.bool_)
+        repeats = np.arange(len(hashes)) - hashes.searchsorted(hashes)
+        anywhere, surely = np.zeros((2, len(hashes)), np.int64)
+        for piece, read in pieces:
+            counts = _counts(read(), hashes)
+            anywhere += counts
+            if piece.file in self._gone or 2 * np.count_nonzero(repeats < counts) > piece.rows:
+                surely += counts
+        is_mostly = 2 * np.count_nonzero(repeats < anywhere) > len(hashes)
+        are_copies = repeats < (anywhere if self._has_copies or is_mostly else surely)
+        self._has_copies |= bool(are_copies.any())
+        return are_copies
 
 
 def _counts(ascending: I64, wanted: I64) -> I64:

@@ -16,7 +16,7 @@ import numpy as np
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BadInputError
 from graphquilt.following.batch import Batch, Facts
-from graphquilt.following.copies import Earlier
+from graphquilt.following.copies import Earlier, Reading
 from graphquilt.following.night import Night
 from graphquilt.following.pages import PLACED, Pages
 from graphquilt.following.table import KEYED, NodeTable, lock
@@ -40,7 +40,7 @@ from graphquilt.storage.catalog.holds import Hold
 
 _RECORD = np.dtype([*KEYED, *PLACED, *spring.NODE])
 ROWS_OF_A_STEP = 400_000
-"""A step takes no further file once it has so many, which bounds its memory."""
+"""At most. That bounds the memory of a step."""
 _SMALL_FILE: Final = 4 * tuning.FEWEST_PROBES_OF_A_FILE
 """Those with fewer rows are checked together."""
 
@@ -162,17 +162,19 @@ class Follower:
         """Take as many steps as the new rows need. The last gets the ID, and is then taken even if empty."""
         batch, faults = self._batch(), list(found.faults)
         for arrival in found.arrivals:
-            file, own = arrival.seen[:3], 0
+            reading = Reading(file := arrival.seen[:3], found.gone)
             try:
                 if file in self._refused:
                     raise BadInputError(self._refused[file])
-                for checked in arrival.rows({name for name, is_text in batch.types.items() if is_text}):
-                    if batch.rows >= ROWS_OF_A_STEP:
+                for checked in arrival.rows(
+                    {name for name, is_text in batch.types.items() if is_text}, ROWS_OF_A_STEP
+                ):
+                    if batch.rows + len(checked.columns["src"]) > ROWS_OF_A_STEP:
                         self._step(batch, None)
                         if should_stop():
                             return
                         batch = self._batch()
-                    own += batch.add(file, checked, self._earlier, found.gone, own)
+                    batch.add(reading, checked, self._earlier)
                 batch.files.append(arrival.seen)
             except BadInputError as error:
                 if not self._is_following:

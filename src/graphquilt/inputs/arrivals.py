@@ -41,12 +41,15 @@ class Arrival(NamedTuple):
     file: BoundFile | None
     """Its table's window has just the rows that are new. It is None if there are none."""
 
-    def rows(self, strings: set[str]) -> Iterator[CheckedRows]:
-        """`strings` are the types whose ids are such."""
+    def rows(self, strings: set[str], most: int) -> Iterator[CheckedRows]:
+        """At most so many at a time. `strings` are the types whose ids are such."""
         if self.file and self.file.metadata.rows:
             for rows in rows_of(with_kinds_of_ids(bound([self.file], None), strings.copy)[0]):
                 check_tallies([rows.tally] if rows.tally.skipped else [])
-                yield rows
+                for start in range(0, len(rows.columns["src"]), most):
+                    yield rows._replace(
+                        columns={name: each[start : start + most] for name, each in rows.columns.items()}
+                    )
 
 
 class Found(NamedTuple):
