@@ -13,7 +13,7 @@ from graphquilt.home import Home
 from graphquilt.runs.windows import Input
 from graphquilt.settings import InputSettings
 from tests.earlier_homes import command
-from tests.following.shop import Shop, hour, nodes_of, trade
+from tests.following.shop import MIDNIGHT, Shop, hour, nodes_of, trade
 
 TODAY = "date=2027-01-10"
 
@@ -73,6 +73,15 @@ def test_a_compaction_of_the_nights_files_adds_only_the_rows_after_it(shop):
     with shop.followed():
         shop.write("date=2027-01-09/compacted", shop.files["date=2027-01-09/a"], hour(0))
         shop.wait_for(shop.expected(without=["date=2027-01-09/a"]))
+
+
+def test_the_nights_last_day_goes_on_if_times_are_only_dates(tmp_path):
+    shop = Shop(tmp_path)
+    shop.write(f"{TODAY}/0", hour(0).assign(time=MIDNIGHT))
+    shop.night()
+    with shop.followed():
+        shop.write(f"{TODAY}/1", hour(1).assign(time=MIDNIGHT))
+        shop.wait_for()
 
 
 def test_an_edge_that_is_really_repeated_counts_again(tmp_path):
@@ -169,6 +178,16 @@ def test_a_lost_overlay_is_made_again(shop, space):
     with shop.followed() as follower:
         follower.says("step night.1")
         shop.wait_for()
+
+
+def test_steps_whose_rows_are_damaged_are_made_again(shop):
+    shop.write(f"{TODAY}/0", hour(0))
+    with shop.step() as run:
+        [file] = (shop.home / "blobs" / run.chosen.record.step_input_space).iterdir()
+    file.write_bytes(bytes(file.stat().st_size))
+    with shop.followed() as follower:
+        feed(shop, 1)
+        follower.says("made again")
 
 
 def test_it_follows_a_night_that_has_no_list_of_its_files_by_the_times_alone(shop):

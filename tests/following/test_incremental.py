@@ -5,7 +5,6 @@ import shutil
 import time
 
 import numpy as np
-import pandas as pd
 import pyarrow.parquet as pq
 import pytest
 
@@ -126,7 +125,7 @@ def test_the_heavier_edges_pull_harder(tmp_path, by):
         assert ("shopper", "s9002") not in nodes_of(run)
 
 
-def test_a_file_is_taken_up_to_each_date_and_late_rows_wait(tmp_path):
+def test_a_file_is_taken_up_to_each_date_and_late_rows_too(tmp_path):
     shop = Shop(tmp_path)
     shop.write("date=2027-01-09/b", trade(100, -60, 0), *map(hour, range(3)))
     shop.night("2027-01-09", window="3d")
@@ -136,16 +135,7 @@ def test_a_file_is_taken_up_to_each_date_and_late_rows_wait(tmp_path):
         with shop.step(date=f"2027-01-10T0{number}:00", window="3d") as run:
             assert run.night == "2027-01-09"
         shop.files["date=2027-01-09/b"] = rows[: 100 + 300 * number]
-        assert shop.degrees() == shop.expected(without=[f"{TODAY}/late"])
-
-
-def test_the_nights_last_day_goes_on_if_times_are_only_dates(tmp_path):
-    shop = Shop(tmp_path)
-    shop.write(f"{TODAY}/0", hour(0).assign(time=pd.Timestamp("2027-01-10", tz="UTC")))
-    shop.night()
-    shop.write(f"{TODAY}/1", hour(1).assign(time=pd.Timestamp("2027-01-10", tz="UTC")))
-    with shop.step() as run:
-        assert run.night == "night" and shop.degrees() == shop.expected()
+        assert shop.degrees() == shop.expected()
 
 
 @pytest.mark.parametrize("window", ["2d", None])

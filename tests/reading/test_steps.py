@@ -14,7 +14,7 @@ from graphquilt.pin import connected
 from graphquilt.published import index, overlay, search
 from graphquilt.published.stepped_index import SteppedIndex
 from graphquilt.runs.stepping import StepWriter
-from graphquilt.runs.steps import Steps, history
+from graphquilt.runs.steps import Steps, facts_of, up_to
 from tests.export.test_changed_since import check_changes
 from tests.published_runs import publish, random_nodes
 from tests.published_steps import add_step, current_rows, rows_of, step
@@ -88,7 +88,8 @@ def test_the_catalog_and_the_segments_stay_few_and_every_step_is_remembered(day)
             sum(len(entry.value) for key, entry in ledger.catalog.scan("").items() if "holds" not in key)
             < 5000
         )
-        recorded = [(each.id, facts) for each, facts in history(blobs, Steps(ledger).tip().step)]
+        steps = up_to(blobs, Steps(ledger).tip().step)
+        recorded = [(each.id, facts) for each, facts in zip(steps, facts_of(blobs, steps), strict=True)]
     assert recorded == [(run_id, b"%d" % at) for at, (run_id, _) in enumerate(views)][1:]
     with pytest.raises(UnknownRunError):
         graphquilt.open(home, views[3][0][:-1] + "x")

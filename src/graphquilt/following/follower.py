@@ -14,7 +14,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import BadInputError
+from graphquilt.errors import BadInputError, BlobLostError, UnavailableError
 from graphquilt.following.batch import Batch, Facts
 from graphquilt.following.copies import Earlier, Reading
 from graphquilt.following.night import Night
@@ -33,7 +33,7 @@ from graphquilt.published.overlay import Touched
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Step
 from graphquilt.runs.stepping import StepWriter
-from graphquilt.runs.steps import Steps, Tip, history, is_whole
+from graphquilt.runs.steps import Steps, Tip, blobs_up_to, facts_of, is_whole, up_to
 from graphquilt.runs.windows import Input
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog.holds import Hold
@@ -41,6 +41,7 @@ from graphquilt.storage.catalog.holds import Hold
 _RECORD = np.dtype([*KEYED, *PLACED, *spring.NODE])
 ROWS_OF_A_STEP = 400_000
 """At most. That bounds the memory of a step."""
+_ANSWER_SECONDS: Final = 5
 _SMALL_FILE: Final = 4 * tuning.FEWEST_PROBES_OF_A_FILE
 """Those with fewer rows are checked together."""
 
@@ -99,7 +100,7 @@ class Follower:
             self._hold.release()
 
     def come_to(self, tip: Tip) -> None:
-        """Learn what the steps up to there have recorded. An overlay that has lost a blob is given up."""
+        """Learn what the steps up to there have recorded."""
         self.tip, night = tip, tip.night
         is_another = self._night_key != (key := (night.work_space, night.manifest))
         if is_another or not (self._hold and self._hold.alive):
@@ -111,15 +112,17 @@ class Follower:
             self._forget()
         if self._noted[-1:] == ([tip.step] if tip.step else []):
             return
-        recorded = history(self._blobs, tip.step)
-        if [step for step, _ in recorded[: len(self._noted)]] != self._noted:
+        steps = up_to(self._blobs, tip.step)
+        if steps[: len(self._noted)] != self._noted:
             self._forget()
-        for step, facts in recorded[len(self._noted) :]:
+        new = steps[len(self._noted) :]
+        for step, facts in zip(new, facts_of(self._blobs, new), strict=True):
             self._note(step, Facts.model_validate_json(facts))
 
     def _forget(self) -> None:
         night = self.night
-        self.arrivals = Arrivals(read_roster(self._blobs, night.record.spec.snapshot.known_files), night.end)
+        roster = read_roster(self._blobs, night.record.spec.snapshot.known_files)
+        self.arrivals = Arrivals(roster, night.end, is_following=self._is_following)
         self._noted, self._facts = [], list[Facts]()
         self._earlier: Earlier = []
         self._types, self._relations = list(night.manifest.types), list(night.manifest.relations)
@@ -133,9 +136,15 @@ class Follower:
         for seen in facts.files:
             self.arrivals.note(seen)
 
-    def drop_if_lost(self, tip: Tip) -> bool:
-        """Its rows are then taken from the input again."""
-        if is_whole(self._blobs, tip.step):
+    def drop_if_lost(self, tip: Tip, missed: BlobLostError | None = None) -> bool:
+        """Its rows are then taken from the input again. A read may have `missed` some blobs."""
+        if missed and missed.unreached:
+            raise UnavailableError(str(missed))
+        if tip.step and missed:
+            suspects = [ref for ref in blobs_up_to(self._blobs, tip.step) if ref.digest in missed.digests]
+            if not self._blobs.repair(suspects, deep=True):
+                return False
+        elif is_whole(self._blobs, tip.step) or self._blobs.unreachable(_ANSWER_SECONDS):
             return False
         self._say(f"part of the steps on run {tip.night.id} is lost, so they are made again")
         self._steps.drop(tip)
@@ -156,7 +165,7 @@ class Follower:
         return f"{self.night.name} {step.contents.digest}" if step else ""
 
     def find(self, source: Input) -> Found:
-        return self.arrivals.find(*source, self._blobs, self._ledger.catalog, is_following=self._is_following)
+        return self.arrivals.find(*source, self._blobs, self._ledger.catalog)
 
     def take(self, found: Found, run_id: str | None = None, should_stop: Callable[[], bool] = bool) -> None:
         """Take as many steps as the new rows need. The last gets the ID, and is then taken even if empty."""

@@ -29,7 +29,8 @@ from graphquilt.storage.blobs import Blobs
 
 OLDEST_NIGHT: Final = 2 * DAY
 """New nodes keep their head start until the next night, and after some days they would flood the lists."""
-_AUDIT_SECONDS: Final = 300
+_AUDIT_SECONDS: Final = 60
+_SHARE_FOR_AUDITS: Final = 0.01
 _RETRY_SECONDS: Final = 2
 _Say = Callable[[str], None]
 
@@ -55,6 +56,8 @@ def step_once(
             except (OvertakenError, UnknownRunError):
                 continue
             except (BadInputError, BlobLostError) as error:
+                if isinstance(error, BlobLostError) and follower.drop_if_lost(follower.tip, error):
+                    continue
                 why = str(error)
             if why:
                 say(f"this is made as a whole night, and not as a step: {why}")
@@ -167,10 +170,10 @@ def _follow(
             tell("waiting for the first night to be published")
             continue
         try:
-            if time.monotonic() >= audit_due:
+            if (began := time.monotonic()) >= audit_due:
                 if follower.drop_if_lost(tip):
                     raise OvertakenError
-                audit_due = time.monotonic() + _AUDIT_SECONDS
+                audit_due = began + max(_AUDIT_SECONDS, (time.monotonic() - began) / _SHARE_FOR_AUDITS)
             if why := _unfit_for_steps(tip.night, blobs):
                 raise GraphquiltError(f"no further step is taken, since {why}: make a night")
             follower.come_to(tip)
@@ -182,5 +185,5 @@ def _follow(
         except (OvertakenError, UnknownRunError):
             due = 0
         except (BadInputError, BlobLostError) as error:
-            audit_due = 0 if isinstance(error, BlobLostError) else audit_due
-            tell(f"warning: no step for now: {error}")
+            if not (isinstance(error, BlobLostError) and follower.drop_if_lost(follower.tip, error)):
+                tell(f"warning: no step for now: {error}")

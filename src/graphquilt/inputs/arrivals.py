@@ -1,7 +1,7 @@
 """Finding the files that have rows which neither the night nor a step has dealt with, and reading those.
 
-A night has every row up to its newest edge, but for those that came late. They cannot be told from the copies
-that a compaction makes, and so wait for the next night.
+A night has every row up to its newest edge, but for those that came late. A follower cannot tell those from
+the copies that a compaction makes, so they wait. One step takes them, since a compaction brings it a night.
 """
 
 import math
@@ -62,8 +62,9 @@ class Found(NamedTuple):
 
 
 class Arrivals:
-    def __init__(self, roster: list[Seen] | None, end: int | None) -> None:
+    def __init__(self, roster: list[Seen] | None, end: int | None, *, is_following: bool) -> None:
         """`end` is the time of the night's newest edge."""
+        self._is_following = is_following
         self.has_roster = roster is not None
         self._of_the_night = {seen[:3] for seen in roster or ()}
         self._seen = {seen[:3]: seen for seen in roster or ()}
@@ -75,10 +76,8 @@ class Arrivals:
         if period := period_in(seen.name):
             self._latest_folder = max(self._latest_folder, period.earliest)
 
-    def find(
-        self, graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog, *, is_following: bool
-    ) -> Found:
-        """One that `is_following` looks only into the folders since the night.
+    def find(self, graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog) -> Found:
+        """One that is following looks only into the folders since the night.
 
         If that is slow, it mostly looks only into those of the latest hours.
         """
@@ -88,10 +87,12 @@ class Arrivals:
         def is_recent(name: str) -> bool:
             if is_quick and (period := period_in(name)) and period.latest < self._latest_folder - _HOUR:
                 return False
-            return not is_following or self._end == math.inf or period_of(name).latest >= self._end
+            return not self._is_following or self._end == math.inf or period_of(name).latest >= self._end
 
-        listings = list_tables(graph, settings, blobs, catalog, enters=is_recent if is_following else None)
-        if is_following and not is_quick:
+        listings = list_tables(
+            graph, settings, blobs, catalog, enters=is_recent if self._is_following else None
+        )
+        if self._is_following and not is_quick:
             self._look_further_at = began + (time.monotonic() - began) / _SHARE_FOR_LISTING
         keys = table_keys(listing.table for listing in listings)
         present = {
@@ -101,7 +102,7 @@ class Arrivals:
         }
         gone = {key for key in self._seen.keys() - present.keys() if is_recent(key[1])}
         gone -= {key for key in gone if self._seen[key].span.earliest >= self._seen[key].until}
-        gone -= set() if is_following else self._expired(gone, keys)
+        gone -= set() if self._is_following else self._expired(gone, keys)
         wanted = {id(file) for table in keys for file in table.files if file.holds == "edges"}
         faults, spool = [], Spool()
 
@@ -120,7 +121,7 @@ class Arrivals:
             for key, (table, file) in present.items()
             if id(file) in wanted
             and self._is_pending(key, table)
-            and not (is_following and file.is_text and 0 <= time.time() - file.written < _QUIET_SECONDS)
+            and not (self._is_following and file.is_text and 0 <= time.time() - file.written < _QUIET_SECONDS)
         ]
         arrivals = sorted(
             filter(None, in_parallel(look_at, pending)),
@@ -162,16 +163,18 @@ class Arrivals:
             raise BadInputError(f"{source.name}: its edges have times, and those of the night had none")
         if earlier := self._seen.get(key):
             start = earlier.until
-        else:  # If times are only dates, the night's last day goes on.
-            is_new = span.earliest >= self._end and self._may_add_to(key[0], Span(self._end, math.inf), gone)
-            start = self._end + (not is_new)
+        elif not self._is_following:
+            start = since
+        else:  # If times are only dates or hours, the night's last goes on.
+            goes_on = self._end % _HOUR == 0 and span.earliest >= self._end
+            start = self._end + (not (goes_on and self._may_add_to(key[0], Span(self._end, math.inf), gone)))
         seen = Seen(*key, span, until)
-        if (start := max(start, since)) > span.latest or start >= until:
+        if max(start, since) > span.latest or max(start, since) >= until:
             return Arrival(seen, None)
-        narrowed = table.settings.model_copy(update={"since": datetime.fromtimestamp(start, UTC)})
-        if file := opened_file(source, replace(table, settings=narrowed), KnownFiles(), spool):
-            file = within_window(file, keeps_undated=False)
-        return Arrival(seen, file)
+        if start > since:
+            narrowed = table.settings.model_copy(update={"since": datetime.fromtimestamp(start, UTC)})
+            file = opened_file(source, replace(table, settings=narrowed), KnownFiles(), spool)
+        return Arrival(seen, file and within_window(file, keeps_undated=False))
 
     def _may_add_to(self, table: str, span: Span, gone: set[FileKey]) -> bool:
         """Whether a new file's rows of these times are new, though the night has rows of them too."""

@@ -155,10 +155,9 @@ def up_to(blobs: Blobs, last: Step | None) -> list[Step]:
     return [by_number[number] for number in sorted(by_number)]
 
 
-def history(blobs: Blobs, last: Step | None) -> list[tuple[Step, bytes]]:
-    """The same, each with what its maker recorded."""
-    steps = up_to(blobs, last)
-    return list(zip(steps, _read(blobs, steps, _FACTS), strict=True))
+def facts_of(blobs: Blobs, steps: Sequence[Step]) -> list[bytes]:
+    """What their maker recorded."""
+    return _read(blobs, steps, _FACTS)
 
 
 def blobs_up_to(blobs: Blobs, last: Step) -> list[BlobRef]:
