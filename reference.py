@@ -5,9 +5,10 @@ a few *landmarks* are embedded first. Their vectors are the *frame*, and every p
 
 This keeps the graph in one dense matrix, so it suits a few thousand nodes. src/graphquilt does the same on
 billions: it samples the softmax, keeps a number in a byte, and makes each partition's turn a task that any
-machine can run. It also knows weights, relations, times and last night's vectors, has a gate that asks more
-questions, trusts popular neighbours more in a graph where they deserve it, and as a last resort re-cuts a
-partition. tests/test_reference.py holds its scores to this file's.
+machine can run. It also knows weights, relations and times, has a gate that asks more questions, trusts
+popular neighbours more in a graph where they deserve it, and as a last resort re-cuts a partition. On later
+nights it starts from the last one's vectors, and trains hard only the nodes whose surroundings have changed.
+tests/test_reference.py holds its scores to this file's.
 """
 
 from typing import NamedTuple

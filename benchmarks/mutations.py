@@ -84,8 +84,8 @@ MUTATIONS = {
         tests="method/test_neighbours.py",
     ),
     "the later early stitches are thrown away": Mutation(
-        before="vectors = stitched.vectors",
-        after="vectors = stitched.vectors if turn == 1 else vectors",
+        before="vectors, proposals = stitched.vectors,",
+        after="vectors, proposals = stitched.vectors if turn == 1 else vectors,",
         tests="pipeline/test_stitch.py",
     ),
     "the temperature never moves": Mutation(
@@ -164,13 +164,13 @@ MUTATIONS = {
         tests="pipeline/test_publish.py",
     ),
     "a continued night forgets where nodes were": Mutation(
-        before="codes if last_night else np.empty",
-        after="codes if False else np.empty",
+        before="memory.codes() if memory else np.empty",
+        after="memory.codes() if False else np.empty",
         tests="pipeline/test_nights.py::test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them",
     ),
     "a changed node starts where it was": Mutation(
-        before="np.where(self.changed, np.int32(NEW), self.rows)",
-        after="self.rows",
+        before="codes[before.changed] = 0",
+        after="codes[before.changed] += 0",
         tests="pipeline/test_changes.py::test_a_node_that_loses_its_edges_keeps_no_trace_of_them",
     ),
     "held-out edges are trained on": Mutation(

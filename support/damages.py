@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from dataclasses import replace
 from typing import Any, cast
 from unittest import mock
 
@@ -122,11 +123,11 @@ def spoiled_at_the_end(
     """The same run, with one partition's vectors spoiled so many times as they leave the last stitch."""
     turns = itertools.count()
 
-    def last_stitch(task: Task, *given: Any) -> Lookup[Embedding]:
-        finished = cast("Lookup[Embedding]", stitch.last_stitch.function(task, *given))
+    def last_stitch(task: Task, *given: Any) -> stitch.Finished:
+        finished = cast("stitch.Finished", sound.call("last_stitch").step.function(task, *given))
         if task.index != partition or next(turns) >= times:
             return finished
-        return Lookup.write(task, spoiled(finished.read(), spoil))
+        return replace(finished, embedding=Lookup.write(task, spoiled(finished.embedding.read(), spoil)))
 
     return sound.again("last_stitch", {"last_stitch": last_stitch}, **settings)
 

@@ -48,7 +48,7 @@ def test_a_popular_stranger_pushes_harder_than_an_obscure_one():
 def test_smoothing_takes_a_node_with_one_edge_to_its_neighbour_and_leaves_one_with_many():
     def cosine_with_neighbour(degree):
         nodes, model = nodes_with([degree, 50])
-        codes = stitching.smoothed(model, nodes, arcs_of_node_0([1]), np.zeros(1, np.int32))
+        codes = stitching.smoothed(model, nodes, arcs_of_node_0([1]))
         return unit(quantization.decode(codes))[0, 1]
 
     assert cosine_with_neighbour(1) > 0.6

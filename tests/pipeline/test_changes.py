@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.method import signatures, steadying, training, tuning
+from graphquilt.method import signatures, training, tuning
 from graphquilt.pipeline.index.reserve import Reserve
 from graphquilt.pipeline.index.summaries import ArcsByTail, summarize
 from graphquilt.pipeline.layout import layout
@@ -53,21 +53,19 @@ def test_by_default_every_node_is_trained(first):
 
     def watching(model, objective, phase, *rest):
         train(model, objective, phase, *rest)
-        if phase == tuning.LAST_STITCH:
+        if phase == tuning.QUIET:  # The last of the night.
             trained.extend(objective.handles[np.flatnonzero(model.trained)])
 
     with mock.patch.object(training, "train", watching):
         tonight = run(spec, first.blobs)
     assert len(set(trained)) == len(trained) == NODES
-    # A steadied node's step may be too small for eight bits, but then it is lost on that night alone.
+    # A quiet node's step may be too small for eight bits, but then it is lost on that night alone.
     has_moved = moved(first, tonight)
     assert has_moved.mean() > 0.99
     for _ in range(3):
         tonight = run(spec.model_copy(update={"previous": tonight.manifest}), first.blobs)
         has_moved |= moved(first, tonight)
     assert has_moved.all()
-    with mock.patch.object(steadying, "steady"):
-        assert moved(first, run(spec, first.blobs)).all()
 
 
 def test_a_hub_that_replaces_its_edges_is_noticed():

@@ -94,8 +94,8 @@ def test_one_vector_that_is_damaged_as_it_leaves_the_last_round_is_not_published
         finished = stitch.last_stitch.function(task, *given)
         if task.index != DAMAGED or next(turns) >= times:
             return finished
-        nudged((rows := finished.read()).codes)
-        return Lookup.write(task, rows)
+        nudged((rows := finished.embedding.read()).codes)
+        return stitch.Finished(Lookup.write(task, rows), finished.memory)
 
     again = sound.again("last_stitch", {"last_stitch": last_stitch})
     if times == 1:
@@ -120,12 +120,13 @@ def touched(sound, tmp_path_factory):
     changes = {"snapshot": snapshot, "previous": sound.manifest}
     done = run(sound.spec.model_copy(update=changes), sound.blobs)
     assert done.spec.continues
-    assert done.output("number", 0, "history").touched.all()
     return done
 
 
 @pytest.mark.parametrize(("weight", "is_seen"), [(1.01, False), (1.02, True)])
-def test_a_night_overlooks_only_a_change_of_weights_that_a_fresh_run_does(sound, tmp_path, weight, is_seen):
+def test_a_night_overlooks_only_a_change_of_weights_that_a_fresh_run_does(
+    sound, continued, tmp_path, weight, is_seen
+):
     edges = edge_table(*EDGES, weight=np.where(np.arange(len(EDGES[0])) % 4, 1, weight))
     fresh = embed(tmp_path / "fresh", edges, shards=8, partitions=6)
     assert np.array_equal(by_id(fresh)[0], by_id(sound)[0]) != is_seen
@@ -135,7 +136,7 @@ def test_a_night_overlooks_only_a_change_of_weights_that_a_fresh_run_does(sound,
     changes = {"snapshot": snapshot, "previous": sound.manifest}
     tonight = run(sound.spec.model_copy(update=changes), sound.blobs)
     assert tonight.spec.continues
-    assert tonight.output("number", 0, "history").touched.any() == is_seen
+    assert np.array_equal(by_id(tonight.finish())[0], by_id(continued)[0]) != is_seen
 
 
 def test_a_night_of_touched_nodes_is_refused_only_after_a_recut(touched):

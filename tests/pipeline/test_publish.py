@@ -6,7 +6,7 @@ import pytest
 from graphquilt.dataflow import Lookup
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.pipeline.common import Embedding
-from graphquilt.pipeline.train.stitch import last_stitch
+from graphquilt.pipeline.train.stitch import Finished, last_stitch
 from support.shapes import communities, edge_table
 from tests.pipeline.embedding import embed
 
@@ -19,11 +19,11 @@ def sound(tmp_path_factory):
 @pytest.mark.parametrize(("column", "value"), [("codes", 0), ("base_bias", np.nan)])
 def test_one_node_without_a_vector_or_a_bias_stops_the_run(sound, column, value):
     def spoiled(task, *inputs):
-        [part] = last_stitch.function(task, *inputs).parts
-        rows = Lookup(task.blobs, [part], Embedding).read()
+        finished = last_stitch.function(task, *inputs)
+        rows = finished.embedding.read()
         columns = {"codes": rows.codes.copy(), "base_bias": rows.base_bias.copy()}
         columns[column][7] = value
-        return Lookup.write(task, Embedding.sealed(**columns))
+        return Finished(Lookup.write(task, Embedding.sealed(**columns)), finished.memory)
 
     with pytest.raises(BrokenPromiseError, match="sound vectors"):
         sound.again("last_stitch", {"last_stitch": spoiled})

@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 
 from graphquilt.dataflow import Lookup
+from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.pipeline.common import CoarseVectors
+from graphquilt.pipeline.train.halo import Moved
 from graphquilt.pipeline.train.stitch import Stitched, stitch
 from support.inprocess import prepare, run
 from support.shapes import communities, edge_table, node_table, write_graph
@@ -51,19 +53,39 @@ def continued(tmp_path_factory):
     return run(*prepare(graph, folder / "blobs", first.manifest, partitions=8))
 
 
-def test_a_continued_night_gathers_every_neighbour_twice_and_between_only_those_that_changed(continued):
+def moved_to(done, step, partition):
+    return read_shuffle(
+        done.blobs, Moved, [result.blobs["moved"] for result in done.results[step]], partition
+    )
+
+
+def test_a_continued_night_gathers_every_neighbour_once_and_then_sends_only_rows_that_moved(continued):
     def rows_gathered(step):
         with mock.patch.object(Lookup, "_fetch", autospec=True, side_effect=Lookup._fetch) as fetch:
             continued.perform(step, 0)
         return sum(len(call.args[2]) for call in fetch.call_args_list)
 
-    everyone = rows_gathered("gather_halo")
-    assert rows_gathered("stitch-1") == 0
-    assert 0 < rows_gathered("stitch-2") == rows_gathered("stitch-3") < everyone / 10
-    assert rows_gathered("last_stitch") == everyone
+    assert rows_gathered("stitch-1") == rows_gathered("stitch-2") == rows_gathered("last_stitch") == 0
+    for step in "stitch-1", "stitch-2":
+        assert 0 < len(moved_to(continued, step, 0).rows.codes) < rows_gathered("gather_halo") / 10
+
+
+def test_every_halo_ends_as_a_copy_of_the_rows_that_are_published_as_shown(continued):
+    """So a halo can be kept for the next night, or be gathered again with the same bits."""
+    shown = [continued.output("last_stitch", each, "memory").shown for each in range(8)]
+    for each in range(8):
+        neighbours = continued.output("find_neighbours", each, "every")
+        moved = moved_to(continued, "stitch-2", each)
+        progress = continued.output("stitch-2", each, "progress").after(neighbours, moved)
+        rows = np.vstack([shown[each], continued.output("gather_halo", each).codes])
+        for row, code in zip(progress.outside, progress.codes, strict=True):
+            rows[row] = code
+        owners = np.arange(8).repeat(np.diff(neighbours.bounds))
+        theirs = [shown[owner][row] for owner, row in zip(owners, neighbours.rows_there, strict=True)]
+        assert np.array_equal(rows[neighbours.rows_here], theirs)
 
 
 def test_handing_rows_out_changes_no_bit_of_a_continued_night(continued):
     handed = continued.again("train", low_memory=True)
-    assert "hand_out-4" in handed.results
+    assert "hand_out" in handed.results
     assert handed.summary["digest"] == continued.summary["digest"]

@@ -8,7 +8,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from graphquilt.dataflow import Lookup, outputs
+from graphquilt.dataflow import Lookup
 from graphquilt.pipeline import plan as real
 from graphquilt.pipeline.common import Embedding
 from support.damages import SPOILS, spoiled
@@ -23,8 +23,9 @@ def _spoil(work, task):
     if task.index != 1 or len(so_far) >= int(os.environ["SPOILED_TIMES"]):
         return result
     log.write_text(so_far + ".")
-    rows = Lookup(task.blobs, [result.blobs["result"]], Embedding).read()
-    return outputs.store(task, Lookup.write(task, spoiled(rows, SPOILS["noise"])))
+    rows = Lookup(task.blobs, [result.blobs["embedding"]], Embedding).read()
+    [part] = Lookup.write(task, spoiled(rows, SPOILS["noise"])).parts
+    return result.model_copy(update={"blobs": result.blobs | {"embedding": part}})
 
 
 def plan(spec):

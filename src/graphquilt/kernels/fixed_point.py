@@ -9,9 +9,10 @@ import numpy as np
 from graphquilt.kernels import linalg
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.linalg import CACHE_LINE, empty_vectors, from_cache_line, scratch, set_scaled
+from graphquilt.kernels.linalg import CACHE_LINE, dot, empty_vectors, from_cache_line, scratch, set_scaled
 from graphquilt.kernels.quantization import LEVELS_PER_UNIT, WIDTH_8, parts
 from graphquilt.kernels.simd import (
+    TILE,
     WIDTH,
     floor,
     fma,
@@ -52,6 +53,11 @@ def empty_table(rows: int) -> I8:
     return from_cache_line(room).view(np.int8).reshape(rows, DIMENSION)
 
 
+def unset_table(rows: int) -> I8:
+    """For one who sets every row."""
+    return scratch(rows, DIMENSION // 4).view(np.int8)
+
+
 def table_of(vectors: F32) -> I8:
     """The vectors must be no longer than 1."""
     table = empty_table(len(vectors))
@@ -61,6 +67,16 @@ def table_of(vectors: F32) -> I8:
 
 def lengths(table: I8) -> F32:
     return linalg.lengths(table) * np.float32(1 / SCALE)
+
+
+@kernel("f4[::1](i1[:, ::1], i1[:, ::1])")
+def cosines(some: I8, others: I8) -> F32:
+    """Row by row. It is zero where either has no vector."""
+    found = np.empty(len(some), np.float32)
+    for row in range(len(some)):
+        squares = dot(some, row, some, row) * dot(others, row, others, row)
+        found[row] = dot(some, row, others, row) / np.sqrt(max(squares, np.float32(1)))
+    return found
 
 
 def has_vector(table: I8) -> Mask:
@@ -106,7 +122,7 @@ def from_codes(codes: U8) -> I8:
 
 def from_coarse(coarse: U8) -> I8:
     """A table with a row for each of these four-bit codes."""
-    table = empty_table(len(coarse))
+    table = unset_table(len(coarse))
     set_from_coarse(table, np.arange(len(coarse), dtype=np.int32), coarse)
     return table
 
@@ -155,6 +171,19 @@ def copy_rows(table: I8, rows: I32, source: I8) -> None:
             store(words, row, k, load(new_words, i, k))
 
 
+@kernel("void(i1[:, ::1], i4[::1], f4[:, ::1])")
+def turn_rows(table: I8, rows: I32, rotation: F32) -> None:
+    vectors, turned = scratch(TILE[0], DIMENSION), scratch(TILE[0], DIMENSION)
+    vectors[:] = 0
+    for first in range(0, len(rows), TILE[0]):
+        some = rows[first : first + TILE[0]]
+        for i, row in enumerate(some):
+            load_row(vectors, i, table, row)
+        linalg.multiply_into(turned, vectors, rotation, TILE[0], DIMENSION, DIMENSION)
+        for i, row in enumerate(some):
+            set_row(table, row, linalg.inverse_length(turned, i), turned, i)
+
+
 @kernel("void(i1[:, ::1], i4[::1], u1[:, ::1])")
 def set_from_coarse(table: I8, rows: I32, coarse: U8) -> None:
     """Set rows[i] of the table from the four-bit code coarse[i]. A code of zeros stands for no vector."""
@@ -168,6 +197,8 @@ def set_from_coarse(table: I8, rows: I32, coarse: U8) -> None:
                 table[row, k] = 8 * (coarse[i, k] & 15) - 60
             for k in range(_HALF):
                 table[row, _HALF + k] = 8 * (coarse[i, k] >> 4) - 60
+        else:
+            table[row] = 0
 
 
 @kernel("f4[::1](i1[:, ::1], i4[::1], f4[::1])")

@@ -23,6 +23,7 @@ DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
 
 DAMPING: F32 = elementary.power(DEGREES, tuning.DAMPING_EXPONENT).astype(np.float32)
+ATTENTION = (DAMPING * (1 - np.float32(tuning.ECHO) / DEGREES)).astype(np.float32)
 _WITHOUT_ECHO = np.where(DEGREES > 1, 1, tuning.MASS_OF_A_LEAF)
 MASSES = (elementary.power(DEGREES, tuning.MASS_EXPONENT) * _WITHOUT_ECHO).astype(np.float32)
 
@@ -66,6 +67,11 @@ def degrees(handles: I64) -> F32:
 def damping(handles: I64) -> F32:
     """The factor by which an arc to the node is weighted, which falls as the node grows popular."""
     return DAMPING.take(grades(handles))
+
+
+def attention(handles: I64) -> F32:
+    """The same in training, where a leaf also counts for less."""
+    return ATTENTION.take(grades(handles))
 
 
 def confidence(handles: I64) -> F32:

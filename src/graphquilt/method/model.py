@@ -8,7 +8,7 @@ from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I8, I32, I64, Mask
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.linalg import add_scaled, inverse_length, scratch, set_scaled, unit
-from graphquilt.method import handles, tuning
+from graphquilt.method import handles
 from graphquilt.method.arcs import ARCS, Arcs
 from graphquilt.method.negatives import Population
 from graphquilt.method.trust import USUAL
@@ -94,7 +94,7 @@ class Objective(NamedTuple):
         trust: F32 = USUAL,
     ) -> Self:
         """Arcs to hubs and to leaves count for less, and those to rows that are not `usable` for nothing."""
-        by_grade = trust * handles.DAMPING * (1 - np.float32(tuning.ECHO) / handles.DEGREES)
+        by_grade = trust * handles.ATTENTION
         factors = by_grade.take(handles.grades(nodes))
         if usable is not None:
             factors *= usable

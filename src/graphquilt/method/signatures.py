@@ -102,7 +102,7 @@ def agreeing_lanes(before: U8, after: U8) -> I64:
 
 def have_changed(agreeing: I64, degrees_before: I64, degrees: I64) -> Mask:
     """Whether each node's edges are noticeably other than they were."""
-    return np.asarray((agreeing < LANES) | (np.abs(degrees - degrees_before) > _GROWTH * degrees_before))
+    return np.asarray((2 * agreeing <= LANES) | (np.abs(degrees - degrees_before) > _GROWTH * degrees_before))
 
 
 def degrees_of(baselines: I64) -> I64:

@@ -128,7 +128,7 @@ and a partition alone sees only some. At full speed it would move them away, for
 # The stitch.
 
 STITCHES = 4
-"""Its rounds. Each sends vectors between partitions, which is the cost that cutting the graph avoids."""
+"""The rounds of a fresh night. Each sends vectors between partitions, which is what the cut is to spare."""
 OWN_WEIGHT_IN_BLEND = 0.05
 """The first round begins by mixing a node with the mean of its neighbours, which has weight 1."""
 SMOOTHING = 2.7
@@ -139,21 +139,34 @@ DEGREE_OF_HALF_RELIABILITY = 20
 and one with very many an unspecific one."""
 NODES_TO_TURN_BACK_BY = 65_536
 """At most so many fit the last rotation of a continued night. Its error is then a thousandth of the drift."""
-LEAST_FIT_OF_A_SETTLED_NODE = 0.75
-"""Its cosine with the mean of its neighbours. With less, it does not sit out the first round."""
 LEAST_FIT_OF_A_NODE_THAT_DOES_NOT_SWAP = 0.6
-"""The same cosine, before the third round. With less, a node meets its neighbours halfway."""
-LEAST_COSINE_OF_A_QUIET_NODE = 0.9
-"""With last night. A node that has moved farther had a reason, such as a spoiled vector, and is let go."""
-FURTHER_HOPS_OF_A_CHANGED_NODE = 2
-"""It goes back with the quiet nodes that lie so many hops beyond the second, which it has hardly dragged."""
-MEMORY_OF_A_QUIET_NODE = 20
-"""The weight of its vector of last night, against 1 for tonight's. With much more, eight bits would lose the
-step, and a small but lasting pull would never be followed."""
-CLEAR_GAIN_OF_FIT = 0.04
-"""In its mean cosine with its neighbours, for which it takes tonight's vector. With half, rings wander."""
-BEARABLE_SHARE_OF_MISPLACED_NODES = 0.02
-"""Two hops from a quiet node. With more it does so too, or a spoiled partition is mended badly."""
+"""Its cosine with the mean of its neighbours before the third round. With less, it meets them halfway."""
+
+# A continued night: see journal/training-where-the-graph-changed.md.
+
+CONTINUED_STITCHES = 3
+"""Its rounds. Most neighbours stand still, and a fourth gains neither recall nor takeovers."""
+LAST_CONTINUED = LAST_STITCH
+QUIET = Phase(epochs=1, negatives=1536, learning_rates=(1.2, 1.2), most_nodes=(4e6, 4e6))
+"""Of the nodes that are not awake. Half the rate, or half the negatives, each cost about 1% of recall."""
+SPEED_PER_SHARE_REWIRED = 2
+SPEED_OF_A_QUIET_NODE = 0.15
+"""One with last night's edges goes by the share of its partition that has others. At full speed the vectors
+of a graph that stands still would wander. Below this least speed, eight bits would lose the step."""
+OWN_WEIGHT_IN_POSE = 0.5
+"""Against 1 for the mean of the neighbours. With none, a spoiled vector would cause its node no strain."""
+STRAIN_THAT_WAKES = 0.15
+"""With 0.1, twice as many nodes are awake, for 0.3% more recall."""
+STRAIN_OF_A_MISPLACED_NODE = 0.4
+"""With more, a node starts among its neighbours, as a changed one does."""
+WEIGHTS_BETWEEN_CHANGED_NODES = (2, 1.3)
+"""In the early rounds and in the last. With 1, only half as many taken-over accounts are found."""
+LEAST_COSINE_OF_A_SHOWN_ROW = 0.97
+LEAST_COSINE_OF_AN_EARLY_ROW = 0.9
+"""With less, a row is shown anew. The second holds after the first round. Four bits alone leave 0.994."""
+BEARABLE_CHANGE_OF_TEMPERATURE = 0.1
+"""Quiet nodes would answer a change too slowly. So the temperature stays until the graph asks for one that
+differs by this share, and then every node is woken."""
 
 # The frame.
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
-from graphquilt.kernels.linalg import lengths, multiply, row_dots, unit
+from graphquilt.kernels.linalg import multiply, row_dots, unit
 from graphquilt.kernels.top_k import Targets
 from graphquilt.method import handles, routing, tuning
 from graphquilt.method.arcs import Arcs
@@ -87,7 +87,7 @@ def wrecked(before: I8, after: I8, model: Model, nodes: I64, arcs: Arcs, among: 
         around = unit(theirs.where(~np.isin(theirs.heads, ignored)).sums(model.table))
         return rows[~(row_dots(unit(fixed_point.as_floats(after[rows])), around) > tuning.NEAR_ENOUGH)]
 
-    has_stayed = row_dots(before, after) > tuning.NEAR_ENOUGH * lengths(before) * lengths(after)
+    has_stayed = fixed_point.cosines(before, after) > tuning.NEAR_ENOUGH
     adrift = moved = among[~has_stayed[among]]
     while len(adrift) > max(_FEW_ADRIFT, _SHARE_ADRIFT * len(among)):
         if len(left := far_from_neighbours(adrift, ignored=adrift)) == len(adrift):

@@ -43,23 +43,15 @@ class History(Columns):
     partitions: I32
     changed: Mask
     """Whether the node is new, or its edges are noticeably other than they were."""
-    touched: Mask
-    """Whether it is new, or its edges differ at all."""
     rewired: Mask
     """Whether it is new, or they differ in more than their weights."""
-    lost_rows: Mask
-    """Whether it has lost a row other than by expiry. This misses none, and may name a few others."""
     forgetting: Mask
-    """Whether it may have lost edges that its old vector told of. Its neighbours were drawn to that vector.
+    """Whether it has lost an edge other than by expiry, unless it is a hub that has hardly changed.
 
-    A gain may hide a loss, so any old node that is rewired counts, but for a hub that has hardly changed.
+    Its old vector told of that edge, and its neighbours were drawn to that vector.
     """
     displaced: Mask
     """Whether it is new, or has changed so much that last night's vector is no guide to its neighbours."""
-    gained: Mask
-    """Whether it has more edges, and its signature shows no loss."""
-    grown: Mask
-    """Whether it has gained over a quarter, so that its new edges outweigh what the old neighbours recall."""
     uprooted: Mask
     """Whether it has lost half of its edges or a relation since the last night, and so maybe its ties."""
     shrunken: Mask
@@ -70,10 +62,6 @@ class History(Columns):
     """Whether it had no edges last night, or only reserved ones, so that training made nothing of it."""
     awakened: Mask
     """Whether it was only listed last night, and has edges tonight."""
-
-    def rows_to_start_from(self) -> I32:
-        """A node that has changed starts anew, so that its vector follows the edges that it has now."""
-        return np.where(self.changed, np.int32(NEW), self.rows)
 
 
 class Changes(Frozen):
@@ -182,16 +170,13 @@ def compare_with_last_run(
     # Weights that fade or jitter keep crossing powers of two, which the signatures take for other edges.
     agreeing[~rewired & (degrees > 0)] = signatures.LANES
     changed = signatures.have_changed(agreeing, before.degrees, degrees)
-    touched = changed | (signed.checksums != before.checksums)
     is_overdue = signatures.have_left(before.baselines, signed.signatures, degrees)
     uprooted = (2 * degrees <= before.degrees) & (agreeing < signatures.LANES) & (before.degrees > 0)
     uprooted |= by_relation.relation_counts < before.relation_counts
-    gained = (degrees > before.degrees) & (signed.signatures <= before.signatures).all(axis=1) & ~uprooted
     # The refreshes of 0.5 left a baseline for each node that they rewired, which counts as changed tonight.
     changed |= is_overdue
     rewired |= before.baselines != 0
-    touched |= rewired
-    uprooted |= touched & (before.baselines == _UPROOTED)
+    uprooted |= before.baselines == _UPROOTED
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
         nodes=len(keys),
@@ -206,13 +191,9 @@ def compare_with_last_run(
         rows=before.rows,
         partitions=before.partitions,
         changed=changed,
-        touched=touched,
         rewired=rewired,
-        lost_rows=lost_rows & (before.degrees > 0),
-        forgetting=rewired & (before.degrees > 0) & (changed | (degrees < MOST_ARCS)),
+        forgetting=lost_rows & rewired & (before.degrees > 0) & (changed | (degrees < MOST_ARCS)),
         displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
-        gained=gained,
-        grown=gained & (4 * degrees > 5 * before.degrees),
         uprooted=uprooted & (degrees > 0),
         shrunken=2 * degrees < before.degrees,
         settled=before.degrees >= SEVERAL_EDGES,

@@ -44,6 +44,8 @@ class Part(Frozen):
     """A table of 8-bit codes."""
     queries: BlobRef | None = None
     """A table like `vectors`, if the run's edges have times."""
+    memory: BlobRef | None = None
+    """A table with the same rows, of what only the next night's training needs."""
     superseded: BlobRef | None = None
     """If a refresh shares the part, a table of the rows whose nodes have since changed, moved or gone."""
 
@@ -239,6 +241,14 @@ def read_shards(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> list
         return [shards[number] for number in numbers]
     sections = blobs.read_sections([(manifest, 2 + number) for number in numbers])
     return [Shard.model_validate_json(bytes(section)) for section in sections]
+
+
+def read_parts(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> dict[int, Part]:
+    """Some of a manifest's parts, if its version had any."""
+    outline = read_outline(blobs, manifest)
+    numbers = numbers if outline.part_count else []
+    sections = blobs.read_sections([(manifest, 2 + outline.shard_count + number) for number in numbers])
+    return {at: Part.model_validate_json(bytes(each)) for at, each in zip(numbers, sections, strict=True)}
 
 
 def _read_tables(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:

@@ -193,5 +193,6 @@ def _needed(run: Run) -> set[BlobRef]:
         manifest.row_sample,
         manifest.unseen,
         *(ref for shard in manifest.shards for ref in (shard.signatures, shard.stamps)),
+        *(part.memory for part in manifest.parts),
     }
     return {ref for ref in manifest.refs if ref not in unread}

@@ -94,11 +94,8 @@ class Rewired(Columns):
     """For each member, as in `History`."""
 
     changed: Mask
-    touched: Mask
     rewired: Mask
     forgetting: Mask
-    gained: Mask
-    grown: Mask
     uprooted: Mask
 
 
@@ -107,7 +104,6 @@ class News(Columns):
 
     changed: Mask
     forgetting: Mask
-    """Unless it has `grown`."""
     lengths: I64
     """How many arcs each has. Only a continued run needs them."""
 
@@ -127,12 +123,9 @@ def note_owners(task: Task, own: Marked, told: Shuffle[Told], history: History) 
     order, bounds = group(owners, layout(task.spec).partitions)
     flags = Rewired(
         history.changed,
-        history.touched,
         history.rewired,
         history.forgetting,
-        history.gained,
-        history.grown,
         history.uprooted,
     )
-    news = News(history.changed, history.forgetting & ~history.grown, lengths)
+    news = News(history.changed, history.forgetting, lengths)
     return Noted(Owners(owners), news, Shuffle(flags.take(order), bounds))

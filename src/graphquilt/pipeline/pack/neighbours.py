@@ -3,7 +3,7 @@
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Mask
+from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, group, inverse
 from graphquilt.pipeline.common import Addresses, Owners, Rows
 from graphquilt.pipeline.cut.assignment import News
@@ -37,15 +37,9 @@ class Neighbours(Columns):
     rows_there: I32
     rows_here: I32
 
-    def where(self, kept: Mask) -> "Neighbours":
-        places = np.flatnonzero(kept)
-        return Neighbours(places.searchsorted(self.bounds), self.rows_there[places], self.rows_here[places])
-
 
 class Found(Outputs):
     every: Neighbours
-    changed: Neighbours
-    """Those that have changed or are forgetting."""
     news: News
     """In the order of their rows here."""
 
@@ -60,5 +54,4 @@ def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Addresses], new
     outside = answers.rows
     order, bounds = group(outside.partitions, layout(task.spec).partitions)
     every = Neighbours(bounds=bounds, rows_there=outside.rows[order], rows_here=enquired.rows[order])
-    is_changed = (news.rows.changed | news.rows.forgetting)[order] & task.spec.continues
-    return Found(every, every.where(is_changed), news.rows.take(np.argsort(enquired.rows)))
+    return Found(every, news.rows.take(np.argsort(enquired.rows)))

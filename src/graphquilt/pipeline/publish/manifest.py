@@ -41,6 +41,7 @@ def write_manifest(
     signatures: Sequence[BlobRef],
     stamps: Sequence[BlobRef],
     queries: Sequence[BlobRef | None],
+    memories: Sequence[BlobRef],
     popularity: Sequence[BlobRef | None],
     ranking: Ranking,
     judges: Judges,
@@ -63,7 +64,14 @@ def write_manifest(
     total = sum(census.nodes.values())
     lists = LISTS_OF_A_TYPE * len(labels.types)
     parts = [
-        Part(partition=at, nodes=nodes[at], cell_lists=lists, vectors=vectors[at], queries=queries[at])
+        Part(
+            partition=at,
+            nodes=nodes[at],
+            cell_lists=lists,
+            vectors=vectors[at],
+            queries=queries[at],
+            memory=memories[at],
+        )
         for at in range(len(vectors))
     ]
     rows = sum(part.vectors.count for part in parts)

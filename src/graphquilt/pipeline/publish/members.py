@@ -10,11 +10,12 @@ from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import group, renumber
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.common import Owners, Vectors
+from graphquilt.pipeline.common import Owners
 from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import DriftSample
 from graphquilt.pipeline.returning import can_drift
+from graphquilt.pipeline.train.memory import Memory
 
 
 class Members(Degrees):
@@ -59,7 +60,7 @@ def introduce(task: Task, owners: Owners, keys: Keys, degrees: Degrees, history:
 
 
 class LastNight(Outputs):
-    start: Vectors
+    memory: Memory
     """Where each member starts. One that has changed has zeros, so that it follows its new edges."""
     drift: DriftSample
 
@@ -71,4 +72,4 @@ def read_last_night(task: Task, members: Shuffle[Members], history: Shuffle[Hist
     codes = last_codes(task, before.tables, before.rows)
     drift = DriftSample.of(task, codes, members.rows.types, members.rows.returning, before.settled)
     codes[before.changed] = 0
-    return LastNight(Vectors(codes), drift)
+    return LastNight(Memory.recall(task, before, codes), drift)

@@ -35,6 +35,7 @@ from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.publish.unsold import BestScores
+from graphquilt.pipeline.train.memory import Memory
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.parts import PartNodes, write_part
 from graphquilt.storage.blobs import BlobRef
@@ -51,6 +52,7 @@ class Published(Outputs):
     nodes: Kept[BlobRef]
     vectors: Kept[BlobRef]
     queries: Kept[BlobRef | None]
+    memory: Kept[BlobRef]
     listings: Shuffle[Listings]
     places: Lookup[Rows]
     """Each member's row in the part."""
@@ -65,6 +67,7 @@ def publish(
     members: Shuffle[Members],
     keys: Shuffle[Keys],
     finished: Lookup[Embedding],
+    memory: Memory,
     placed: Placed,
     turn: Turn | None,
     dated: Shuffle[DatedEdges] | None,
@@ -116,6 +119,7 @@ def publish(
         nodes=part.nodes,
         vectors=part.vectors,
         queries=queries,
+        memory=memory.write(task, part.order, turn.rotation if turn else None, has_edges),
         listings=Shuffle(listings, members.bounds),
         places=Lookup.write(task, Rows(rows)),
         likeness=likeness,

@@ -4,8 +4,6 @@ A partition sees only its own subgraph. If the run continues another, its unchan
 night left them.
 """
 
-from dataclasses import replace
-
 import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Task, step
@@ -16,11 +14,12 @@ from graphquilt.method import controls, starts, tuning
 from graphquilt.method.model import in_blocks
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
-from graphquilt.pipeline.common import CoarseVectors, Graph, Vectors
+from graphquilt.pipeline.common import CoarseVectors, Graph
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.subgraphs import NodeSample, PartitionSize
 from graphquilt.pipeline.train.attempts import Aligned, Attempt, train_until_passed
+from graphquilt.pipeline.train.memory import Memory
 from graphquilt.settings import DIMENSION
 
 
@@ -37,14 +36,14 @@ def train(
     sample: NodeSample,
     anchors: Anchors,
     size: PartitionSize,
-    last_night: Vectors | None,
+    memory: Memory | None,
     night: Night,
 ) -> Trained | Refused:
     """Train the partition, rotate it onto the frame, and save it if it passes the gate."""
     owned = graph.arcs.nodes
     if not task.spec.continues:  # It was given only so that no partition is saved before it has been read.
-        last_night = None
-    codes = last_night.codes if last_night else np.empty((0, quantization.WIDTH_8), np.uint8)
+        memory = None
+    codes = memory.codes() if memory else np.empty((0, quantization.WIDTH_8), np.uint8)
     whole = Subgraph(
         handles=graph.handles,
         arcs=graph.arcs,
@@ -53,23 +52,20 @@ def train(
         anchors=anchors,
         population=sample.population(graph),
         temperature=night.first_temperature,
-        last_night=codes if last_night else None,
+        last_night=codes if memory else None,
     ).alone()
     if task.spec.keeps_cut:
         whole = controls.with_controls(whole, codes)
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
-        if attempt.effort > 1:  # The settled nodes may be what is wrong.
-            subgraph = replace(subgraph, waiting=None)
         return starts.from_frame(subgraph, codes, seed, anchors_fixed=attempt.recut)
 
     def finish(part: Aligned) -> U8:
         coarse = np.empty((owned, DIMENSION // 2), np.uint8)
         is_new = np.ones(owned, np.bool_)
-        if task.spec.keeps_cut:
-            coarse = quantization.coarsen_codes(codes)
-            has_moved = part.model.trained & ~whole.mask(whole.anchors.held_out_rows)
-            is_new = has_moved[:owned] | ~quantization.has_direction(codes)
+        if memory and part.subgraph.waiting is not None:
+            coarse = memory.shown.copy()
+            is_new = ~quantization.has_direction(codes)
         for rows in in_blocks(part.subgraph.owned[is_new[part.subgraph.owned]]):
             coarse[rows] = quantization.coarsen(multiply(part.model.vectors(rows), part.rotation))
         return coarse

@@ -1,6 +1,7 @@
 """Training one partition until it passes the gate, or until the run must be refused."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 from graphquilt.dataflow import Refused, Task
@@ -106,6 +107,8 @@ def _make_attempt(
     # With very long training the nodes forget their starts, which may be all that ties them to the frame.
     effort = min(settings.effort, 1) if attempt.recut else settings.effort
     phase = phase._replace(epochs=round(phase.epochs * effort * attempt.effort))
+    if attempt.effort > 1:  # The settled nodes may be what is wrong.
+        whole = replace(whole, waiting=None)
     subgraphs = whole.halves(start(whole, seed, attempt).model, seed) if attempt.recut else [whole]
     parts = []
     for subgraph in subgraphs:

@@ -1,15 +1,16 @@
 """Fetching a partition's *halo*, which is the vectors of its neighbours in other partitions.
 
 Each partition writes its vectors once a round, as a table, and the others gather the rows that they need.
-These gathers are most of a run's traffic, so they fetch four bits a number. On a continued night, a partition
-keeps its first halo on its own disk, and the middle rounds gather only the neighbours that have changed.
+These gathers are most of a run's traffic, so they fetch four bits a number. A continued night gathers once,
+and keeps that halo on its own disk. After that, the others send it only the rows that have moved.
 """
 
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.grouping import inverse
+from graphquilt.kernels.columns import I32, U8, Mask
+from graphquilt.kernels.grouping import inverse, take
 from graphquilt.method.model import Model
 from graphquilt.pipeline.common import CoarseVectors, Graph, Rows
 from graphquilt.pipeline.pack.neighbours import Neighbours
@@ -41,23 +42,39 @@ def gather_halo(
 
 
 def gather_model(
-    task: Task,
     graph: Graph,
+    own: CoarseVectors,
     vectors: Lookup[CoarseVectors],
-    halo: CoarseVectors | None,
-    neighbours: Neighbours | None,
+    neighbours: Neighbours,
     handed: Shuffle[CoarseVectors] | None,
 ) -> Model:
-    """The own nodes and these `neighbours` have the latest `vectors`. The others come from the `halo`."""
-    table = fixed_point.empty_table(len(graph.handles))
-    rows = np.arange(len(table), dtype=np.int32)
-    owned = graph.arcs.nodes
-    fixed_point.set_from_coarse(table, rows[:owned], vectors.part(task.index).read().codes)
-    if halo is not None:
-        fixed_point.set_from_coarse(table, rows[owned:], halo.codes)
-    if neighbours is not None:
-        fixed_point.set_from_coarse(table, neighbours.rows_here, _gathered(neighbours, vectors, handed).codes)
-    return Model.on(table, movable=owned)
+    table = fixed_point.unset_table(len(graph.handles))
+    fixed_point.set_from_coarse(table, np.arange(graph.arcs.nodes, dtype=np.int32), own.codes)
+    fixed_point.set_from_coarse(table, neighbours.rows_here, _gathered(neighbours, vectors, handed).codes)
+    return Model.on(table, movable=graph.arcs.nodes)
+
+
+def model_of(graph: Graph, halo: CoarseVectors) -> Model:
+    """Its own rows are yet to be set."""
+    table = fixed_point.unset_table(len(graph.handles))
+    fixed_point.set_from_coarse(table, np.arange(graph.arcs.nodes, len(table), dtype=np.int32), halo.codes)
+    return Model.on(table, movable=graph.arcs.nodes)
+
+
+class Moved(CoarseVectors):
+    places: I32
+    """Of each row, among those that its reader has asked of the sender."""
+
+
+def send(asked: Shuffle[Rows], is_sent: Mask, shown: U8) -> Shuffle[Moved]:
+    at = np.flatnonzero(take(is_sent, asked.rows.rows))
+    bounds = at.searchsorted(asked.bounds)
+    places = at - asked.bounds[:-1].repeat(np.diff(bounds))
+    return Shuffle(Moved(shown.take(asked.rows.rows[at], axis=0), places.astype(np.int32)), bounds)
+
+
+def rows_of(neighbours: Neighbours, moved: Shuffle[Moved]) -> I32:
+    return neighbours.rows_here.take(moved.rows.places + neighbours.bounds[:-1].repeat(np.diff(moved.bounds)))
 
 
 def _gathered(

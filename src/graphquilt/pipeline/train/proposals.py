@@ -6,7 +6,7 @@ import numpy as np
 
 from graphquilt.dataflow import Facts
 from graphquilt.kernels.columns import F32
-from graphquilt.method import temperature, trust
+from graphquilt.method import temperature, trust, tuning
 from graphquilt.method.model import Model, Objective
 from graphquilt.pipeline.history import Night
 
@@ -39,10 +39,15 @@ class Proposals(Facts):
 
 
 def agreed_temperature(night: Night, proposals: Proposals | None = None) -> float:
-    """The mean of all the proposals. Until there are any, a continued run keeps last night's temperature."""
+    """The mean of all the proposals. A continued night keeps last night's, unless they are far from that."""
     if proposals and proposals.arcs:
         mean = proposals.millionths / proposals.arcs / _MILLION
-        return temperature.within_limits(mean, thin_share=proposals.thin_arcs / proposals.arcs)
+        found = temperature.within_limits(mean, thin_share=proposals.thin_arcs / proposals.arcs)
+        if (
+            not night.number
+            or abs(found / night.first_temperature - 1) > tuning.BEARABLE_CHANGE_OF_TEMPERATURE
+        ):
+            return found
     return night.first_temperature
 
 
