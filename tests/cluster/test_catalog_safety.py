@@ -435,13 +435,16 @@ def test_a_leader_through_which_no_commit_passes_says_so_and_stands_down(
 
 
 @pytest.mark.parametrize(("slow", "hands_over"), [("BCD", True), ("BC", False), ("ABCD", False)])
-def test_a_leader_hands_over_if_only_its_links_are_slow(idle_cluster, monkeypatch, slow, hands_over) -> None:
+@pytest.mark.parametrize("round_trip", [0.6, 0.17])
+def test_a_leader_hands_over_if_only_its_links_are_slow(
+    idle_cluster, monkeypatch, slow, hands_over, round_trip
+) -> None:
     names = dict(zip((A, B, C, D), "ABCD", strict=True))
     clock, hand_over = [1.0], Mock()
 
     def its_etcd(_, node) -> Mock:
         def status() -> Mock:
-            clock[0] += 0.6 * (names[node.name] in slow)
+            clock[0] += round_trip * (names[node.name] in slow)
             return Mock(is_leader=node.name == A)
 
         voters = [Mock(node=name, is_learner=False) for name in names]

@@ -17,9 +17,10 @@ from graphquilt.cluster.health import cluster_status
 from graphquilt.dataflow.tasks import Output, Result
 from graphquilt.driver import chores, driver, election, loop, schedule
 from graphquilt.driver.fleet import Fleet
-from graphquilt.driver.health import FIRST_REST_SECONDS, Health
+from graphquilt.driver.health import Health
 from graphquilt.driver.heartbeat import Heartbeat
 from graphquilt.driver.requests import ExportRequest, TaskSuccess
+from graphquilt.driver.speeds import FIRST_REST_SECONDS
 from graphquilt.engines import STARTING, UNREACHED, Machine, Report, count_reached
 from graphquilt.errors import GraphquiltError, OutcomeUnknownError, UnavailableError
 from graphquilt.home import Config, Home

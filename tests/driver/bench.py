@@ -71,9 +71,11 @@ class Bench:
     def latest(self, step, number=0):
         return [start for start in self.starts if start.request.task[:2] == (step, number)][-1]
 
-    def finish(self, start, cost=COST, storage_seconds=0, blob=None, **fields):
+    def finish(self, start, cost=COST, storage_seconds=0, blob=None, waits=(), **fields):
         result = Result(blobs={"out": blob or ref(*start.request.task[:2])}, **fields)
-        self.engine.answer(start, TaskSuccess(result=result, cost=cost, storage_seconds=storage_seconds))
+        self.engine.answer(
+            start, TaskSuccess(result=result, cost=cost, storage_seconds=storage_seconds, waits=dict(waits))
+        )
         self.settle()
 
     def fail(self, start, kind, *refs):

@@ -6,8 +6,11 @@ import pytest
 
 from graphquilt.dataflow.tasks import Output
 from graphquilt.driver import blame
-from graphquilt.driver.health import FIRST_REST_SECONDS, LONGEST_REST_SECONDS, STRIKES_TO_REST, Health
+from graphquilt.driver.health import STRIKES_TO_REST, Health
 from graphquilt.driver.recorder import End
+from graphquilt.driver.speeds import FIRST_REST_SECONDS, LONGEST_REST_SECONDS
+from graphquilt.storage.laggards import Wait
+from graphquilt.storage.shares import Shares
 from tests.driver.bench import PATIENCE, Bench, ref, step
 from tests.driver.fakes import COST
 
@@ -271,10 +274,10 @@ def test_a_driver_that_misses_stores_takes_no_single_workers_word_that_scratch_i
     assert bench.started()[3:] == ["x/0"] * is_lost
 
 
-def play_rounds(seconds_of, *, is_waiting=False):
+def play_rounds(seconds_of, *, is_waiting=False, health=None):
     """If a task `is_waiting`, it waits for storage for all but a second."""
     plan = (step(f"x{n}", 12, reads_all=(Output(f"x{n - 1}"),) if n else ()) for n in range(20))
-    bench, began = Bench(*plan, workers=fleet("abcd"), roster="abcd"), {}
+    bench, began = Bench(*plan, workers=fleet("abcd"), roster="abcd", health=health), {}
     while not bench.end:
         for start in bench.running():
             if bench.now >= began.get(start.call.id, bench.now) + seconds_of(start):
@@ -289,6 +292,57 @@ def test_a_machine_with_a_sixth_of_the_speed_costs_little_more_than_its_absence(
     bench = play_rounds(lambda start: 6 if start.worker == "d" else 1)
     assert bench.now < 1.6 * play_rounds(lambda start: 1).now
     assert ("d",) in {start.request.avoid for start in bench.starts}
+
+
+def test_a_slow_machine_gets_the_share_of_its_speed_from_the_next_nights_start():
+    def night(seconds_on_d):
+        health = Health(4)
+        health.speeds.begin_night(remembered, {}, 0)
+        bench = play_rounds(lambda start: seconds_on_d if start.worker == "d" else 1, health=health)
+        sent = [start.worker for start in bench.engine.submitted[:12]]
+        return sent.count("d"), bench.now, health.speeds.end_night()
+
+    remembered = {}
+    share, first, remembered = night(3)
+    assert (share, remembered) == (3, {"d": 0.33})
+    share, second, remembered = night(3)
+    assert (share, remembered) == (1, {"d": 0.33})
+    assert second < first and second <= 20 * 4 + 1
+    _, _, remembered = night(1)
+    assert night(1)[0] == 3 and not remembered
+
+
+@pytest.mark.parametrize(
+    ("witnesses", "steps", "rests"), [("ab", 2, True), ("a", 2, False), ("abc", 1, False)]
+)
+def test_a_store_for_which_several_machines_wait_in_two_steps_is_rested(witnesses, steps, rests):
+    plan = (step(f"x{n}", 4, reads_all=(Output(f"x{n - 1}"),) if n else ()) for n in range(3))
+    bench = Bench(*plan, workers=fleet("abcd"), roster="abcd")
+    for turn in range(2):
+        for start in bench.running():
+            waits = {"d": Wait(2, 0.1)} if start.worker in witnesses and turn < steps else {}
+            bench.finish(start, waits=waits)
+    assert {start.request.avoid for start in bench.running()} == {("d",) if rests else ()}
+    assert bench.health.speeds.end_night() == ({"d": 0.05} if rests else {})
+
+
+def test_a_store_that_was_slow_last_night_rests_only_if_it_is_still_slow():
+    health = Health(4)
+    health.speeds.begin_night({"c": 0.05, "d": 0.05}, {"d": Wait(1, 0.05)}, 0)
+    assert health.resting(LONGEST_REST_SECONDS - 1) == ["d"]
+    assert health.speeds.end_night() == {"d": 0.05}
+
+
+def test_the_second_holder_takes_a_waiting_task_at_once_and_others_only_later():
+    bench = Bench(step("x", 6), workers=[], roster="abc")
+    bench.blobs.shares_of = lambda _, speeds: Shares("abc", lambda p: "abcab"[p % 3 :][:2], speeds)
+    for worker in fleet("abc"):
+        bench.engine.join(*worker)
+    bench.wait(0.5)
+    for number in (2, 5):
+        bench.finish(bench.latest("x", number))
+    bench.wait(0.5)
+    assert (bench.latest("x", 4).worker, "x/3" in bench.started()) == ("c", False)
 
 
 def test_a_machine_is_not_taken_for_slow_because_one_of_its_partitions_is_large():

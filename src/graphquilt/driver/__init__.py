@@ -21,6 +21,7 @@ board        its tasks, and their attempts
 racing       gives idle machines the calls that are queued or slow elsewhere
 machines     which of them are fit for a task, and how busy they are
 health       which of them are rested, for failing or for being slow
+speeds       how fast each is, which decides its share from night to night
 blame        whether a failure is the fault of the machine or of the task
 opinions     which result to believe, if machines differ or one of them would end the run
 requests     what a machine is sent, and what it answers

@@ -12,7 +12,7 @@ withdrawn   the caller has taken it back
 
 import itertools
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, TypeAlias
 
@@ -44,6 +44,8 @@ class Assignment:
     step_size: int
     """How many tasks its step has."""
     home: str = ""
+    hosts: Sequence[str] = ()
+    """The machines that have its own inputs, and so are the best to stand in for its home."""
     is_urgent: bool = False
     longest_seconds: float = math.inf
     """The most that it could need, as far as can be told before the tasks of its step have finished."""
@@ -155,6 +157,7 @@ class Board:
                 "catalog": self._fleet.catalog,
                 "directions": self._fleet.directions,
                 "avoid": self.machines.avoided,
+                "speeds": self.machines.speeds,
                 "threads": threads,
             }
             text = request.model_copy(update=about_the_fleet).model_dump_json()

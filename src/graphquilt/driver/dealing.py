@@ -105,6 +105,7 @@ class Dealer:
         step = state.step
         machines = self._dispatcher.machines
         roster = (self.rosters[state.space] or ()) if step.tasks > 1 else ()
+        shares = self._fleet.blobs.shares_of(state.space, machines.speeds)
         indexes = {name: pages[0] for name in state.reads_all if (pages := self._step_indexes.get(name))}
         request = StepRequest(
             run_id=self._run.id,
@@ -131,11 +132,14 @@ class Dealer:
                 request,
                 particulars={"task": task, "own": own},
                 step_size=step.tasks,
-                home=machines.home_of(number, step.tasks, roster),
                 is_urgent=step.tasks == 1 or follows_on,
                 longest_seconds=longest_seconds,
                 is_final=step.saved,
             )
+            if roster:
+                assignment.hosts = shares.hosts(number)
+                if machines.has_slots_for(home := shares.home(number), number // len(roster), step.tasks):
+                    assignment.home = home
             if known := state.receipts.get(number):
                 assignment.recorded = Opinion(known.worker, TaskSuccess(result=known.result, cost=known.cost))
             self._dispatcher.start(assignment)

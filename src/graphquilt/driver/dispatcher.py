@@ -220,6 +220,8 @@ class Dispatcher:
         assignment = attempt.assignment
         task = assignment.task
         self._racer.note_pace(attempt, success, now)
+        if self._health.speeds.take_slowed():
+            self.machines.choose_usable(now)
         if attempt.machine not in self._health.doubted and not attempt.is_late:
             self._health.clear(attempt.machine, task.step)
         self.machines.note_success(attempt.machine, attempt.since)
@@ -352,6 +354,8 @@ class Dispatcher:
 
     def _look_at(self, attempt: Attempt, now: float, passed: float) -> None:
         task = attempt.assignment.task
+        if attempt.is_loser and attempt.machine in self._health.speeds.resting(now):
+            attempt.cancel_at = now  # Its result is not worth the wait.
         if attempt.late_at <= now and not attempt.is_late:
             attempt.is_late = True
             self._retry_if_no_attempt_is_left(attempt.assignment, pause=0)
@@ -375,25 +379,26 @@ class Dispatcher:
                 continue
             if opinions := self._board.opinions.get(task):
                 self._seek_opinion(assignment, opinions, now)
-            elif machine := self._place_retry(task, now):
+            elif machine := self._place_retry(assignment, now):
                 self._board.send(assignment, machine, is_urgent=task in self._board.troubles)
 
-    def _place_retry(self, task: TaskId, now: float) -> str | None:
+    def _place_retry(self, assignment: Assignment, now: float) -> str | None:
         """A faulty machine is always idle, so it is worth queueing behind a healthy one."""
-        if trouble := self._board.troubles.get(task):
+        hosts = [name for name in assignment.hosts if name in self.machines.usable]
+        if trouble := self._board.troubles.get(assignment.task):
             heard = self._heard(trouble, now)
             without_error = [name for name in self.machines.fit if name not in heard]
             without_strikes = [name for name in without_error if name not in self._health.strikes]
             untried = [name for name in without_strikes if name not in trouble.machines]
             # After an outage it may have failed everywhere, and then each machine gets its turn again.
-            for candidates in (untried, without_error):
+            for candidates in ([name for name in hosts if name in untried], untried, without_error):
                 if machine := self.machines.next_in_turn(candidates, trouble.machines):
                     return machine
             # The last try is kept until it can be decisive, which gives a second machine time to turn up.
             if trouble.is_last_try and not self.machines.confirm(heard, now, since=trouble.since):
                 return None
             return self.machines.next_in_turn(self.machines.usable, trouble.machines)
-        return next(self.machines.least_busy())
+        return self.machines.next_in_turn(hosts, {}) or next(self.machines.least_busy())
 
     def _retry_if_no_attempt_is_left(self, assignment: Assignment, *, pause: float) -> None:
         if assignment.state != "under way" or not all(each.is_late for each in assignment.attempts):

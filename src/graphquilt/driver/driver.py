@@ -131,6 +131,8 @@ class Driver:
             self._run.continues and not self._patiently(partial(self._fleet.ledger.progress, self._run)).steps
         ):
             self._run = self._patiently(partial(self._recorder().revise, self._with_cache(self._run.spec)))
+        speeds = self._patiently(self._fleet.ledger.speeds)
+        self._fleet.begin_night(speeds)
         while not isinstance(ending := self._follow_plan(), End):
             if isinstance(ending, Retraction):
                 log.warning("a result was contradicted, and is made again", extra={"task": str(ending.task)})
@@ -145,6 +147,9 @@ class Driver:
             if self._run.restarts >= MAX_RESTARTS:
                 raise GraphquiltError(f"after {MAX_RESTARTS} restarts, a step asked for another {why}")
             self._restart(ending.spec, why)
+        if ending.manifest and (measured := self._fleet.health.speeds.end_night()) != speeds:
+            with suppress(UnavailableError):
+                self._fleet.ledger.remember_speeds(measured, self._fleet.term.fence)
         has_room = not self._run.spec.settings.low_disk and self._waits_for_room < LOOKS_FOR_ROOM
         leaves_cache = ending.manifest and has_room
         return ending._replace(cache=self._patiently(self._leave_cache)) if leaves_cache else ending

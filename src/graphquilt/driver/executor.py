@@ -1,9 +1,11 @@
 """A task process's side of a request: it runs the task, measures it and reports the outcome."""
 
+import heapq
 import logging
 from collections.abc import Callable
 from contextlib import suppress
 from functools import lru_cache, partial
+from operator import itemgetter
 from pathlib import Path
 from typing import Final, cast
 
@@ -35,6 +37,7 @@ log = logging.getLogger(__name__)
 LONGEST_OUTCOME_BYTES: Final = 1 << 20
 """Outcomes are limited because a result goes into the catalog, which refuses large values."""
 _STEP_INDEXES_CACHED: Final = 8
+_MOST_WAITS: Final = 4
 
 
 class _EveryResult(dict[str, list[Result]]):
@@ -79,7 +82,10 @@ class Executor:
             result = self._perform(REQUEST.validate_json(request), stopwatch.started)
             crash_point("before-reporting")
             success = TaskSuccess(
-                result=result, cost=stopwatch.cost(), storage_seconds=self._log.storage_seconds
+                result=result,
+                cost=stopwatch.cost(),
+                storage_seconds=self._log.storage_seconds,
+                waits=dict(heapq.nlargest(_MOST_WAITS, self._blobs.take_waits().items(), key=itemgetter(1))),
             )
             answer = success.model_dump_json().encode()
             if len(answer) > LONGEST_OUTCOME_BYTES:
@@ -101,6 +107,7 @@ class Executor:
         self.catalog = request.catalog
         self._blobs.follow(request.directions)
         self._blobs.avoid(request.avoid)
+        self._blobs.weigh(request.speeds)
         if isinstance(request, RepairRequest) and request.only_count:
             short = set(short_of_copies(self._blobs, list(request.repair), quick=True))
             return Result(facts={"whole": [at for at, ref in enumerate(request.repair) if ref not in short]})

@@ -1,7 +1,8 @@
 """All that a driver works with while it leads: the engine's machines, the blobs and the catalog."""
 
 import threading
-from collections.abc import Callable, Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -11,6 +12,7 @@ from graphquilt.driver.health import Health
 from graphquilt.driver.heartbeat import Heartbeat
 from graphquilt.driver.parking import Parking
 from graphquilt.driver.permits import Permits
+from graphquilt.driver.speeds import SMALLEST_SHARE
 from graphquilt.engines import Engine, Machine
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -82,6 +84,12 @@ class Fleet:
                 {name: machine.zone for name, machine in machines if machine.zone},
             )
             self.directions = self.blobs.directions()
+
+    def begin_night(self, speeds: Mapping[str, float]) -> None:
+        """A link has had all day to go bad, or to be mended. Now that it is idle, one probe can tell."""
+        suspects = [store for store, speed in speeds.items() if speed < SMALLEST_SHARE]
+        lagging = self.blobs.probe(suspects, without=self.health.silent_stores)
+        self.health.speeds.begin_night(speeds, lagging, time.monotonic())
 
     def roster_of(self, space: str) -> Sequence[str]:
         """The machines that hold this space's blobs, in order. This may wait for the home."""

@@ -5,69 +5,23 @@ several strikes is *rested*: it gets no tasks for a while, and others use its st
 no task, but would slow every step.
 """
 
-import logging
-import math
 import statistics
-from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Final, NamedTuple
+from typing import Final
 
+from graphquilt.driver.speeds import FIRST_REST_SECONDS, Rests, Speeds
 from graphquilt.errors import brief
 
-log = logging.getLogger(__name__)
-
 STRIKES_TO_REST: Final = 3
-FIRST_REST_SECONDS: Final = 30.0
-LONGEST_REST_SECONDS: Final = 600.0
 _REASON_CHARACTERS: Final = 300
 """Reasons are kept short, because those of all the machines go into one key of the catalog."""
-SLOW_RATIO: Final = 3.0
-SLOW_SECONDS: Final = 1.0
-"""A machine is slow if its latest tasks have taken so many times the usual, and so much more in all."""
+LAG_RATIO: Final = 3.0
 LAG_SECONDS: Final = 0.1
-_PACES_KEPT: Final = 16
-
-
-class Timing(NamedTuple):
-    """For how long a machine has had a slot for one task, and what is usual in that task's step."""
-
-    part: object
-    """The part of the graph that the task works on."""
-    seconds: float
-    usual: float
 
 
 @dataclass
-class _Rests:
-    rests: int = 0
-    rest_ends: float = -math.inf
-
-    def rest(self, now: float) -> None:
-        if self.rest_ends <= now:
-            self.rest_ends = now + min(FIRST_REST_SECONDS * 2 ** min(self.rests, 10), LONGEST_REST_SECONDS)
-            self.rests += 1
-
-
-@dataclass
-class _Pace(_Rests):
-    latest: deque[Timing] = field(default_factory=lambda: deque(maxlen=_PACES_KEPT))
-    slow_since: str = ""
-    """The step in which it was first found slow, if it still is."""
-
-    @property
-    def is_slow(self) -> bool:
-        """The worst part does not count, since it may simply be large, as a hub's is."""
-        excess: Counter[object] = Counter()
-        for part, seconds, usual in self.latest:
-            excess.update({part: seconds - usual})
-        [(worst, _)] = excess.most_common(1)
-        usual = sum(usual for part, _, usual in self.latest if part != worst)
-        return excess.total() - excess[worst] > max(SLOW_SECONDS, (SLOW_RATIO - 1) * usual)
-
-
-@dataclass
-class _Strikes(_Rests):
+class _Strikes(Rests):
     steps: list[str | None] = field(default_factory=list)
     """The step of each failure, or None if it had nothing to do with the step."""
     reason: str = ""
@@ -87,7 +41,7 @@ class Health:
         self.silent_stores: list[str] = []
         """Those that the leader cannot reach. Every task's process would have to wait for each of them."""
         self._lagging: list[str] = []
-        self._paces: defaultdict[str, _Pace] = defaultdict(_Pace)
+        self.speeds = Speeds()
 
     def strike(self, machine: str, step: str | None, reason: str, now: float) -> None:
         strikes = self.strikes.setdefault(machine, _Strikes())
@@ -100,24 +54,9 @@ class Health:
         self.doubted[machine] = reason
         self.strike(machine, None, reason, now)
 
-    def note_pace(self, machine: str, step: str, timing: Timing, now: float) -> None:
-        """It is rested once it has been slow in two steps. One pause delays all the tasks that it has."""
-        pace = self._paces[machine]
-        pace.latest.append(timing)
-        is_late = timing.seconds > SLOW_RATIO * timing.usual
-        if not ((is_late or pace.slow_since) and pace.is_slow):
-            pace.slow_since = ""
-        elif not pace.slow_since:
-            pace.slow_since = step
-        elif is_late and step != pace.slow_since and pace.rest_ends <= now:
-            log.warning("resting a slow machine", extra={"machine": machine})
-            if now > pace.rest_ends + LONGEST_REST_SECONDS:
-                pace.rests = 0
-            pace.rest(now)
-
     def note_lags(self, lags: Mapping[str, float]) -> None:
         """A machine whose timers are late is rested before it has taken any blobs."""
-        limit = max(LAG_SECONDS, SLOW_RATIO * statistics.median_low(lags.values() or [0]))
+        limit = max(LAG_SECONDS, LAG_RATIO * statistics.median_low(lags.values() or [0]))
         self._lagging = [machine for machine, lag in lags.items() if lag > limit]
 
     def note_lossy(self, machines: Iterable[str], now: float) -> None:
@@ -137,8 +76,7 @@ class Health:
 
     def resting(self, now: float) -> list[str]:
         struck = [machine for machine, strikes in self.strikes.items() if strikes.rest_ends > now]
-        slow = [machine for machine, pace in self._paces.items() if pace.rest_ends > now]
-        return list(dict.fromkeys([*struck, *self.lossy, *self._lagging, *slow]))
+        return list(dict.fromkeys([*struck, *self.lossy, *self._lagging, *self.speeds.resting(now)]))
 
     def failing(self) -> dict[str, str]:
         """Each machine that was rested and has not yet recovered, or is doubted, with its latest failure."""

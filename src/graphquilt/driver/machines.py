@@ -4,7 +4,7 @@ import heapq
 import itertools
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Final
 
 from graphquilt.driver import blame
@@ -40,6 +40,8 @@ class Machines:
         """How many calls those can run at once."""
         self.avoided: tuple[str, ...] = ()
         """Those whose stores a task should use last, because they are resting or have gone."""
+        self.speeds: dict[str, float] = {}
+        """Those that are slower than the usual 1. The avoided ones have 0."""
         self.load: Counter[str] = Counter()
         """How many of our calls are queued or running on each."""
         self._gone: dict[str, float] = {}
@@ -78,8 +80,10 @@ class Machines:
         resting = [name for name in self._health.resting(now) if name in fit][: len(fit) // 2]
         self.usable = dict.fromkeys(name for name in fit if name not in resting)
         self.slots = sum(fit[name].slots for name in self.usable)
-        stores = [name for name in (*self._health.lossy, *self._health.silent_stores) if name not in fit]
+        shunned = (*self._health.lossy, *self._health.silent_stores, *self._health.speeds.resting(now))
+        stores = [name for name in shunned if name not in fit]
         self.avoided = tuple(dict.fromkeys([*resting, *self._gone, *stores]))[:MOST_AVOIDED]
+        self.speeds = self._health.speeds.slower() | dict.fromkeys(self.avoided, 0)
 
     def note_unreached(self, stores: Iterable[str], now: float) -> None:
         """A machine that went before this driver came is known only by its silent store."""
@@ -110,15 +114,19 @@ class Machines:
     def busyness(self, machine: str) -> float:
         return self.load[machine] / self.fit[machine].slots
 
+    def speed(self, machine: str) -> float:
+        return self._health.speeds.of(machine)
+
     def fullness(self, machine: str) -> float:
-        """Below 1 it has room for another's task. One that has lately failed gets none ahead of time."""
-        return self.busyness(machine) / (1 if machine in self._health.strikes else CALLS_PER_SLOT)
+        """Below 1 it has room for another's task. One that is slow or has failed gets none ahead of time."""
+        is_sound = machine not in self._health.strikes and machine not in self.speeds
+        return self.busyness(machine) / (CALLS_PER_SLOT if is_sound else 1)
 
     def least_busy(self) -> Iterator[str]:
         """The least busy of the usable machines, again and again, as the caller gives them calls."""
 
-        def rank(position: int, name: str) -> tuple[float, bool, int, str]:
-            return self.fullness(name), self._health.has_just_stalled(name), position, name
+        def rank(position: int, name: str) -> tuple[float, bool, float, int, str]:
+            return self.fullness(name), self._health.has_just_stalled(name), -self.speed(name), position, name
 
         heap = sorted(itertools.starmap(rank, enumerate(self.usable)))
         while True:
@@ -126,19 +134,17 @@ class Machines:
             yield name
             heapq.heapreplace(heap, rank(position, name))
 
-    def home_of(self, number: int, tasks: int, roster: Sequence[str]) -> str:
-        """The machine that has this task's blobs, unless that would give it more than its slots' share."""
-        if not roster:
-            return ""
-        lap, turn = divmod(number, len(roster))
-        home = self.fit.get(roster[turn])
-        return "" if home and lap >= home.slots * math.ceil(tasks / self.slots) else roster[turn]
+    def has_slots_for(self, machine: str, lap: int, tasks: int) -> bool:
+        """Whether it may have so many of a step's tasks and one more, by its share of all the slots."""
+        return machine not in self.fit or lap < self.fit[machine].slots * math.ceil(tasks / self.slots)
 
     def next_in_turn(self, machines: Iterable[str], failed_at: Mapping[str, float]) -> str:
         """The least busy of those on which a task has not failed, or else where it failed longest ago."""
-        return min(
-            machines, key=lambda name: (failed_at.get(name, -math.inf), self.busyness(name)), default=""
-        )
+
+        def rank(name: str) -> tuple[float, float]:
+            return failed_at.get(name, -math.inf), (self.busyness(name) + 1) / self.speed(name)
+
+        return min(machines, key=rank, default="")
 
     def confirm(self, witnesses: Collection[str], now: float, *, since: float = -math.inf) -> bool:
         """Whether so many machines have seen a fault, for so long, that it cannot be their own."""

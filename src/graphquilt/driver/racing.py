@@ -4,13 +4,15 @@ import bisect
 import itertools
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from typing import Final
 
 from graphquilt.driver.board import Assignment, Attempt, Board
-from graphquilt.driver.health import Health, Timing
+from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.machines import CALLS_PER_SLOT
 from graphquilt.driver.requests import TaskSuccess
+from graphquilt.driver.speeds import Timing
 from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry
 
@@ -53,16 +55,22 @@ class Racer:
         self._idle_since = math.inf
 
     def note_pace(self, attempt: Attempt, success: TaskSuccess, now: float) -> None:
-        """Waits for storage do not count, since one slow machine's store delays the tasks of all."""
-        task = attempt.assignment.task
+        """At first waits for storage do not count, since one slow machine's store delays the tasks of all."""
+        task, machine, speeds = attempt.assignment.task, attempt.machine, self._health.speeds
         seconds = success.cost.seconds
         held = max(now - attempt.slot_since, seconds) - min(success.storage_seconds, seconds)
         bisect.insort(self._seconds[task.step], seconds)
         bisect.insort(self._slot_seconds[task.step], held)
-        usual = _quantile(self._slot_seconds[task.step], 0.5)
-        # If a duplicate has beaten it, the size of its partition is no excuse.
-        timing = Timing(task if attempt.is_loser else task.number, held, usual)
-        self._health.note_pace(attempt.machine, task.step, timing, now)
+        # If a duplicate has beaten it, or it is known to be slow, the size of its partition is no excuse.
+        is_beaten = attempt.is_loser and attempt.since < attempt.assignment.winner_began
+        part = task if is_beaten or speeds.of(machine) < 1 else task.number
+        for_others = max((wait.seconds - wait.usual for wait in success.waits.values()), default=0)
+        whole = Timing(part, seconds - for_others, _quantile(self._seconds[task.step], 0.5))
+        own = Timing(part, held, _quantile(self._slot_seconds[task.step], 0.5))
+        if attempt.assignment.step_size > 1:
+            speeds.note_task(machine, whole)
+        speeds.note_pace(machine, task.step, own if speeds.of(machine) == 1 else whole, now)
+        speeds.note_waits(machine, task.step, success.waits, now, len(self._machines.fit))
 
     def end_if_endless(self, assignment: Assignment) -> None:
         """A task that loops is never taken for hung, and would block every later run."""
@@ -81,16 +89,17 @@ class Racer:
             )
 
     def use_idle_machines(self, now: float) -> None:
-        """Move queued calls to the machines that are idle, newest first. Then race the oldest stragglers."""
+        """Move queued calls to the machines that are idle, newest first. Then race the oldest stragglers.
+
+        A machine that holds a call's inputs takes it at once.
+        """
         queued = [a for a in reversed(self._board.attempts.values()) if not (a.has_started or a.is_loser)]
         # A machine is not idle while its own calls are on their way. So an engine that lags gets no moves.
         unheard = {attempt.machine for attempt in queued}
-        idle = [
-            name
-            for name in self._machines.usable
-            if self._machines.busyness(name) < 1 and name not in unheard
-        ]
-        idle.sort(key=self._machines.busyness)
+        free = (name for name in self._machines.usable if self._machines.busyness(name) < 1)
+        idle = dict.fromkeys(
+            sorted((name for name in free if name not in unheard), key=self._machines.busyness)
+        )
         self._idle_since = min(self._idle_since, now) if idle else math.inf
         if not idle:
             return
@@ -99,25 +108,29 @@ class Racer:
             assignment = attempt.assignment
             move_at = max(attempt.since, self._idle_since)
             busyness = self._machines.busyness(attempt.machine)
+            ends = busyness / self._machines.speed(attempt.machine)
             if busyness <= 1:  # It is behind someone else's work.
                 move_at += FIRST_STUCK_SECONDS * 2**assignment.moves
+                ends = math.inf
             else:
                 has_surplus |= assignment.task not in self._board.troubles
-                if busyness <= CALLS_PER_SLOT:  # It is next in line, and is better off at home.
+                if ends <= CALLS_PER_SLOT:  # It is next in line, and is better off with its inputs.
                     move_at += max(MOVE_SECONDS, _quantile(self._seconds[assignment.task.step], 0.5) / 2)
-            if now > move_at and (machine := self._place_duplicate(attempt, idle)):
+            hosts = [name for name in assignment.hosts if busyness > 1 and name in idle]
+            machine = self._place_duplicate(attempt, idle, hosts, ends) if hosts else ""
+            if machine or (now > move_at and (machine := self._place_duplicate(attempt, idle, idle, ends))):
                 assignment.moves += 1
                 assignment.moved_from[attempt.machine] = now
                 if attempt.slot_since < now:
                     step = assignment.task.step
                     timing = Timing(step, now - attempt.slot_since, _quantile(self._slot_seconds[step], 0.5))
-                    self._health.note_pace(attempt.machine, step, timing, now)
+                    self._health.speeds.note_pace(attempt.machine, step, timing, now)
                 self._board.cancel(attempt)
                 self._board.send(assignment, machine)
         if not has_surplus:  # Otherwise the idle machines will soon have better things to do.
             self._race_stragglers(idle, now)
 
-    def _race_stragglers(self, idle: list[str], now: float) -> None:
+    def _race_stragglers(self, idle: dict[str, None], now: float) -> None:
         races = Counter(task.step for task, each in self._board.assignments.items() if len(each.attempts) > 1)
         for task, assignment in self._board.assignments.items():
             if not (idle and 1 <= len(assignment.attempts) <= 2):
@@ -127,7 +140,7 @@ class Racer:
                 continue
             limit = self._race_after(assignment, races[task.step], len(idle))
             if self._board.seconds_running(latest) > limit and (
-                machine := self._place_duplicate(latest, idle)
+                machine := self._place_duplicate(latest, idle, idle)
             ):
                 races[task.step] += 1
                 self._history.append(HistoryEntry(now, "raced", machine, task))
@@ -146,8 +159,13 @@ class Racer:
                 limit = max(limit, RACE_BLIND_SECONDS / waiting)
         return max(limit, RACE_AT_LEAST_SECONDS if len(assignment.attempts) == 1 else THIRD_ATTEMPT_SECONDS)
 
-    def _place_duplicate(self, attempt: Attempt, idle: list[str]) -> str:
-        """Choose one of the `idle` machines, and take it off the list if this fills it."""
+    def _place_duplicate(
+        self, attempt: Attempt, idle: dict[str, None], among: Iterable[str], ends: float = math.inf
+    ) -> str:
+        """Choose one of the `idle` machines, and take it off the list if this fills it.
+
+        It must be done sooner than so many usual tasks would be.
+        """
         unfit = {other.machine for other in attempt.assignment.attempts}
         if opinions := self._board.opinions.get(attempt.assignment.task):
             unfit.update(opinions.machines)
@@ -162,11 +180,12 @@ class Racer:
         elif trouble and (trouble.errors or attempt.has_started):
             unfit.update(trouble.machines, self._health.strikes)
         candidates = itertools.islice(
-            (name for name in idle if name not in unfit), _CANDIDATES + len(tried_at)
+            (name for name in among if name not in unfit and 1 / self._machines.speed(name) < ends),
+            _CANDIDATES + len(tried_at),
         )
         machine = self._machines.next_in_turn(candidates, tried_at)
         if machine and self._machines.load[machine] + 1 >= self._machines.fit[machine].slots:
-            idle.remove(machine)
+            del idle[machine]
         return machine
 
 

@@ -29,6 +29,7 @@ from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs.records import Cost, TaskId
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.laggards import Wait
 
 RESULTS_PER_PAGE: Final = 512
 _PAGES_AT_ONCE: Final = 16
@@ -56,6 +57,8 @@ class Request(Frozen):
     """How to find the stores of workers that come and go."""
     avoid: tuple[str, ...] = ()
     """The machines that are resting or have gone, whose stores it should use only if it must."""
+    speeds: Mapping[str, float] = {}
+    """The machines that have less than the usual share."""
     threads: int = 1
 
 
@@ -97,6 +100,8 @@ class TaskSuccess(Frozen):
     cost: Cost
     storage_seconds: float = 0
     """For how long it waited for stores, which says little about its own machine."""
+    waits: Mapping[str, Wait] = {}
+    """The few stores that were the slowest to answer it, if they were far slower than the others."""
 
 
 class TaskFailure(Frozen):

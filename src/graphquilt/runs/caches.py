@@ -16,6 +16,7 @@ from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.formats import FOR_NEXT_RUN
 
+_PING_SECONDS: Final = 1.0
 _SETTINGS_OF_THE_CACHE: Final = {"relation_weights", "holdout_share"}
 """They decide which edges and which tickets are kept. The other settings are applied anew by each run."""
 
@@ -60,6 +61,9 @@ def plan_without_lost_cache(run: RunRecord, blobs: Blobs, missed: Collection[str
         return None
     with suppress(BlobLostError):
         suspects = [ref for ref in cache.outputs(blobs, run.spec.cache.index) if ref.digest in missed]
-        if not blobs.repair(suspects, deep=True):
+        silent = blobs.unreachable(_PING_SECONDS) if suspects else []
+        if len(silent) == len(blobs.nodes) > 0:
+            return None  # It is we who are cut off.
+        if all(copies.sound for copies in blobs.examine(suspects, without=silent)):
             return None
     return Replan(run.spec.model_copy(update={"cache": None}), "part of the cache is lost", keeps_saved=True)

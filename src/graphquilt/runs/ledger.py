@@ -25,6 +25,7 @@ scrub                          the seconds that leaders have counted since the l
 short                          how many precious blobs the leader could not bring back to all their copies
 awaited                        how many of those have no copy, and are not given up; see `losses`
 rosters                        which of someone else's workers keep each space; see `storage.guest_blobs`
+speeds                         the machines that were slower than the usual one; see `driver.speeds`
 keepers/SPACE                  the machines that may have its scratch outside the home; see `keepers`
 callers/ID/TOKEN               a command that waits for the run, with no cluster; see `driver.turns`
 replaced/SPACE                 when the run last stopped being current, by the wall clock
@@ -44,9 +45,9 @@ from collections.abc import Mapping
 from contextlib import suppress
 from datetime import datetime
 from itertools import chain
-from typing import Final, NamedTuple, Unpack
+from typing import Annotated, Final, NamedTuple, Unpack
 
-from pydantic import TypeAdapter, ValidationError
+from pydantic import Field, TypeAdapter, ValidationError
 
 from graphquilt.dataflow.tasks import PARTITION_STEP, RunSpec
 from graphquilt.errors import (
@@ -93,6 +94,7 @@ FAILOVERS: Final = "reliefs"
 RELIEVED: Final = "relieved"
 UNSAVED: Final = "unsaved"
 FAILING: Final = "failing"
+SPEEDS: Final = "speeds"
 SCRUB: Final = "scrub"
 SHORT: Final = "short"
 AWAITED: Final = "awaited"
@@ -105,6 +107,7 @@ FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
 HISTORY_ENTRIES: Final = TypeAdapter(list[HistoryEntry])
 REASONS: Final = TypeAdapter(dict[str, str])
+_SPEEDS: Final = TypeAdapter(dict[str, Annotated[float, Field(gt=0, le=1)]])
 
 
 def run_key(run_id: str) -> str:
@@ -396,6 +399,14 @@ class Ledger:
 
     def failing_workers(self) -> dict[str, str]:
         return REASONS.validate_json(value_of(self.catalog, FAILING, b"{}"))
+
+    def speeds(self) -> dict[str, float]:
+        with suppress(ValidationError):  # They are only a hint.
+            return _SPEEDS.validate_json(value_of(self.catalog, SPEEDS, b"{}"))
+        return {}
+
+    def remember_speeds(self, speeds: dict[str, float], fence: int) -> None:
+        self.catalog.commit(expect={LEADER: fence}, put={SPEEDS: _SPEEDS.dump_json(speeds)})
 
     def latest_in_history(self, run: RunRecord) -> float:
         """The time of the run's latest history entry, without reading a history that may be very long."""

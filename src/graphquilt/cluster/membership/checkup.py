@@ -1,6 +1,7 @@
 """What a member that votes keeps checking: that commits pass, and that its copy is like the others'."""
 
 import logging
+import math
 import random
 import socket
 import time
@@ -31,6 +32,9 @@ STAND_DOWN_SECONDS: Final = 20.0
 COMPARE_SECONDS: Final = 30.0
 FAR_SECONDS: Final = 0.2
 """A commit takes about ten round trips to etcd's leader, so with longer ones than this it barely passes."""
+NEAR_SECONDS: Final = 0.02
+MOVED_SECONDS: Final = 3600.0
+"""Between those two it is only slow, and all members may be as far apart. So each hands over this rarely."""
 
 
 class Checkup:
@@ -53,6 +57,7 @@ class Checkup:
         self._stuck_since: float | None = None
         """Since when it has led, and no commit has passed."""
         self._far_since: float | None = None
+        self._handed_over_at = -math.inf
         self.voters: list[str] = []
 
     def look(self) -> str | None:
@@ -149,18 +154,20 @@ class Checkup:
         if not (self._is_formed and self._me.status().is_leader):
             return
         far = []
+        limit = NEAR_SECONDS if time.monotonic() > self._handed_over_at + MOVED_SECONDS else FAR_SECONDS
         for other in self._others:
             with suppress(UnavailableError):
-                if _is_near(other):
+                if _is_near(other, limit):
                     return
                 far.append(other.node.name)
         heirs = [each for each in self._me.identities() if each.node in far and not each.is_learner]
         # With one other, either may be the distant one. If our own etcd is as slow, we are only busy.
-        if len(heirs) > 1 and _is_near(self._me):
+        if len(heirs) > 1 and _is_near(self._me, limit):
             self._far_since = since or time.monotonic()
             if since and time.monotonic() - since > STAND_DOWN_SECONDS:
                 log.warning("this member's links to all the others are slow, so it lets another lead etcd")
                 self._me.hand_over(random.choice(heirs))
+                self._handed_over_at = time.monotonic()
 
     def _is_the_odd_one(self) -> bool:
         with suppress(UnavailableError):
@@ -172,11 +179,11 @@ class Checkup:
         return False
 
 
-def _is_near(member: Admin) -> bool:
+def _is_near(member: Admin, seconds: float) -> bool:
     for _ in range(2):  # The first call may have to connect.
         began = time.monotonic()
         member.status()
-        if time.monotonic() - began < FAR_SECONDS:
+        if time.monotonic() - began < seconds:
             return True
     return False
 

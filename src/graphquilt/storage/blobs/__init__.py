@@ -25,6 +25,8 @@ from graphquilt.storage.blobs.disk import Copies
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows, Whole
 from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.formats import SCRATCH, BlobRef, Bytes, Sealed, is_scratch
+from graphquilt.storage.laggards import Wait
+from graphquilt.storage.shares import Shares
 
 __all__ = ["SCRATCH", "BlobRef", "Blobs", "Sealed", "is_scratch"]
 
@@ -119,6 +121,18 @@ class Blobs(Protocol):
     def avoid(self, nodes: Collection[str]) -> None:
         """Until the next call, read from and write to these nodes only when no others will do."""
         return
+
+    def weigh(self, speeds: Mapping[str, float]) -> None:
+        """Until the next call, place and seek blobs by the `Shares` that these speeds give."""
+        return
+
+    def take_waits(self) -> dict[str, Wait]:
+        """By store, the answers since the last call that were far slower than the others'."""
+        return {}
+
+    def probe(self, suspects: Collection[str], without: Collection[str]) -> dict[str, Wait]:
+        """Time these stores and a few others, and return those that are far slower than most."""
+        return {}
 
     def leaving(self, workers: Collection[str]) -> set[str]:
         """Those of the workers that are waiting to leave. They wait for as long as they are asked."""
@@ -232,10 +246,14 @@ class Blobs(Protocol):
     def roster_of(self, space: str) -> Sequence[str]:
         """On the driver, before a space's first task: fix its *roster* of workers for good, and return it.
 
-        A blob with affinity p prefers worker number p, modulo their number. So that is the best machine
-        for task number p, if it is still there. This is empty if no machine is better than another.
+        A blob with affinity p prefers worker number p, modulo their number, unless that is slow.
+        This is empty if no machine is better than another.
         """
         return ()
+
+    def shares_of(self, space: str, speeds: Mapping[str, float]) -> Shares:
+        """On the driver, once the space has its roster: which machines are the best for which tasks."""
+        return Shares(self.roster_of(space), lambda _: (), speeds)
 
     def directions(self) -> str:
         """On the driver: a short text from which a task learns the present stores and rosters."""

@@ -4,7 +4,7 @@ Every task of an exchange reads a little of every blob, which no object store co
 precious blobs from *cached* copies, which lie among the scratch and are made again from the home if lost.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 
 from graphquilt.errors import BlobLostError, UnavailableError
@@ -15,6 +15,8 @@ from graphquilt.storage.blobs.readings import Reading
 from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.formats import CACHED, CHECKPOINT
 from graphquilt.storage.grouping import grouped
+from graphquilt.storage.laggards import Wait
+from graphquilt.storage.shares import Shares
 
 
 def fill_from(home: Blobs, disk: Disk) -> Fill:
@@ -112,6 +114,18 @@ class SplitBlobs(Blobs):
 
     def avoid(self, nodes: Collection[str]) -> None:
         self._scratch.avoid(nodes)
+
+    def weigh(self, speeds: Mapping[str, float]) -> None:
+        self._scratch.weigh(speeds)
+
+    def take_waits(self) -> dict[str, Wait]:
+        return self._scratch.take_waits()
+
+    def shares_of(self, space: str, speeds: Mapping[str, float]) -> Shares:
+        return self._scratch.shares_of(space, speeds)
+
+    def probe(self, suspects: Collection[str], without: Collection[str]) -> dict[str, Wait]:
+        return self._scratch.probe(suspects, without)
 
     def leaving(self, workers: Collection[str]) -> set[str]:
         return self._scratch.leaving(workers)

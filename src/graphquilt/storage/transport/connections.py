@@ -25,6 +25,7 @@ from typing import NamedTuple, Protocol, Self
 from urllib.parse import urlsplit
 
 from graphquilt.errors import UsageError
+from graphquilt.storage.laggards import Laggards
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.links import Address, HttpRequest, Links, StatusError, Transfer
 from graphquilt.storage.transport.wire import Keys
@@ -80,6 +81,9 @@ class StoreConnections:
         self.timing = timing
         self.avoided: Collection[str] = ()
         """The nodes that other clients have found to be slow."""
+        self.speeds: Mapping[str, float] = {}
+        """Those that the driver has given less than the usual share."""
+        self.laggards = Laggards()
         self.routes: dict[str, str] = {}
         """The relay for each node that cannot be reached directly."""
         self.relays: set[str] = set()
@@ -280,6 +284,8 @@ class StoreCall:
     request: HttpRequest
     relay: str | None = None
     """The node that relays it, if any."""
+    seconds: float = 0
+    """How long it took to end, or to become late. It stays 0 while its node is silent, and not just slow."""
     late: bool = False
     succeeded: bool = False
     error: OSError | None = None
@@ -353,6 +359,9 @@ class RequestGroup:
         while self._waiting or self._count_punctual():
             yield from self.advance()
 
+    def seconds_running(self) -> dict[str, float]:
+        return {call.node: time.monotonic() - transfer.began_at for call, transfer in self._active.items()}
+
     def _count_punctual(self) -> int:
         return sum(not call.late for call in self._active)
 
@@ -381,6 +390,7 @@ class RequestGroup:
                 self._follow_route(call)
             elif is_stuck or now - transfer.heard_at > self.silent_after:
                 call.late = True
+                call.seconds = (now - transfer.began_at) * (now - transfer.heard_at < self.late_after / 2)
                 self._blame(call)
                 changed.append(call)
         return changed
@@ -407,6 +417,7 @@ class RequestGroup:
         if not (error or self._is_probe):
             self._stores.peers.add((self._stores.urls[call.relay or call.node], transfer.peer))
         self._links.drop(transfer)
+        call.seconds = time.monotonic() - transfer.began_at
         call.error = error
         call.succeeded = error is None
         if error:

@@ -9,7 +9,8 @@ import numpy as np
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs.readings import Reading, TableRows
-from graphquilt.storage.formats import CACHED, STASHED, BlobRef, copies_wanted
+from graphquilt.storage.formats import CACHED, FOR_NEXT_RUN, STASHED, BlobRef, copies_wanted
+from graphquilt.storage.shares import SLOW
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import Calls, StoreCall, StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
@@ -33,6 +34,9 @@ def fetch(
     If `among` names any nodes, no other is asked.
     """
     suspects = stores.suspects()
+    slow = {node for node, speed in stores.speeds.items() if speed <= SLOW}
+    seconds: dict[str, float] = {}
+    sizes = Counter[str]()
     tries = [0] * len(reading.refs)
     unsettled: dict[StoreCall, list[int]] = {}
     running: Counter[str] = Counter()
@@ -48,16 +52,16 @@ def fetch(
         ref = reading.refs[item]
         tried = tries[item]
         tries[item] += 1
-        likely = ring.likely_holders(ref)
+        likely = ring.preferred(ref, stores.speeds)
         if suspects:
             likely = tuple(node for node in likely if node not in suspects)
         if tried >= len(likely):
             # Ask all the other nodes at once, since a miss costs almost nothing and a suspect may not answer.
             return [node for node in ring.order(ref) if node not in likely] if tried == len(likely) else ()
-        is_swapped = second_copy_first and tried < 2 <= min(
-            len(likely), copies_wanted(ref.space, len(ring.names))
-        )
-        return (likely[tried ^ is_swapped],)
+        if tried < 2 <= min(len(likely), copies_wanted(ref.space, len(ring.names))):
+            is_slow, is_next_slow = (node in slow for node in likely[:2])
+            tried ^= second_copy_first if is_slow == is_next_slow else is_slow
+        return (likely[tried],)
 
     def move_on(items: Iterable[int]) -> None:
         for item in items:
@@ -70,6 +74,7 @@ def fetch(
                     break
 
     def receive(node: str, item: int, part: memoryview) -> None:
+        sizes[node] += len(part)
         if not reading.offer(item, part) and part:
             on_bad_part((node, reading.refs[item]))
 
@@ -90,6 +95,8 @@ def fetch(
         node = call.node
         items = unsettled.pop(call, [])
         anyone_answered |= call.succeeded
+        if call.succeeded != call.late and call.seconds and not call.error:
+            seconds[node] = seconds.get(node, 0) + call.seconds
         if call.succeeded or call.error:
             running[node] -= 1
         if not call.succeeded and node not in stalled:
@@ -102,9 +109,18 @@ def fetch(
         ask()
         # A prompt reply is read to its very end, so that its connection can be kept.
         # But a suspect may never answer, and what it only caches or stashes can be had in another way.
-        is_over = all(other.node in suspects for other in unsettled)
-        if is_over and all(reading.refs[item].space.endswith((CACHED, STASHED)) for item in reading.missing):
-            break
+        if all(other.node in suspects for other in unsettled):
+            spaces = {reading.refs[item].space for item in reading.missing}
+            if all(space.endswith((CACHED, STASHED)) for space in spaces):
+                break
+            # The cache can be made again too, but that costs so much that its holder gets one more chance.
+            awaited = [node for node in running if running[node]]
+            is_cache = all(space.endswith(FOR_NEXT_RUN) for space in spaces)
+            if is_cache and awaited and len(stores.ping(awaited, stores.timing.late)) == len(awaited):
+                failures |= {node: f"{node}: it is silent" for node in awaited}
+                break
+    for node in stores.laggards.judge(seconds, sizes):
+        stores.penalise(node)
     if reading.missing and not anyone_answered:
         failure = next(reversed(failures.values()), None)
         raise UnavailableError(f"waiting for any of {len(ring.names)} storage node(s); {failure}")

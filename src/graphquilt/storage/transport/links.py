@@ -54,7 +54,7 @@ class Transfer:
         self.is_sending = True
         self.ended = False
         self.error: OSError | None = None
-        self.heard_at = time.monotonic()
+        self.began_at = self.heard_at = time.monotonic()
         """When a byte last moved, in either direction."""
         self._request = request
         self._uploaded = 0

@@ -185,6 +185,7 @@ class _MultiplexedCalls:
                 return False
             case Event.ANSWERED:
                 call.succeeded = True
+                call.seconds = float(content)
                 self._unended.remove(call)
                 return True
             case Event.FAILED:
@@ -193,6 +194,7 @@ class _MultiplexedCalls:
                 self._unended.remove(call)
             case Event.LATE if not call.late:
                 call.late = True
+                call.seconds = float(content)
             case _:
                 return False
         self._stores.blame(call)

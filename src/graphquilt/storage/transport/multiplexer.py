@@ -84,6 +84,7 @@ class _Batch:
     def __init__(self, target: Target, wishes: list[_Wish]) -> None:
         self.target = target
         self.unanswered = deque(wishes)
+        self._began_at = time.monotonic()
         self.size = sum(ask.size for _, ask in wishes)
         body = b"".join(piece for _, ask in wishes for piece in (wire.LENGTH.pack(len(ask.body)), ask.body))
         self.request = HttpRequest(
@@ -92,7 +93,11 @@ class _Batch:
 
     def _pass_on(self, parts: memoryview) -> None:
         line, ask = self.unanswered[0] if parts else self.unanswered.popleft()
-        line.tell(ask.number, Event.PARTS if parts else Event.ANSWERED, parts)
+        line.tell(
+            ask.number,
+            Event.PARTS if parts else Event.ANSWERED,
+            parts or b"%f" % (time.monotonic() - self._began_at),
+        )
 
 
 def serve(entrance: socket.socket) -> NoReturn:
@@ -220,4 +225,4 @@ class _Multiplexer:
         else:
             batch = self._running[call]
             for line, ask in (*batch.unanswered, *self._waiting.get(batch.target, ())):
-                line.tell(ask.number, Event.LATE)
+                line.tell(ask.number, Event.LATE, b"%f" % call.seconds)

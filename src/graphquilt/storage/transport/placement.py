@@ -4,7 +4,7 @@ import functools
 import itertools
 import zlib
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import TypeAlias
 
 import numpy as np
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, BlobRef, is_scratch, step_space
+from graphquilt.storage.shares import Shares
 
 Roster: TypeAlias = tuple[str, ...]
 """The names of the workers that were there when a space was begun."""
@@ -61,6 +62,28 @@ class Ring:
         """The stores' numbers, zone by zone from the largest, twice round."""
         # A shuffle's tasks read the same blobs.
         self.likely_holders = functools.lru_cache(_REMEMBERED)(self._likely_holders)
+        self._shares: tuple[Mapping[str, float], dict[int, Shares]] = ({}, {})
+
+    def roster_of(self, space: str) -> Sequence[str]:
+        return self.workers
+
+    def shares(self, space: str, speeds: Mapping[str, float]) -> Shares:
+        if speeds is not (known := self._shares)[0]:
+            known = self._shares = (speeds, known[1] if speeds == known[0] else {})
+        roster = self.roster_of(space)
+        if (key := id(roster)) not in known[1]:
+            scratch = BlobRef.listed(step_space(space) + SCRATCH, "", 0)
+            known[1][key] = Shares(
+                roster, lambda p: self.likely_holders(scratch._replace(affinity=p)), speeds
+            )
+        return known[1][key]
+
+    def preferred(self, ref: BlobRef, speeds: Mapping[str, float]) -> Sequence[str]:
+        """The likely holders, in the order that these speeds give them."""
+        likely = self.likely_holders(ref)
+        if ref.affinity is None or not speeds:
+            return likely
+        return self.shares(ref.space, speeds).in_order(likely, ref.affinity)
 
     def zone_of(self, node: str) -> str:
         return self.zones.get(node) or f"node {node}"
@@ -153,8 +176,11 @@ class ChangingRing(Ring):
         self._roster_of = roster_of
         self._ring_of = functools.cache(lambda roster: Ring(roster, roster, zones))
 
+    def roster_of(self, space: str) -> Roster:
+        return self._roster_of(step_space(space))
+
     def order(self, ref: BlobRef) -> Iterator[str]:
-        roster = self._roster_of(step_space(ref.space))
+        roster = self.roster_of(ref.space)
         yield from (name for name in self._ring_of(roster).order(ref) if name in self._numbers)
         # Hashing alone keeps these in the same order, whoever else comes or goes.
         members = set(roster)

@@ -23,12 +23,15 @@ from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.catalog.ownership import WrongOwnerError
 from graphquilt.storage.formats import STASHED, copies_wanted, fewest_copies
 from graphquilt.storage.grouping import grouped
+from graphquilt.storage.laggards import Wait
+from graphquilt.storage.shares import Shares
 from graphquilt.storage.transport import room, surplus, wire
 from graphquilt.storage.transport.connections import Calls, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.transport.fetch import fetch
 from graphquilt.storage.transport.links import HttpRequest
 from graphquilt.storage.transport.multiplexed import Entrance
 from graphquilt.storage.transport.placement import COPIES, Ring
+from graphquilt.storage.transport.probe import probe
 from graphquilt.storage.transport.survey import Findings, read_back, report, survey
 
 log = logging.getLogger(__name__)
@@ -143,7 +146,7 @@ class ReplicatedBlobs(Blobs):
         check_space(blob.ref.space)
         copies = copies_wanted(blob.ref.space, self.copies)
         least = fewest_copies(copies)
-        nodes = list(self._ring.order(blob.ref))
+        nodes = list(dict.fromkeys([*self._preferred(blob.ref), *self._ring.order(blob.ref)]))
         silent = self._stores.silent().intersection(self._ring.everyone)
         if copies > least:  # An extra copy waits for no silent node.
             copies = min(copies, max(least, len(set(nodes) - silent)))
@@ -226,7 +229,10 @@ class ReplicatedBlobs(Blobs):
 
     def _sound_holders(self, ref: BlobRef) -> list[str]:
         suspects = self._stores.suspects()
-        return [node for node in self._ring.likely_holders(ref) if node not in suspects]
+        return [node for node in self._preferred(ref) if node not in suspects]
+
+    def _preferred(self, ref: BlobRef) -> Sequence[str]:
+        return self._ring.preferred(ref, self._stores.speeds)
 
     def fill(self, refs: Sequence[BlobRef], *, deep: bool) -> None:
         """Have the first store that will fetch each of these cached blobs from the home, unless it has it."""
@@ -236,7 +242,7 @@ class ReplicatedBlobs(Blobs):
             suspects = self._stores.suspects()
             pairs = []
             for ref in refs:
-                if holders := [node for node in self._ring.likely_holders(ref) if node not in failed]:
+                if holders := [node for node in self._preferred(ref) if node not in failed]:
                     pairs.append((min(holders, key=suspects.__contains__), ref))
             requests = [(node, self._change(route, share)) for node, share in wire.shares(pairs)]
             failed |= self._entrance.run(functools.partial(_unanswered, requests))
@@ -311,6 +317,19 @@ class ReplicatedBlobs(Blobs):
 
     def avoid(self, nodes: Collection[str]) -> None:
         self._stores.avoided = nodes
+
+    def weigh(self, speeds: Mapping[str, float]) -> None:
+        self._stores.speeds = speeds
+
+    def take_waits(self) -> dict[str, Wait]:
+        return self._stores.laggards.take_waits()
+
+    def shares_of(self, space: str, speeds: Mapping[str, float]) -> Shares:
+        return self._ring.shares(space, speeds)
+
+    def probe(self, suspects: Collection[str], without: Collection[str]) -> dict[str, Wait]:
+        nodes = set(self._ring.everyone).difference(without, self._stores.silent())
+        return probe(self._stores, nodes, suspects)
 
     def leaving(self, workers: Collection[str]) -> set[str]:
         answers: dict[str, list[memoryview]] = {node: [] for node in workers if node in self._stores.urls}

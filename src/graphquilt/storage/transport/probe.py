@@ -1,0 +1,40 @@
+"""Times a few idle stores, by sending them bytes that they throw away."""
+
+import random
+import time
+from collections.abc import Collection
+from typing import Final
+
+from graphquilt.storage.laggards import Wait, lagging
+from graphquilt.storage.transport import wire
+from graphquilt.storage.transport.connections import RequestGroup, StoreConnections
+from graphquilt.storage.transport.links import HttpRequest
+
+_BYTES: Final = 1 << 20
+_STORES: Final = 16
+"""More would hold up the night. In a larger fleet the tasks find the slow stores."""
+_AT_ONCE: Final = 4
+_SECONDS: Final = 1.0
+
+
+def probe(stores: StoreConnections, nodes: set[str], suspects: Collection[str]) -> dict[str, Wait]:
+    """Those of the nodes that lag. Unless it is one of the `suspects`, a node must do so twice."""
+    chosen = sorted(nodes, key=lambda node: (node not in suspects, random.random()))[:_STORES]
+    seconds = _time(stores, chosen) if len(chosen) > 2 else {}
+    for node, again in _time(stores, lagging(seconds, {}).keys() - suspects).items():
+        seconds[node] = min(seconds[node], again)
+    found = lagging(seconds, {})
+    # If many are slow, they are probably only far from us.
+    return found if len(found) <= max(1, len(chosen) / 4) else {}
+
+
+def _time(stores: StoreConnections, nodes: Collection[str]) -> dict[str, float]:
+    """A node that refuses, or whose turn does not come, is left out."""
+    request = HttpRequest("POST", "/audit", wire.request_body([], tail=bytes(_BYTES)))
+    began = time.monotonic()
+    with RequestGroup(stores, stores.timing.patience) as group:
+        group.in_flight = _AT_ONCE
+        calls = [group.start(node, request) for node in nodes]
+        while time.monotonic() < began + _SECONDS and not all(call.succeeded or call.error for call in calls):
+            group.advance()
+        return {call.node: call.seconds for call in calls if call.succeeded} | group.seconds_running()
