@@ -2,19 +2,24 @@
 
     python -m benchmarks links --edges 20e6 --machines 8
     python -m benchmarks links --python OLD/bin/python
+    python -m benchmarks links --machines 16 --partitions 64 --slow 2.3 3.8
 
 Each machine is a network namespace with a store and a worker, as in the runbook. `tc` holds its link to
 `--mbit` for each slot, in both directions. The catalog and the client are not held. All of it lies inside one
 more namespace, which no packet leaves. `sent` is the bytes that the machines send for each edge.
+`--slow` divides the links of the last machines, and the time for which their processes may run.
 
 It runs a fresh night of `synth --lake`, and two more nights.
 """
 
 import json
+import os
 import re
+import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -26,6 +31,7 @@ from benchmarks.traffic import enter_namespace
 
 CATALOG = ["c0", "c1", "c2", "c3"]
 RUNS = ("fresh", "first", "second")
+PERIOD_SECONDS = 0.02
 
 
 def call(*command: object) -> None:
@@ -33,9 +39,23 @@ def call(*command: object) -> None:
 
 
 def start(stack: ExitStack, *command: object) -> subprocess.Popen[bytes]:
-    process = stack.enter_context(subprocess.Popen(list(map(str, command)), stderr=subprocess.DEVNULL))
+    words = list(map(str, command))
+    process = stack.enter_context(subprocess.Popen(words, stderr=subprocess.DEVNULL, process_group=0))
     stack.callback(process.terminate)
     return process
+
+
+def slow_down(stack: ExitStack, group: int, slowness: float) -> None:
+    def stutter() -> None:
+        while not over.wait(PERIOD_SECONDS / slowness):
+            os.killpg(group, signal.SIGSTOP)
+            time.sleep(PERIOD_SECONDS * (1 - 1 / slowness))
+            os.killpg(group, signal.SIGCONT)
+
+    over = threading.Event()
+    (thread := threading.Thread(target=stutter)).start()
+    stack.callback(thread.join)
+    stack.callback(over.set)
 
 
 def plug_in(stack: ExitStack, name: str, address: str, mbit: int) -> list[str]:
@@ -75,6 +95,8 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=8)
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--mbit", type=int, default=125, help="0 leaves the links as fast as they are")
+    parser.add_argument("--slow", type=float, nargs="+", default=[], help="how many times as slow each is")
+    parser.add_argument("--partitions", type=int, help="a power of two; there are as many shards")
     parser.add_argument("--runs", type=int, default=len(RUNS), help="stop after so many")
     parser.add_argument("--python", default=sys.executable, help="has the version to measure")
     options = parser.parse_args()
@@ -93,13 +115,21 @@ def main() -> None:
         hosts = (f"--{role}={','.join(names)}" for role, names in roles.items())
         call(*graphquilt, "cluster", "init", home, f"--slots={options.slots}", *hosts)
         add_addresses(scratch / "home/cluster.toml", addresses)
+        if options.partitions:
+            memory = 1.5 * 200 * float(options.edges) / options.partitions / 2**30
+            settings = f"[run]\npartitions = {options.partitions}\ntask_memory_gib = {memory}\n"
+            (scratch / "home/graphquilt.toml").write_text(settings)
+        slow, groups = dict(zip(reversed(machines), options.slow, strict=False)), {}
         for name, address in addresses.items():
-            on_it = plug_in(stack, name, address, options.mbit * options.slots * (name in machines))
-            start(stack, *on_it, *graphquilt, "node", home, "--name", name, "--data-dir", scratch / name)
+            mbit = round(options.mbit * options.slots * (name in machines) / slow.get(name, 1))
+            node = "node", home, "--name", name, "--data-dir", scratch / name
+            groups[name] = start(stack, *plug_in(stack, name, address, mbit), *graphquilt, *node).pid
         while subprocess.run(
             [*graphquilt, "cluster", "status", home], capture_output=True, check=False
         ).returncode:
             time.sleep(1)
+        for name, slowness in slow.items():
+            slow_down(stack, groups[name], slowness)
 
         for night, name in enumerate(RUNS[: options.runs]):
             moment = f"--edges={options.edges}", f"--night={night}"
