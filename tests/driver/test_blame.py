@@ -312,6 +312,13 @@ def test_a_slow_machine_gets_the_share_of_its_speed_from_the_next_nights_start()
     assert night(1)[0] == 3 and not remembered
 
 
+def test_a_share_is_a_whole_number_of_tasks_for_each_slot():
+    speeds = Health().speeds
+    speeds.begin_night({"0": 0.3, "1": 0.6, "2": 0.75}, {}, 0)
+    assert speeds.shares({str(n): 8 for n in range(600)}, 8192) == {"0": 0, "1": 0.5, "2": 0.5}
+    assert speeds.shares({str(n): 1 for n in range(4)}, 64) == {"0": 0.28, "1": 0.6, "2": 0.72}
+
+
 @pytest.mark.parametrize(
     ("witnesses", "steps", "rests"), [("ab", 2, True), ("a", 2, False), ("abc", 1, False)]
 )

@@ -1,6 +1,7 @@
 """Deals the tasks that are ready to the machines that hold their blobs."""
 
 import math
+import statistics
 from collections.abc import Collection, Sequence
 from functools import partial
 from typing import Final
@@ -35,6 +36,8 @@ class Dealer:
         self._dispatcher = dispatcher
         self._fleet = fleet
         self._loop = loop
+        sizes = [state.step.tasks for state in backlog.steps.values() if state.step.tasks > 1]
+        dispatcher.machines.usual_tasks = statistics.mode(sizes or [1])
         self.rosters: dict[str, Sequence[str] | None] = {}
         """The machines that hold each step's blobs, in order, or None while they are being chosen."""
         self._step_indexes: dict[str, list[BlobRef]] = {}

@@ -41,7 +41,9 @@ class Machines:
         self.avoided: tuple[str, ...] = ()
         """Those whose stores a task should use last, because they are resting or have gone."""
         self.speeds: dict[str, float] = {}
-        """Those that are slower than the usual 1. The avoided ones have 0."""
+        """The shares of those that get less than the usual 1. The avoided ones have 0."""
+        self.usual_tasks = 1
+        """How many tasks most steps have."""
         self.load: Counter[str] = Counter()
         """How many of our calls are queued or running on each."""
         self._gone: dict[str, float] = {}
@@ -83,7 +85,8 @@ class Machines:
         shunned = (*self._health.lossy, *self._health.silent_stores, *self._health.speeds.resting(now))
         stores = [name for name in shunned if name not in fit]
         self.avoided = tuple(dict.fromkeys([*resting, *self._gone, *stores]))[:MOST_AVOIDED]
-        self.speeds = self._health.speeds.slower() | dict.fromkeys(self.avoided, 0)
+        slots = {name: fit[name].slots for name in self.usable}
+        self.speeds = self._health.speeds.shares(slots, self.usual_tasks) | dict.fromkeys(self.avoided, 0)
 
     def note_unreached(self, stores: Iterable[str], now: float) -> None:
         """A machine that went before this driver came is known only by its silent store."""
@@ -119,7 +122,7 @@ class Machines:
 
     def fullness(self, machine: str) -> float:
         """Below 1 it has room for another's task. One that is slow or has failed gets none ahead of time."""
-        is_sound = machine not in self._health.strikes and machine not in self.speeds
+        is_sound = machine not in self._health.strikes and self.speed(machine) == 1
         return self.busyness(machine) / (CALLS_PER_SLOT if is_sound else 1)
 
     def least_busy(self) -> Iterator[str]:

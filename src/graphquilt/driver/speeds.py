@@ -5,6 +5,7 @@ night a share only shrinks, and only for a machine that is far slower than was t
 to be worth any share is rested, and is then tried with the smallest.
 """
 
+import bisect
 import logging
 import math
 from collections import Counter, defaultdict, deque
@@ -93,8 +94,23 @@ class Speeds:
     def of(self, machine: str) -> float:
         return max(self._speeds.get(machine, 1), SMALLEST_SHARE)
 
-    def slower(self) -> dict[str, float]:
-        return {machine: self.of(machine) for machine in self._speeds}
+    def shares(self, slots: Mapping[str, int], tasks: int) -> dict[str, float]:
+        """What the slow ones of these machines get of a step with so many tasks, where the others get 1.
+
+        A slot does a whole number of tasks. If a step is over after two, one thrice as slow does none.
+        """
+        by_speed = Counter[float]()
+        for machine, count in slots.items():
+            by_speed[self.of(machine)] += count
+
+        def is_enough(tenths: int) -> bool:
+            return sum(count * int(tenths * speed / 10) for speed, count in by_speed.items()) >= tasks
+
+        if by_speed.keys() <= {1}:
+            return {}
+        turns = bisect.bisect(range(round(10 * tasks / SMALLEST_SHARE) + 10), False, key=is_enough) / 10
+        shares = {name: int(turns * self.of(name)) / max(int(turns), 1) for name in slots}
+        return {name: round(share, 2) for name, share in shares.items() if share < 1}
 
     def resting(self, now: float) -> list[str]:
         return [machine for machine in self._speeds if self._records[machine].rest_ends > now]
@@ -119,13 +135,13 @@ class Speeds:
         return dict(self._speeds)
 
     def _settled(self, machine: str) -> float:
-        """A speed that was not measured doubles, so that the machine gets tasks to be measured by."""
+        """A speed that was not measured creeps up, until the machine gets tasks to be measured by."""
         record, speed = self._records[machine], self._speeds.get(machine, 1)
         if record.has_slow_store and speed < SMALLEST_SHARE:
             return speed
         seconds, usual = record.tonight.without_the_worst()
         if seconds < SLOW_SECONDS:
-            return min(2 * speed, 1) if record.rests == 0 else SMALLEST_SHARE
+            return round(speed / NEARLY_USUAL, 2) if record.rests == 0 else SMALLEST_SHARE
         if seconds < usual + SLOW_SECONDS:
             return 1
         measured = max(round(usual / seconds, 2), SMALLEST_SHARE)

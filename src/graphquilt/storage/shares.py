@@ -12,7 +12,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Final
 
 SLOW: Final = 0.5
-"""A machine with at most this speed keeps only its own partitions' blobs, and is read from last."""
+"""A machine with less than this speed keeps only its own partitions' blobs, and is read from last."""
 
 
 class Shares:
@@ -43,7 +43,7 @@ class Shares:
         return self._moved.get(number, usual)
 
     def is_slow(self, node: str) -> bool:
-        return self._speeds.get(node, 1) <= SLOW
+        return self._speeds.get(node, 1) < SLOW
 
     def in_order(self, holders: Sequence[str], number: int) -> Sequence[str]:
         """A blob's likely holders, in the order in which they take its copies."""

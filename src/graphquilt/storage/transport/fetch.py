@@ -34,7 +34,7 @@ def fetch(
     If `among` names any nodes, no other is asked.
     """
     suspects = stores.suspects()
-    slow = {node for node, speed in stores.speeds.items() if speed <= SLOW}
+    slow = {node for node, speed in stores.speeds.items() if speed < SLOW}
     seconds: dict[str, float] = {}
     sizes = Counter[str]()
     tries = [0] * len(reading.refs)
