@@ -122,7 +122,7 @@ def test_a_new_leader_continues_the_timeline_without_reading_the_history(ledger,
         patch.delattr(Ledger, "history")
         patch.setattr(Schedule, "advance", Mock(side_effect=DeposedError))
         with pytest.raises(DeposedError):
-            driver.Driver(run, Fleet(Mock(), ledger, Mock(), Mock(), term, Health())).drive()
+            driver.Driver(run, Fleet(Mock(), ledger, MemoryBlobs(), Mock(), term, Health())).drive()
     assert [(entry.kind, round(entry.time, -2)) for entry in ledger.history(run)] == [
         ("worker lost", 500),
         ("coordinator", 500),

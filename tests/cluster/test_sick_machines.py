@@ -133,7 +133,7 @@ def test_a_hung_fork_server_is_replaced(tmp_path, monkeypatch):
 
 def test_a_task_process_that_wakes_to_an_old_request_does_not_start_the_partition(tmp_path):
     home = Home(tmp_path)
-    executor = Executor(toy, Mock(), Permits(home), tmp_path)
+    executor = Executor(toy, Mock(take_waits=dict), Permits(home), tmp_path)
     with closing(home.catalog()) as catalog:
         old, new = (campaign(catalog, name, "", seconds=600, is_dead=bool) for name in ("old", "new"))
         for work_space, unsaved in [("run-1", [0]), ("run-0", [1])]:
@@ -175,7 +175,9 @@ def test_only_a_quorum_permits_a_partition_however_large_the_fleet(cluster, tmp_
 @pytest.mark.parametrize("fact", ["\udcff", "t" * 9_000_000], ids=["surrogate", "huge"])
 def test_a_result_that_the_catalog_could_not_hold_is_a_failure_of_its_task(tmp_path, fact):
     step = toy.Step("x", "index", 1, lambda task: toy.Result(facts={"type": fact}))
-    executor = Executor(Mock(CODE_VERSION="toy", plan=lambda _: [step]), Mock(), Mock(), tmp_path)
+    executor = Executor(
+        Mock(CODE_VERSION="toy", plan=lambda _: [step]), Mock(take_waits=dict), Mock(), tmp_path
+    )
     assert OUTCOME.validate_json(executor.answer(request("x"))).kind == "crash"
 
 
@@ -185,7 +187,7 @@ def test_a_task_whose_put_fails_is_not_reported_as_done(tmp_path):
 
     pipeline = Mock(CODE_VERSION="toy", plan=lambda _: [toy.Step("x", "index", 1, work)])
     ref = seal_sections("run", [b"out"]).ref
-    blobs = Mock(put_sections=Mock(side_effect=[UnavailableError("no room"), ref]))
+    blobs = Mock(take_waits=dict, put_sections=Mock(side_effect=[UnavailableError("no room"), ref]))
     executor = Executor(pipeline, blobs, Mock(), tmp_path)
     assert OUTCOME.validate_json(executor.answer(request("x"))).kind == "unavailable"
     assert OUTCOME.validate_json(executor.answer(request("x"))).result.blobs

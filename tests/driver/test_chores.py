@@ -22,7 +22,7 @@ class Workers:
     def __init__(self, folder, *names):
         self.machines = lambda: dict.fromkeys(names, Machine(1, "toy"))
         self.cancel = Mock()
-        self._blobs = Mock()
+        self._blobs = Mock(take_waits=dict)
         self._executor = Executor(toy, self._blobs, Mock(), folder)
 
     def submit(self, calls, listener):
