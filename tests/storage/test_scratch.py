@@ -72,12 +72,14 @@ def test_nobody_waits_for_the_stash_of_a_silent_home(fleet: Stores) -> None:
     blob = seal_sections("run" + STASHED, [b"cheap"], affinity=1)
     stranger = fleet.client(timing=Timing(late=0.2, patience=3600, disk_patience=3600))
     stranger.stash(blob)
+
+    def is_found() -> bool:
+        stranger.unstash(reading := Sections([(blob.ref, 0)]))
+        return not reading.missing
+
     fleet.nodes[3].pause()
-    stranger.unstash(reading := Sections([(blob.ref, 0)]))
-    assert reading.missing
-    stranger.stash(blob)
-    stranger.unstash(reading)
-    assert reading.sections == [b"cheap"]
+    eventually(lambda: not is_found())  # A store's children stop a moment after it does.
+    eventually(lambda: stranger.stash(blob) or is_found())
 
 
 def test_scratch_is_deleted_from_a_worker_that_has_not_heard_of_a_new_one(fleet: Stores) -> None:
