@@ -29,7 +29,7 @@ from typing import (
     get_type_hints,
 )
 
-from graphquilt.dataflow import outputs, transport
+from graphquilt.dataflow import outputs, transport, twins
 from graphquilt.dataflow.outputs import Field, Outputs, Refused, is_a
 from graphquilt.dataflow.tasks import PARTITION_STEP, Output, Replan, Result, Stage, Step, Task
 from graphquilt.dataflow.transport import Lookup, Shuffle
@@ -147,6 +147,7 @@ class StepFunction(Generic[P, R]):
         threaded: bool,
         saved: bool,
         stashed: bool,
+        twice: bool,
         checkpoint: bool,
     ) -> None:
         self.function = function
@@ -155,6 +156,7 @@ class StepFunction(Generic[P, R]):
         self.threaded = threaded
         self.saved = saved
         self.stashed = stashed
+        self.twice = twice
         self.checkpoint = checkpoint
         self.__doc__ = function.__doc__
         self._signature = inspect.signature(partial(function, None))  # The task is not the plan's to pass.
@@ -203,6 +205,7 @@ def step(
     threaded: bool = False,
     saved: bool = False,
     stashed: bool = False,
+    twice: bool = False,
     checkpoint: bool = False,
 ) -> Callable[[Callable[Concatenate[Task, P], R | Refused | Replan]], StepFunction[P, R]]:
     """Declare a step, which is named after its function. `threaded` says that it can use several cores.
@@ -211,11 +214,19 @@ def step(
     Of a `stashed` step, the columns that only tasks with the same index read have one copy, on their home,
     and only if that has room. A reader that does not get them at once calls the function again. So the
     step's inputs are kept for as long as those have readers, and should be small or be kept anyway.
+    A step that is done `twice` has cached outputs that are far larger than what it fetches: see `twins`.
     Once a `checkpoint` and the steps before it have ended, no loss of workers makes any of them run again.
     The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.
     """
     return lambda function: StepFunction(
-        function, stage, per, threaded=threaded, saved=saved, stashed=stashed, checkpoint=checkpoint
+        function,
+        stage,
+        per,
+        threaded=threaded,
+        saved=saved,
+        stashed=stashed,
+        twice=twice,
+        checkpoint=checkpoint,
     )
 
 
@@ -239,11 +250,11 @@ def own(output: Lookup[AnyColumns]) -> Lookup[AnyColumns]:
     return _read_as("own", output)
 
 
-def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
+def build(last: object, tasks: Mapping[Per, int], *, has_twins: bool = False) -> list[Step]:
     """The steps that `last` depends on, in the order in which the plan called them.
 
     `tasks` says how many tasks there are of each kind, such as shards. A step that is used more than
-    once is numbered, as in "stitch-1" and "stitch-2".
+    once is numbered, as in "stitch-1" and "stitch-2". No step is done twice unless the plan `has_twins`.
     """
     if isinstance(last, Outputs):
         last = next(iter(vars(last).values()))  # All of its fields come from one call.
@@ -265,7 +276,8 @@ def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
     for position, call in enumerate(calls):
         if call.step.may_replan:
             steps[position + 1 :] = _waiting_for(call.name, steps[position + 1 :])
-    return steps
+    twice = {call.name for call in calls if call.step.twice and has_twins}
+    return [each for step in steps for each in (twins.of(step) if step.name in twice else [step])]
 
 
 def _mark_stashed(calls: Sequence[StepCall]) -> None:

@@ -38,6 +38,8 @@ class CacheUse(Frozen):
     """The other splits' edges are kept in so many parts."""
     by_partition: bool = False
     """Whether those were a run's partitions, and not its shards."""
+    on_workers: bool = Field(default=False, exclude_if=lambda is_there: not is_there)
+    """Whether the workers are the stores, so that both copies of a part lie where a task can run."""
 
 
 class RunSpec(Frozen):
@@ -190,6 +192,8 @@ class Step:
     """Blobs that stay for as long as the run does. The rest are scratch, freed once nothing needs them."""
     caches: tuple[str, ...] = ()
     """Blobs that are left for the next run: see `dataflow.cache`."""
+    twin_of: str = ""
+    """The step whose cached blobs have one copy until this one has made the second: see `twins`."""
     threaded: bool = False
     """Whether a task gains from more than one core."""
     saved: bool = False

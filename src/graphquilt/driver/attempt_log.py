@@ -20,7 +20,9 @@ from graphquilt.driver.requests import TaskRequest
 from graphquilt.storage.blobs import Blobs
 
 _FILE_BYTES: Final = 64 << 20
-_PUTS: Final = {Blobs.put.__name__, Blobs.put_sections.__name__, Blobs.put_table.__name__}
+_PUTS: Final = {
+    each.__name__ for each in (Blobs.put, Blobs.put_sections, Blobs.put_table, Blobs.put_here, Blobs.stash)
+}
 
 
 class AttemptLog:

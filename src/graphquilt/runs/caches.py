@@ -10,13 +10,13 @@ from graphquilt.errors import BlobLostError
 from graphquilt.inputs.known import known_blobs
 from graphquilt.pipeline.index.origins import cache_use
 from graphquilt.runs import sharing
+from graphquilt.runs.copies import out_of_reach
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.formats import FOR_NEXT_RUN
 
-_PING_SECONDS: Final = 1.0
 _SETTINGS_OF_THE_CACHE: Final = {"relation_weights", "holdout_share"}
 """They decide which edges and which tickets are kept. The other settings are applied anew by each run."""
 
@@ -30,6 +30,8 @@ def offered_to(run: RunRecord, ledger: Ledger, blobs: Blobs) -> RunSpec:
             refs = cache.outputs(blobs, index)
             if sharing.still_there(blobs, refs) == refs and all(blobs.audit(refs, deep=False)):
                 use = cache_use(run.spec, blobs, index)
+    if use and not run.spec.settings.low_disk and blobs.nodes and blobs.nodes == blobs.roster_of(run.space):
+        use = use.model_copy(update={"on_workers": True})
     return run.spec.model_copy(update={"cache": use})
 
 
@@ -61,9 +63,6 @@ def plan_without_lost_cache(run: RunRecord, blobs: Blobs, missed: Collection[str
         return None
     with suppress(BlobLostError):
         suspects = [ref for ref in cache.outputs(blobs, run.spec.cache.index) if ref.digest in missed]
-        silent = blobs.unreachable(_PING_SECONDS) if suspects else []
-        if len(silent) == len(blobs.nodes) > 0:
-            return None  # It is we who are cut off.
-        if all(copies.sound for copies in blobs.examine(suspects, without=silent)):
+        if not out_of_reach(blobs, suspects):
             return None
     return Replan(run.spec.model_copy(update={"cache": None}), "part of the cache is lost", keeps_saved=True)

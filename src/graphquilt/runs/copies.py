@@ -17,7 +17,7 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
-from graphquilt.storage.formats import copies_wanted, fewest_copies
+from graphquilt.storage.formats import FOR_NEXT_RUN, copies_wanted, fewest_copies
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
@@ -227,6 +227,16 @@ def in_need_of_repair(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
     ]
 
 
+def out_of_reach(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
+    """Those of which no store that answers promptly has a sound copy. This is for what can be made again."""
+    silent = blobs.unreachable(SHORT_PING_SECONDS) if refs else []
+    if len(silent) == len(blobs.nodes) > 0:
+        return []  # It is we who are cut off.
+    return [
+        ref for ref, found in zip(refs, blobs.examine(refs, without=silent), strict=True) if not found.sound
+    ]
+
+
 def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[BlobRef]]) -> list[BlobRef]:
     """Repair the blobs that a task could not read, and return those that have no sound copy.
 
@@ -234,7 +244,8 @@ def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[B
     then looked for. Otherwise each loss would be found only after the one before it had been made good.
     If it is there but corrupt, as after a power cut, the others are read too.
     """
-    lost = blobs.repair(suspects, deep=True)
+    lost = out_of_reach(blobs, [ref for ref in suspects if ref.space.endswith(FOR_NEXT_RUN)])
+    lost += blobs.repair([ref for ref in suspects if ref not in lost], deep=True)
     if scratch := [ref for ref in lost if is_scratch(ref.space)]:
         deep = any(copies.corrupt for copies in blobs.examine(scratch, quick=True))
         others = [ref for ref in set(stored()).difference(suspects) if is_scratch(ref.space)]

@@ -86,7 +86,7 @@ class Collected(Outputs):
     tails: Cached[Tails]
 
 
-@step("index", per="shard", checkpoint=True)
+@step("index", per="shard", twice=True, checkpoint=True)
 def collect(
     task: Task,
     announced: Shuffle[Marked],

@@ -79,6 +79,14 @@ class Blobs(Protocol):
         with suppress(UnavailableError):
             self.put(blob)
 
+    def is_holder(self, ref: BlobRef) -> bool:
+        """Whether a put would write one of the blob's copies to this machine's own disk."""
+        return False
+
+    def put_here(self, blob: Sealed) -> BlobRef:
+        """Like `put`, but a holder writes only its own copy. Someone must then see to the others."""
+        return self.put(blob)
+
     def unstash(self, reading: Reading) -> None:
         """Get the parts of a stashed blob, unless that would mean waiting."""
         with suppress(BlobLostError, UnavailableError):
