@@ -101,6 +101,7 @@ def main() -> None:
     parser.add_argument("--python", default=sys.executable, help="has the version to measure")
     options = parser.parse_args()
     enter_namespace()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # The machines must be ended too.
     call("ip", "link", "add", "switch", "up", "type", "bridge")
     call("ip", "address", "add", "10.77.0.1/24", "dev", "switch")
 

@@ -33,7 +33,7 @@ from graphquilt.storage.catalog import value_of
 from tests.cluster.test_coordinator import process_of
 from tests.cluster.test_leader import queue
 from tests.driver.bench import Bench, step
-from tests.driver.fakes import COST
+from tests.driver.fakes import COST, MemoryBlobs
 from tests.local_cluster import eventually
 from tests.runs.calm_run import DIGEST, run_until_saved
 
@@ -263,7 +263,7 @@ def test_a_run_gives_up_once_its_leaders_have_together_been_held_up_for_an_hour(
 ):
     monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
     heartbeat = Heartbeat(lost_seconds=GIVE_UP_SECONDS)
-    fleet = Fleet(Mock(machines=dict), ledger, Mock(), Mock(), coordinators.terms[0], Health(), heartbeat)
+    fleet = Fleet(Mock(machines=dict), ledger, MemoryBlobs(), Mock(), coordinators.terms[0], Health(), heartbeat)
     assert driver.Driver(queue(ledger, 1), fleet).drive() == "failed"
     assert ledger.run("r1").reason.startswith("gave up after 60 minutes waiting for a worker")
 

@@ -72,7 +72,7 @@ class Ring:
             known = self._shares = (speeds, known[1] if speeds == known[0] else {})
         roster = self.roster_of(space)
         if (key := id(roster)) not in known[1]:
-            scratch = BlobRef.listed(step_space(space) + SCRATCH, "", 0)
+            scratch = BlobRef.listed(step_space(space) + SCRATCH, "0", 0)
             known[1][key] = Shares(
                 roster, lambda p: self.likely_holders(scratch._replace(affinity=p)), speeds
             )
