@@ -94,6 +94,7 @@ written, so the older ones describe code that has since changed, in words that h
 |---|---|
 | [A share in one call](a-share-in-one-call.md) | What a driver and Dask spend on 600 workers, and the dry run that measures it |
 | [Slow and unequal machines](slow-and-unequal-machines.md) | Where a task runs, when it is raced, and when a machine is rested for being slow |
+| [Shares follow speed](shares-follow-speed.md) | How speeds are measured and remembered, which outputs have one copy, and how the kept arcs get their second |
 | [Drains](drains.md) | How a worker that is given notice hands over its scratch |
 | [Checkpoints](checkpoints.md) | Where a night keeps its progress, and the policies that lost |
 | [One driver on a stock engine](a-stock-engine.md) | Dask, Ray or a local pool in place of our own engine. It replaces the engine of the two entries below |

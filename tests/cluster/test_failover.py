@@ -263,7 +263,9 @@ def test_a_run_gives_up_once_its_leaders_have_together_been_held_up_for_an_hour(
 ):
     monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
     heartbeat = Heartbeat(lost_seconds=GIVE_UP_SECONDS)
-    fleet = Fleet(Mock(machines=dict), ledger, MemoryBlobs(), Mock(), coordinators.terms[0], Health(), heartbeat)
+    fleet = Fleet(
+        Mock(machines=dict), ledger, MemoryBlobs(), Mock(), coordinators.terms[0], Health(), heartbeat
+    )
     assert driver.Driver(queue(ledger, 1), fleet).drive() == "failed"
     assert ledger.run("r1").reason.startswith("gave up after 60 minutes waiting for a worker")
 
