@@ -9,6 +9,7 @@ order of the rows, on their files, or on the night on which they were read.
 
 from enum import IntEnum
 from functools import cached_property
+from typing import TypeVar
 
 import numpy as np
 
@@ -79,7 +80,7 @@ class Marked(Columns):
         return cls(nodes, marks)
 
     @classmethod
-    def received(cls, sent: "Shuffle[Marked]") -> "Marked":
+    def received(cls, sent: "Shuffle[AnyMarked]") -> "Marked":
         """A shard sends local handles, since the receiver knows who sent them."""
         shards = len(sent.bounds) - 1
         senders = np.arange(shards).repeat(np.diff(sent.bounds))
@@ -109,6 +110,9 @@ class Marked(Columns):
         hubs = np.flatnonzero(handles.degrees(self.handles) >= _DEGREE_OF_A_LODGER)
         holders[hubs] = (holders[hubs] + shards[hubs]) % layout(spec).partitions
         return holders
+
+
+AnyMarked = TypeVar("AnyMarked", bound=Marked)
 
 
 class HeldNodes(ShardNodes):

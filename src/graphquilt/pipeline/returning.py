@@ -5,7 +5,7 @@ They are taken before any training, because no later step may read the previous 
 
 import numpy as np
 
-from graphquilt.kernels.columns import I64, Columns, Mask
+from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.pipeline.history import NEW, History
 
@@ -16,6 +16,23 @@ class Returning(Columns):
     numbers: I64
     codes: Codes8
     """Last night's."""
+
+
+class Whereabouts(Columns):
+    """What a partition needs to read its members' last vectors. It travels with their arcs: see `History`."""
+
+    tables: I32
+    rows: I32
+    changed: Mask
+    settled: Mask
+    types: I32
+    returning: Mask
+    """Whether it has edges, and had some last night."""
+
+    @classmethod
+    def of_shard(cls, history: History, types: I32, has_edges: Mask) -> "Whereabouts":
+        returning = can_drift(history, has_edges)
+        return cls(history.tables, history.rows, history.changed, history.settled, types, returning)
 
 
 def are_returning(history: History, has_edges: Mask) -> Mask:

@@ -69,7 +69,7 @@ def ask(nodes: I64, shards: int) -> Shuffle[Wanted]:
 
 def answer(wanted: Shuffle[Wanted], by_rank: T) -> Shuffle[T]:
     """`by_rank` has a row for each of the shard's nodes."""
-    return Shuffle(by_rank.take(_ranks(wanted.rows.gaps, wanted.bounds)), wanted.bounds)
+    return Shuffle(by_rank.take(ranks_of(wanted.rows.gaps, wanted.bounds)), wanted.bounds)
 
 
 @kernel("Tuple((i4[::1], i8[::1]))(i8[::1], i8)")
@@ -88,7 +88,7 @@ def _gaps(nodes: I64, shard_bits: int) -> tuple[I32, I64]:
 
 
 @kernel("i4[::1](i4[::1], i8[::1])")
-def _ranks(gaps: I32, bounds: I64) -> I32:
+def ranks_of(gaps: I32, bounds: I64) -> I32:
     ranks = np.empty_like(gaps)
     for task in range(len(bounds) - 1):
         rank = 0

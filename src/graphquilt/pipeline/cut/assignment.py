@@ -5,16 +5,14 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights
-from graphquilt.kernels.grouping import group, scatter, take
+from graphquilt.kernels.columns import I64, Columns, Mask, Ragged, Weights
+from graphquilt.kernels.grouping import group, take
 from graphquilt.method import gate, partitioning
 from graphquilt.method.arcs import Arcs
 from graphquilt.pipeline.common import Adjacency, Bids, Owners, Prices
-from graphquilt.pipeline.held import HeldNodes, Marked, count_holders
-from graphquilt.pipeline.history import History
-from graphquilt.pipeline.index.route import holders_of_shard
+from graphquilt.pipeline.held import HeldNodes
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.wanted import ask
+from graphquilt.pipeline.returning import Whereabouts
 
 _PROBES_PER_PARTITION = 2048
 _PARTITIONS_PER_INSPECTOR = 64
@@ -42,7 +40,7 @@ class Probes(Columns):
         return cls.concatenated([nothing, *everyone[task.index * count : (task.index + 1) * count]])
 
 
-class Members(Columns):
+class Members(Whereabouts):
     """Nodes on their way to their partition, with their arcs. A giant comes once for each of its slices."""
 
     handles: I64
@@ -50,44 +48,31 @@ class Members(Columns):
     head_handles: Ragged[I64]
     weights: Ragged[Weights]
 
-    @classmethod
-    def of(cls, nodes: I64, arcs: Arcs, rows: I32) -> "Members":
-        theirs = arcs.of_nodes(rows)
-        return cls(
-            handles=nodes[rows],
-            lengths=theirs.counts(),
-            head_handles=take(nodes, theirs.heads),
-            weights=theirs.weights,
-        )
-
-
-class Told(Owners):
-    lengths: I64
-    """How many arcs each node is trained on."""
-
 
 class Assigned(Outputs):
     members: Shuffle[Members]
     owners: Owners
     """Of the holder's own rows."""
-    told: Shuffle[Told]
-    """Of its residents, for their shards."""
 
 
 @step("cut", per="shard")
-def assign(task: Task, nodes: HeldNodes, adjacency: Adjacency, bids: Bids, prices: Prices) -> Assigned:
+def assign(
+    task: Task, nodes: HeldNodes, whereabouts: Whereabouts, adjacency: Adjacency, bids: Bids, prices: Prices
+) -> Assigned:
     """Send each node, with its arcs, to its best bid at the final prices, unless it is there."""
-    shape = layout(task.spec)
     owners = partitioning.choose(bids.bids, prices.by_partition)
     sent = np.flatnonzero((owners != task.index) | (not task.spec.keeps_cut)).astype(np.int32)
-    order, bounds = group(owners[sent], shape.partitions)
-    residents = np.count_nonzero(nodes.tails.holders(task.spec) == task.index)
-    told = Told(owners[:residents], adjacency.arcs.counts()[:residents])
-    return Assigned(
-        members=Shuffle(Members.of(nodes.handles, adjacency.arcs, sent[order]), bounds),
-        owners=Owners(owners),
-        told=Shuffle(told, ask(nodes.own[:residents], shape.shards).bounds),
+    order, bounds = group(owners[sent], layout(task.spec).partitions)
+    sent = sent[order]
+    arcs = adjacency.arcs.of_nodes(sent)
+    members = Members(
+        **vars(whereabouts.take(sent)),
+        handles=nodes.own[sent],
+        lengths=arcs.counts(),
+        head_handles=take(nodes.handles, arcs.heads),
+        weights=arcs.weights,
     )
+    return Assigned(Shuffle(members, bounds), Owners(owners))
 
 
 class Rewired(Columns):
@@ -106,26 +91,3 @@ class News(Columns):
     forgetting: Mask
     lengths: I64
     """How many arcs each has. Only a continued run needs them."""
-
-
-class Noted(Outputs):
-    owners: Owners
-    news: News
-    rewired: Shuffle[Rewired]
-
-
-@step("cut", per="shard")
-def note_owners(task: Task, own: Marked, told: Shuffle[Told], history: History) -> Noted:
-    """Learn where each of the shard's nodes has gone, and tell that partition how it has changed."""
-    ranks, _ = group(holders_of_shard(task, own), count_holders(task.spec))
-    owners = scatter(told.rows.partitions, ranks)
-    lengths = scatter(told.rows.lengths, ranks) * task.spec.continues
-    order, bounds = group(owners, layout(task.spec).partitions)
-    flags = Rewired(
-        history.changed,
-        history.rewired,
-        history.forgetting,
-        history.uprooted,
-    )
-    news = News(history.changed, history.forgetting, lengths)
-    return Noted(Owners(owners), news, Shuffle(flags.take(order), bounds))

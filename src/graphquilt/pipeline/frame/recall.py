@@ -4,12 +4,15 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Task, step
 from graphquilt.kernels import quantization
+from graphquilt.kernels.keys import Keys
 from graphquilt.method import handles, signatures, tuning
 from graphquilt.method.landmarks import seals_of
 from graphquilt.pipeline.common import FrameVectors, Nodes, ShardSize, Signed
 from graphquilt.pipeline.graph_sample import offer
 from graphquilt.pipeline.held import Mark, Marked
 from graphquilt.pipeline.history import NEW, History, last_codes
+from graphquilt.pipeline.index.foresight import KnownEnds, NewRows
+from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Returning, can_drift, evenly
 
@@ -26,10 +29,21 @@ class Recalled(Outputs):
     """The shard's share of one fair sample of the whole graph, if tonight's vectors are to be turned back."""
     for_forecast: Returning
     """The drawn nodes, as they were before their newest edges. It is empty in a fresh run."""
+    ends: KnownEnds
+    """Of the new rows that are asked about, if last night trained them."""
 
 
 @step("frame", per="shard")
-def recall(task: Task, own: Marked, signed: Signed, history: History, size: ShardSize) -> Recalled:
+def recall(
+    task: Task,
+    own: Marked,
+    keys: Keys,
+    signed: Signed,
+    history: History,
+    size: ShardSize,
+    new: NewRows | None,
+    labels: Labels,
+) -> Recalled:
     """Lay out last night's vectors of the shard's landmarks and samples by tonight's numbers."""
     spec, shards = task.spec, layout(task.spec).shards
     nodes = handles.in_shard(own.handles, task.index, shards)
@@ -38,17 +52,24 @@ def recall(task: Task, own: Marked, signed: Signed, history: History, size: Shar
     turning = np.flatnonzero(can_drift(history, is_trained) & spec.is_turned)
     turning = evenly(turning, -(-tuning.NODES_TO_TURN_BACK_BY // shards))
     drawn = np.flatnonzero(own.has(Mark.DRAWN) & spec.continues)
+    hashes, ends = np.empty((2, 0), np.int64)
+    if new:
+        hashes = keys.hashes(list(labels.types))
+        ends = np.flatnonzero(can_drift(history, np.isin(hashes, np.append(new.sources, new.targets))))
 
-    ranks = np.concatenate([landmarks, turning, drawn])
+    ranks = np.concatenate([landmarks, turning, drawn, ends])
     rows = history.rows[ranks]
     # A landmark must not get the edges that it has lost, or reserved ones, from its place in the frame.
     is_misleading = (history.displaced if spec.keeps_cut else history.shrunken) | history.was_idle
     rows[landmarks[is_misleading[landmarks]]] = NEW
     codes = last_codes(task, history.tables[ranks], rows)
-    frame, of_turning, of_drawn = np.split(codes, np.cumsum([len(landmarks), len(turning)]))
+    frame, of_turning, of_drawn, of_ends = np.split(
+        codes, np.cumsum([len(landmarks), len(turning), len(drawn)])
+    )
     return Recalled(
         offered=offer(task, Nodes(nodes), size),
         frame=Lookup.write(task, FrameVectors(frame, seals_of(nodes[landmarks], quantization.decode(frame)))),
         for_turning=Returning(handles.numbers(nodes[turning]), of_turning),
         for_forecast=Returning(handles.numbers(nodes[drawn]), of_drawn),
+        ends=KnownEnds(hashes[ends], of_ends),
     )

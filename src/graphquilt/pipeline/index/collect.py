@@ -26,8 +26,9 @@ from graphquilt.pipeline.held import (
 )
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.roll import Tails, call_roll, kept_arcs
-from graphquilt.pipeline.index.route import RoutedArcs
+from graphquilt.pipeline.index.route import Announced, RoutedArcs
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.pipeline.wanted import ShardNodes, Wanted, number_rows
 
 _VALUES = [column.name for column in schema(ArcValues)]
@@ -81,6 +82,8 @@ def forward(task: Task, renumbered: Shuffle[Marked], labels: Labels) -> Shuffle[
 
 class Collected(Outputs):
     nodes: HeldNodes
+    whereabouts: Whereabouts
+    """Of its own rows."""
     arcs: Cached[RawArcs]
     roll: Cached[Shuffle[Wanted]]
     tails: Cached[Tails]
@@ -89,7 +92,7 @@ class Collected(Outputs):
 @step("index", per="shard", twice=True, checkpoint=True)
 def collect(
     task: Task,
-    announced: Shuffle[Marked],
+    announced: Shuffle[Announced],
     routed: Shuffle[RoutedArcs],
     forwarded: Shuffle[RoutedArcs] | None,
     renumbered: Shuffle[Marked] | None,
@@ -98,7 +101,11 @@ def collect(
     """Give a row to each end of the holder's arcs, and merge the arcs that come into those that stay."""
     shards = layout(task.spec).shards
     own = Marked.received(announced)
-    own = own.take(np.argsort(own.holders(task.spec) != task.index, kind="stable"))
+    residents_first = np.argsort(own.holders(task.spec) != task.index, kind="stable")
+    own, whereabouts = (
+        own.take(residents_first),
+        Whereabouts.concatenated([announced.rows]).take(residents_first),
+    )
     sent = [routed.rows, forwarded.rows] if forwarded else [routed.rows]
     last, kept, stays = Marked.empty(), RawArcs.empty(), np.empty(0, np.bool_)
     if renumbered:
@@ -125,9 +132,8 @@ def collect(
         tails, heads, added.kinds, added.times, added.logarithms, len(own.marks)
     )
     arcs = RawArcs(**{name: take(added.pop(name), order) for name in _VALUES}, lengths=lengths, heads=heads)
-    return Collected(
-        nodes, _merged(kept, stays, new_rows, arcs) if renumbered else arcs, *call_roll(task, nodes)
-    )
+    arcs = _merged(kept, stays, new_rows, arcs) if renumbered else arcs
+    return Collected(nodes, whereabouts, arcs, *call_roll(task, nodes))
 
 
 def _merged(kept: RawArcs, stays: Mask, new_rows: I32, added: RawArcs) -> RawArcs:

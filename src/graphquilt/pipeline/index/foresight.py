@@ -11,14 +11,10 @@ from typing import Final, Self
 import numpy as np
 
 from graphquilt.checks.counts import Counts
-from graphquilt.dataflow import Task, step
 from graphquilt.kernels.columns import F64, I32, I64, Columns, Mask
-from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.pipeline.facts import Foreseen, short_name
-from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.index.labels import Labels
-from graphquilt.pipeline.returning import can_drift
 from graphquilt.published.format import published_vectors
 
 _FEWEST_SOURCES: Final = 3
@@ -48,14 +44,6 @@ class KnownEnds(Columns):
     hashes: I64
     codes: Codes8
     """Last night's."""
-
-
-@step("index", per="shard")
-def find_ends(task: Task, rows: NewRows, keys: Keys, history: History, labels: Labels) -> KnownEnds:
-    """Read last night's vectors of the new rows' ends, if it trained them."""
-    hashes = keys.hashes(list(labels.types))
-    ranks = np.flatnonzero(can_drift(history, np.isin(hashes, np.append(rows.sources, rows.targets))))
-    return KnownEnds(hashes[ranks], last_codes(task, history.tables[ranks], history.rows[ranks]))
 
 
 def foreseen(rows: NewRows, ends: KnownEnds, labels: Labels) -> dict[str, Foreseen]:

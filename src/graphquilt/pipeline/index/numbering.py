@@ -26,12 +26,12 @@ from graphquilt.pipeline.index.directory import KeptSummaries, Mentions, patch_d
 from graphquilt.pipeline.index.labels import LabelCodes, Labels
 from graphquilt.pipeline.index.parse import SplitKeys
 from graphquilt.pipeline.index.roll import Rolls
-from graphquilt.pipeline.index.route import announce
+from graphquilt.pipeline.index.route import Announced, announce
 from graphquilt.pipeline.index.stamps import Erased
 from graphquilt.pipeline.index.summaries import HAS_NEW_TEST_EDGE, IS_SAMPLED
 from graphquilt.pipeline.index.volunteers import Catalogues, Volunteers
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.returning import can_drift
+from graphquilt.pipeline.returning import Whereabouts, can_drift
 from graphquilt.pipeline.survivors import Survey
 from graphquilt.settings import Frozen
 
@@ -68,7 +68,7 @@ class Numbered(Outputs):
     renumbered: Shuffle[Marked]
     """The same for the roll of each part of the cache. A node that has gone has no live arc, and is zero."""
     mentions: Cached[Mentions]
-    announced: Shuffle[Marked]
+    announced: Shuffle[Announced]
     counts: NodeCounts
     size: ShardSize
 
@@ -148,7 +148,7 @@ def number(
         replies=Shuffle(marked.take(take(ranks, found.of_sent)), sent.bounds),
         renumbered=rolls.answer(tonight) if rolls else Shuffle(Marked.empty(), np.zeros(2, np.int64)),
         mentions=replace(found.mentions, nodes=take(ranks, found.mentions.nodes)),
-        announced=announce(task, marked),
+        announced=announce(task, marked, Whereabouts.of_shard(history, keys.types, has_edges)),
         counts=_count(task, keys.types, by_relation, labels, changes, survey, is_new, erased),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
     )

@@ -6,7 +6,7 @@ import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64
-from graphquilt.kernels.grouping import scatter, spread, take
+from graphquilt.kernels.grouping import group, scatter, spread, take
 from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline.common import locate
@@ -16,6 +16,7 @@ from graphquilt.pipeline.index.labels import Labels, SplitLabels, codes_in
 from graphquilt.pipeline.index.parse import SplitEdges
 from graphquilt.pipeline.index.reserve import lasting_tickets
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.returning import Whereabouts
 
 
 class RoutedArcs(ArcValues):
@@ -108,19 +109,17 @@ def _count_repeats_among_giants(nodes: Marked, ends: I32, values: ArcValues) -> 
     return ends.compress(repeats > 0, axis=1), replace(values, repeats=repeats).where(repeats > 0)
 
 
-def holders_of_shard(task: Task, own: Marked) -> I32:
-    """For the nodes of the task's shard, which have local handles."""
-    nodes = handles.in_shard(own.handles, task.index, layout(task.spec).shards)
-    return Marked(nodes, own.marks).holders(task.spec)
+class Announced(Marked, Whereabouts):
+    """With local handles."""
 
 
-def announce(task: Task, own: Marked) -> Shuffle[Marked]:
+def announce(task: Task, own: Marked, whereabouts: Whereabouts) -> Shuffle[Announced]:
     """Tell each holder which of the shard's nodes are its residents, and tell them all of the giants."""
     count = count_holders(task.spec)
-    giants = np.flatnonzero(own.has(Mark.GIANT))
-    copies = np.ones_like(own.marks)
-    copies[giants] = count
-    holders = holders_of_shard(task, own).repeat(copies)
-    sent = Marked(own.handles.repeat(copies), own.marks.repeat(copies))
-    holders[sent.has(Mark.GIANT)] = np.tile(np.arange(count), len(giants))
-    return Shuffle.by(sent, holders, count)
+    is_giant = own.has(Mark.GIANT)
+    ranks = np.arange(len(is_giant), dtype=np.int32).repeat(np.where(is_giant, count, 1))
+    nodes = handles.in_shard(own.handles, task.index, layout(task.spec).shards)
+    holders = take(Marked(nodes, own.marks).holders(task.spec), ranks)
+    holders[take(is_giant, ranks)] = np.tile(np.arange(count), np.count_nonzero(is_giant))
+    order, bounds = group(holders, count)
+    return Shuffle(Announced(**vars(own), **vars(whereabouts)).take(take(ranks, order)), bounds)

@@ -1,28 +1,40 @@
 """Joining the nodes that a partition has won into one graph."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from graphquilt.dataflow import Task
-from graphquilt.kernels.columns import I64
+from graphquilt.kernels.columns import I64, Mask
 from graphquilt.kernels.grouping import bounds_of, group, joined, take
 from graphquilt.method.arcs import Arcs, count_arcs_in
-from graphquilt.pipeline.common import Adjacency, Owners
+from graphquilt.pipeline.common import Adjacency
 from graphquilt.pipeline.cut.assignment import Members
-from graphquilt.pipeline.held import HeldNodes
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.pipeline.wanted import number_rows
 
 
-def joined_members(
-    task: Task, sent: Members, held: HeldNodes | None, adjacency: Adjacency | None, owners: Owners | None
-) -> tuple[I64, Arcs]:
-    """The handle of every row, and the members' arcs. If the partition is a holder, most were not sent.
+class Held(NamedTuple):
+    """What a partition has as a holder. It is empty if the shards are the holders."""
+
+    handles: I64
+    whereabouts: Whereabouts
+    arcs: Arcs
+    stays: Mask
+
+    @classmethod
+    def nothing(cls) -> "Held":
+        return cls(np.empty(0, np.int64), Whereabouts.empty(), Adjacency.empty().arcs, np.empty(0, np.bool_))
+
+
+def joined_members(task: Task, sent: Members, held: Held) -> tuple[I64, Arcs, Whereabouts]:
+    """The handle of every row, and the members' arcs and whereabouts.
 
     The members come first and then their other neighbours, both in order of shard and rank.
     """
     shards = layout(task.spec).shards
-    rows, arcs = held.handles if held else sent.handles[:0], (adjacency or Adjacency.empty()).arcs
-    stays = owners.partitions == task.index if owners else np.empty(0, np.bool_)
+    rows, whereabouts, arcs, stays = held
     leaving = arcs.of_nodes(np.flatnonzero(~stays).astype(np.int32))
     is_head = count_arcs_in(arcs.heads, len(rows)) > count_arcs_in(leaving.heads, len(rows))
 
@@ -37,6 +49,7 @@ def joined_members(
         joined(sent.weights, arcs.weights),
     )
     order, bounds = group(members, len(own))
-    chosen = np.flatnonzero(np.append(np.ones(len(sent.lengths), np.bool_), stays)).astype(np.int32)
-    arcs = both.of_nodes(chosen[order])
-    return nodes, arcs._replace(bounds=arcs.bounds[bounds])  # This joins the slices of a giant.
+    chosen = np.flatnonzero(np.append(np.ones(len(sent.lengths), np.bool_), stays)).astype(np.int32)[order]
+    arcs = both.of_nodes(chosen)
+    whereabouts = Whereabouts.concatenated([sent, whereabouts]).take(chosen[bounds[:-1]])
+    return nodes, arcs._replace(bounds=arcs.bounds[bounds]), whereabouts  # This joins the slices of a giant.

@@ -2,32 +2,12 @@
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns
-from graphquilt.kernels.grouping import bounds_of, group, inverse
-from graphquilt.pipeline.common import Addresses, Owners, Rows
+from graphquilt.kernels.grouping import group
+from graphquilt.pipeline.common import Addresses, Rows
 from graphquilt.pipeline.cut.assignment import News
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.pack.subgraphs import Enquiries
-from graphquilt.pipeline.wanted import Wanted, answer
-
-
-class Addressed(Outputs):
-    own: Lookup[Addresses]
-    answers: Shuffle[Addresses]
-    news: Shuffle[News]
-
-
-@step("pack", per="shard")
-def address(task: Task, owners: Owners, sent: Shuffle[Enquiries], news: News) -> Addressed:
-    """Work out where each of the shard's nodes has ended up, and tell the partitions that have asked."""
-    partitions = owners.partitions
-    first_rows = sent.rows.first_rows
-    order, bounds = group(partitions, len(first_rows))
-    rows = inverse(order) - bounds[partitions] + first_rows[partitions]
-    addresses = Addresses(partitions, rows.astype(np.int32))
-    wanted = Shuffle(Wanted(sent.rows.gaps), bounds_of(sent.rows.lengths))
-    return Addressed(Lookup.write(task, addresses), answer(wanted, addresses), answer(wanted, news))
 
 
 class Neighbours(Columns):

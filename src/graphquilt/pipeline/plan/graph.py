@@ -9,7 +9,7 @@ from graphquilt.dataflow.planning import Per
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import tuning
 from graphquilt.pipeline.common import FrameVectors, Nodes, Owners
-from graphquilt.pipeline.cut.assignment import Assigned, Noted, assign, note_owners
+from graphquilt.pipeline.cut.assignment import Assigned, assign
 from graphquilt.pipeline.cut.votes import Voted, first_vote, last_vote, price, revise, vote, weigh
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.frame.recall import Recalled, recall
@@ -20,7 +20,6 @@ from graphquilt.pipeline.index.approval import approve
 from graphquilt.pipeline.index.census import census
 from graphquilt.pipeline.index.collect import Collected, collect, forward
 from graphquilt.pipeline.index.dated import Compared, compare_days, merge_days
-from graphquilt.pipeline.index.foresight import find_ends
 from graphquilt.pipeline.index.kept import survey_kept, take_stock
 from graphquilt.pipeline.index.labels import Labels, Listed, list_labels
 from graphquilt.pipeline.index.numbering import NodeCounts, Numbered, number
@@ -28,7 +27,7 @@ from graphquilt.pipeline.index.parse import parse
 from graphquilt.pipeline.index.roll import identify
 from graphquilt.pipeline.index.route import route
 from graphquilt.pipeline.index.stamps import Checked, check_stamps
-from graphquilt.pipeline.pack.neighbours import Addressed, Found, address, find_neighbours
+from graphquilt.pipeline.pack.neighbours import Found, find_neighbours
 from graphquilt.pipeline.pack.subgraphs import Packed, pack
 from graphquilt.pipeline.publish.members import Introduced, LastNight, introduce, read_last_night
 
@@ -44,9 +43,7 @@ class Partitioned(NamedTuple):
     held: Collected
     recalled: Recalled
     owners: Owners
-    noted: Noted
     packed: Packed
-    addresses: Addressed
     neighbours: Found
     introduced: Introduced
     last_night: LastNight | None
@@ -54,16 +51,15 @@ class Partitioned(NamedTuple):
 
 def partition(spec: RunSpec) -> Partitioned:
     # Index: give every node a number, and bring its edges to its holder.
-    listed, numbered, checked, compared, held, take_census = _index(spec)
-    recalled = recall(
-        own=numbered.marked, signed=numbered.signed, history=numbered.history, size=numbered.size
-    )
+    listed, numbered, checked, compared, held, recalled, take_census = _index(spec)
 
     # Cut and pack: give every node to one partition, with its arcs and all that is to be published of it.
     if spec.keeps_cut:
         revised = revise(nodes=held.nodes, raw=held.arcs, labels=listed.labels, night=listed.night)
         prices = price(sample=joined(revised.sample))
-        assigned = assign.for_each("partition")(held.nodes, revised.adjacency, revised.bids, prices)
+        assigned = assign.for_each("partition")(
+            held.nodes, held.whereabouts, revised.adjacency, revised.bids, prices
+        )
         counts = take_census()  # All that follows waits for it.
         # Its inputs are no stashes in turn, so that a full disk can do without the kept arcs.
         packed = pack.stashing()(
@@ -73,24 +69,16 @@ def partition(spec: RunSpec) -> Partitioned:
             links=None,
             sizes=every(numbered.size),
             held=held.nodes,
+            whereabouts=held.whereabouts,
             adjacency=revised.adjacency,
             owners=assigned.owners,
         )
     else:
         counts = take_census()
         assigned, packed = _cut_anew(spec, numbered, held, recalled, listed.labels)
-    noted = note_owners(own=numbered.marked, told=assigned.told, history=numbered.history)
-    addresses = address(owners=noted.owners, sent=packed.enquiries, news=noted.news)
-    neighbours = find_neighbours(enquired=packed.enquired, answers=addresses.answers, news=addresses.news)
-    introduced = introduce(
-        owners=noted.owners,
-        keys=numbered.keys,
-        degrees=numbered.degrees,
-        history=numbered.history,
-    )
-    last_night = None
-    if spec.previous:
-        last_night = read_last_night(members=introduced.members, history=introduced.history)
+    introduced = introduce(packed.enquiries, numbered.keys, numbered.degrees, numbered.history)
+    neighbours = find_neighbours(enquired=packed.enquired, answers=introduced.answers, news=introduced.news)
+    last_night = read_last_night(packed.whereabouts) if spec.previous else None
     return Partitioned(
         listed,
         numbered,
@@ -100,9 +88,7 @@ def partition(spec: RunSpec) -> Partitioned:
         held,
         recalled,
         assigned.owners,
-        noted,
         packed,
-        addresses,
         neighbours,
         introduced,
         last_night,
@@ -111,7 +97,7 @@ def partition(spec: RunSpec) -> Partitioned:
 
 def _index(
     spec: RunSpec,
-) -> tuple[Listed, Numbered, Checked, Compared | None, Collected, Callable[[], Census]]:
+) -> tuple[Listed, Numbered, Checked, Compared | None, Collected, Recalled, Callable[[], Census]]:
     """The new splits are read, and the cache has the edges of the others. Without it, every split is new."""
     parsed = parse()
     identified = identify() if spec.cache else None
@@ -130,14 +116,11 @@ def _index(
     renumbered = numbered.renumbered if kept else None
     routed = route(edges=parsed.edges, replies=numbered.replies, own=parsed.labels, labels=labels)
     forwarded = forward(renumbered=renumbered, labels=labels) if renumbered else None
-    compared = ends = None
+    compared = None
     if spec.snapshot.has_times:
         merged = merge_days(labels=labels, new=parsed.counts)
         compared = compare_days(labels=labels, merged=joined(merged.by_table))
-    if compared and spec.follows:
-        ends = joined(
-            find_ends(rows=compared.new_rows, keys=numbered.keys, history=numbered.history, labels=labels)
-        )
+    new_rows = compared.new_rows if compared and spec.follows else None
     approved = approve(labels=labels, counts=total(numbered.counts))
     held = collect.for_each(holder(spec))(
         announced=numbered.announced,
@@ -145,6 +128,9 @@ def _index(
         forwarded=forwarded,
         renumbered=renumbered if keeps_holders(spec) else None,
         labels=labels,
+    )
+    recalled = recall(
+        numbered.marked, numbered.keys, numbered.signed, numbered.history, numbered.size, new_rows, labels
     )
     take_census = partial(
         census,
@@ -154,12 +140,12 @@ def _index(
         tonight=joined(numbered.imprints),
         last_night=joined(numbered.last_imprints),
         dated=compared.findings if compared else None,
-        new_rows=compared.new_rows if compared and ends else None,
-        their_ends=ends,
+        new_rows=new_rows,
+        their_ends=joined(recalled.ends) if new_rows else None,
         new_edges=every(routed.fingerprints),
         kept_edges=every(kept.fingerprints) if kept else (),
     )
-    return listed, numbered, checked, compared, held, take_census
+    return listed, numbered, checked, compared, held, recalled, take_census
 
 
 def holder(spec: RunSpec) -> Per:
@@ -204,7 +190,7 @@ def _cut_anew(
         adjacency=adjacency, terms=terms, roles=first.roles, last=voted.own, others=voted.answers
     )
     prices = price(sample=joined(last.sample))
-    assigned = assign(nodes=held.nodes, adjacency=adjacency, bids=last.bids, prices=prices)
+    assigned = assign(held.nodes, held.whereabouts, adjacency, last.bids, prices)
     packed = pack(
         sent=assigned.members, frame=frame.vectors, offered=recalled.offered, links=linked.links, sizes=sizes
     )

@@ -55,13 +55,13 @@ class Examined(NamedTuple):
 def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedded) -> Examined:
     """Fit the bias on some of the held-out edges, and measure the recall of the others."""
     labels, night = graph.listed.labels, graph.listed.night
-    addresses = graph.addresses
+    addresses = graph.introduced.addresses
     finished, proposals = embedded.finished, embedded.proposals
 
     aside, chosen, described = exams
 
     # Place the nodes that have only reserved edges.
-    folded = fold(ties=aside.ties, addresses=addresses.own, finished=finished)
+    folded = fold(ties=aside.ties, addresses=addresses, finished=finished)
 
     posed = pose_questions(
         edges=chosen.edges,
@@ -69,7 +69,7 @@ def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedd
         totals=joined(described.totals),
         earlier=joined(aside.latest_before),
         last_night=joined(graph.recalled.for_forecast),
-        addresses=addresses.own,
+        addresses=addresses,
         finished=finished,
         labels=labels,
         proposals=proposals,
@@ -96,13 +96,8 @@ def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedd
 def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Examined) -> Concluded:
     """Each partition writes its vectors, each shard says where they are, and a manifest names it all."""
     listed, numbered, checked, compared, counts = graph[:5]
-    noted, packed, addresses, introduced, last_night = (
-        graph.noted,
-        graph.packed,
-        graph.addresses,
-        graph.introduced,
-        graph.last_night,
-    )
+    packed, introduced, last_night = graph.packed, graph.introduced, graph.last_night
+    addresses = introduced.addresses
     labels, night, members = listed.labels, listed.night, introduced.members
     finished, proposals = embedded.finished, embedded.proposals
     aside, folded, ranking, holdout = examined
@@ -110,15 +105,13 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
 
     turn = None
     if spec.is_turned:
-        turn = turn_back(
-            returning=joined(graph.recalled.for_turning), addresses=addresses.own, finished=finished
-        )
+        turn = turn_back(returning=joined(graph.recalled.for_turning), addresses=addresses, finished=finished)
     judges = choose_judges(
         volunteers=joined(numbered.volunteers),
         catalogues=joined(numbered.catalogues),
         past=joined(aside.past_of_volunteers),
         latest=joined(aside.latest_of_volunteers),
-        addresses=addresses.own,
+        addresses=addresses,
         finished=finished,
         targets=folded.targets,
         labels=labels,
@@ -133,7 +126,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         dated=aside.dated if has_times else None,
         latest=aside.latest if has_times else None,
         targets=folded.targets,
-        addresses=addresses.own,
+        addresses=addresses,
         drift=last_night.drift if last_night else None,
         judges=judges,
         ranking=ranking,
@@ -141,7 +134,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
     )
     directory = write_directory(
         listings=published.listings,
-        owners=noted.owners,
+        owners=introduced.owners,
         keys=numbered.keys,
         degrees=numbered.degrees,
         signed=numbered.signed,
@@ -151,7 +144,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
     vectors = every(published.vectors)
     inspected = inspect(
         everyones=every(packed.probes),
-        addresses=addresses.own,
+        addresses=addresses,
         places=published.places,
         vectors=vectors,
     )

@@ -88,7 +88,7 @@ def _stitch_changes(
             asked=asked,
             proposals=proposals,
             night=night,
-            flags=graph.noted.rewired,
+            flags=graph.introduced.rewired,
             outside=graph.neighbours.news,
         )
         progress, moved, proposals = stitched.progress, stitched.moved, total(stitched.proposals)
@@ -103,7 +103,7 @@ def _stitch_changes(
         neighbours=neighbours,
         proposals=proposals,
         night=night,
-        flags=graph.noted.rewired,
+        flags=graph.introduced.rewired,
         outside=graph.neighbours.news,
     )
     return finished, proposals

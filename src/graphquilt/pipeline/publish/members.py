@@ -5,17 +5,21 @@ A partition's *members* are in order of shard and rank, like the rows of its fin
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Mask
-from graphquilt.kernels.grouping import group, renumber
+from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
+from graphquilt.errors import BrokenPromiseError
+from graphquilt.kernels.columns import I32, I64, Mask, schema
+from graphquilt.kernels.grouping import bounds_of, ranges, renumber, scatter
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.common import Owners
+from graphquilt.pipeline.common import Addresses, Owners
+from graphquilt.pipeline.cut.assignment import News, Rewired
 from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.pack.subgraphs import Enquiries
 from graphquilt.pipeline.publish.drift import DriftSample
-from graphquilt.pipeline.returning import can_drift
+from graphquilt.pipeline.returning import Whereabouts, can_drift
 from graphquilt.pipeline.train.memory import Memory
+from graphquilt.pipeline.wanted import Wanted, answer, ranks_of
 
 
 class Members(Degrees):
@@ -35,27 +39,48 @@ class Members(Degrees):
 
 
 class Introduced(Outputs):
+    owners: Owners
+    addresses: Lookup[Addresses]
+    """These two are of the shard's nodes, by rank."""
     members: Shuffle[Members]
     keys: Shuffle[Keys]
     """They are `without_hashes`."""
-    history: Shuffle[History]
+    rewired: Shuffle[Rewired]
+    answers: Shuffle[Addresses]
+    news: Shuffle[News]
+    """These two are of the neighbours that each partition has asked about."""
 
 
 @step("pack", per="shard")
-def introduce(task: Task, owners: Owners, keys: Keys, degrees: Degrees, history: History) -> Introduced:
-    """Send what the shard knows of each node to its owner."""
-    shape = layout(task.spec)
-    order, bounds = group(owners.partitions, shape.partitions)
-    members = Members(
-        **vars(degrees.take(order)),
-        numbers=order.astype(np.int64) * shape.shards + task.index,
-        types=keys.types[order],
-        returning=can_drift(history, has_edges=degrees.relation_counts > 0)[order],
+def introduce(
+    task: Task, sent: Shuffle[Enquiries], keys: Keys, degrees: Degrees, history: History
+) -> Introduced:
+    """Learn where each of the shard's nodes has ended up, and tell the partitions that have it."""
+    heard = sent.rows
+    bounds = bounds_of(heard.member_counts)
+    ranks = ranks_of(heard.member_gaps, bounds)
+    if not np.array_equal(np.bincount(ranks), np.ones(len(keys))):
+        raise BrokenPromiseError(f"shard {task.index} was not told of one partition for each of its nodes")
+    owners = np.arange(len(heard.member_counts), dtype=np.int32).repeat(heard.member_counts)
+    addresses = Addresses(
+        scatter(owners, ranks), scatter(ranges(heard.first_rows, heard.member_counts), ranks)
     )
+    numbers = ranks * np.int64(layout(task.spec).shards) + task.index
+    returning = can_drift(history, has_edges=degrees.relation_counts > 0)[ranks]
+    members = Members(
+        **vars(degrees.take(ranks)), numbers=numbers, types=keys.types[ranks], returning=returning
+    )
+    flags = Rewired(*(getattr(history, column.name) for column in schema(Rewired)))
+    news = News(history.changed, history.forgetting, scatter(heard.arc_counts, ranks))
+    wanted = Shuffle(Wanted(heard.gaps), bounds_of(heard.lengths))
     return Introduced(
+        owners=Owners(addresses.partitions),
+        addresses=Lookup.write(task, addresses),
         members=Shuffle(members, bounds),
-        keys=Shuffle(keys.take(order).without_hashes(), bounds),
-        history=Shuffle(history.take(order), bounds),
+        keys=Shuffle(keys.take(ranks).without_hashes(), bounds),
+        rewired=Shuffle(flags.take(ranks), bounds),
+        answers=answer(wanted, addresses),
+        news=answer(wanted, news),
     )
 
 
@@ -66,10 +91,9 @@ class LastNight(Outputs):
 
 
 @step("pack", per="partition")
-def read_last_night(task: Task, members: Shuffle[Members], history: Shuffle[History]) -> LastNight:
+def read_last_night(task: Task, before: Whereabouts) -> LastNight:
     """Read the members' published vectors. Those that have not moved are in the partition's own part."""
-    before = history.rows
     codes = last_codes(task, before.tables, before.rows)
-    drift = DriftSample.of(task, codes, members.rows.types, members.rows.returning, before.settled)
+    drift = DriftSample.of(task, codes, before.types, before.returning, before.settled)
     codes[before.changed] = 0
     return LastNight(Memory.recall(task, before, codes), drift)

@@ -15,7 +15,8 @@ from graphquilt.kernels.linalg import aligned
 from graphquilt.kernels.quantization import Codes4
 from graphquilt.method import strain, tuning
 from graphquilt.method.model import Model
-from graphquilt.pipeline.history import NEW, History
+from graphquilt.pipeline.history import NEW
+from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.published.format import read_parts
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import BlobRef
@@ -41,7 +42,7 @@ class Memory(Columns):
         return cls(model.table[: len(shown)].view(np.uint8), shown, poses.view(np.uint8), model.log_z)
 
     @classmethod
-    def recall(cls, task: Task, history: History, published: U8) -> Self:
+    def recall(cls, task: Task, history: Whereabouts, published: U8) -> Self:
         """For the nodes that have these `published` codes, which are zero for one that starts anew.
 
         Without a memory that suits its code, a node starts from that. It has no pose, and so is woken.
