@@ -176,7 +176,7 @@ def _hashes(type: str, ids: pa.ChunkedArray) -> I64:
 @kernel("i8[::1](i8, i8[::1], i8[::1], i8)")
 def _checksums_of_arcs(seed: int, tails: I64, heads: I64, is_backward: int) -> I64:
     """The weights are left out, since they do not change the bits that are compared."""
-    checksums = np.empty(len(tails), np.int64)
-    for at in range(len(tails)):
-        checksums[at] = signatures.checksum_of_arc(seed, tails[at], heads[at], is_backward, 0)
+    seeds, signed, checksums = np.full_like(tails, seed), np.empty_like(tails), np.empty_like(tails)
+    kinds = np.full(len(tails), is_backward, np.int32)
+    signatures.of_arcs(seeds, tails, heads, kinds, np.zeros_like(kinds), signed, checksums)
     return checksums

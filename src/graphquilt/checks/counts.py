@@ -13,7 +13,8 @@ from typing import Final, NamedTuple, Self
 import numpy as np
 
 from graphquilt.kernels.columns import I32, I64, Columns
-from graphquilt.kernels.grouping import distinct
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import distinct, few_distinct, take
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method.recency import DAY, UNDATED
 
@@ -114,33 +115,58 @@ class _Chosen(NamedTuple):
 
     firsts: I64
     places: I64 | slice
-    codes: I32 | I64
+    codes: I32
     """Where each first occurs, all the places that have any, and which of them each of those has."""
 
     def sums(self, values: I64) -> I64:
-        sums = np.zeros(len(self.firsts), np.int64)
-        np.add.at(sums, self.codes, values[self.places])
-        return sums
+        return _totals(self.codes, values[self.places], np.zeros(len(self.firsts), np.int64), False)
 
     def latest(self, times: I64) -> I64:
-        latest = times[self.firsts]
-        np.maximum.at(latest, self.codes, times[self.places])
-        return latest
+        return _totals(self.codes, times[self.places], times[self.firsts], True)
+
+
+@kernel("i8[::1](i4[::1], i8[:], i8[::1], b1)")
+def _totals(codes: I32, values: I64, totals: I64, is_greatest: bool) -> I64:
+    for at, code in enumerate(codes.view(np.uint32)):
+        totals[code] = max(totals[code], values[at]) if is_greatest else totals[code] + values[at]
+    return totals
+
+
+@kernel("i8[::1](i4[:], i8[:], i8[::1])")
+def _within_limits(samples: I32, keys: I64, limits: I64) -> I64:
+    places = np.empty(len(keys) + 1, np.int64)
+    found = np.uint64(0)
+    for at in range(len(keys)):
+        places[found] = at
+        found += np.uint64(keys[at] <= limits[np.uint32(samples[at])])
+    return places[:found]
+
+
+@kernel("void(i4[::1], i8[::1], i8[::1], i8)")
+def _halve(samples: I32, keys: I64, limits: I64, most: int) -> None:
+    """Halve each sample's limit until it has at most so many of these distinct keys."""
+    is_over = True
+    while is_over:
+        counts = np.zeros_like(limits)
+        for at, sample in enumerate(samples.view(np.uint32)):
+            counts[sample] += (keys[at] != HEAD) & (keys[at] <= limits[sample])
+        is_over = bool((counts > most).any())
+        limits >>= counts > most
 
 
 def _choose(samples: I32, keys: I64, limits: I64, most: int) -> _Chosen:
     """The samples' `limits` are lowered as far as need be. A part of the keys shows much of that cheaply."""
     if len(keys) > _THINNING * most * len(limits):
         _choose(samples[::_THINNING], keys[::_THINNING], limits, most)
-    places = np.flatnonzero(keys <= limits[samples])
+    places = _within_limits(samples, keys, limits)
     firsts, codes = distinct(combined(samples[places], keys[places]))
-    left = all_firsts = places[firsts]
-    while (is_over := np.bincount(samples[left], keys[left] != HEAD, len(limits)) > most).any():
-        limits[is_over] >>= 1
-        left = left[keys[left] <= limits[samples[left]]]
-    is_left = keys[all_firsts] <= limits[samples[all_firsts]]
+    samples, keys = samples[places[firsts]], keys[places[firsts]]
+    _halve(samples, keys, limits, most)
+    is_left = keys <= take(limits, samples)
     is_chosen = is_left[codes]
-    return _Chosen(left, places[is_chosen], is_left.cumsum()[codes[is_chosen]] - 1)
+    return _Chosen(
+        places[firsts[is_left]], places[is_chosen], take(is_left.cumsum(dtype=np.int32), codes[is_chosen]) - 1
+    )
 
 
 class Edges(Columns):
@@ -162,7 +188,7 @@ class Edges(Columns):
 
 
 def hashes_of(names: Sequence[str], codes: I32) -> I64:
-    return np.array(list(map(hash_of, names)), np.int64)[codes]
+    return take(np.array(list(map(hash_of, names)), np.int64), codes)
 
 
 def blocks_of(rows: int) -> Iterator[slice]:
@@ -177,7 +203,7 @@ def count(blocks: Iterable[Edges], table: int, splits: int = 1, of_its_table: in
     days = np.empty(0, np.int64)
     for edges in blocks:
         of_edges = combined(edges.relations + edges.days)
-        firsts, places = distinct(of_edges)
+        firsts, places = few_distinct(of_edges)
         days = np.union1d(days, of_edges[firsts])
         most = _share_out(keys, len(days), fewest)
         found = Counts.concatenated([found, *_samples(edges, firsts, places, most)]).merged(most)
@@ -195,7 +221,7 @@ def _samples(edges: Edges, firsts: I32, places: I32, most: int) -> Iterator[Coun
         (EVENTS[1], edges.targets, edges.sources, edges.target_types),
     ):
         yield from days.sample(kind, hashes(kind, moments ^ ends), others * edges.rows)
-        by_type = _Groups(edges, *distinct(types + places), most)
+        by_type = _Groups(edges, *few_distinct(types + places), most)
         yield from by_type.sample(types[by_type.firsts], combined(ends))
 
 

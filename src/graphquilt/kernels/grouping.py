@@ -191,6 +191,14 @@ def distinct(words: I64) -> tuple[I32, I32]:
     return distinct_keys(words, np.empty(0, np.int32), np.array([0, len(words)]))
 
 
+def few_distinct(words: I64) -> tuple[I32, I32]:
+    """The same, for many rows that have few values. Each block's hash table then stays in the cache."""
+    blocks = np.append(np.arange(0, max(len(words), 1), _CACHED_SLOTS // 8), len(words))
+    firsts, codes = distinct_keys(words, np.empty(0, np.int32), blocks)
+    of_all, codes_of_blocks = distinct(take(words, firsts))
+    return take(firsts, of_all), take(codes_of_blocks, codes)
+
+
 def renumber(first: I64, others: I64) -> tuple[I64, I32]:
     """List the values of `first`, which are distinct, and then those that only `others` has.
 

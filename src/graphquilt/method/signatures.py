@@ -13,7 +13,7 @@ from typing import Annotated, TypeAlias
 
 import numpy as np
 
-from graphquilt.kernels.columns import I64, U8, Mask, Width
+from graphquilt.kernels.columns import I32, I64, U8, Mask, Width
 from graphquilt.kernels.compiling import inline
 from graphquilt.kernels.randomness import mix
 from graphquilt.kernels.simd import least_bytes
@@ -50,20 +50,6 @@ def _signature(bits: int) -> int:
 
 
 @inline
-def _hash_of_edge(seed: int, tail: int, head: int, is_backward: int) -> int:
-    return mix(mix(seed, head if is_backward else tail), tail if is_backward else head)
-
-
-@inline
-def signature_of_arc(seed: int, tail: int, head: int, is_backward: int, logarithm: int) -> int:
-    """The seed is the relation's, and the ends are hashes of keys.
-
-    An edge whose weight has doubled or halved counts as another edge.
-    """
-    return _signature(_hash_of_edge(seed + logarithm // OCTAVE, tail, head, is_backward) ^ -is_backward)
-
-
-@inline
 def merged(one: int, other: int) -> int:
     """The signature of two sets of edges together."""
     return int(least_bytes(one, other))
@@ -75,11 +61,28 @@ def _spliced(upper: int, lower: int) -> int:
 
 
 @inline
-def checksum_of_arc(seed: int, tail: int, head: int, is_backward: int, logarithm: int) -> int:
-    plain = _hash_of_edge(seed, tail, head, is_backward)
-    weighed = mix(plain, logarithm * ((1 << 23) // OCTAVE))
-    forward, backward = _spliced(weighed, plain), _spliced(mix(weighed, 1), mix(plain, -1))
-    return backward if is_backward else forward
+def of_arcs(
+    seeds: I64, tails: I64, heads: I64, kinds: I32, logarithms: I32, signed: I64, summed: I64
+) -> None:
+    """Fill in each arc's signature and checksum. The seeds are the relations', and the ends hashes of keys.
+
+    For a signature, an edge whose weight has doubled or halved is another edge. Each loop is only one hash
+    deep, since a processor cannot overlap longer chains of products. The seeds are used up.
+    """
+    count = len(kinds)
+    for at in range(count):
+        source = heads[at] if kinds[at] & 1 else tails[at]
+        signed[at], summed[at] = mix(seeds[at] + logarithms[at] // OCTAVE, source), mix(seeds[at], source)
+    for at in range(count):
+        target = tails[at] if kinds[at] & 1 else heads[at]
+        signed[at], summed[at] = mix(signed[at], target) ^ -(kinds[at] & 1), mix(summed[at], target)
+    for at in range(count):
+        signed[at] = _signature(signed[at])
+    for at in range(count):
+        seeds[at] = mix(summed[at], logarithms[at] * ((1 << 23) // OCTAVE))
+    for at in range(count):
+        backward = _spliced(mix(seeds[at], 1), mix(summed[at], -1))
+        summed[at] = backward if kinds[at] & 1 else _spliced(seeds[at], summed[at])
 
 
 @inline

@@ -108,10 +108,10 @@ def _to_count(facts: SplitFacts, edges: SplitEdges) -> Iterator[Edges]:
         sources, targets, times = edges.sources[block], edges.targets[block], edges.times[block]
         yield Edges(
             relations=hashes_of(list(facts.relations), edges.relations[block]),
-            sources=edges.keys[sources],
-            targets=edges.keys[targets],
-            source_types=hashes_of(types, edges.types[sources]),
-            target_types=hashes_of(types, edges.types[targets]),
+            sources=take(edges.keys, sources),
+            targets=take(edges.keys, targets),
+            source_types=hashes_of(types, take(edges.types, sources)),
+            target_types=hashes_of(types, take(edges.types, targets)),
             times=np.full_like(times, UNDATED) if facts.tally.declared.is_state else times,
             rows=np.ones_like(times),
         )

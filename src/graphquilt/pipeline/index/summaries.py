@@ -112,14 +112,7 @@ def _hash_block(given: I64, kinds: I32, logarithms: I32, hashed: I64) -> None:
     """`given` has the hashes of the tails and of the heads, and the two seeds of each arc's kind."""
     tails, heads, of_edges, of_neighbours = given[0], given[1], given[2], given[3]
     signed, summed, neighbours, tickets = hashed[0], hashed[1], hashed[2], hashed[3]
-    for at in range(len(kinds)):
-        signed[at] = signatures.signature_of_arc(
-            of_edges[at], tails[at], heads[at], kinds[at] & 1, logarithms[at]
-        )
-    for at in range(len(kinds)):
-        summed[at] = signatures.checksum_of_arc(
-            of_edges[at], tails[at], heads[at], kinds[at] & 1, logarithms[at]
-        )
+    signatures.of_arcs(of_edges, tails, heads, kinds, logarithms, signed, summed)
     for at in range(len(kinds)):
         neighbours[at] = imprints.hash_of_neighbour(of_neighbours[at], heads[at])
     for at in range(len(kinds)):
