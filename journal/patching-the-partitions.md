@@ -33,3 +33,50 @@ places, and sorts only the arcs to the other rows, together with those that came
 | More partitions | `approve` starts the run again with a new cut, before any arc is collected. `forward` sends all the kept arcs |
 | More shards, a home of 0.5, a backfill | There is no cache, and nothing else was ever needed |
 | Over 2^32 nodes | Ranks are dense each night, so there is nothing to run out of or to reuse |
+
+## The steps
+
+`identify` and `survey_kept` need nothing of tonight's rows, so they now run beside `parse`, while most of a fleet is idle. The roll is left by the night before, and
+`number` answers it. The replans left the census for `approve`, so that `collect` waits for neither the dated checks nor their vectors.
+
+On real machines a step that reads from every store took 4 to 10 s however little it computed. So those were counted, and joined:
+
+| Before | Now |
+|---|---|
+| `call_roll`, `identify`, `renumber_kept` | `identify` |
+| Four gathers of last night's vectors by each shard: two in `number`, `keep_frame`, `find_ends` | One, in `recall` |
+| `note_owners`, `introduce`, `address` | `introduce`. `pack` names its members as it asks about its neighbours |
+| `read_last_night` waited for the shards | A node's `Whereabouts` travel with its arcs, so training follows `pack` with no barrier |
+
+## Each change by itself
+
+These are CPU ns and bytes for each row of the window, from profiles of single tasks on lakes of 5 to 16 M rows. The machine was loaded, and equal runs differed by a fifth.
+
+| Change | Before | After |
+|---|---|---|
+| A merge that only gives an order, and a `take` for each column | `collect` 265 | 290. **The sort had been only a seventh of it.** The rest was passes over 36 bytes an arc |
+| One kernel that moves all the columns as it merges, with the next change | 290 | 181 |
+| Unpacking eight values at a time with AVX-512, in ns a value | 0.8 to 2.0 | 0.2 to 0.7. Portable IR for it was no faster, and half as fast on AVX2, which keeps the loop |
+| Joining narrow values before they are packed, and finding repeats by a mask | 1.2 to 2.8 | 0.7 to 1.5 |
+| `pack` numbers the rows that stay, and not each arc | 25 in `number_rows` | 7 to 11 |
+| `pack` is stashed on a kept cut | 12.4 bytes | 3.1 |
+| A gather reads a few rows of each table without a map, in µs for a table | 100 to 150 | 11 to 60 |
+| Hashing arcs in loops that are one hash deep, in ns an arc | 15 | 10. Skipping or unbranching the scalar loop's work gained nothing |
+| Kernels for a split's counts by day, in ns a row that is read | 279 | 181 |
+
+`revise` is not stashed as well, which would save 6 bytes. The stitch would then pin the kept arcs, and a full disk could no longer be relieved by giving up the cache.
+
+## Keeping the halo
+
+A night ends with each halo a copy of the rows that its nodes last showed. `last_stitch` leaves it as a *spare*: one copy, on the partition's home, which is swept with the
+cache and never repaired. The next night each owner tells the shards which rows will be saved unchanged, and the shards add last night's rank to their answers. `vouch`
+confirms that after training, since a second attempt trains every row. Only the other rows are gathered. That adds no barrier.
+
+On the third night of a lake of 6 M rows in 32 partitions, the gather fell from 25.4 bytes a row to 3.8, and the answers grew by 1.5. It costs about 0.1 µs of computing,
+and real machines paid 31 ns for each byte. In a folder or a bucket nothing would be saved, so it is done only where the workers are the stores.
+
+| Not chosen | Why |
+|---|---|
+| Gather a hash of each row, and look it up among the kept ones | It needs no numbers and no promise of the stitch. But a gather costs more for each row than for each byte, and this would be a whole one |
+| The owners push the rows that a reader lacks | One more barrier |
+| Two copies | The second would cost as much as the gather |

@@ -18,6 +18,7 @@ from typer.testing import CliRunner
 
 import graphquilt
 from graphquilt.cli import app
+from graphquilt.cluster import local
 from graphquilt.dataflow import cache
 from graphquilt.dataflow.transport import read_columns
 from graphquilt.driver import driver
@@ -31,7 +32,7 @@ from graphquilt.published.format import Manifest
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.storage.bucket import Bucket
-from tests.local_cluster import eventually
+from tests.local_cluster import LocalCluster, eventually
 
 DAY = 86_400
 FIRST_DAY = 19_700
@@ -403,6 +404,41 @@ def test_a_cluster_repairs_its_cache_and_does_not_wait_for_a_lost_one(lake, tmp_
     for store in cluster.names("store"):
         cluster.corrupt(store, cached(home, second, "collect.arcs")[0].digest)
     assert next_night().spec.cache is None
+
+
+@pytest.fixture
+def stores_that_work(tmp_path):
+    home = Home(tmp_path / "cluster")
+    nodes = [node for node in local._describe(3, 1) if node["roles"] != ["store"]]
+    home.path.mkdir()
+    local.create_cluster(
+        home, [n | {"roles": ["worker", "store"]} if "worker" in n["roles"] else n for n in nodes]
+    )
+    cluster = LocalCluster(home.path, workers=3, stores=3)
+    try:
+        cluster.up()
+        yield cluster
+    finally:
+        cluster.down()
+
+
+def test_a_kept_halo_has_one_copy_goes_with_its_cache_and_is_not_missed(lake, tmp_path, stores_that_work):
+    cluster, home = stores_that_work, stores_that_work.home.path
+    for number in range(4):
+        lake.add_late_rows()
+        record = night(lake, home)
+        assert record.facts == night(lake, tmp_path / "calm", reread=True).facts
+        assert record.spec.keeps_halo == (number > 0) and not record.restarts
+        if number == 2:
+            with closing(cluster.home.blobs()) as blobs:
+                assert blobs.audit(cached(home, record, "last_stitch.halo"), deep=True) == [1] * 4
+                cluster.kill("worker-0")
+                cluster.wipe("worker-0")
+                cluster.start("worker-0")
+                eventually(lambda: min(blobs.audit(cache.outputs(blobs, record.cache), deep=False)) >= 2)  # noqa: B023
+    with closing(cluster.home.blobs()) as blobs:
+        eventually(lambda: [record.owns(each) for each in blobs.spaces() if "-spare" in each] == [True])
+    assert command("verify", "--home", home).exit_code == 0
 
 
 def test_a_sparse_graph_is_planned_again_only_on_its_first_night(lake, tmp_path):

@@ -6,11 +6,14 @@ names them all. It has a section for each, so a task reads only its own.
 
 import json
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from itertools import accumulate, chain, pairwise
 from typing import Any
 
 from graphquilt.dataflow.tasks import Result, Step, Task
+from graphquilt.errors import BlobLostError
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.formats import SPARE
 
 
 def write_index(
@@ -24,6 +27,7 @@ def write_index(
         f"{step.name}.{output}": [result.blobs[output] for result in of_step]
         for step, of_step in results
         for output in step.caches
+        if output in of_step[0].blobs
     }
     if not named:
         return None
@@ -52,6 +56,15 @@ def left_for(task: Task, output: str) -> Any:
     return find(task.blobs, task.spec.cache.index, output, task.index)
 
 
+def spare_for(task: Task, output: str) -> BlobRef | None:
+    """Like `left_for`, for an output that the last run may not have had. Its one copy may be gone."""
+    assert task.spec.cache is not None
+    with suppress(BlobLostError):
+        if task.index < len(contents(task.blobs, task.spec.cache.index).get(output, ())):
+            return find(task.blobs, task.spec.cache.index, output, task.index)
+    return None
+
+
 def left_by_all(task: Task, output: str) -> list[BlobRef]:
     """The blobs of every task, as for a shuffle."""
     assert task.spec.cache is not None
@@ -60,7 +73,9 @@ def left_by_all(task: Task, output: str) -> list[BlobRef]:
 
 
 def outputs(blobs: Blobs, index: BlobRef) -> list[BlobRef]:
-    return _read(blobs, index, chain.from_iterable(contents(blobs, index).values()))
+    """Those without which the cache is of no use."""
+    refs = _read(blobs, index, chain.from_iterable(contents(blobs, index).values()))
+    return [ref for ref in refs if not ref.space.endswith(SPARE)]
 
 
 def all_blobs(blobs: Blobs, index: BlobRef) -> list[BlobRef]:

@@ -98,6 +98,12 @@ class RunSpec(Frozen):
         return self.continues and not self.recut
 
     @property
+    def keeps_halo(self) -> bool:
+        """Whether a partition's halo is kept from night to night. It must lie where its tasks run."""
+        is_at_hand = self.cache is not None and self.cache.on_workers
+        return self.keeps_cut and is_at_hand and not self.settings.low_memory
+
+    @property
     def is_turned(self) -> bool:
         """Whether the trained vectors are rotated onto the previous run's."""
         return self.previous is not None and self.continuation != "none"

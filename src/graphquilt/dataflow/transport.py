@@ -15,7 +15,7 @@ from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of, scatter, spread
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.blobs.readings import Sections
-from graphquilt.storage.formats import STASHED, seal_sections, step_space
+from graphquilt.storage.formats import SPARE, STASHED, seal_sections, step_space
 
 T = TypeVar("T", bound=Columns)
 
@@ -115,6 +115,12 @@ def stash_columns(task: Task, rows: Columns, remade: dict[BlobRef, memoryview] |
     task.blobs.stash(blob := seal_sections(step_space(task.space) + STASHED, [section], task.index))
     if remade is not None:
         remade[blob.ref] = section.view(np.uint8).data
+    return blob.ref
+
+
+def leave_spare(task: Task, rows: Columns) -> BlobRef:
+    """Stash these for the next run. The step must return the blob as `Cached`."""
+    task.blobs.stash(blob := seal_sections(step_space(task.space) + SPARE, _one_section(rows), task.index))
     return blob.ref
 
 

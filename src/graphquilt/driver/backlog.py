@@ -16,7 +16,7 @@ from typing import Final
 from graphquilt.dataflow.tasks import Result, Step
 from graphquilt.driver.tally import Tally
 from graphquilt.runs.records import Receipt, RunRecord, TaskId
-from graphquilt.storage.formats import CHECKPOINT, SCRATCH, STASHED, BlobRef
+from graphquilt.storage.formats import CHECKPOINT, SCRATCH, SPARE, STASHED, BlobRef
 
 _BLOBS_PER_RESULT: Final = 100
 """Freeing looks at every stored blob. So it waits until there is a new result for each so many."""
@@ -114,7 +114,10 @@ class Backlog:
     def stored(self) -> list[BlobRef]:
         """The blobs that the run has not yet freed, and would miss. This may be called from any thread."""
         return [
-            ref for refs in list(self._claims.values()) for ref in refs if not ref.space.endswith(STASHED)
+            ref
+            for refs in list(self._claims.values())
+            for ref in refs
+            if not ref.space.endswith((STASHED, SPARE))
         ]
 
     def awaiting_twins(self) -> set[BlobRef]:

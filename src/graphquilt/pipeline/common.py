@@ -46,6 +46,11 @@ class Rows(Columns):
     rows: I32
 
 
+class Steady(Columns):
+    are_steady: Mask
+    """Whether each node is to start the stitch with the row that it showed at the end of last night."""
+
+
 class Bids(Columns):
     bids: Annotated[I32, Width(BIDS)]
 

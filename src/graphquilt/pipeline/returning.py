@@ -21,6 +21,7 @@ class Returning(Columns):
 class Whereabouts(Columns):
     """What a partition needs to read its members' last vectors. It travels with their arcs: see `History`."""
 
+    shards: I32
     tables: I32
     rows: I32
     changed: Mask
@@ -30,9 +31,17 @@ class Whereabouts(Columns):
     """Whether it has edges, and had some last night."""
 
     @classmethod
-    def of_shard(cls, history: History, types: I32, has_edges: Mask) -> "Whereabouts":
+    def of_shard(cls, shard: int, history: History, types: I32, has_edges: Mask) -> "Whereabouts":
         returning = can_drift(history, has_edges)
-        return cls(history.tables, history.rows, history.changed, history.settled, types, returning)
+        return cls(
+            np.full_like(types, shard),
+            history.tables,
+            history.rows,
+            history.changed,
+            history.settled,
+            types,
+            returning,
+        )
 
 
 def are_returning(history: History, has_edges: Mask) -> Mask:

@@ -17,7 +17,7 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
-from graphquilt.storage.formats import FOR_NEXT_RUN, copies_wanted, fewest_copies
+from graphquilt.storage.formats import FOR_NEXT_RUN, SPARE, copies_wanted, fewest_copies
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
@@ -154,7 +154,7 @@ def remarks(ledger: Ledger, blobs: Blobs, absent: Collection[str] = ()) -> list[
     found = []
     for run in ledger.runs():
         with suppress(BlobLostError):
-            cached = sharing.cached(blobs, run)
+            cached = [ref for ref in sharing.cached(blobs, run) if not ref.space.endswith(SPARE)]
             if sharing.still_there(blobs, cached, absent) == cached:
                 continue
         if (now := ledger.stored(run.id)) and now.record.cache:

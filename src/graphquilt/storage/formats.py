@@ -33,6 +33,8 @@ CHECKPOINT = f"-checkpoint{SCRATCH}"
 """The end of the name of a space whose scratch must outlast the loss of all the workers."""
 FOR_NEXT_RUN = ".cache"
 """The end of the name of a precious space whose blobs only spare the next run some work."""
+SPARE = f"-spare{FOR_NEXT_RUN}"
+"""Likewise, if each is a stash, which the next run can do without."""
 OVERLAY = "-overlay"
 """The end of the name of the precious space that holds a night's steps."""
 STEP_INPUT = "-stepped"
@@ -54,7 +56,7 @@ def copies_wanted(space: str, usual: int) -> int:
     """What can be made again never has more than two."""
     if space.endswith(CHECKPOINT + CACHED):
         return 1  # The home has the other.
-    if space.endswith(STASHED):
+    if space.endswith((STASHED, SPARE)):
         return 1
     return min(usual, 2) if space.endswith((SCRATCH, FOR_NEXT_RUN)) else usual
 
@@ -66,7 +68,7 @@ def fewest_copies(wanted: int) -> int:
 
 def step_space(space: str) -> str:
     """The name that a step's precious, cached and scratch spaces have in common."""
-    for suffix in (CACHED, STASHED, CHECKPOINT, SCRATCH, FOR_NEXT_RUN):
+    for suffix in (CACHED, STASHED, CHECKPOINT, SCRATCH, SPARE, FOR_NEXT_RUN):
         space = space.removesuffix(suffix)
     return space
 

@@ -58,7 +58,7 @@ def survey_kept(task: Task, identities: Shuffle[Identities], stock: Stock) -> Su
     names = list(stock.rows)
     # The new splits can only lower each relation's share, so this samples enough.
     shares = Shares.of(task.spec, {name: rows for name, rows in stock.rows.items() if rows})
-    is_live = np.bincount(stock.origins, minlength=1).astype(np.int32)
+    is_live = np.bincount(stock.origins, minlength=1).clip(max=1).astype(np.int32)
     summed_up, fingerprints = [], []
     for first, arcs in kept_arcs(task).in_blocks(_ARCS_AT_ONCE):
         arcs.repeats[:] *= take(np.append(is_live, np.int32(0)), arcs.origins.clip(max=len(is_live)))

@@ -17,7 +17,7 @@ from graphquilt.method import handles, landmarks, signatures
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import ages_of
 from graphquilt.method.stamps import Losses
-from graphquilt.pipeline.common import ShardSize, Signed
+from graphquilt.pipeline.common import Rows, ShardSize, Signed
 from graphquilt.pipeline.facts import Hub, Survivors
 from graphquilt.pipeline.held import Mark, Marked, are_giants
 from graphquilt.pipeline.history import Changes, History, compare_with_last_run
@@ -67,6 +67,8 @@ class Numbered(Outputs):
     """For each split, the same of each key that it sent."""
     renumbered: Shuffle[Marked]
     """The same for the roll of each part of the cache. A node that has gone has no live arc, and is zero."""
+    last_ranks: Rows
+    """Those in the cache, or -1."""
     mentions: Cached[Mentions]
     announced: Shuffle[Announced]
     counts: NodeCounts
@@ -135,6 +137,8 @@ def number(
     marked = Marked.of(task.spec, local, history.partitions, flags)
     nobody = Marked(np.zeros(1, np.int64), np.zeros(1, np.int32))
     tonight = Marked.concatenated([marked, nobody]).take(ranks[found.of_kept])
+    last_ranks = np.full(len(keys) + 1, -1, np.int32)
+    last_ranks[ranks[found.of_kept]] = np.arange(len(found.of_kept))
     return Numbered(
         keys=keys,
         degrees=by_relation,
@@ -147,8 +151,9 @@ def number(
         marked=marked,
         replies=Shuffle(marked.take(take(ranks, found.of_sent)), sent.bounds),
         renumbered=rolls.answer(tonight) if rolls else Shuffle(Marked.empty(), np.zeros(2, np.int64)),
+        last_ranks=Rows(last_ranks[:-1]),
         mentions=replace(found.mentions, nodes=take(ranks, found.mentions.nodes)),
-        announced=announce(task, marked, Whereabouts.of_shard(history, keys.types, has_edges)),
+        announced=announce(task, marked, Whereabouts.of_shard(task.index, history, keys.types, has_edges)),
         counts=_count(task, keys.types, by_relation, labels, changes, survey, is_new, erased),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
     )

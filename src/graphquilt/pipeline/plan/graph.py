@@ -76,9 +76,12 @@ def partition(spec: RunSpec) -> Partitioned:
     else:
         counts = take_census()
         assigned, packed = _cut_anew(spec, numbered, held, recalled, listed.labels)
-    introduced = introduce(packed.enquiries, numbered.keys, numbered.degrees, numbered.history)
-    neighbours = find_neighbours(enquired=packed.enquired, answers=introduced.answers, news=introduced.news)
     last_night = read_last_night(packed.whereabouts) if spec.previous else None
+    steady = last_night.told if last_night and spec.keeps_halo else None
+    introduced = introduce(
+        packed.enquiries, numbered.keys, numbered.degrees, numbered.history, numbered.last_ranks, steady
+    )
+    neighbours = find_neighbours(packed.enquired, introduced.answers, introduced.news, introduced.last_ranks)
     return Partitioned(
         listed,
         numbered,

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from graphquilt.dataflow import Lookup, Shuffle, own, total
+from graphquilt.dataflow import Lookup, Shuffle, every, own, total
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import tuning
 from graphquilt.pipeline.common import CoarseVectors, Embedding
@@ -11,6 +11,7 @@ from graphquilt.pipeline.plan.graph import Partitioned
 from graphquilt.pipeline.train import continued
 from graphquilt.pipeline.train.alone import train
 from graphquilt.pipeline.train.halo import ask_owners, gather_halo, hand_out
+from graphquilt.pipeline.train.kept_halo import vouch
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.pipeline.train.proposals import Proposals
 from graphquilt.pipeline.train.stitch import Finished, last_stitch, stitch
@@ -72,7 +73,11 @@ def _stitch_changes(
     packed, night, neighbours = graph.packed, graph.listed.night, graph.neighbours.every
     asked = ask_owners(neighbours)
     handed = hand_out(vectors=saved, asked=asked) if spec.settings.low_memory else None
-    halo = gather_halo(neighbours=neighbours, vectors=saved, handed=handed)
+    if spec.keeps_halo and graph.last_night:
+        vouched = every(vouch(own(saved), memory, graph.last_night.steady))
+        halo = gather_halo(neighbours, saved, None, graph.neighbours.last, vouched)
+    else:
+        halo = gather_halo(neighbours, saved, handed, None, ())
     progress = moved = proposals = None
     for turn in range(1, tuning.CONTINUED_STITCHES):
         stitched = continued.stitch(

@@ -11,7 +11,7 @@ from graphquilt.kernels.columns import I32, I64, Mask, schema
 from graphquilt.kernels.grouping import bounds_of, ranges, renumber, scatter
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
-from graphquilt.pipeline.common import Addresses, Owners
+from graphquilt.pipeline.common import Addresses, Owners, Rows, Steady
 from graphquilt.pipeline.cut.assignment import News, Rewired
 from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.layout import layout
@@ -48,12 +48,19 @@ class Introduced(Outputs):
     rewired: Shuffle[Rewired]
     answers: Shuffle[Addresses]
     news: Shuffle[News]
-    """These two are of the neighbours that each partition has asked about."""
+    last_ranks: Shuffle[Rows]
+    """These three are of the neighbours that each partition has asked about."""
 
 
 @step("pack", per="shard")
 def introduce(
-    task: Task, sent: Shuffle[Enquiries], keys: Keys, degrees: Degrees, history: History
+    task: Task,
+    sent: Shuffle[Enquiries],
+    keys: Keys,
+    degrees: Degrees,
+    history: History,
+    last_ranks: Rows,
+    steady: Shuffle[Steady] | None,
 ) -> Introduced:
     """Learn where each of the shard's nodes has ended up, and tell the partitions that have it."""
     heard = sent.rows
@@ -73,6 +80,11 @@ def introduce(
     flags = Rewired(*(getattr(history, column.name) for column in schema(Rewired)))
     news = News(history.changed, history.forgetting, scatter(heard.arc_counts, ranks))
     wanted = Shuffle(Wanted(heard.gaps), bounds_of(heard.lengths))
+    kept = Shuffle(Rows.empty(), np.zeros_like(bounds))
+    if steady:
+        kept = answer(
+            wanted, Rows(np.where(scatter(steady.rows.are_steady, ranks), last_ranks.rows, np.int32(-1)))
+        )
     return Introduced(
         owners=Owners(addresses.partitions),
         addresses=Lookup.write(task, addresses),
@@ -81,6 +93,7 @@ def introduce(
         rewired=Shuffle(flags.take(ranks), bounds),
         answers=answer(wanted, addresses),
         news=answer(wanted, news),
+        last_ranks=kept,
     )
 
 
@@ -88,6 +101,9 @@ class LastNight(Outputs):
     memory: Memory
     """Where each member starts. One that has changed has zeros, so that it follows its new edges."""
     drift: DriftSample
+    steady: Steady
+    told: Shuffle[Steady]
+    """The same, for their shards."""
 
 
 @step("pack", per="partition")
@@ -96,4 +112,7 @@ def read_last_night(task: Task, before: Whereabouts) -> LastNight:
     codes = last_codes(task, before.tables, before.rows)
     drift = DriftSample.of(task, codes, before.types, before.returning, before.settled)
     codes[before.changed] = 0
-    return LastNight(Memory.recall(task, before, codes), drift)
+    memory, is_as_shown = Memory.recall(task, before, codes)
+    steady = Steady(is_as_shown & ~before.changed)
+    bounds = before.shards.searchsorted(np.arange(layout(task.spec).shards + 1))
+    return LastNight(memory, drift, steady, Shuffle(steady, bounds))

@@ -13,13 +13,14 @@ from typing import Annotated, Self
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Outputs, Refused, Shuffle, Task, step
+from graphquilt.dataflow import Cached, Lookup, Outputs, Refused, Shuffle, Task, step
+from graphquilt.dataflow.transport import leave_spare
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I8, I32, I64, U8, Columns, Mask, Width
 from graphquilt.kernels.grouping import take
 from graphquilt.kernels.quantization import Codes4
 from graphquilt.kernels.randomness import derive
-from graphquilt.method import echoes, stitching, strain, training, tuning
+from graphquilt.method import echoes, handles, stitching, strain, training, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import Model, Objective
 from graphquilt.pipeline.common import CoarseVectors, Graph, Rows
@@ -28,10 +29,12 @@ from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.neighbours import Neighbours
 from graphquilt.pipeline.pack.subgraphs import NodeSample
 from graphquilt.pipeline.train.halo import Moved, model_of, rows_of, send
+from graphquilt.pipeline.train.kept_halo import KeptHalo
 from graphquilt.pipeline.train.memory import Memory, have_left
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature, agreed_trust
 from graphquilt.pipeline.train.stitch import Attempt, Finished, early_round, last_round
 from graphquilt.settings import DIMENSION
+from graphquilt.storage.blobs import BlobRef
 
 
 class Progress(Columns):
@@ -222,6 +225,10 @@ def stitch(
     )
 
 
+class Ended(Finished):
+    halo: Cached[BlobRef | None]
+
+
 @step("stitch", per="partition", threaded=True, checkpoint=True)
 def last_stitch(
     task: Task,
@@ -236,7 +243,7 @@ def last_stitch(
     night: Night,
     flags: Shuffle[Rewired],
     outside: News,
-) -> Finished | Refused:
+) -> Ended | Refused:
     """Do the last round, in which every node is trained, and smooth the vectors for publishing."""
     progress = progress.after(neighbours, moved)
     turn = tuning.CONTINUED_STITCHES
@@ -247,4 +254,8 @@ def last_stitch(
     rows = np.flatnonzero(this.awake).astype(np.int32)
     poses = memory.poses.view(np.int8).copy()
     poses[rows] = strain.poses(this.model.table, graph.handles, graph.arcs, rows)
-    return Finished(embedding, Memory.of(this.model, _shown(memory, progress), poses))
+    kept = None
+    if task.spec.keeps_halo:
+        halo.codes[progress.outside - graph.arcs.nodes] = progress.codes
+        kept = leave_spare(task, KeptHalo(halo.codes, handles.numbers(graph.handles[graph.arcs.nodes :])))
+    return Ended(embedding, Memory.of(this.model, _shown(memory, progress), poses), kept)

@@ -2,18 +2,21 @@
 
 Each partition writes its vectors once a round, as a table, and the others gather the rows that they need.
 These gathers are most of a run's traffic, so they fetch four bits a number. A continued night gathers once,
-and keeps that halo on its own disk. After that, the others send it only the rows that have moved.
+but for what it has kept, and stashes that halo. After that, the others send it only the rows that have moved.
 """
+
+from collections.abc import Sequence
 
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I32, U8, Mask
-from graphquilt.kernels.grouping import inverse, take
+from graphquilt.kernels.grouping import inverse, renumber, scatter, take
 from graphquilt.method.model import Model
 from graphquilt.pipeline.common import CoarseVectors, Graph, Rows
-from graphquilt.pipeline.pack.neighbours import Neighbours
+from graphquilt.pipeline.pack.neighbours import LastNumbers, Neighbours
+from graphquilt.pipeline.train.kept_halo import KeptHalo, Vouched
 
 
 @step("pack", per="partition")
@@ -34,11 +37,25 @@ def hand_out(task: Task, vectors: Lookup[CoarseVectors], asked: Shuffle[Rows]) -
 
 @step("stitch", per="partition", stashed=True)
 def gather_halo(
-    task: Task, neighbours: Neighbours, vectors: Lookup[CoarseVectors], handed: Shuffle[CoarseVectors] | None
+    task: Task,
+    neighbours: Neighbours,
+    vectors: Lookup[CoarseVectors],
+    handed: Shuffle[CoarseVectors] | None,
+    last: LastNumbers | None,
+    vouched: Sequence[Vouched],
 ) -> CoarseVectors:
-    """Gather the saved vectors of all the neighbours, in the order of their rows in this partition."""
+    """The saved vectors of all the neighbours, in the order of their rows in this partition."""
     places = neighbours.rows_here - np.int32(vectors.lengths[task.index])
-    return _gathered(neighbours, vectors, handed).take(inverse(places))
+    kept = KeptHalo.read(task) if last else KeptHalo.empty()
+    if not last or not len(kept.numbers):
+        return _gathered(neighbours, vectors, handed).take(inverse(places))
+    is_sure = np.repeat([each.is_as_foretold for each in vouched], np.diff(neighbours.bounds))
+    _, rows = renumber(kept.numbers, np.where(is_sure, last.numbers, -1))
+    lacking = np.flatnonzero(rows >= len(kept.numbers))
+    codes = kept.codes.take(scatter(rows, places), axis=0, mode="clip")
+    gathered = vectors.gather_grouped(lacking.searchsorted(neighbours.bounds), neighbours.rows_there[lacking])
+    codes[places[lacking]] = gathered.codes
+    return CoarseVectors(codes)
 
 
 def gather_model(

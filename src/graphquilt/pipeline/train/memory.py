@@ -42,10 +42,11 @@ class Memory(Columns):
         return cls(model.table[: len(shown)].view(np.uint8), shown, poses.view(np.uint8), model.log_z)
 
     @classmethod
-    def recall(cls, task: Task, history: Whereabouts, published: U8) -> Self:
+    def recall(cls, task: Task, history: Whereabouts, published: U8) -> tuple[Self, Mask]:
         """For the nodes that have these `published` codes, which are zero for one that starts anew.
 
         Without a memory that suits its code, a node starts from that. It has no pose, and so is woken.
+        Also returns whether each still shows the row that was published.
         """
         table = fixed_point.from_codes(published)
         assert task.spec.previous is not None
@@ -69,7 +70,7 @@ class Memory(Columns):
         found.log_z[lacking] = 0
         lagging = lacking | have_left(found.table, found.shown, tuning.LEAST_COSINE_OF_A_SHOWN_ROW)
         found.shown[lagging] = fixed_point.as_coarse(found.table[lagging])
-        return found
+        return found, ~lagging
 
     def write(self, task: Task, order: I32, rotation: F32 | None, has_edges: Mask) -> BlobRef:
         """In this order, and turned as the published vectors were. Shown rows follow when they lag."""

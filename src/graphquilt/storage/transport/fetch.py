@@ -9,7 +9,7 @@ import numpy as np
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs.readings import Reading, TableRows
-from graphquilt.storage.formats import CACHED, FOR_NEXT_RUN, STASHED, BlobRef, copies_wanted
+from graphquilt.storage.formats import CACHED, FOR_NEXT_RUN, SPARE, STASHED, BlobRef, copies_wanted
 from graphquilt.storage.shares import SLOW
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import Calls, StoreCall, StoreConnections
@@ -111,7 +111,7 @@ def fetch(
         # But a suspect may never answer, and what it only caches or stashes can be had in another way.
         if all(other.node in suspects for other in unsettled):
             spaces = {reading.refs[item].space for item in reading.missing}
-            if all(space.endswith((CACHED, STASHED)) for space in spaces):
+            if all(space.endswith((CACHED, STASHED, SPARE)) for space in spaces):
                 break
             # The cache can be made again too, but that costs so much that its holder gets one more chance.
             awaited = [node for node in running if running[node]]

@@ -21,7 +21,7 @@ from graphquilt.storage.blobs.disk import Condition, Copies, Disk, check_space
 from graphquilt.storage.blobs.readings import Reading, Whole
 from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.catalog.ownership import WrongOwnerError
-from graphquilt.storage.formats import STASHED, copies_wanted, fewest_copies
+from graphquilt.storage.formats import SPARE, STASHED, copies_wanted, fewest_copies
 from graphquilt.storage.grouping import grouped
 from graphquilt.storage.laggards import Wait
 from graphquilt.storage.shares import Shares
@@ -188,7 +188,7 @@ class ReplicatedBlobs(Blobs):
         try:
             attempt()
         except (BlobLostError, UnavailableError):
-            if reading.refs[0].space.endswith(STASHED):
+            if reading.refs[0].space.endswith((STASHED, SPARE)):
                 raise
             self._stores.renew()
             self._entrance.doubts_addresses = True
