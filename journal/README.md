@@ -62,6 +62,7 @@ written, so the older ones describe code that has since changed, in words that h
 | Entry | What it decides |
 |---|---|
 | [Against the baseline and the peers](against-baseline-and-peers.md) | Time and quality beside our older versions, PyTorch-BigGraph, Cleora and ALS |
+| [Publishing in one pass](publishing-in-one-pass.md) | Both exams at once, judges that share products, and queries from the halo |
 | [Moving data between tasks](exchanges.md) | Shuffles and gathers |
 | [A cheaper cut](a-cheaper-cut.md) | Exchanging bare labels, prices without a barrier, and the gate at 8,192 partitions |
 | [The cut stays](the-cut-stays.md) | One vote a night, how fast it mends a cut, and when the graph is cut anew |

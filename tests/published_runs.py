@@ -75,14 +75,15 @@ def _parts(blobs, space, keys, vectors, type_count):
     ranking = Ranking(temperature=TEMPERATURE)
     parts, rows = [], np.empty(len(keys), np.int32)
     for at in range(4):
+        some = nodes.take(places[at::4])
         part = write_part(
             blobs,
             space,
             at,
-            nodes.take(places[at::4]),
+            some,
             codes[at::4].copy(),
-            ranking,
-            RELATIONS,
+            some.biases_by(ranking, RELATIONS),
+            len(RELATIONS),
             type_count,
             places[at::4] < 0,
         )

@@ -95,7 +95,7 @@ def test_one_vector_that_is_damaged_as_it_leaves_the_last_round_is_not_published
         if task.index != DAMAGED or next(turns) >= times:
             return finished
         nudged((rows := finished.embedding.read()).codes)
-        return stitch.Finished(Lookup.write(task, rows), finished.memory)
+        return stitch.Finished(Lookup.write(task, rows), finished.memory, finished.leanings)
 
     again = sound.again("last_stitch", {"last_stitch": last_stitch})
     if times == 1:

@@ -23,7 +23,7 @@ def test_one_node_without_a_vector_or_a_bias_stops_the_run(sound, column, value)
         rows = finished.embedding.read()
         columns = {"codes": rows.codes.copy(), "base_bias": rows.base_bias.copy()}
         columns[column][7] = value
-        return Finished(Lookup.write(task, Embedding.sealed(**columns)), finished.memory)
+        return Finished(Lookup.write(task, Embedding.sealed(**columns)), finished.memory, finished.leanings)
 
     with pytest.raises(BrokenPromiseError, match="sound vectors"):
         sound.again("last_stitch", {"last_stitch": spoiled})

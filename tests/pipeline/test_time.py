@@ -107,9 +107,9 @@ def test_only_relations_with_times_weigh_popularity_more_than_was_fitted(done):
     assert ranking.temperature_of("in") == fitted["in"]
 
 
-def test_a_query_is_the_vector_turned_towards_the_latest_targets(done):
+def likeness_to_the_formula(done, events):
     shoppers, products = Read(done, "shopper"), Read(done, "product")
-    sources, targets, days = np.hstack([log(), log(seed=1, size=5000)])
+    sources, targets, days = events
     last_days = np.zeros(SHOPPERS, np.int64)
     np.maximum.at(last_days, sources, days)
     weights = 0.5 ** ((last_days[sources] - days) / 4) * (last_days[sources] - days <= 16)
@@ -117,8 +117,21 @@ def test_a_query_is_the_vector_turned_towards_the_latest_targets(done):
     np.add.at(sums, sources, weights[:, None] * products.vectors[targets])
     totals = np.bincount(sources, weights)[:, None]
     expected = unit((shoppers.vectors + sums / totals * np.minimum(8 / totals, 1)).astype(np.float32))
-    assert (expected * shoppers.queries).sum(axis=1).min() > 0.99
+    return (expected * shoppers.queries).sum(axis=1)
+
+
+def test_a_query_is_the_vector_turned_towards_the_latest_targets(done):
+    assert likeness_to_the_formula(done, np.hstack([log(), log(seed=1, size=5000)])).min() > 0.99
+    products = Read(done, "product")
     assert np.array_equal(products.queries, products.vectors)
+
+
+def test_so_it_is_on_a_continued_night_whose_targets_are_mostly_in_other_partitions(tmp_path):
+    nights, events = Nights(tmp_path), log()
+    nights.next(dated(events[:, events[2] < events[2].max() - 1]), partitions=32)
+    done = nights.next(dated(events), partitions=32)
+    assert done.spec.continues
+    assert likeness_to_the_formula(done, events).min() > 0.99
 
 
 def test_a_shopper_who_has_changed_aisle_is_offered_the_new_one(done):

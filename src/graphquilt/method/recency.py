@@ -89,13 +89,22 @@ class Sums(Columns):
         rows = np.where(newer, np.int32(-1), rows)
         return degrees, _popularity(degrees, rows, self.counts, self.oldest, self.weights, _weights(cutoff))
 
-    def popularity_now(self, degrees: I64, rows: I32, cutoff: int, half_life_days: float) -> I64:
-        column = HALF_LIVES.index(half_life_days)
-        fading = np.where(self.is_newer, 1, _decay(SECONDS[cutoff : cutoff + 1], half_life_days))
-        sums = np.rint(fading * self.weights[:, column]).astype(np.int64)[:, None]
-        return _popularity(degrees, rows, self.counts, self.oldest, sums, _weights(0)[:, [column]].copy())[
-            :, 0
-        ]
+    def popularity_now(self, degrees: I64, rows: I32, cutoff: int) -> I64:
+        fading = np.vstack(
+            [_decay(SECONDS[cutoff : cutoff + 1], np.array(HALF_LIVES)), np.ones(len(HALF_LIVES))]
+        )
+        return _popularity(
+            degrees, rows, self.counts, self.oldest, _faded(self.weights, self.is_newer, fading), _weights(0)
+        )
+
+
+@kernel("i8[:, ::1](i8[:, ::1], b1[::1], f8[:, ::1])")
+def _faded(weights: I64, is_newer: Mask, factors: F64) -> I64:
+    faded = np.empty_like(weights)
+    for row in range(len(weights)):
+        for column in range(len(HALF_LIVES)):
+            faded[row, column] = np.rint(weights[row, column] * factors[np.uint8(is_newer[row]), column])
+    return faded
 
 
 def add_up(
@@ -162,19 +171,19 @@ def _popularity(degrees: I64, rows: I32, counts: I64, ages: I32, sums: I64, weig
     """
     undated = degrees.copy()
     oldest = np.zeros_like(degrees)
-    result = np.zeros((len(degrees), sums.shape[1]), np.int64)
-    for at, row in enumerate(rows):
-        if row >= 0:
-            undated[row] -= counts[at]
-            oldest[row] = max(oldest[row], ages[at])
-            for column in range(sums.shape[1]):
-                result[row, column] += sums[at, column]
+    result = np.zeros((len(degrees), len(HALF_LIVES)), np.int64)
+    for at in range(len(rows)):
+        if rows[at] >= 0:
+            undated[rows[at]] -= counts[at]
+            oldest[rows[at]] = max(oldest[rows[at]], ages[at])
+            add_multiple(result, rows[at], sums, at, 1)
     for row in range(len(degrees)):
-        for column in range(sums.shape[1]):
-            first = min(weights[oldest[row], column], result[row, column])
-            head_start = tuning.HEAD_START * first / (tuning.NEW_EDGE * POPULARITY_SCALE)
-            later = (result[row, column] - first) / (1 - head_start)
-            result[row, column] = np.rint(POPULARITY_SCALE * undated[row] + first + later)
+        firsts, totals = weights[oldest[row]], result[row]
+        for column in range(np.uint64(len(totals))):
+            first = min(firsts[column], totals[column])
+            head_start = tuning.HEAD_START / (tuning.NEW_EDGE * POPULARITY_SCALE) * first
+            later = (totals[column] - first) / (1 - head_start)
+            totals[column] = np.rint(POPULARITY_SCALE * undated[row] + first + later)
     return result
 
 

@@ -179,6 +179,12 @@ def look_up_landmarks(table: Lookup[T], nodes: I64, sizes: Sequence[ShardSize]) 
     return table.gather(pieces, rows)
 
 
+def by_number(table: Lookup[T], addresses: Lookup[Addresses], numbers: I64) -> T:
+    """The rows of the nodes with these numbers, from a table with a part for each partition."""
+    at = addresses.gather(*locate(numbers, len(addresses.parts)))
+    return table.gather(at.partitions, at.rows)
+
+
 def look_up(table: Lookup[T], nodes: I64) -> T:
     """The rows of the nodes with these handles, from a table with a part for each shard."""
     shards, ranks = locate(handles.numbers(nodes), len(table.parts))

@@ -6,9 +6,10 @@ describes the part's cells. Unsold nodes, whose lift is not known yet, have cell
 such list for each type.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
-from typing import Annotated, Final, NamedTuple, Self
+from functools import cache
+from typing import Annotated, Final, NamedTuple, Self, TypeAlias
 
 import numpy as np
 
@@ -26,6 +27,10 @@ from graphquilt.storage.blobs import BlobRef, Blobs
 LISTS_OF_A_TYPE: Final = 2
 _RANKINGS: Final = 16
 """The cell list has each cell's highest bias overall, and for as many relations as fit in so many columns."""
+
+
+BiasesByRelation: TypeAlias = Callable[[int | None], F32]
+"""It takes a relation's code, or None for all together."""
 
 
 class PartNodes(Columns):
@@ -73,6 +78,12 @@ class PartNodes(Columns):
     def biases(self, formula: BiasFormula) -> F32:
         return formula.biases(self.types, self.base_bias, self.degrees, self.popularity)
 
+    def biases_by(self, ranking: Ranking, relations: Sequence[str]) -> BiasesByRelation:
+        """Without any lift. Each is worked out once."""
+        return cache(
+            lambda code: self.biases(BiasFormula(ranking, None if code is None else relations[code], code))
+        )
+
     def take(self, rows: I32 | I64) -> Self:
         some = self.of(
             self.keys.take(rows), self.base_bias[rows], self.degrees.take(rows), self.popularity.take(rows)
@@ -117,15 +128,13 @@ def write_part(
     partition: int,
     nodes: PartNodes,
     codes: U8,
-    ranking: Ranking,
-    relations: Sequence[str],
+    by_relation: BiasesByRelation,
+    relation_count: int,
     type_count: int,
     unsold: Mask,
 ) -> WrittenPart:
     """Divide a partition's nodes into cells, and write them in that order."""
-    formulas = [BiasFormula(ranking, name=None, relation=None)]
-    formulas += [BiasFormula(ranking, name, code) for code, name in enumerate(relations[: _RANKINGS - 1])]
-    biases = [nodes.biases(formula) for formula in formulas]
+    biases = [by_relation(code) for code in (None, *range(min(relation_count, _RANKINGS - 1)))]
     has_edges = nodes.relation_counts > 0
     lists = nodes.types + np.int32(type_count) * unsold
     in_cells, bounds = cells.divide(np.flatnonzero(has_edges), lists, codes, biases[0])

@@ -25,7 +25,8 @@ def plan(spec: RunSpec) -> list[Step]:
 
     graph = partition(spec)  # Number the nodes, and give each to one partition, with its arcs.
     exams = prepare_exams(spec, graph)  # Choose the held-out edges.
-    embedded = embed(spec, graph)  # Train each partition alone, rotate it onto the frame, and stitch.
+    latest = exams.aside.latest if spec.snapshot.has_times else None
+    embedded = embed(spec, graph, latest)  # Train each partition alone, rotate it onto the frame, and stitch.
     examined = examine(spec, graph, exams, embedded)  # Fit the bias, and measure recall.
     manifest = conclude(spec, graph, embedded, examined)  # Write the vectors, judge them, and name it all.
 

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from graphquilt.dataflow import every, joined, own, total
+from graphquilt.dataflow import every, joined, total
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.facts import Holdout
@@ -11,7 +11,7 @@ from graphquilt.pipeline.plan.training import Embedded
 from graphquilt.pipeline.publish.contests import Described, describe_ends
 from graphquilt.pipeline.publish.edges import SetAside, set_aside
 from graphquilt.pipeline.publish.exams import Chosen, pose_questions, set_exams
-from graphquilt.pipeline.publish.folding import Folded, fold
+from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.inspection import inspect
 from graphquilt.pipeline.publish.judges import choose_judges
 from graphquilt.pipeline.publish.manifest import Concluded, write_manifest
@@ -37,9 +37,12 @@ def prepare_exams(spec: RunSpec, graph: Partitioned) -> Prepared:
     described = describe_ends(
         edges=chosen.edges,
         members=members,
+        keys=graph.introduced.keys,
         held_out=chosen.held_out,
         dated=aside.dated if has_times else None,
         known=aside.known,
+        ties=aside.ties,
+        addresses=graph.introduced.addresses,
         labels=labels,
     )
     return Prepared(aside, chosen, described)
@@ -47,7 +50,8 @@ def prepare_exams(spec: RunSpec, graph: Partitioned) -> Prepared:
 
 class Examined(NamedTuple):
     aside: SetAside
-    folded: Folded
+    described: Described
+    placed: Placed
     ranking: Ranking
     holdout: Holdout
 
@@ -59,9 +63,6 @@ def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedd
     finished, proposals = embedded.finished, embedded.proposals
 
     aside, chosen, described = exams
-
-    # Place the nodes that have only reserved edges.
-    folded = fold(ties=aside.ties, addresses=addresses, finished=finished)
 
     posed = pose_questions(
         edges=chosen.edges,
@@ -75,22 +76,22 @@ def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedd
         proposals=proposals,
         night=night,
     )
-    rivals = rank_targets(
+    ranked = rank_targets(
         exams=posed.exams,
         questions=posed.questions,
         entrants=described.entrants,
-        finished=own(finished),
-        placed=folded.placed,
+        ties=described.ties,
+        finished=finished,
     )
     scored = score(
         exams=posed.exams,
         edges=chosen.edges,
         traits=posed.traits,
-        rivals=joined(rivals),
+        rivals=joined(ranked.rivals),
         size=chosen.size,
         labels=labels,
     )
-    return Examined(aside, folded, scored.ranking, scored.holdout)
+    return Examined(aside, described, ranked.placed, scored.ranking, scored.holdout)
 
 
 def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Examined) -> Concluded:
@@ -98,10 +99,9 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
     listed, numbered, checked, compared, counts = graph[:5]
     packed, introduced, last_night = graph.packed, graph.introduced, graph.last_night
     addresses = introduced.addresses
-    labels, night, members = listed.labels, listed.night, introduced.members
+    labels, night = listed.labels, listed.night
     finished, proposals = embedded.finished, embedded.proposals
-    aside, folded, ranking, holdout = examined
-    has_times = spec.snapshot.has_times
+    aside, described, placed, ranking, holdout = examined
 
     turn = None
     if spec.is_turned:
@@ -113,19 +113,17 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         latest=joined(aside.latest_of_volunteers),
         addresses=addresses,
         finished=finished,
-        targets=folded.targets,
         labels=labels,
     )
     published = publish(
-        members=members,
-        keys=introduced.keys,
-        finished=own(finished),
+        own=described.members,
+        keys=described.keys,
+        finished=finished,
         memory=embedded.memory,
-        placed=folded.placed,
+        placed=placed,
         turn=turn,
-        dated=aside.dated if has_times else None,
-        latest=aside.latest if has_times else None,
-        targets=folded.targets,
+        recent=described.popularity,
+        leanings=embedded.leanings,
         addresses=addresses,
         drift=last_night.drift if last_night else None,
         judges=judges,

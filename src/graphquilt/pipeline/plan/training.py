@@ -12,6 +12,7 @@ from graphquilt.pipeline.train import continued
 from graphquilt.pipeline.train.alone import train
 from graphquilt.pipeline.train.halo import ask_owners, gather_halo, hand_out
 from graphquilt.pipeline.train.kept_halo import vouch
+from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.pipeline.train.proposals import Proposals
 from graphquilt.pipeline.train.stitch import Finished, last_stitch, stitch
@@ -20,11 +21,12 @@ from graphquilt.pipeline.train.stitch import Finished, last_stitch, stitch
 class Embedded(NamedTuple):
     finished: Lookup[Embedding]
     memory: Memory
+    leanings: OwnLeanings | None
     facts: PartitionFacts
     proposals: Proposals
 
 
-def embed(spec: RunSpec, graph: Partitioned) -> Embedded:
+def embed(spec: RunSpec, graph: Partitioned, latest: Shuffle[LatestEdges] | None) -> Embedded:
     packed, night = graph.packed, graph.listed.night
     memory = graph.last_night.memory if graph.last_night else None
 
@@ -40,14 +42,16 @@ def embed(spec: RunSpec, graph: Partitioned) -> Embedded:
 
     # Stitch: go on training, now against the neighbours in other partitions too.
     if spec.continues and memory:
-        finished, proposals = _stitch_changes(spec, graph, trained.vectors, memory)
+        finished, proposals = _stitch_changes(spec, graph, trained.vectors, memory, latest)
     else:
-        finished, proposals = _stitch_all(spec, graph, trained.vectors)
-    return Embedded(finished.embedding, finished.memory, trained.facts, proposals)
+        finished, proposals = _stitch_all(spec, graph, trained.vectors, latest)
+    return Embedded(
+        finished.embedding, finished.memory, finished.leanings if latest else None, trained.facts, proposals
+    )
 
 
 def _stitch_all(
-    spec: RunSpec, graph: Partitioned, vectors: Lookup[CoarseVectors]
+    spec: RunSpec, graph: Partitioned, vectors: Lookup[CoarseVectors], latest: Shuffle[LatestEdges] | None
 ) -> tuple[Finished, Proposals]:
     """Each round trains every node, and gathers every neighbour."""
     packed, night, neighbours = graph.packed, graph.listed.night, graph.neighbours.every
@@ -62,12 +66,16 @@ def _stitch_all(
         vectors, proposals = stitched.vectors, total(stitched.proposals)
     assert proposals
     return last_stitch(
-        packed.graph, packed.sample, vectors, neighbours, handed(), proposals, night
+        packed.graph, packed.sample, vectors, neighbours, handed(), proposals, night, latest
     ), proposals
 
 
 def _stitch_changes(
-    spec: RunSpec, graph: Partitioned, saved: Lookup[CoarseVectors], memory: Memory
+    spec: RunSpec,
+    graph: Partitioned,
+    saved: Lookup[CoarseVectors],
+    memory: Memory,
+    latest: Shuffle[LatestEdges] | None,
 ) -> tuple[Finished, Proposals]:
     """The halo is gathered once. After that, only the rows that have moved are sent."""
     packed, night, neighbours = graph.packed, graph.listed.night, graph.neighbours.every
@@ -110,5 +118,6 @@ def _stitch_changes(
         night=night,
         flags=graph.introduced.rewired,
         outside=graph.neighbours.news,
+        latest=latest,
     )
     return finished, proposals

@@ -5,20 +5,24 @@ has edges competes, except the source and the targets that it already has by tha
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 from functools import cached_property
 from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Width
 from graphquilt.kernels.grouping import distinct, paired, take
+from graphquilt.kernels.keys import Keys
 from graphquilt.method import handles
+from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE, ByHalfLife
+from graphquilt.pipeline.common import Addresses
 from graphquilt.pipeline.index.holdout import TestEdges
 from graphquilt.pipeline.index.labels import MOST_TYPES, Labels
-from graphquilt.pipeline.publish.edges import DatedEdges, Known
+from graphquilt.pipeline.publish.edges import DatedEdges, Known, Ties
+from graphquilt.pipeline.publish.folding import AddressedTies
 from graphquilt.pipeline.publish.members import Members
 
 
@@ -40,6 +44,7 @@ class Standing(Columns):
 
     degrees: I64
     popularity: ByHalfLife
+    """The random sample is ranked by degrees alone, so its candidates have no rows here."""
 
 
 class Ends(Standing):
@@ -87,6 +92,16 @@ class Entrants(Candidates):
         return Candidates(*(getattr(self, each.name)[first : first + size] for each, first, size in spans))
 
 
+class Popularity(Columns):
+    by_half_life: ByHalfLife
+    """For each entry of the members' degrees, if edges have times. It counts held-out edges too."""
+
+    def at(self, half_life_days: float, degrees: Degrees) -> Degrees:
+        if not len(self.by_half_life):
+            return replace(degrees, edge_counts=POPULARITY_SCALE * degrees.edge_counts)
+        return replace(degrees, edge_counts=self.by_half_life[:, HALF_LIVES.index(half_life_days)].copy())
+
+
 @dataclass(frozen=True)
 class _Record:
     """What a partition knows of its members' edges."""
@@ -105,8 +120,14 @@ class _Record:
             places[entries] = np.arange(len(rows))
             places = take(places, self._dated_entries)
             return Standing(*self.dated.popularity_then(counts[entries], places, self.cutoff))
-        degrees = counts[entries] - self._held_out_counts[entries]
-        return Standing(degrees, POPULARITY_SCALE * degrees[:, None].repeat(len(HALF_LIVES), axis=1))
+        return replace(Standing.empty(), degrees=counts[entries] - self._held_out_counts[entries])
+
+    def popularity(self) -> Popularity:
+        if not self.dated:
+            return Popularity.empty()
+        return Popularity(
+            self.dated.popularity_now(self.members.edge_counts, self._dated_entries, self.cutoff)
+        )
 
     @cached_property
     def _dated_entries(self) -> I32:
@@ -126,6 +147,11 @@ class Described(Outputs):
     ends: Ends
     totals: Totals
     entrants: Entrants
+    popularity: Popularity
+    ties: AddressedTies
+    members: Members
+    keys: Keys
+    """These four are passed on, so that no later step need ask every holder or shard."""
 
 
 @step("pack", per="partition", stashed=True)
@@ -133,18 +159,30 @@ def describe_ends(
     task: Task,
     edges: TestEdges,
     members: Shuffle[Members],
+    keys: Shuffle[Keys],
     held_out: TestEdges,
     dated: Shuffle[DatedEdges] | None,
     known: Shuffle[Known],
+    ties: Shuffle[Ties],
+    addresses: Lookup[Addresses],
     labels: Labels,
 ) -> Described:
     """Describe the ends that this partition owns, and its nodes that the targets compete with."""
-    if not (count := len(edges.sources)):
-        return Described(Ends.empty(), Totals.empty(), Entrants.empty())
-    own = members.rows
-    record = _Record(own, held_out, dated.rows if dated else None, labels.period.cutoff)
+    record = _Record(members.rows, held_out, dated.rows if dated else None, labels.period.cutoff)
+    found = Ends.empty(), Totals.empty(), Entrants.empty()
+    if len(edges.sources):
+        found = _describe(task, edges, record, known.rows, labels)
+    return Described(
+        *found, record.popularity(), AddressedTies.of(ties.rows, addresses), members.rows, keys.rows
+    )
+
+
+def _describe(
+    task: Task, edges: TestEdges, record: _Record, known: Known, labels: Labels
+) -> tuple[Ends, Totals, Entrants]:
+    own, count = record.members, len(edges.sources)
     rows, had = np.split(
-        own.rows_of(np.concatenate([edges.sources, edges.targets, known.rows.targets])), [2 * count]
+        own.rows_of(np.concatenate([edges.sources, edges.targets, known.targets])), [2 * count]
     )
     slots = np.flatnonzero(rows >= 0)
     standings = Standing(np.zeros(len(rows), np.int64), np.zeros((len(rows), len(HALF_LIVES)), np.int64))
@@ -152,8 +190,8 @@ def describe_ends(
     for (relation, is_newest, residue), its in by_contest(
         edges.relations, edges.is_newest, edges.target_residues
     ):
-        seen = np.flatnonzero((known.rows.relations == relation) & (known.rows.is_newest == is_newest))
-        sources = np.append(edges.sources[its], known.rows.sources[seen])
+        seen = np.flatnonzero((known.relations == relation) & (known.is_newest == is_newest))
+        sources = np.append(edges.sources[its], known.sources[seen])
         for type in range(residue, len(labels.types), handles.TYPES):
             theirs = np.flatnonzero((own.types == type) & (own.relation_counts > 0)).astype(np.int32)
             places = np.full(len(own.types) + 1, -1, np.int32)  # The last is for the row -1.
@@ -162,7 +200,8 @@ def describe_ends(
             targets = np.where(its, places[rows[count:]], np.int32(-1))
             here = np.flatnonzero(targets >= 0)
             standings.degrees[count + here] = standing.degrees[targets[here]]
-            standings.popularity[count + here] = standing.popularity[targets[here]]
+            if is_newest:
+                standings.popularity[count + here] = standing.popularity[targets[here]]
             excluded = places[np.append(rows[:count][its], had[seen])]
             exclusions = sources[excluded >= 0], excluded[excluded >= 0]
             contests.append(Contest(relation, is_newest, type))
@@ -172,7 +211,7 @@ def describe_ends(
                 )
             )
     rows = rows[slots]
-    return Described(
+    return (
         Ends(
             **vars(standings.take(slots)),
             slots=slots,
@@ -181,7 +220,7 @@ def describe_ends(
             returning=own.returning[rows] | (task.spec.previous is None),
         ),
         Totals(
-            repeated=_repeated(edges, slots[slots >= count] - count, known.rows),
+            repeated=_repeated(edges, slots[slots >= count] - count, known),
             contests=np.array(contests, np.int64),
             candidates=np.array([len(each.rows) for each in entrants]),
             popularity=np.array([each.popularity.sum(axis=0) for each in entrants]),
@@ -196,8 +235,8 @@ def describe_ends(
 
 def _repeated(edges: TestEdges, with_own_targets: I64, known: Known) -> I64:
     asked = with_own_targets[edges.is_newest[with_own_targets]]
-    known = known.where(known.is_newest & np.isin(known.targets, edges.targets[asked]))
-    _, sources = distinct(np.append(edges.sources[asked], known.sources))
-    _, targets = distinct(np.append(edges.targets[asked], known.targets))
-    pairs = paired(sources.astype(np.int64), targets)
-    return np.asarray(asked[np.isin(pairs[: len(asked)], pairs[len(asked) :])])
+    seen = np.flatnonzero(known.is_newest)
+    _, sources = distinct(np.append(known.sources[seen], edges.sources[asked]))
+    _, targets = distinct(np.append(known.targets[seen], edges.targets[asked]))
+    firsts, pairs = distinct(paired(sources.astype(np.int64), targets))
+    return np.asarray(asked[firsts[pairs[len(seen) :]] < len(seen)])

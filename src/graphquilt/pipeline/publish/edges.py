@@ -17,7 +17,7 @@ from graphquilt.pipeline.index.weighing import final_weights, hidden_newest
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.judges import Past
 from graphquilt.pipeline.publish.members import Members
-from graphquilt.pipeline.publish.queries import LatestEdges
+from graphquilt.pipeline.train.leanings import LatestEdges
 
 T = TypeVar("T", bound=Columns)
 
@@ -118,8 +118,11 @@ class _Holder(NamedTuple):
         tails = self.by_owner(chosen)
         arcs, bounds = recency.latest_arcs(tails, raw.bounds, raw.kinds, ages, raw.repeats, cutoff)
         tails = tails.repeat(np.diff(bounds))
+        heads = take(raw.heads, arcs)
+        # A loose node will be placed among its neighbours, and nearly always has no other.
+        heads = np.where(take(self.nodes.marked.has(Mark.LOOSE), heads), tails, heads)
         numbers = handles.numbers(self.nodes.handles)
-        edges = LatestEdges(take(numbers, tails), take(ages, arcs), take(numbers, take(raw.heads, arcs)))
+        edges = LatestEdges(take(numbers, tails), take(ages, arcs), take(numbers, heads))
         return self.send_in_order(edges, tails)
 
     def of_exams(self) -> tuple[I64, I64, Shuffle[Known]]:

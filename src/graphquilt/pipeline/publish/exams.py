@@ -16,10 +16,10 @@ from typing import Annotated, NamedTuple, Self
 import numpy as np
 
 from graphquilt.dataflow import Facts, Lookup, Outputs, Task, step
-from graphquilt.kernels.columns import F32, F64, I32, I64, U8, Columns, Mask, Width
+from graphquilt.kernels.columns import F32, F64, I32, I64, Columns, Mask, Width
 from graphquilt.kernels.grouping import inverse
 from graphquilt.kernels.linalg import row_dots
-from graphquilt.kernels.quantization import Codes8, coarsen_codes
+from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import tuning
 from graphquilt.method.bias import (
@@ -30,14 +30,14 @@ from graphquilt.method.bias import (
     likelihoods,
     usual_temperature,
 )
-from graphquilt.method.recency import HALF_LIVES
+from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE
 from graphquilt.pipeline.common import Addresses, Embedding, locate
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.holdout import Edges, TestEdges, fits
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.publish.contests import Contest, Ends, Standing, Totals, by_contest
-from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
 from graphquilt.pipeline.returning import Returning
+from graphquilt.pipeline.train.leanings import LatestEdges, Leanings
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from graphquilt.published.format import published_vectors
 from graphquilt.settings import Frozen
@@ -158,17 +158,20 @@ class Exams(Frozen):
         biases = np.zeros((len(nodes), len(TEMPERATURES) + 1), np.float32)
         relation, is_newest, _ = contest
         first = self.coldest(relation)
+        recent = usual = POPULARITY_SCALE * standing.degrees
+        if is_newest:
+            recent, usual = standing.popularity[:, [half_life, HALF_LIVES.index(tuning.HALF_LIFE_DAYS)]].T
         columns = biases_by_ranking(
             (self.newest if is_newest else self.random)[first:],
             self.relations[relation],
-            popularity=standing.popularity[:, half_life],
+            popularity=recent,
             degrees=standing.degrees,
             base_bias=base_bias,
         )
         biases[:, first:-1] = np.transpose(columns)
         # Many nodes are equally popular, so a random fraction breaks their ties.
         fractions = hashes(derive("ties"), nodes) / 2**63
-        biases[:, -1] = standing.popularity[:, HALF_LIVES.index(tuning.HALF_LIFE_DAYS)] + fractions
+        biases[:, -1] = usual + fractions
         return biases
 
 
@@ -226,17 +229,15 @@ def pose_questions(
     found = finished.gather(at.partitions, at.rows)
     source_rows, target_rows = np.searchsorted(nodes, [edges.sources, edges.targets])
 
-    def coarse(numbers: I64) -> U8:
-        return coarsen_codes(found.codes[np.searchsorted(nodes, numbers)])
-
     drawn, of_edge = np.unique(edges.sources[edges.is_newest], return_inverse=True)
     starts = found.codes[np.searchsorted(nodes, drawn)]
     before = last_night.where(np.isin(last_night.numbers, drawn))
     starts[np.searchsorted(drawn, before.numbers)] = before.codes
-    earlier = earlier.where(is_drawn)
     queries = found.codes[source_rows]
-    turned = make_queries(starts, np.searchsorted(drawn, earlier.sources).astype(np.int32), earlier, coarse)
-    queries[edges.is_newest] = turned[of_edge]
+    leanings = Leanings.of(earlier.where(is_drawn), drawn)
+    queries[edges.is_newest] = leanings.queries(starts, found.codes[nodes.searchsorted(leanings.numbers)])[
+        of_edge
+    ]
 
     cosines = row_dots(published_vectors(queries), published_vectors(found.codes[target_rows]))
     is_new = edges.is_newest.copy()

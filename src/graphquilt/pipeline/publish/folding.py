@@ -4,16 +4,18 @@ That is about where training puts a node with one edge. But it comes after all t
 starts such a node anew, so no other vector learns of the pair.
 """
 
+from typing import Self
+
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Lookup, Task
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import I32
 from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import handles
-from graphquilt.pipeline.common import Addresses, CoarseVectors, Embedding, look_up
+from graphquilt.pipeline.common import Addresses, Embedding, look_up
 from graphquilt.pipeline.publish.edges import Ties
 
 
@@ -34,25 +36,21 @@ class Placed(Embedding):
         return finished
 
 
-class Folded(Outputs):
-    placed: Placed
-    targets: Lookup[CoarseVectors]
-    """If edges have times, a smaller copy of all the vectors, from which queries are made."""
+class AddressedTies(Ties):
+    partitions: I32
+    rows: I32
+    """Those of the heads, and then those of the distinct tails."""
 
+    @classmethod
+    def of(cls, ties: Ties, addresses: Lookup[Addresses]) -> Self:
+        at = look_up(addresses, np.append(ties.heads, np.unique(ties.tails)))
+        return cls(**vars(ties), **vars(at))
 
-@step("publish", per="partition")
-def fold(
-    task: Task, ties: Shuffle[Ties], addresses: Lookup[Addresses], finished: Lookup[Embedding]
-) -> Folded:
-    """Put each of the partition's loose nodes among its trained neighbours."""
-    nodes = np.unique(ties.rows.tails)
-    at = look_up(addresses, np.append(nodes, ties.rows.heads))
-    heads = finished.gather(at.partitions[len(nodes) :], at.rows[len(nodes) :])
-    placed = Placed(**vars(_means(task, ties.rows, heads)), rows=at.rows[: len(nodes)])
-    codes = placed.codes[:0]
-    if task.spec.snapshot.has_times:
-        codes = placed.among(task, finished.part(task.index).read()).codes
-    return Folded(placed, Lookup.write(task, CoarseVectors(quantization.coarsen_codes(codes))))
+    def fold(self, task: Task, finished: Lookup[Embedding]) -> Placed:
+        """Put each of the partition's loose nodes among its trained neighbours."""
+        count = len(self.heads)
+        heads = finished.gather(self.partitions[:count], self.rows[:count])
+        return Placed(**vars(_means(task, self, heads)), rows=self.rows[count:])
 
 
 def _means(task: Task, ties: Ties, heads: Embedding) -> Embedding:

@@ -10,11 +10,11 @@ from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask, Ragged
 from graphquilt.kernels.grouping import ranges
 from graphquilt.kernels.quantization import WIDTH_8, Codes8
 from graphquilt.method import handles
-from graphquilt.pipeline.common import Addresses, CoarseVectors, Embedding, locate
+from graphquilt.pipeline.common import Addresses, Embedding, by_number
 from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import Catalogues, Panel, Trial, Volunteers, size_of_a_panel, trials
-from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
+from graphquilt.pipeline.train.leanings import LatestEdges, Leanings
 
 _NOBODY = -1
 """The number of the judge who stands for the nodes without edges."""
@@ -56,29 +56,25 @@ class Judges(Columns):
 
 @step("publish", per="run")
 def choose_judges(
-    task: Task,
+    _: Task,
     volunteers: Volunteers,
     catalogues: Catalogues,
     past: Past,
     latest: LatestEdges,
     addresses: Lookup[Addresses],
     finished: Lookup[Embedding],
-    targets: Lookup[CoarseVectors],
     labels: Labels,
 ) -> Judges:
     """A type without unsold nodes has none."""
 
-    def fetch(numbers: I64, table: Lookup[Embedding] | Lookup[CoarseVectors] = targets) -> U8:
-        at = addresses.gather(*locate(numbers, len(addresses.parts)))
-        return table.gather(at.partitions, at.rows).codes
+    def fetch(numbers: I64) -> U8:
+        return by_number(finished, addresses, numbers).codes
 
     def queries_of(numbers: I64) -> U8:
         codes = np.zeros((len(numbers), WIDTH_8), np.uint8)
-        codes[numbers != _NOBODY] = fetch(numbers[numbers != _NOBODY], finished)
-        if not task.spec.snapshot.has_times:
-            return codes
-        theirs = latest.where(np.isin(latest.sources, numbers))
-        return make_queries(codes, numbers.searchsorted(theirs.sources).astype(np.int32), theirs, fetch)
+        codes[numbers != _NOBODY] = fetch(numbers[numbers != _NOBODY])
+        leanings = Leanings.of(latest.where(np.isin(latest.sources, numbers)), numbers)
+        return leanings.queries(codes, fetch(leanings.numbers))
 
     found, seated = [Judges.empty()], [np.empty(0, np.int64)]
     every_trial = trials(labels)

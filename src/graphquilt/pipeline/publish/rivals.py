@@ -5,7 +5,7 @@ No task holds them all: each partition counts its own, and the counts are added 
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Task, step
 from graphquilt.kernels.columns import I64, U8, Columns
 from graphquilt.kernels.grouping import distinct
 from graphquilt.kernels.ranking import Exclusions, count_better
@@ -13,7 +13,7 @@ from graphquilt.method.bias import TEMPERATURES
 from graphquilt.pipeline.common import Embedding
 from graphquilt.pipeline.publish.contests import Entrants, by_contest
 from graphquilt.pipeline.publish.exams import Exams, Questions
-from graphquilt.pipeline.publish.folding import Placed
+from graphquilt.pipeline.publish.folding import AddressedTies, Placed
 
 TOP = 20
 DEEPEST = 2 * TOP
@@ -38,19 +38,25 @@ class Rivals(Columns):
         return np.column_stack([better, more_popular]).astype(np.int64)
 
 
+class Ranked(Outputs):
+    rivals: Rivals
+    placed: Placed
+
+
 @step("publish", per="partition")
 def rank_targets(
     task: Task,
     exams: Exams,
     questions: Questions,
     entrants: Entrants,
+    ties: AddressedTies,
     finished: Lookup[Embedding],
-    placed: Placed,
-) -> Rivals:
-    """Count the partition's nodes that beat each target."""
+) -> Ranked:
+    """Place the partition's loose nodes, and count its nodes that beat each target."""
+    placed = ties.fold(task, finished)
     if not len(questions.sources):
-        return Rivals.empty()
-    embedding = placed.among(task, finished.read())
+        return Ranked(Rivals.empty(), placed)
+    embedding = placed.among(task, finished.part(task.index).read())
     counts = np.zeros(questions.scores.shape, np.uint8)
     for contest, its in by_contest(questions.relations, questions.is_newest, questions.target_types):
         theirs = entrants.of(contest)
@@ -69,4 +75,4 @@ def rank_targets(
                 most=DEEPEST,
             )
     better = counts[:, :-1].ravel()
-    return Rivals(more_popular=counts[:, -1], places=np.flatnonzero(better), better=better[better > 0])
+    return Ranked(Rivals(counts[:, -1], places=np.flatnonzero(better), better=better[better > 0]), placed)

@@ -16,7 +16,7 @@ from graphquilt.kernels.fixed_point import prefetch_row
 from graphquilt.kernels.linalg import aligned, dot, inverse_length, multiply_into, scratch, set_scaled
 from graphquilt.kernels.simd import TILE
 from graphquilt.method import procrustes
-from graphquilt.pipeline.common import Addresses, Embedding, locate
+from graphquilt.pipeline.common import Addresses, Embedding, by_number
 from graphquilt.pipeline.returning import Returning
 from graphquilt.settings import DIMENSION
 
@@ -74,8 +74,7 @@ def turn_back(
     task: Task, returning: Returning, addresses: Lookup[Addresses], finished: Lookup[Embedding]
 ) -> Turn:
     """Fit the rotation that brings a sample of the returning nodes nearest to where they were last night."""
-    at = addresses.gather(*locate(returning.numbers, len(addresses.parts)))
-    codes = finished.gather(at.partitions, at.rows).codes
+    codes = by_number(finished, addresses, returning.numbers).codes
     is_sound = quantization.normalise(codes)  # Any other is for its owner to report.
     tonight = quantization.decode(codes[is_sound])
     last_night = quantization.decode(returning.codes[is_sound])

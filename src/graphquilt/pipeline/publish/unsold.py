@@ -19,14 +19,13 @@ from graphquilt.dataflow import Lookup, Task, step
 from graphquilt.kernels.best_scores import Lists, best_scores
 from graphquilt.kernels.columns import F32, U8, Columns, Mask, Width
 from graphquilt.kernels.grouping import bounds_of
-from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import Catalogues, Panel, trials
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.judges import Judges
 from graphquilt.pipeline.publish.members import Members
-from graphquilt.published.format import BiasFormula, Lift, published_vectors
-from graphquilt.published.parts import PartNodes
+from graphquilt.published.format import Lift, published_vectors
+from graphquilt.published.parts import BiasesByRelation
 
 SHARE = 0.01
 """Of the buyers' places. It is less if unsold nodes are a smaller share of their type."""
@@ -34,6 +33,7 @@ _MOST_SHARES: Final = {Panel.EVERYONE: 1.25 * SHARE, Panel.IDLE: 0}
 _UNFITTED: Final = -8.0
 """This lift puts unsold nodes after all the others."""
 _PLACES: Final = 20
+_LISTS_OF_A_HEARING: Final = 1 << 16
 _STEPS: Final = 10_000
 """A lift is a multiple of one in so many."""
 
@@ -48,11 +48,10 @@ class BestScores(Columns):
     def of(
         cls,
         judges: Judges,
-        nodes: PartNodes,
         members: Members,
         codes: U8,
         unsold: Mask,
-        ranking: Ranking,
+        biases: BiasesByRelation,
         labels: Labels,
     ) -> "BestScores":
         found = np.full((2, len(judges.trials), _PLACES), -np.inf, np.float32)
@@ -66,16 +65,12 @@ class BestScores(Columns):
             its = is_its[rankings]
             askers, queries = np.unique(judges.askers[its], return_inverse=True)
             vectors = published_vectors(judges.queries[askers])
-            formulas = (
-                BiasFormula(ranking, _name(each, labels.relations_with_edges), each)
-                for each in compress(relations, is_its)
-            )
-            biases = np.array([nodes.biases(formula) for formula in formulas])
-            offered = (nodes.types == type) & (nodes.relation_counts > 0)
+            of_trials = np.array([biases(relation) for relation in compress(relations, is_its)])
+            offered = (members.types == type) & (members.relation_counts > 0)
             theirs = had[its.repeat(judges.lengths)]
             for scores, chosen in zip(found, (offered & ~unsold, offered & unsold), strict=True):
                 rows = np.flatnonzero(chosen)
-                places = np.full(len(chosen) + 1, -1, np.int32)  # The last is for the row -1.
+                places = np.full(len(codes) + 1, -1, np.int32)  # The last is for the row -1.
                 places[rows] = np.arange(len(rows))
                 lists = Lists(
                     queries=queries.astype(np.int32),
@@ -83,7 +78,9 @@ class BestScores(Columns):
                     bounds=bounds_of(judges.lengths[its]),
                     excluded=places[theirs],
                 )
-                scores[its] = best_scores(vectors, codes.take(rows, axis=0), biases[:, rows], lists, _PLACES)
+                scores[its] = best_scores(
+                    vectors, codes.take(rows, axis=0), of_trials[:, rows], lists, _PLACES
+                )
         return cls(*found)
 
 
@@ -103,14 +100,17 @@ class Needs(Columns):
 @step("publish", per="shard")
 def hear_judges(task: Task, tried: Lookup[BestScores]) -> Needs:
     """Merge some judges' lists. The n-th unsold node gets a place once it beats the n-th last of the rest."""
-    shards, partitions = layout(task.spec).shards, len(tried.parts)
-    first, end = (int(tried.lengths[0]) * at // shards for at in (task.index, task.index + 1))
+    judges, partitions = int(tried.lengths[0]), len(tried.parts)
+    # Each that hears any must read from every partition, so only the first few shards do.
+    shards = min(judges * partitions // _LISTS_OF_A_HEARING + 1, layout(task.spec).shards)
+    first, end = (min(judges * at // shards, judges) for at in (task.index, task.index + 1))
     if first == end:
         return Needs.empty()
     rows = np.arange(first, end, dtype=np.int32)
     best = np.full((2, len(rows), _PLACES), -np.inf, np.float32)
-    # Enough partitions at a time to have about as many rows as one of them has.
-    for parts in np.array_split(np.arange(partitions, dtype=np.int32), -(-partitions // shards)):
+    for parts in np.array_split(
+        np.arange(partitions, dtype=np.int32), len(rows) * partitions // _LISTS_OF_A_HEARING + 1
+    ):
         some = tried.gather(np.tile(parts, len(rows)), rows.repeat(len(parts)))
         scores = np.stack([some.sold, some.unsold]).reshape(2, len(rows), -1)
         best = np.sort(np.concatenate([best, scores], axis=2))[:, :, -_PLACES:]

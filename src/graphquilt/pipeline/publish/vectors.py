@@ -1,21 +1,18 @@
 """Each partition writes its part of the run. Each shard then lists where its nodes' vectors are."""
 
-from dataclasses import replace
 from functools import partial
 
 import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.errors import BrokenPromiseError
-from graphquilt.kernels.columns import F32, I32, I64, U8
-from graphquilt.kernels.grouping import inverse, spread
+from graphquilt.kernels.columns import F32, I32
+from graphquilt.kernels.grouping import bounds_of, inverse, spread
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
-from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.common import (
     Addresses,
-    CoarseVectors,
     Embedding,
     Owners,
     Rows,
@@ -26,15 +23,15 @@ from graphquilt.pipeline.imprints import Sample
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import are_unsold
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.publish.contests import Popularity
 from graphquilt.pipeline.publish.drift import DriftSample, Likeness
-from graphquilt.pipeline.publish.edges import DatedEdges
 from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.inspection import Damage
 from graphquilt.pipeline.publish.judges import Judges
 from graphquilt.pipeline.publish.members import Members
-from graphquilt.pipeline.publish.queries import LatestEdges, make_queries
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.publish.unsold import BestScores
+from graphquilt.pipeline.train.leanings import OwnLeanings
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.parts import PartNodes, write_part
@@ -64,15 +61,14 @@ class Published(Outputs):
 @step("publish", per="partition")
 def publish(
     task: Task,
-    members: Shuffle[Members],
-    keys: Shuffle[Keys],
+    own: Members,
+    keys: Keys,
     finished: Lookup[Embedding],
     memory: Memory,
     placed: Placed,
     turn: Turn | None,
-    dated: Shuffle[DatedEdges] | None,
-    latest: Shuffle[LatestEdges] | None,
-    targets: Lookup[CoarseVectors],
+    recent: Popularity,
+    leanings: OwnLeanings | None,
     addresses: Lookup[Addresses],
     drift: DriftSample | None,
     judges: Judges,
@@ -80,64 +76,49 @@ def publish(
     labels: Labels,
 ) -> Published:
     """Write the partition's vectors in search cells, with their keys, degrees, popularity and queries."""
-    own = members.rows
-    embedding = placed.among(task, finished.read())
+    embedding = placed.among(task, finished.part(task.index).read())
     codes = embedding.codes.copy()
     if len(codes) != len(own.numbers):
         raise BrokenPromiseError(
             f"partition {task.index} has {len(codes)} vectors for {len(own.numbers)} nodes"
         )
-    popularity = _popularity(own, dated, ranking, labels)
-    nodes = PartNodes.of(keys.rows, embedding.base_bias, own.degrees, popularity)
+    popularity = recent.at(ranking.half_life_days, own.degrees)
+    nodes = PartNodes.of(keys, embedding.base_bias, own.degrees, popularity)
     unsold = are_unsold(own.types, own.degrees, labels)
-    tried = BestScores.of(judges, nodes, own, codes, unsold, ranking, labels)
+    relations = labels.relations_with_edges
+    biases = nodes.biases_by(ranking, relations)
+    tried = BestScores.of(judges, own, codes, unsold, biases, labels)
     has_edges = own.relation_counts > 0
     if turn:
         turn.apply(codes, has_edges)
     likeness = drift.compare(codes, labels.types) if drift else Likeness()
 
-    relations = labels.relations_with_edges
     part = write_part(
-        task.blobs, task.space, task.index, nodes, codes, ranking, relations, len(labels.types), unsold
+        task.blobs, task.space, task.index, nodes, codes, biases, len(relations), len(labels.types), unsold
     )
     rows = inverse(part.order)
 
-    def fetch(numbers: I64) -> U8:
-        at = addresses.gather(*locate(numbers, len(addresses.parts)))
-        return targets.gather(at.partitions, at.rows).codes
-
     queries = None
-    if latest:
-        edges = latest.rows
-        turned = make_queries(embedding.codes, own.rows_of(edges.sources), edges, fetch)
+    if leanings:
+        turned = leanings.queries(embedding.codes, leanings.fetch(task, embedding.codes, addresses, finished))
         if turn:
             turn.apply(turned, has_edges)
         turned = turned.take(part.order, axis=0)
         queries = task.blobs.put_table(task.space, turned, task.index)
     listings = Listings(**vars(popularity), rows=rows, base_bias=embedding.base_bias)
+    shards = layout(task.spec).shards
+    by_shard = bounds_of(np.bincount(locate(own.numbers, shards)[0], minlength=shards))
     return Published(
         nodes=part.nodes,
         vectors=part.vectors,
         queries=queries,
         memory=memory.write(task, part.order, turn.rotation if turn else None, has_edges),
-        listings=Shuffle(listings, members.bounds),
+        listings=Shuffle(listings, by_shard),
         places=Lookup.write(task, Rows(rows)),
         likeness=likeness,
         damage=Damage.of(task, embedding, turn, has_edges, part.codes, rows),
         tried=Lookup.write(task, tried),
     )
-
-
-def _popularity(
-    members: Members, dated: Shuffle[DatedEdges] | None, ranking: Ranking, labels: Labels
-) -> Degrees:
-    """Like the degrees, it counts held-out edges too."""
-    degrees = members.degrees
-    if not dated:
-        return replace(degrees, edge_counts=POPULARITY_SCALE * degrees.edge_counts)
-    entries, cutoff = dated.rows.entries_among(members), labels.period.cutoff
-    counts = dated.rows.popularity_now(degrees.edge_counts, entries, cutoff, ranking.half_life_days)
-    return replace(degrees, edge_counts=counts)
 
 
 class Listed(Outputs):

@@ -30,6 +30,7 @@ from graphquilt.pipeline.pack.neighbours import Neighbours
 from graphquilt.pipeline.pack.subgraphs import NodeSample
 from graphquilt.pipeline.train.halo import Moved, model_of, rows_of, send
 from graphquilt.pipeline.train.kept_halo import KeptHalo
+from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.memory import Memory, have_left
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature, agreed_trust
 from graphquilt.pipeline.train.stitch import Attempt, Finished, early_round, last_round
@@ -243,6 +244,7 @@ def last_stitch(
     night: Night,
     flags: Shuffle[Rewired],
     outside: News,
+    latest: Shuffle[LatestEdges] | None,
 ) -> Ended | Refused:
     """Do the last round, in which every node is trained, and smooth the vectors for publishing."""
     progress = progress.after(neighbours, moved)
@@ -254,8 +256,9 @@ def last_stitch(
     rows = np.flatnonzero(this.awake).astype(np.int32)
     poses = memory.poses.view(np.int8).copy()
     poses[rows] = strain.poses(this.model.table, graph.handles, graph.arcs, rows)
+    leanings = OwnLeanings.in_round(task, latest, graph, neighbours, this.model.table)
     kept = None
     if task.spec.keeps_halo:
         halo.codes[progress.outside - graph.arcs.nodes] = progress.codes
         kept = leave_spare(task, KeptHalo(halo.codes, handles.numbers(graph.handles[graph.arcs.nodes :])))
-    return Ended(embedding, Memory.of(this.model, _shown(memory, progress), poses), kept)
+    return Ended(embedding, Memory.of(this.model, _shown(memory, progress), poses), leanings, kept)

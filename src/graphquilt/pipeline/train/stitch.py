@@ -24,6 +24,7 @@ from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.neighbours import Neighbours
 from graphquilt.pipeline.pack.subgraphs import NodeSample
 from graphquilt.pipeline.train.halo import gather_model
+from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature, agreed_trust
 
@@ -75,6 +76,7 @@ class Stitched(Outputs):
 class Finished(Outputs):
     embedding: Lookup[Embedding]
     memory: Memory
+    leanings: OwnLeanings
 
 
 @step("stitch", per="partition", threaded=True)
@@ -109,6 +111,7 @@ def last_stitch(
     handed: Shuffle[CoarseVectors] | None,
     proposals: Proposals,
     night: Night,
+    latest: Shuffle[LatestEdges] | None,
 ) -> Finished | Refused:
     """Do the last round, and smooth the vectors for publishing."""
     own = vectors.part(task.index).read()
@@ -118,8 +121,9 @@ def last_stitch(
     embedding = last_round(task, tuning.STITCHES, graph, model, train, objective.trust)
     if isinstance(embedding, Refused):
         return embedding
+    leanings = OwnLeanings.in_round(task, latest, graph, neighbours, model.table)
     return Finished(
-        embedding, Memory.of(model, own.codes, strain.poses(model.table, graph.handles, graph.arcs))
+        embedding, Memory.of(model, own.codes, strain.poses(model.table, graph.handles, graph.arcs)), leanings
     )
 
 
