@@ -85,12 +85,14 @@ class Run:
         return {step.name: step for step in plan(self.spec)}
 
     def call(self, step: str) -> StepCall:
-        return cast(StepCall, self.steps[step].work)
+        """A step that is done twice wraps the step that it was."""
+        work = self.steps[step].work
+        return cast(StepCall, work.args[0].work if isinstance(work, partial) else work)
 
     def perform(self, step: str, index: int, work: Work | None = None) -> Result:
         """Run one task, without recording its result."""
         task, call = self.task(step, index), self.call(step)
-        return call.store(task, call.invoke(work or call.step.function, task))
+        return call.store(task, call.invoke(work, task)) if work else self.steps[step].work(task)
 
     def output(self, step: str, index: int, name: str = "result") -> Any:
         """One output of one task. Of a shuffle, this is the part for the receiver with the same index."""
