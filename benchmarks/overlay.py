@@ -101,10 +101,10 @@ def main() -> None:
             for _ in range(options.steps):
                 touched, began = events.touched(), time.process_time()
                 tip = add(touched)
-                writing, began = writing + time.process_time() - began, time.process_time()
+                writing, began = writing + time.process_time() - began, time.thread_time()
                 run = run._at(Chosen(tip.record, run.chosen.generation))
                 run.preload(type)
-                loads.append(time.process_time() - began)
+                loads.append(time.thread_time() - began)
                 nodes += len(touched.keys)
                 segments.append(len(run.manifest.overlay.segments))
             print_table([*rows, costs_of_reading(run, type, ids)])
@@ -113,7 +113,7 @@ def main() -> None:
             print(f"writing: {writing / nodes * 1e6:.2f} CPU µs and {stored / nodes:.0f} bytes a node")
             print(f"segments: {np.mean(segments):.1f} on average, and at most {max(segments)}")
             print(f"loading the night: {whole * 1e3:.0f} CPU ms")
-            print(f"loading a step: median {np.median(loads) * 1e3:.0f}, mean {np.mean(loads) * 1e3:.0f}")
+            print(f"loading a step: median {np.median(loads) * 1e3:.0f}, at most {max(loads) * 1e3:.0f}")
 
             with graphquilt.serve(options.home, port=0, preload=[type]) as server:
                 waits = []

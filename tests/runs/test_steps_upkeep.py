@@ -14,6 +14,7 @@ from graphquilt.home import Home
 from graphquilt.pin import connected
 from graphquilt.runs.stepping import StepWriter
 from graphquilt.runs.steps import Steps, is_whole
+from tests.conftest import S3_READER_KEY
 from tests.export.test_changed_since import check_changes
 from tests.export.test_smaller import orders
 from tests.local_cluster import eventually
@@ -224,3 +225,17 @@ def test_a_cluster_exports_steps_and_repairs_them(cluster, tmp_path):
     assert check_changes(home, tmp_path, first, second) == (set(rows), set())
     shutil.rmtree(next(home.rglob("*-overlay")))
     eventually(lambda: not CliRunner().invoke(app, ["verify", f"--home={home}"]).exception)
+
+
+def test_in_a_bucket_steps_are_merged_read_without_writing_and_rolled_back(s3_url, tmp_path, monkeypatch):
+    night(s3_url, 1)
+    views = [("day-1", current_rows(s3_url))]
+    for number in range(10):
+        run_id, rows = step(s3_url, number, product=[number, 9000 + number])
+        views.append((run_id, views[-1][1] | rows))
+    with monkeypatch.context() as patch:
+        patch.setenv("AWS_ACCESS_KEY_ID", S3_READER_KEY)
+        assert (current(s3_url), current_rows(s3_url)) == views[-1]
+    command(s3_url, "rollback", views[4][0])
+    assert (current(s3_url), current_rows(s3_url)) == views[4]
+    assert len(check_changes(s3_url, tmp_path, views[-1][0], views[4][0])[1]) == 6

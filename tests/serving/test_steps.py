@@ -4,6 +4,7 @@ import time
 from contextlib import closing
 
 from graphquilt.home import Home
+from graphquilt.home.setup import create_reader
 from graphquilt.pin import connected
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.stepping import StepWriter
@@ -63,3 +64,30 @@ def test_a_new_night_waits_for_a_live_follower_to_catch_up_and_for_no_other(tmp_
             eventually(lambda: 2000 in offered(client))
             publish_night(tmp_path, 3)
         eventually(lambda: served(client) == "night-3")
+
+
+def test_no_answer_fails_is_mixed_or_goes_back_while_steps_are_taken_and_machines_fail(cluster, tmp_path):
+    def take(*numbers):
+        for number in numbers:
+            runs.append(step(home, number, shopper=[1, 2 + number], product=[1000, 2000 + number])[0])
+        traffic.wait_for(runs[-1], answers=50)
+
+    home, runs = cluster.home.path, ["night-1"]
+    publish_night(home, 1, shards=24)
+    create_reader(cluster.home, Home(tmp_path / "reader"))
+    with serving(tmp_path / "reader", workers=2) as client, Traffic(client.base_url, 3) as traffic:
+        take()
+        take(1, 2)
+        cluster.kill("store-0")
+        take(*range(3, 11))
+        cluster.up()
+        cluster.pause("store-1")
+        take(11)
+        cluster.resume("store-1")
+        cluster.kill(*cluster.names("catalog"))
+        take()
+        cluster.up()
+        publish_night(home, 2, shards=24)
+        runs.append("night-2")
+        take(12)
+    traffic.check(home, runs)
