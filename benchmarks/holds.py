@@ -2,7 +2,8 @@
 
     python -m benchmarks holds GRAPH
 
-The graph's ids must be integers. Its nights are made by `nights.write_churned`.
+The graph's ids must be integers. Its nights are made by `nights.write_churned`, but no node is replaced:
+that gives its edges to a new id, which the checks rightly hold.
 """
 
 import tempfile
@@ -40,7 +41,7 @@ def main() -> None:
 
         def extended(chain: list[Run], night: int, wreck: str | None = None) -> list[Run]:
             out = Path(tempfile.mkdtemp(dir=folder))
-            write_churned(graph, out, night)
+            write_churned(graph, out, night, replaces_nodes=False)
             if wreck:
                 pq.write_table(WRECKS[wreck](pq.read_table(out / "edges")), out / "edges/all.parquet")
             return [*chain, run(*prepare(out, folder / "blobs", chain[-1].manifest if chain else None))]

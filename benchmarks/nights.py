@@ -49,7 +49,7 @@ def _renamed(table: pa.Table, night: int) -> pa.Table:
     return table
 
 
-def write_churned(graph: Path, out: Path, night: int) -> None:
+def write_churned(graph: Path, out: Path, night: int, *, replaces_nodes: bool = True) -> None:
     tables = {f"truth/{file.name}": pq.read_table(file) for file in graph.glob("truth/*.parquet")}
     edges = pq.read_table(graph / "edges")
     present = (_phases(np.arange(len(edges))) + EDGE_TURNOVER * night) % 1 < EDGES_PRESENT
@@ -58,7 +58,7 @@ def write_churned(graph: Path, out: Path, night: int) -> None:
         tables["nodes/all.parquet"] = tables["truth/labels.parquet"].select(["type", "id"])
     for name, table in tables.items():
         (out / name).parent.mkdir(parents=True, exist_ok=True)
-        pq.write_table(_renamed(table, night), out / name)
+        pq.write_table(_renamed(table, night) if replaces_nodes else table, out / name)
 
 
 def _marks(graph: Path, runs: dict[str, Run], found: Recalls) -> list[Row]:

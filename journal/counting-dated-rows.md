@@ -117,3 +117,9 @@ A day that is in both tables of a feed is such a day, and is now held. One that 
 Rounding is told by leaving fewer distinct times, so an archive may take a week at once. `the_zone_of_a_table_is_corrected` is again the scene that 0.5 had, and the one across midnight stands beside it.
 
 **ue3 and ue4** were read again. Each has a wreck with the very same rows, which a test holds, so they have moved from the known issues to the limits, and their expected failures are gone.
+
+**A kernel for the sampler** made one pass, and halved each limit as soon as it had too many keys. For a million rows of five days and four relations it took `count` from 640 ns a row to 415 as one of 15 splits, and from about 280 to 235 as one of 100.
+That is half a per cent of a large fresh night, and less of a continued one, for 35 more lines. It was left out.
+
+**After these changes,** `benchmarks replays` of Online Retail by the second and by the day, Beauty, Ta-Feng and the office reviews held 1 of 117 sound nights: the same first roll of a lake by arrival as above.
+`benchmarks holds` called nights sound in which 1% of the nodes got new ids, and those had been held since before these changes. It now keeps the ids.
