@@ -80,3 +80,36 @@ and real machines paid 31 ns for each byte. In a folder or a bucket nothing woul
 | Gather a hash of each row, and look it up among the kept ones | It needs no numbers and no promise of the stitch. But a gather costs more for each row than for each byte, and this would be a whole one |
 | The owners push the rows that a reader lacks | One more barrier |
 | Two copies | The second would cost as much as the gather |
+
+## Where it stands
+
+These are single runs on a machine with a load of 60 to 120, which was higher for the new code. They include the other changes of the same day. Nothing ran at 100 M rows.
+
+| Index, frame, cut and pack, for each row of the window | Before | Now | Aim |
+|---|---|---|---|
+| CPU µs of the third night, by `status`, on 12 M rows. Before is e68a9a18 | 2.31 | 1.75 | 0.62 |
+| The same of a fresh night | 3.49 | 3.87 | 2.97 |
+| Bytes, by `chain --edges 12e6 --partitions 8 --on-workers`. Before is 24dd1696 | 110 | 84 | 16 |
+| ... and of the halo's gather | 8.4 | 1.1 | |
+| Barriers up to training | 11 | 8 | 5 |
+
+**The aims are missed.** A fresh night gained nothing, and the stamps and the counts by day have made it dearer than at e68a9a18.
+
+Of the 84 bytes, 20 are the stamps, the counts by day and the census's samples, most of which do not grow with the graph. Another 12 are the second copy of what `read_last_night`
+recalls, and 6 that of `revise`. Twins could make both, if they covered scratch. The summaries, the identities and the outputs of `number` are 16.
+
+The limit of this design is about 0.55 µs, from the kernels' own times:
+
+| Part | ns a row |
+|---|---|
+| Reading, checking and unpacking the raw arcs: `survey_kept`, `forward`, `collect`, `revise`, `set_aside` | 100 |
+| Signing them: 13 hashes for each arc, which older runs fix | 50 |
+| Merging them, and writing them | 80 |
+| Weights, bids, and writing the adjacency and the graph | 95 |
+| Parsing the new rows | 75 |
+| What is done for each node, at 17 rows a node | 150, guessed |
+
+The rest is spread thin. In `number` no function has a tenth of the time, and each task costs about 5 ms whatever it does.
+
+Every arc is still visited each night, since training needs them all, and most belong to nodes that have gained or lost one. To go much lower, the merge, the weights,
+`assign` and `set_aside` must become one task. That needs the prices before tonight's bids, and so a cut that lags by a night, which was not tried. It would also save two barriers.
