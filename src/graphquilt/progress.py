@@ -19,6 +19,7 @@ from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Progress, RunRecord
 from graphquilt.runs.status import StageStatus, concerns, seconds_left, stages, why_queued
+from graphquilt.storage.catalog import polling
 
 POLL_SECONDS: Final = 0.5
 QUIET_SECONDS: Final = 5.0
@@ -79,7 +80,8 @@ def _watch(ledger: Ledger, run: RunRecord, show: Callable[[_View], None], stop: 
                 current = ledger.current()
                 earlier = ledger.progress(current) if current else Progress()
             # This is asked first, or a run that ended meanwhile would seem to be waiting in the queue.
-            queued = why_queued(ledger, run) if time.monotonic() > quiet_until else None
+            with polling():
+                queued = why_queued(ledger, run) if time.monotonic() > quiet_until else None
             run = ledger.run(run.id)
             view = _look(ledger, run, earlier, queued)
         except UnavailableError as error:
@@ -99,9 +101,11 @@ def _look(ledger: Ledger, run: RunRecord, earlier: Progress, queued: str | None)
     if run.state != "running":
         return _View(with_tasks)
     seconds = seconds_left(progress, earlier)
+    with polling():
+        warnings = [warning(concern) for concern in concerns(ledger, run)]
     return _View(
         stages=with_tasks,
-        warnings=[warning(concern) for concern in concerns(ledger, run)],
+        warnings=warnings,
         waiting_for=queued or progress.waiting_for,
         time_left=f"about {timedelta(seconds=round(seconds))} left" if seconds else "",
     )

@@ -10,7 +10,7 @@ import pytest
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.home.clients import Clients
-from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.catalog import ABSENT, polling, value_of
 from graphquilt.storage.catalog.etcd import EtcdCatalog
 from graphquilt.storage.catalog.posts import Poster
 from support.services import Authority, Etcd, eventually, flip_in_place
@@ -95,6 +95,37 @@ def test_a_bit_that_flips_in_one_member_changes_no_answer(
         pytest.raises(UnavailableError),
     ):
         fresh.get("current")
+
+
+def test_a_poll_shows_a_change_that_one_member_hides_and_never_that_members_own_word(
+    etcd: Etcd, catalog: EtcdCatalog, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send = Poster.post
+    stale: list[tuple[int, bytes]] = []
+    asked = []
+
+    def post(client: Poster, url: str, body: bytes, timeout: float) -> tuple[int, bytes]:
+        asked.append(url)
+        if stale and url.startswith(etcd.urls[0]) and url.endswith("range"):
+            return stale[0]
+        return send(client, url, body, timeout)
+
+    def poll() -> bytes:
+        with polling():
+            return value_of(catalog, "key")
+
+    def is_asked_of_one() -> bool:
+        asked.clear()
+        return poll() == b"first" and len(asked) == 1
+
+    catalog.commit(expect={}, put={"key": b"first"})
+    monkeypatch.setattr(Poster, "post", post)
+    eventually(is_asked_of_one)
+
+    stale.append(send(catalog._members._poster, f"{etcd.urls[0]}/v3/kv/range", b'{"key": "a2V5"}', 60))
+    catalog.commit(expect={}, put={"key": b"second"})
+    eventually(lambda: poll() == b"second")
+    assert {poll() for _ in range(30)} == {b"second"}
 
 
 def test_a_key_that_keeps_changing_can_be_read(catalog: EtcdCatalog) -> None:

@@ -25,7 +25,7 @@ from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.errors import UnavailableError, brief
 from graphquilt.runs.ledger import FAILOVERS, HEARTBEAT, LEADER, RELIEVED, Ledger
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog import ABSENT, Catalog, value_of
+from graphquilt.storage.catalog import ABSENT, Catalog, polling, value_of
 
 log = logging.getLogger(__name__)
 
@@ -113,7 +113,8 @@ class Standby:
 
     def relieves(self, leader: Leader, *, unreachable: int, is_cut_off: bool = False) -> bool:
         """Look once more. If this leader should go, record that. We cannot reach so many stores ourselves."""
-        entry = self._catalog.get(HEARTBEAT)
+        with polling():  # A verdict is a commit, which expects what was seen.
+            entry = self._catalog.get(HEARTBEAT)
         beat = _Beat.model_validate_json(entry.value) if entry else _Beat()
         if beat.fence != leader.fence:
             beat = _Beat()

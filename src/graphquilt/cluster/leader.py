@@ -25,10 +25,11 @@ from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
 from graphquilt.runs import retention
 from graphquilt.runs.exporting.exporter import end_due
-from graphquilt.runs.ledger import FAILING, LEADER, REASONS
+from graphquilt.runs.exporting.records import Exports
+from graphquilt.runs.ledger import FAILING, LEADER, REASONS, queue_key
 from graphquilt.runs.metrics import RunMetrics
 from graphquilt.runs.records import RunRecord
-from graphquilt.storage.catalog import etcd, value_of
+from graphquilt.storage.catalog import etcd, polling, value_of
 from graphquilt.storage.catalog.versions import FORMAT
 from graphquilt.upgrade import clusters
 
@@ -102,7 +103,9 @@ class Leader:
             self._fleet.check_term()
             self._fleet.heartbeat.turn()
             with suppress(UnavailableError):
-                queue = self._ledger.queue()
+                with polling():
+                    is_any_queued = bool(self._ledger.catalog.scan(queue_key("")))
+                queue = self._ledger.queue() if is_any_queued else []
                 for run in queue:
                     if self._set_aside.get(run.space, 0) <= time.monotonic():
                         return run
@@ -136,6 +139,9 @@ class Leader:
             finally:
                 self._is_exporting = False
 
+        with polling():
+            if not Exports(self._ledger).due():
+                return
         end_due(self._ledger, self._fleet.blobs, perform_all, self._fleet.term.fence)
 
     def _follow_the_workers(self) -> None:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from graphquilt.errors import OutcomeUnknownError
 from graphquilt.runs.ledger import LEADER
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog import ABSENT, Catalog, Lease
+from graphquilt.storage.catalog import ABSENT, Catalog, Lease, polling
 from graphquilt.storage.catalog.versions import FORMAT, UNSTATED
 
 
@@ -64,7 +64,8 @@ def campaign(
     A leader that is known to be dead, or to be of no use, is replaced before its lease ends.
     Fencing makes that safe.
     """
-    incumbent = leader(catalog)
+    with polling():  # The claim expects what was seen.
+        incumbent = leader(catalog)
     if incumbent and not is_dead(incumbent):
         return None
     lease, term = Lease(catalog, seconds), None

@@ -44,7 +44,7 @@ from graphquilt.runs.retention import free_abandoned, make_room
 from graphquilt.runs.windows import Input, bounded, find_end
 from graphquilt.settings import CheckSettings, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.catalog import ABSENT, polling
 from graphquilt.storage.catalog.holds import Hold
 
 T = TypeVar("T")
@@ -237,6 +237,9 @@ class Submitter:
 
     def _poll(self, run_id: str) -> RunRecord:
         """Only a leader can end a run, so waiting without one needs a limit of its own."""
+        with polling():
+            if self._ledger.catalog.get(LEADER) and (record := self._ledger.run(run_id)).state == "running":
+                return record
         leader = self._ledger.catalog.get(LEADER)
         record = self._ledger.run(run_id)
         if record.state == "running" and leader is None:

@@ -35,6 +35,8 @@ class Answers:
         self._is_formed = False
 
     def answer(self, route: str, request: Json) -> Json:
+        if route == "kv/range" and request.get("serializable"):  # A poll believes only what it already knew.
+            return self._shifted(self._etcd.call(route, self._shifted(request, -self._offset)), self._offset)
         if route == "kv/range":
             return self._read(request)
         if route != "kv/txn":

@@ -2,8 +2,9 @@
 
 import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from typing import NamedTuple, Protocol, TypeVar
 
 from pydantic import ValidationError
@@ -16,6 +17,7 @@ ABSENT = 0
 """The revision of a key that does not exist."""
 RENEWALS = 5
 """How often a lease is renewed within its lifetime. Several tries let it outlast an election in etcd."""
+IS_POLLING = ContextVar("is_polling", default=False)
 
 
 class CatalogDamagedError(UnavailableError):
@@ -70,6 +72,19 @@ class Catalog(Protocol):
     def revoke(self, lease: int) -> None: ...
 
     def close(self) -> None: ...
+
+
+@contextmanager
+def polling() -> Iterator[None]:
+    """Reads in this block cost less, and may repeat their last answer just after it has ceased to hold.
+
+    So what they find may decide only that there is nothing to do until the next look.
+    """
+    token = IS_POLLING.set(True)
+    try:
+        yield
+    finally:
+        IS_POLLING.reset(token)
 
 
 def value_of(catalog: Catalog, key: str, default: bytes = b"") -> bytes:

@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import Final
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
-from graphquilt.storage.catalog import ABSENT, Catalog, Entry
+from graphquilt.storage.catalog import ABSENT, IS_POLLING, Catalog, Entry
 from graphquilt.storage.catalog.etcd_members import Json, LeaseEndedError, Members, UnconfirmedError
 from graphquilt.storage.catalog.versions import FORMAT, FORMAT_KEY, require_format
 
@@ -127,12 +127,13 @@ class EtcdCatalog:
         self._members.close()
 
     def _read(self, request: Json) -> Json:
+        read = self._members.poll if IS_POLLING.get() else self._members.read
         for _ in range(_READ_TRIES - 1):
             try:
-                return self._members.read(request)
+                return read(request)
             except UnconfirmedError:
                 self._bolt_once_formed()
-        return self._members.read(request)
+        return read(request)
 
     def _transact_for_good(self, request: Json, key: str) -> int | None:
         """Each member judges a commit by its own copy, so a second one must show that `key` was written."""

@@ -8,6 +8,7 @@ in time can mislead one more, so the catalog that we run ourselves asks three: s
 
 import itertools
 import json
+import random
 import re
 import ssl
 import threading
@@ -31,12 +32,16 @@ MEMBERS_HEADER: Final = "Graphquilt-Members"
 """The gateways that the client's cluster.toml names, with spaces between them."""
 ALIKE_HEADER: Final = "Graphquilt-Alike"
 """How many gateways the client needs to answer alike. One that needs only one asks for no quorum."""
+UNCHECKED: Final = {"serializable": True, "limit": 0}
+"""These ask for what a member has now. A gateway takes the first alone for a hint, which may be older."""
 _FIRST_TIMEOUT: Final = 2.0
 _COMMIT_TIMEOUT: Final = 5.0
 _TRIES: Final = 5
 _RETRY_SECONDS: Final = 0.2
 _LATE_SECONDS: Final = 0.2
 """Whenever no answer has come for this long, one more member is asked."""
+_CONFIRMED_SECONDS: Final = 2.0
+"""For how long after a quorum's answer one member's word may renew it."""
 _NEEDS_LEADER: Final = {"Grpc-Metadata-hasleader": "true"}
 """With this header, a member that has no leader refuses at once, before it has proposed anything."""
 
@@ -91,6 +96,8 @@ class Members:
         for_gateways = {MEMBERS_HEADER: " ".join(endpoints), ALIKE_HEADER: str(self._needed)}
         headers = for_gateways if are_gateways else _NEEDS_LEADER
         self._poster = Poster(tls, headers)
+        self._polled: dict[str, tuple[float, Json]] = {}
+        """By request, a quorum's answer and until when it may be repeated."""
 
     def call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:
         """The answer of one member."""
@@ -135,6 +142,21 @@ class Members:
         except UnconfirmedError:
             self._ask_last(latest)  # Its revision may be one that no other has.
             raise
+
+    def poll(self, request: Json) -> Json:
+        """As `read`, but its last answer is repeated if one member, with no round of Raft, still gives it.
+
+        That member is drawn each time, so one that is sick hides a change only until the next poll or two.
+        """
+        name, now = json.dumps(request), time.monotonic()
+        self._polled = polled = {key: each for key, each in self._polled.copy().items() if now < each[0]}
+        if last := polled.get(name):
+            url = f"{random.choice(self._order[: self._needed])}/v3/kv/range"
+            with suppress(_NotAppliedError, _NoAnswerError, AccessDeniedError):
+                if _content(self._post(url, UNCHECKED | request, _LATE_SECONDS)) == _content(last[1]):
+                    return last[1]
+        self._polled[name] = now + _CONFIRMED_SECONDS, (reply := self.read(request))
+        return reply
 
     def renew(self, lease: int, *, key: str) -> bool:
         """Whether the lease lives. Of those that agree, one at least passes this on to the real leader.
