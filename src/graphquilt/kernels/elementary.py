@@ -6,6 +6,7 @@ multiplication and division, which every processor rounds alike. They are good t
 
 import math
 from functools import partial
+from inspect import unwrap
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -59,6 +60,12 @@ exp = partial(_elementwise, logarithm=False)
 def power(bases: ArrayLike, exponents: ArrayLike) -> F64:
     """Raise the bases, which must be positive, to the exponents."""
     return exp(log(bases) * np.asarray(exponents, np.float64))
+
+
+def table_of_powers(bases: ArrayLike, exponents: ArrayLike) -> F64:
+    """The bits of `power`, for a module's constants. Importing that then does not start the compiler."""
+    pairs = np.broadcast(np.asarray(bases, np.float64), np.asarray(exponents, np.float64))
+    return np.array([unwrap(exp_of)(unwrap(log_of)(base) * exponent) for base, exponent in pairs])
 
 
 def geometric(ends: tuple[float, float], count: int) -> F64:

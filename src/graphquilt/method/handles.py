@@ -22,10 +22,10 @@ GRADE_BITS = (1 << _TYPE_SHIFT) - 1
 DEGREES = np.sqrt((1 << np.arange(64, dtype=np.uint64)).astype(np.float32))
 """The least degree of each grade."""
 
-DAMPING: F32 = elementary.power(DEGREES, tuning.DAMPING_EXPONENT).astype(np.float32)
+DAMPING: F32 = elementary.table_of_powers(DEGREES, tuning.DAMPING_EXPONENT).astype(np.float32)
 ATTENTION = (DAMPING * (1 - np.float32(tuning.ECHO) / DEGREES)).astype(np.float32)
 _WITHOUT_ECHO = np.where(DEGREES > 1, 1, tuning.MASS_OF_A_LEAF)
-MASSES = (elementary.power(DEGREES, tuning.MASS_EXPONENT) * _WITHOUT_ECHO).astype(np.float32)
+MASSES = (elementary.table_of_powers(DEGREES, tuning.MASS_EXPONENT) * _WITHOUT_ECHO).astype(np.float32)
 
 
 def make(numbers: I64, types: I32, degrees: I64) -> I64:

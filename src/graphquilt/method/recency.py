@@ -11,7 +11,7 @@ import numpy as np
 
 from graphquilt.kernels.columns import F32, F64, I32, I64, Columns, Mask, Width
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.elementary import power
+from graphquilt.kernels.elementary import power, table_of_powers
 from graphquilt.kernels.grouping import group
 from graphquilt.kernels.simd import add_multiple
 from graphquilt.method import tuning
@@ -19,7 +19,7 @@ from graphquilt.method import tuning
 DAY = 86_400
 UNDATED = -(1 << 40)
 """The time of an edge whose table has no times. It is long before any real one."""
-SECONDS = np.append(0, np.rint(60 * power(2, np.arange(255) / 8))).astype(np.int64)
+SECONDS = np.append(0, np.rint(60 * table_of_powers(2, np.arange(255) / 8))).astype(np.int64)
 """The fewest seconds that each age stands for."""
 NO_AGE = -1
 """Leaves an undated edge out of the `Sums`."""
