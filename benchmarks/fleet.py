@@ -7,7 +7,7 @@ Make a home with `graphquilt cluster init`, copy it to every machine, and on eac
 Each starts its node and samples itself, and the workers store a lake. The first coordinator then slides a
 window of 30 days over it. After each night it fetches the machines' traces into DATA/logs, from the port that
 follows each node's own, and prints the table. That port has no guard, so use a private network. The nodes run
-until they are stopped, and a machine that has crashed is started again with the same command.
+until they are stopped, and DATA/done marks the end. After a crash, give that machine the same command.
 
     python -m benchmarks fleet night HOME LOGS 2 --label again    another run of a night, on those nodes
     python -m benchmarks fleet report LOGS --steps                the tables again, and those of `trace`
@@ -25,6 +25,7 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 import urllib.request
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -72,23 +73,33 @@ def run(options: argparse.Namespace) -> None:
     cluster = home.require_cluster()
     me, workers = cluster.node(options.name), cluster.having("worker")
     data.mkdir(parents=True, exist_ok=True)
-    with subprocess.Popen([*GRAPHQUILT, "node", "--home", home.path, "--name", me.name, "--data-dir", data]):
-        await_ready(home, [me])
-        if me in workers and not (data / "lake-stored").exists():
-            await_ready(home, cluster.having("catalog"))
-            with ProcessPoolExecutor(1) as apart:  # This process would keep the generator's memory.
-                apart.submit(store_part, workers.index(me), options).result()
-            (data / "lake-stored").touch()
-        threading.Thread(target=sampling.sample_forever, args=[data / "samples.jsonl"], daemon=True).start()
-        server = ThreadingHTTPServer((me.listen, me.port + len(Port)), partial(_Traces, data))
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        if me == cluster.having("coordinator")[0]:
-            began = time.time()
-            await_lake(cluster.nodes)
-            print(f"The lake took {time.time() - began:.0f} s.\n", flush=True)
-            for number in range(options.nights):
-                night(argparse.Namespace(**vars(options), logs=data / "logs", number=number))
-            (data / "logs" / "done").touch()
+    node = subprocess.Popen([*GRAPHQUILT, "node", "--home", home.path, "--name", me.name, "--data-dir", data])
+    await_ready(home, [me])
+    if me in workers and not (data / "lake-stored").exists():
+        await_ready(home, cluster.having("catalog"))
+        with ProcessPoolExecutor(1) as apart:  # This process would keep the generator's memory.
+            apart.submit(store_part, workers.index(me), options).result()
+        (data / "lake-stored").touch()
+    threading.Thread(target=sampling.sample_forever, args=[data / "samples.jsonl"], daemon=True).start()
+    server = ThreadingHTTPServer((me.listen, me.port + len(Port)), partial(_Traces, data))
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    if me == cluster.having("coordinator")[0]:
+        try:
+            run_nights(home, data / "logs", options)
+        except Exception:
+            traceback.print_exc()  # This machine goes on, so that a night can be repeated.
+        (data / "done").touch()
+    node.wait()
+
+
+def run_nights(home: Home, logs: Path, options: argparse.Namespace) -> None:
+    """A large night's table takes minutes, for which the fleet does not wait."""
+    began = time.time()
+    await_lake(home.require_cluster().nodes)
+    print(f"The lake took {time.time() - began:.0f} s.\n", flush=True)
+    with ThreadPoolExecutor(1) as printer:
+        folders = (trace_night(home, logs, number, options) for number in range(options.nights))
+        list(printer.map(partial(print_night, options=options), folders))
 
 
 def await_ready(home: Home, nodes: list[Node]) -> None:
@@ -165,17 +176,20 @@ def fetch(node: Node, name: str, since: float) -> bytes | None:
 
 def night(options: argparse.Namespace) -> None:
     """Run one night, of which the first is 0, fetch its traces, and print its table."""
-    home, day = Home(options.home), FIRST_NIGHT + timedelta(options.number)
-    run_id = f"night-{options.number}{options.label}"
+    print_night(trace_night(Home(options.home), options.logs, options.number, options), options)
+
+
+def trace_night(home: Home, logs: Path, number: int, options: argparse.Namespace) -> Path:
+    run_id, day = f"night-{number}{options.label}", FIRST_NIGHT + timedelta(number)
     flags = ["--run-id", run_id, "--date", day, "--window", f"{WINDOW_DAYS}d", *options.flags.split()]
     began = time.time()
-    graphquilt("run", LAKE, "--home", home.path, *flags, *["--fresh"] * (options.number == 0))
+    graphquilt("run", LAKE, "--home", home.path, *flags, *["--fresh"] * (number == 0))
     ended = time.time()
     status = json.loads(graphquilt("status", "--home", home.path, "--run", run_id, "--json"))
     with closing(home.catalog()) as catalog:
         ledger = Ledger(catalog)
         events = Counter(entry.kind for entry in ledger.history(ledger.run(run_id)))
-    folder = options.logs / run_id
+    folder = logs / run_id
 
     def keep(node: Node) -> None:
         (folder / node.name).mkdir(parents=True, exist_ok=True)
@@ -188,7 +202,7 @@ def night(options: argparse.Namespace) -> None:
     slots = home.require_cluster().having("worker")[0].slots
     record = {"began": began, "ended": ended, "slots": slots, "events": events, "status": status}
     (folder / "night.json").write_text(json.dumps(record))
-    print_night(folder, options)
+    return folder
 
 
 def report(options: argparse.Namespace) -> None:
@@ -301,10 +315,12 @@ def rehearse(options: argparse.Namespace) -> None:
             ]
             machines.append(stack.enter_context(subprocess.Popen([*command, *given], start_new_session=True)))
         stack.callback(_kill_descendants)
-        while not (options.folder / "m0/logs/done").exists():
+        while not (options.folder / "m0/done").exists():
             if any(machine.poll() is not None for machine in machines):
                 sys.exit("a machine has ended")
             time.sleep(1)
+    if len(list(options.folder.glob("m0/logs/*/night.json"))) < options.nights:
+        sys.exit("a night has failed")
 
 
 def _kill_descendants() -> None:
