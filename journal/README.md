@@ -196,6 +196,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [The time before a small run starts](start-up.md) | Loading kernels and libraries |
 | [Where a fleet's time goes](where-a-fleets-time-goes.md) | Nights on 30 to 240 machines, and the designs that did not shorten their tails |
 | [The fleet's table](the-fleets-table.md) | A lake's nights on 192 machines, phase by phase, beside the limit |
+| [What a night costs outside its tasks](what-a-night-costs-outside-its-tasks.md) | Polls that ask one member, and the seconds before the first task |
 | [Rehearsing the full size](rehearsing-the-full-size.md) | Its disk and memory on 8 and 40 machines, the stashed halo, and `low_disk` |
 | [The full size](the-full-size.md) | A fresh night of 40 B edges, and the continued one that lost a blob |
 | [Settling the promises](settling-the-promises.md), [the limits](checking-the-limits.md), [those of the checks](checking-the-limits-of-the-checks.md) | Which weakened promises hold again, and which limits have a proof |

@@ -111,3 +111,19 @@ The causes divide the time that the last tenth took beyond the middle half. A co
 - **With one slot, a core idles while its task awaits a store**, for 18% of the time.
 - **The new day is only 46 tasks,** so three quarters of the fleet wait about 8 s for them.
 - **Two tasks of the fresh night's `collect` were killed for want of memory,** one at 2.7 GB. Their retries passed. The benchmark itself then still held 0.6 GB on each worker, which it no longer does.
+
+## The full size's load, on eight machines
+
+Eight machines of two cores, 8 GiB and 24.7 GB of free disk had 40 M rows for each core, as 40 B would on 1,000. The fleet above had used 520 bytes of disk for an edge, which would be 42 GB here.
+So this lake had integer ids, and the home had two copies and `keep_runs = 1`.
+
+| | Fresh | The second night | The third |
+|---|---|---|---|
+| Seconds, beside a limit of 66 | 515 | 463 | 468 |
+| CPU µs an edge: computing; moving data | 4.0; 5.3 | 3.7; 4.4 | 3.7; 4.3 |
+| Bytes sent for an edge | 410 | 316 | 274 |
+| The fullest disk, GB | 14.6 | 22.4 | 22.3 |
+| The fullest memory, GB | 3.5 | 3.4 | 3.6 |
+
+So 500 such machines might just hold the full size, and 250 of four cores would not. A byte cost the system 6 ns here, against 17 on 192 machines of one core, where requests are far smaller.
+[Last time](the-full-size.md), a fresh night took 4.7 times as long on 250 machines as on eight. By that, starting the machines, the lake and the fresh night alone would take 700 to 850 core-hours. That was not run.
