@@ -29,11 +29,24 @@ The machine was busy, and CPU times varied by a third between runs.
 | One set of sums, split at the cutoff. The older are faded to now | 5.5 bytes a row | 3.3 |
 | One kernel finds the exams' arcs | 40 ms | 13 |
 | Kernels turn and check the vectors, eight at a time. Queries are turned after they are made | 68, and 20 for the means | 34 |
-| Queries take their minor targets from the last round's rows | 47,600 rows of 64 bytes, and a table of 3.6 bytes a row | 9,500 rows of 140, and 1.6 |
+| Queries take their minor targets from the last round's rows | 47,600 rows of 64 bytes, and a table of 3.6 bytes a row | 9,500 rows of 140, and about 1.9 |
 | ... in time | 140 ms | 28 + 33 |
 | All the shuffles of a task come in one read, and `describe_ends` passes on members, popularity and ties | 19 reads from every store | 3 |
 
 Up to the queries, both scores stayed the same to the last digit, and the lifts within .0002.
+
+## All together
+
+The old and the new steps ran side by side on the same night, three times.
+
+| | 24dd1696 | Now |
+|---|---|---|
+| CPU seconds | 36.1, 44.4, 43.6 | 19.6, 19.9, 21.1 |
+| Bytes a row | 59.0 | 51.6 |
+| Barriers after the last round | 6 | 6 |
+
+The old figures have the row counts, at about 1.4 s and 5.6 bytes. The new have the stitch's memory, at about 1.3 s and 11.3 bytes. They lack what the last round now does for queries, which is about 0.9 s and 1.9 bytes.
+So the time has halved, where the aim was 0.38. The bytes are about twice the aim of 24. In production the queries gain more, since more targets are in other partitions. That was not measured.
 
 ## Queries from rough rows
 
@@ -73,7 +86,7 @@ For one partition, at one vector instruction a cycle and 2.5 GHz:
 | Hashing and writing | 22 MB | 30 |
 | One pass over the arcs | 1.3 M | 10 |
 
-That is 0.23 µs a row, of the 0.8 that remain. The rest is spread thinly: no other function takes 15 ms. Most of it packs, checks and unpacks what one step hands to the next.
+That is 0.23 µs a row, of the 0.95 that remain on the busy machine. The rest is spread thinly: no other function takes 15 ms. Most of it packs, checks and unpacks what one step hands to the next.
 
-Of the bytes, 32 a row are the published run itself. For each node that has 136 bytes of vector, as many of query, 216 of the stitch's memory, 41 in its part and 73 in the directory. Stamps add 121.
+Of the bytes, 31 a row are the published run itself. For each node that has 136 bytes of vector, as many of query, 216 of the stitch's memory, 41 in its part and 73 in the directory. Stamps add 121.
 The memory is written twice, by the last round and then turned and in the order of the cells. Publishing it as the last round wrote it, with the turn and the order beside it, would save 11 bytes a row.
