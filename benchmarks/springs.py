@@ -1,7 +1,7 @@
 """Do steps recommend, and show fraud, as well as a whole night on the same rows does?
 
-    python -m benchmarks springs --events GRAPHS/events/beauty.parquet --first 60 --ahead 6
-    python -m benchmarks springs --events GRAPHS/events/online-retail.parquet --first 300 --ahead 20 --basket
+    python -m benchmarks springs --events GRAPHS/events/beauty.parquet --first 82 --ahead 6
+    python -m benchmarks springs --events GRAPHS/events/online-retail.parquet --first 270 --basket
     python -m benchmarks springs --lake 5e6 --seed 3 --steps 60
 
 With `--events`, which has user, item and day, each of some days comes after a night. The score is Recall@20
@@ -10,10 +10,10 @@ each shopper's day comes, and the rest is to be foreseen. With `--lake` the hour
 rings and takeovers, and the scores are the shares of accounts that `groups` lists when it is given each.
 """
 
-import shutil
 import subprocess
 import tempfile
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -23,28 +23,30 @@ import pandas as pd
 import graphquilt
 from benchmarks.common import GRAPHQUILT, make_parser, print_table
 from graphquilt.reader import Run
+from graphquilt.runs.submission import new_run_id
 
 K = 20
 Score = Callable[[Run], dict[str, pd.Series]]
 
 
-def compared(folder: Path, tables: list[object], new: Sequence[object], score: Score) -> pd.DataFrame:
-    """The scores of the night in the folder, of steps on it, and of the next night. They are kept there."""
+def compared(home: Path, tables: list[object], new: Sequence[object], score: Score) -> pd.DataFrame:
+    """The scores of a night in the home, of steps on it, and of the next night, which the home then has."""
     embed = partial(graphquilt.embed, partitions=8, workers=4, progress=False)
-    if not (folder / "home").exists():
-        embed(tables, folder / "home", run_id="before").close()
-    steps = shutil.copytree(folder / "home", folder / "steps")
+
+    def night(tables: list[object]) -> pd.Series:
+        with suppress(graphquilt.HeldError):
+            embed(tables, home, run_id=(run_id := new_run_id())).close()
+        subprocess.run([*GRAPHQUILT, "promote", run_id, "--home", home], check=True, capture_output=True)
+        with graphquilt.open(home) as run:
+            return pd.concat(score(run), names=["of"])
+
+    scores = {"before": night(tables)}
     for count in range(1, len(new) + 1):
-        with embed([*tables, *new[:count]], steps, incremental=True) as run:
-            assert run.night == "before"
-    if not (folder / "night").exists():
-        embed([*tables, *new], shutil.copytree(folder / "home", folder / "night")).close()
-    scores = {}
-    for name, home in {"before": "home", "steps": "steps", "night": "night"}.items():
-        with graphquilt.open(folder / home) as run:
-            scores[name] = pd.concat(score(run), names=["of"])
-    shutil.rmtree(steps)
-    return pd.DataFrame(scores)
+        embed([*tables, *new[:count]], home, incremental=True).close()
+    with graphquilt.open(home) as run:
+        assert run.id != run.night
+        scores["steps"] = pd.concat(score(run), names=["of"])
+    return pd.DataFrame(scores | {"night": night([*tables, *new])})
 
 
 def day_of(events: pd.DataFrame, day: int, ahead: int, steps: int, folder: Path) -> pd.DataFrame:
@@ -75,7 +77,7 @@ def day_of(events: pd.DataFrame, day: int, ahead: int, steps: int, folder: Path)
         return {"old shoppers": recalls[recalls.index.isin(old.user)], "all shoppers": recalls}
 
     parts = [table(new.iloc[some]) for some in np.array_split(np.arange(len(new)), steps)]
-    return compared(folder, [table(old)], parts, score) if len(future) else pd.DataFrame()
+    return compared(folder / "home", [table(old)], parts, score) if len(future) else pd.DataFrame()
 
 
 def hour_of_a_lake(edges: str, seed: int, steps: int, folder: Path) -> pd.DataFrame:
@@ -100,7 +102,7 @@ def hour_of_a_lake(edges: str, seed: int, steps: int, folder: Path) -> pd.DataFr
         return shares
 
     parts = [rows.iloc[some].reset_index(drop=True) for some in np.array_split(np.arange(len(rows)), steps)]
-    return compared(folder, [graphquilt.Table(lake, until="2026-01-01")], parts, score)
+    return compared(folder / "home", [graphquilt.Table(lake, until="2026-01-01")], parts, score)
 
 
 def main() -> None:
@@ -113,16 +115,15 @@ def main() -> None:
     parser.add_argument("--lake", metavar="EDGES", default="5e6")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--steps", type=int, default=1)
-    parser.add_argument("--keep", type=Path, help="a folder in which the nights stay for the next time")
     options = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as scratch:
-        folder = options.keep or Path(scratch)
+        folder = Path(scratch)
         if options.events:
             events = pd.read_parquet(options.events).astype("int64")
             days = np.unique(events.day[events.day >= options.first])[: options.days]
             ahead = 0 if options.basket else options.ahead
-            scores = pd.concat(day_of(events, day, ahead, options.steps, folder / str(day)) for day in days)
+            scores = pd.concat(day_of(events, day, ahead, options.steps, folder) for day in days)
         else:
             scores = hour_of_a_lake(options.lake, options.seed, options.steps, folder)
     print_table(

@@ -109,7 +109,9 @@ def tie(nodes: Nodes, names: I64, end: int) -> None:
     records["tie"] = tuning.STIFFNESS * power(degrees.clip(min=1), tuning.STIFFNESS_EXPONENT) * (degrees > 0)
     # A night does not publish how it made a query. A node's popularity tells how recent its edges are.
     has_query = (records["query"].view("V132") != records["vector"].view("V132")).ravel()
-    recent = np.minimum(nodes.degrees("popularity").of() / POPULARITY_SCALE, degrees)
+    recent = tuning.SHARE_STILL_IN_VIEW * np.minimum(
+        nodes.degrees("popularity").of() / POPULARITY_SCALE, degrees
+    )
     records["basket"] = recent.clip(tuning.LEAST_BASKET, tuning.LATEST_EDGES) * has_query
     records["reach"], records["last"] = tuning.USUAL_REACH, end
 

@@ -306,8 +306,10 @@ PULL_OF_NEW_ON_OLD = 0.3
 HEAVIEST_PULL = 1e6
 """As a multiple of the node's usual edge. It keeps the sums finite, whatever the weights."""
 USUAL_REACH = 1.6
-LEAST_BASKET = 0.5
-"""These stand in for what a night knew of a query, and did not publish."""
+SHARE_STILL_IN_VIEW = 0.3
+LEAST_BASKET = 0.1
+"""These stand in for what a night knew of a query, and did not publish. Its edges are taken to weigh that
+share of its popularity, which fades more slowly and has a head start."""
 SURGE_OF_A_TARGET = 5
 """A target is crowded if it gets so many times its usual share of the rows."""
 FEWEST_PROBES_OF_A_FILE = 200
