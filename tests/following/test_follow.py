@@ -5,6 +5,8 @@ import shutil
 import signal
 import threading
 
+import deltalake
+import pandas as pd
 import pytest
 
 import graphquilt
@@ -12,6 +14,7 @@ from graphquilt.following import jobs
 from graphquilt.home import Home
 from graphquilt.runs.windows import Input
 from graphquilt.settings import InputSettings
+from graphquilt.storage.bucket import Bucket
 from tests.earlier_homes import command
 from tests.following.shop import MIDNIGHT, Shop, hour, nodes_of, trade
 
@@ -205,3 +208,41 @@ def test_it_stops_after_two_days_without_a_night(shop, monkeypatch, tmp_path):
     with pytest.raises(graphquilt.GraphquiltError, match="over two days ago: make a night") as raised:
         jobs.follow(Input(shop.lake, InputSettings()), Home(shop.home), 0.1, None, threading.Event(), print)
     assert raised.value.exit_code == 1
+
+
+def test_it_follows_a_lake_in_a_bucket(tmp_path, s3_url):
+    shop, bucket = Shop(tmp_path), Bucket(s3_url)
+
+    def upload(name: str) -> None:
+        bucket.put(f"edges/{name}.parquet", (tmp_path / f"lake/edges/{name}.parquet").read_bytes())
+
+    for name in shop.files:
+        upload(name)
+    local, shop.lake = shop.lake, s3_url
+    shop.night()
+    with shop.followed():
+        shop.lake = local
+        for number in 0, 5, 2:
+            shop.write(name := f"{TODAY}/hour={number:02}/a", hour(number))
+            upload(name)
+            shop.wait_for()
+
+
+def test_it_follows_a_delta_table_through_its_compaction(tmp_path):
+    shop = Shop(tmp_path)
+    shop.lake = tmp_path / "delta"
+
+    def append(rows) -> None:
+        deltalake.write_deltalake(shop.lake, rows, mode="append")
+
+    append(pd.concat(shop.files.values(), ignore_index=True))
+    shop.night()
+    for number in range(2):
+        append(shop.files.setdefault(str(number), hour(number)))
+        with shop.step() as run:
+            assert run.night == "night"
+    with shop.followed():
+        for number in range(2, 5):
+            append(shop.files.setdefault(str(number), hour(number)))
+            deltalake.DeltaTable(shop.lake).optimize.compact()
+            shop.wait_for()
