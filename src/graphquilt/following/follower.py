@@ -268,7 +268,7 @@ class Follower:
         errors = spring.ranking_errors(nodes, rows, groups[pieces], since / self.night.edges)
         failed = [number for number, error in errors.items() if error > tuning.WORST_ERROR_OF_A_FILE]
         is_unsound = np.isin(groups, failed)
-        if not failed:
+        if not is_unsound.any():
             return is_unsound[pieces], None
         name = listed[int(np.argmax(groups == failed[0]))].file[1]
         return is_unsound[pieces], (

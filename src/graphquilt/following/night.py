@@ -105,7 +105,7 @@ class Night:
         weights, usual = np.ones(len(relations)), np.ones(len(names))
         if recorded and isinstance(recorded, dict):
             sums = [Moments.model_validate(recorded[name]) for name in self.manifest.relations]
-            tempering = Tempering.of(sums) if settings.weights == "tempered" else Tempering.literal(sums)
+            tempering = Tempering.chosen(settings, sums)
             means = np.array([each.logs // each.count for each in sums], np.int32)
             usual[: len(sums)] = tempering.apply(np.arange(len(sums), dtype=np.int32), means)
             usual[len(sums) :] = usual[: len(sums)].max()

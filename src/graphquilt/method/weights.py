@@ -19,7 +19,7 @@ import numpy as np
 
 from graphquilt.kernels.columns import F32, F64, I32, I64
 from graphquilt.kernels.compiling import kernel
-from graphquilt.settings import Frozen
+from graphquilt.settings import Frozen, RunSettings
 
 _DROPPED_BITS = 18
 OCTAVE = 1 << (23 - _DROPPED_BITS)
@@ -108,6 +108,10 @@ class Tempering(NamedTuple):
         octaves = below_one if below_one > _FAINTEST else 0
         ones = np.ones(len(relations))
         return cls(0 * ones, ones, octaves * OCTAVE * ones, farthest=np.inf)
+
+    @classmethod
+    def chosen(cls, settings: RunSettings, relations: Sequence[Moments]) -> Self:
+        return cls.of(relations) if settings.weights == "tempered" else cls.literal(relations)
 
     def apply(self, relations: I32, logarithms: I32) -> F32:
         return _temper(relations, logarithms, *self)

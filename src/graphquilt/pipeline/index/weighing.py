@@ -36,7 +36,7 @@ def final_weights(task: Task, labels: Labels, kinds: I32, logarithms: I32) -> F3
     if not names:
         return np.empty(0, np.float32)
     sums = [labels.relations[name] for name in names]
-    tempering = Tempering.of(sums) if settings.weights == "tempered" else Tempering.literal(sums)
+    tempering = Tempering.chosen(settings, sums)
     weights = tempering.apply(kinds >> 1, logarithms)
     if not settings.relation_weights:
         return weights
