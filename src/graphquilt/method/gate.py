@@ -135,8 +135,9 @@ def _has_frame_left_last_night(subgraph: Subgraph) -> bool:
         return False
     anchors = subgraph.anchors
     is_own = (anchors.rows < subgraph.arcs.nodes) & ~anchors.held_out
-    before = quantization.decode(subgraph.last_night[anchors.rows[is_own]])
-    cosines = row_dots(unit(before), unit(anchors.frame[is_own]))[before.any(axis=1)]
+    before = subgraph.last_night[anchors.rows[is_own]]
+    tables = fixed_point.from_codes(before), fixed_point.from_codes(anchors.codes[is_own])
+    cosines = fixed_point.cosines(*tables)[quantization.has_direction(before)]
     return len(cosines) >= _FEWEST_NODES and bool(np.median(cosines) < tuning.NEAR_ENOUGH)
 
 
@@ -188,13 +189,11 @@ def _ranking_errors(subgraph: Subgraph, model: Model) -> tuple[float | None, flo
     """
     anchors = subgraph.anchors
     tails, heads = _probes_of_subgraph(subgraph, model)
-    nodes = model.vectors(tails)
-    neighbours = fixed_point.as_floats(model.table[heads])
-    negatives = model.vectors(np.resize(anchors.rows[anchors.is_global], len(nodes)))
+    negatives = np.resize(anchors.rows[anchors.is_global], len(tails))
     # A partition's nodes lie close together. Without a margin, a wrong rotation would often favour the
     # neighbours of nearly all of them, by luck.
     required = _margins(subgraph.handles[tails], tuning.MARGIN_AFTER_TRAINING)
-    misses = row_dots(nodes, neighbours) <= (row_dots(nodes, negatives) + required).clip(
+    misses = model.cosines(tails, heads) <= (model.cosines(tails, negatives) + required).clip(
         max=tuning.NEAR_ENOUGH
     )
     by_chance = (1 + required.astype(np.float64) / tuning.MARGIN_AFTER_TRAINING) / 2
@@ -301,7 +300,7 @@ def _probes_of_subgraph(subgraph: Subgraph, model: Model) -> tuple[I32, I32]:
     tails, heads = probes(
         subgraph.arcs, subgraph.handles, nodes, count=_PROBES, size_of_a_partition=subgraph.size
     )
-    has_vector = fixed_point.has_vector(model.table[heads])
+    has_vector = fixed_point.has_vector(model.table.take(heads, axis=0))
     return tails[has_vector], heads[has_vector]
 
 

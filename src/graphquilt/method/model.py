@@ -41,7 +41,10 @@ class Model(NamedTuple):
         return cls(table, np.zeros(movable, np.float32), np.zeros(movable, np.bool_))
 
     def vectors(self, rows: I32) -> F32:
-        return unit(fixed_point.as_floats(self.table.take(rows, axis=0)), in_place=True)
+        return _directions(self.table, np.ascontiguousarray(rows, np.int32))
+
+    def cosines(self, some: I32, others: I32) -> F32:
+        return fixed_point.cosines(self.table.take(some, axis=0), self.table.take(others, axis=0))
 
     def set(self, rows: I32, vectors: F32) -> None:
         fixed_point.set_rows(self.table, rows, unit(vectors))
@@ -56,6 +59,16 @@ class Model(NamedTuple):
             return _mix(self.table, *arcs, rows, rows, own_weight)
         # The kernel prefetches along the arcs, which would be in vain if it passed over most.
         return _mix(self.table, *arcs.of_nodes(rows), np.arange(len(rows), dtype=np.int32), rows, own_weight)
+
+
+@kernel("f4[:, ::1](i1[:, ::1], i4[::1])")
+def _directions(table: I8, rows: I32) -> F32:
+    vectors = scratch(len(rows), DIMENSION)
+    for i, row in enumerate(rows):
+        fixed_point.prefetch_ahead(table, rows, i)
+        fixed_point.load_row(vectors, i, table, row)
+        set_scaled(vectors, i, inverse_length(vectors, i), vectors, i)
+    return vectors
 
 
 @kernel(f"i1[:, ::1](i1[:, ::1], {ARCS}, i4[::1], i4[::1], f4)")

@@ -43,7 +43,7 @@ class Anchors(Columns):
     def informed_rows(self) -> I32:
         return self.rows[~self.held_out]
 
-    @property
+    @cached_property
     def informed_frame(self) -> F32:
         return self.frame[~self.held_out]
 

@@ -149,9 +149,8 @@ class _Round:
         returning = np.flatnonzero(is_quiet & self._bystanders)
         model.table[returning] = self._memory.table[returning]
         share = np.float32(rewired.sum() / max(np.count_nonzero(self._graph.lengths), 1))
-        speeds = share * np.float32(tuning.SPEED_PER_SHARE_REWIRED) + self._strains / np.float32(
-            tuning.STRAIN_THAT_WAKES
-        )
+        strained = self._strains / np.float32(tuning.STRAIN_THAT_WAKES)
+        speeds = share * np.float32(tuning.SPEED_PER_SHARE_REWIRED) + strained
         # A bystander's strain is that of a new start, which has just been taken back.
         speeds = (rewired + speeds * ~self._bystanders).clip(tuning.SPEED_OF_A_QUIET_NODE, 1) * is_quiet
         nodes, arcs, population, temperature, trust = self.objective
