@@ -59,8 +59,8 @@ MUTATIONS = {
         tests="pipeline/test_degrees.py",
     ),
     "arcs to hubs are not damped": Mutation(
-        before="handles.DAMPING * (",
-        after="(",
+        before="(DAMPING * (1 - ",
+        after="((1 - ",
         tests="method/test_neighbours.py",
     ),
     "a leaf's echo counts in full": Mutation(
@@ -144,8 +144,8 @@ MUTATIONS = {
         tests="pipeline/test_gate.py",
     ),
     "the last check never refuses": Mutation(
-        before="if not failed:",
-        after="if True:",
+        before="if not failed:\n            return None\n        partition",
+        after="if True:\n            return None\n        partition",
         tests="pipeline/test_inspection.py",
     ),
     "a broken vector is published": Mutation(
@@ -159,8 +159,8 @@ MUTATIONS = {
         tests="pipeline/test_publish.py",
     ),
     "a retry draws other negatives": Mutation(
-        before="attempt.seed, turn,",
-        after="attempt.seed, np.random.randint(1 << 30),",
+        before="attempt.seed, turn, task.index",
+        after="attempt.seed, np.random.randint(1 << 30), task.index",
         tests="pipeline/test_publish.py",
     ),
     "a continued night forgets where nodes were": Mutation(

@@ -65,11 +65,21 @@ def second_night(home, graph):
 
 @pytest.mark.parametrize(
     ("part", "how"),
-    [("keys", "deleted"), ("vectors", "zeroed"), ("degrees", "zeroed"), ("signatures", "deleted")],
+    [
+        ("keys", "deleted"),
+        ("vectors", "zeroed"),
+        ("degrees", "zeroed"),
+        ("signatures", "deleted"),
+        ("memory", "deleted"),
+    ],
 )
 def test_the_nodes_of_a_lost_shard_are_trained_again(tmp_path, graph, part, how):
     manifest, _ = first_night(tmp_path, graph)
-    damage(tmp_path, [getattr(manifest.parts[1] if part == "vectors" else manifest.shards[1], part)], how)
+    damage(
+        tmp_path,
+        [getattr(manifest.parts[1] if part in ("vectors", "memory") else manifest.shards[1], part)],
+        how,
+    )
     exit_code, status = second_night(tmp_path, graph)
     assert (exit_code, status["state"]) == (0, "published")
     assert status["nodes"] == sum(kind.nodes for kind in manifest.types)

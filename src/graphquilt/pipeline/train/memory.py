@@ -57,9 +57,8 @@ class Memory(Columns):
         }
         is_known = np.isin(history.tables, list(refs))
         if is_known.any():
-            picks = np.where(
-                is_known, np.arange(len(table)), is_known.argmax()
-            )  # Any row does for the others.
+            # Any row does for the others.
+            picks = np.where(is_known, np.arange(len(table)), is_known.argmax())
             tables = np.searchsorted(list(refs), history.tables[picks]).astype(np.int32)
             found = Lookup(task.blobs, list(refs.values()), cls).gather(tables, history.rows[picks])
         else:
@@ -76,12 +75,9 @@ class Memory(Columns):
         """In this order, and turned as the published vectors were. Shown rows follow when they lag."""
         memory = self.take(order)
         if rotation is not None:
-            fixed_point.turn_rows(
-                memory.table, np.flatnonzero(has_edges[order]).astype(np.int32), aligned(rotation)
-            )
-            if (
-                not task.spec.continues
-            ):  # That turn is not slight, and too little of a pose is kept to turn it.
+            turned = np.flatnonzero(has_edges[order]).astype(np.int32)
+            fixed_point.turn_rows(memory.table, turned, aligned(rotation))
+            if not task.spec.continues:  # That turn is large, and too little of a pose is kept to turn it.
                 memory.poses.view(np.int8)[:] = strain.UNKNOWN
         [part] = Lookup.write(task, memory).parts
         return part
