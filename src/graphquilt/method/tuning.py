@@ -106,7 +106,7 @@ EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_no
 LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_nodes=(2e6, 8e6))
 """Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
 sharpened the fine structure, and this one restores the coarse."""
-EARLY_CONTINUED = EARLY_STITCH._replace(learning_rates=(1.8, 1.2))
+EARLY_CONTINUED = EARLY_STITCH._replace(epochs=3, learning_rates=(1.8, 1.2))
 """A changed node has far to go, and its settled neighbours are slow to give way."""
 
 # A partition alone.
@@ -146,17 +146,18 @@ LEAST_FIT_OF_A_NODE_THAT_DOES_NOT_SWAP = 0.6
 
 CONTINUED_STITCHES = 3
 """Its rounds. Most neighbours stand still, and a fourth gains neither recall nor takeovers."""
-LAST_CONTINUED = LAST_STITCH
-QUIET = Phase(epochs=1, negatives=1536, learning_rates=(1.2, 1.2), most_nodes=(4e6, 4e6))
-"""Of the nodes that are not awake. Half the rate, or half the negatives, each cost about 1% of recall."""
+QUIET = Phase(epochs=1, negatives=1536, learning_rates=(1.0, 1.0), most_nodes=(4e6, 4e6))
+"""Of the nodes that are not awake. A growing graph would like a larger step, and a sliding one a smaller."""
 SPEED_PER_SHARE_REWIRED = 2
-SPEED_OF_A_QUIET_NODE = 0.15
+SPEED_OF_A_QUIET_NODE = 0.17
 """One with last night's edges goes by the share of its partition that has others. At full speed the vectors
 of a graph that stands still would wander. Below this least speed, eight bits would lose the step."""
 OWN_WEIGHT_IN_POSE = 0.5
 """Against 1 for the mean of the neighbours. With none, a spoiled vector would cause its node no strain."""
-STRAIN_THAT_WAKES = 0.15
-"""With 0.1, twice as many nodes are awake, for 0.3% more recall."""
+STRAIN_THAT_WAKES = 0.1
+"""With 0.15, a seventh of a lake's nodes are awake and not a quarter, for 0.4% less recall."""
+STRAIN_OF_FULL_SPEED = 0.15
+"""A bystander is woken only at this too, since the new starts of its neighbours strain it with noise."""
 STRAIN_OF_A_MISPLACED_NODE = 0.4
 """With more, a node starts among its neighbours, as a changed one does."""
 WEIGHTS_BETWEEN_CHANGED_NODES = (2, 1.3)

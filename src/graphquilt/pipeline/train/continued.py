@@ -96,7 +96,7 @@ class _Round:
         self._graph, self._memory, self._flags = graph, memory, flags
         self._is_last = turn == tuning.CONTINUED_STITCHES
         self._changed = np.append(flags.changed, outside.changed)
-        self._bystanders = _tied_to(graph.arcs, np.append(flags.forgetting, outside.forgetting) & (turn > 1))
+        self._bystanders = _tied_to(graph.arcs, np.append(flags.forgetting, outside.forgetting))
         temperature = agreed_temperature(night, proposals)
         population = sample.population(graph)
         self.objective = Objective(
@@ -119,7 +119,8 @@ class _Round:
         if self._is_last:
             self._restarting = flags.forgetting & ~flags.changed
         else:
-            self.awake |= (strains > tuning.STRAIN_THAT_WAKES) & (graph.lengths > 0)
+            bearable = np.where(self._bystanders, tuning.STRAIN_OF_FULL_SPEED, tuning.STRAIN_THAT_WAKES)
+            self.awake |= (strains > bearable) & (graph.lengths > 0)
             is_lost = flags.changed | flags.forgetting | (strains > tuning.STRAIN_OF_A_MISPLACED_NODE)
             self._restarting = is_lost if turn == 1 else self._bystanders & ~flags.changed
         self.model.log_z[:] = memory.log_z * ~self.awake
@@ -138,7 +139,7 @@ class _Round:
         moving = self.trained & stitching.moving_rows(objective, turn, self._flags.changed)
         if not attempt.recut:
             stitching.blend(model, objective, moving & self._restarting)
-        phase = tuning.LAST_CONTINUED if is_last else tuning.EARLY_CONTINUED
+        phase = tuning.LAST_STITCH if is_last else tuning.EARLY_CONTINUED
         with stitching.meeting_halfway(model, objective, turn, moving, self._changed if turn > 1 else None):
             attempt.train(model, objective, phase, moving, seed, threads)
         if is_last:
@@ -149,7 +150,7 @@ class _Round:
         returning = np.flatnonzero(is_quiet & self._bystanders)
         model.table[returning] = self._memory.table[returning]
         share = np.float32(rewired.sum() / max(np.count_nonzero(self._graph.lengths), 1))
-        strained = self._strains / np.float32(tuning.STRAIN_THAT_WAKES)
+        strained = self._strains / np.float32(tuning.STRAIN_OF_FULL_SPEED)
         speeds = share * np.float32(tuning.SPEED_PER_SHARE_REWIRED) + strained
         # A bystander's strain is that of a new start, which has just been taken back.
         speeds = (rewired + speeds * ~self._bystanders).clip(tuning.SPEED_OF_A_QUIET_NODE, 1) * is_quiet
