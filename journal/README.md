@@ -45,6 +45,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Frame start or random start](frame-start-or-random-start.md) | Where a partition's vectors begin |
 | [Night after night](night-after-night.md) | Staying in one space |
 | [Thirty drifting nights](thirty-drifting-nights.md) | How a continued night keeps up with a fresh one |
+| [Training where the graph changed](training-where-the-graph-changed.md) | Awake and quiet nodes, strain, shown rows, and why steadying went |
 | [Fraud rings](fraud-rings.md) | Finding a ring, even on the night when it arrives |
 | [The baseline](baseline.md), [the trainer](the-trainer.md) | The first design, and the trainer that has since been replaced |
 | [A gate that chooses its evidence](a-gate-that-chooses-its-evidence.md) | Seeing damaged anchors however few or alike the landmarks are |

@@ -12,7 +12,7 @@ from graphquilt.kernels.quantization import decode, encode
 from graphquilt.method import gate, starts
 from graphquilt.method.subgraph import Anchors
 from graphquilt.pipeline.frame import anchors as anchor_steps
-from graphquilt.pipeline.frame import continued as kept_frame
+from graphquilt.pipeline.frame import recall
 from graphquilt.pipeline.frame import vectors as frame_steps
 from graphquilt.pipeline.train import attempts
 from graphquilt.settings import InputSettings, RunSettings
@@ -92,13 +92,13 @@ def test_a_partition_fails_if_two_of_its_anchors_were_looked_up_under_each_other
 @pytest.mark.parametrize("spoil", SPOILS)
 @pytest.mark.parametrize("recut", [False, True])
 def test_a_continued_night_is_refused_if_its_frame_is_wrong_at_the_source(sound, spoil, recut):
-    last_codes = frame_steps.last_codes
+    last_codes = recall.last_codes
 
     def spoiled(*given):
         return encode(SPOILS[spoil](decode(last_codes(*given))))
 
     spec = sound.spec.model_copy(update={"previous": sound.manifest, "recut": recut})
-    with mock.patch.object(frame_steps if recut else kept_frame, "last_codes", spoiled):
+    with mock.patch.object(recall, "last_codes", spoiled):
         assert "does not align" in run(spec, sound.blobs, until="train").refusal
 
 
