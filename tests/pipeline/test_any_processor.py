@@ -26,7 +26,7 @@ PROCESSORS = {
 def digest(graph, scratch):
     """Of the vectors, the queries and the biases, and of the ranks behind the run's score."""
     done = run(*prepare(graph, scratch, partitions=2, effort=0.2, holdout_share=0.05))
-    return done.facts("write_manifest", "digest")[0] + done.results["rank_targets"][0].blobs["result"].digest
+    return done.facts("write_manifest", "digest")[0] + done.results["rank_targets"][0].blobs["rivals"].digest
 
 
 @pytest.mark.parametrize("processor", PROCESSORS)
