@@ -83,19 +83,21 @@ and real machines paid 31 ns for each byte. In a folder or a bucket nothing woul
 
 ## Where it stands
 
-These are single runs on a machine with a load of 60 to 120, which was higher for the new code. They include the other changes of the same day. Nothing ran at 100 M rows.
+These are single runs, with the two versions side by side on a machine with a load of 70 to 90. Nothing ran at 100 M rows. They include the other changes of the same day, which
+added the stamps, training's memory and the folding of loose nodes to these stages. All stages together took 0.58 of e68a9a18's CPU on the third night, and 0.90 on the first.
 
 | Index, frame, cut and pack, for each row of the window | Before | Now | Aim |
 |---|---|---|---|
-| CPU µs of the third night, by `status`, on 12 M rows. Before is e68a9a18 | 2.31 | 1.75 | 0.62 |
-| The same of a fresh night | 3.49 | 3.87 | 2.97 |
+| CPU µs of the third night, by `status`, on 19 M rows. Before is e68a9a18 | 1.91 | 1.62 | 0.62 |
+| ... on 12 M rows, one version after the other | 2.31 | 1.75 | |
+| A fresh night, on 19 M rows; on 12 M | 3.60; 3.49 | 3.65; 3.87 | 3.06 |
 | Bytes, by `chain --edges 12e6 --partitions 8 --on-workers`. Before is 24dd1696 | 110 | 84 | 16 |
 | ... and of the halo's gather | 8.4 | 1.1 | |
 | Barriers up to training | 11 | 8 | 5 |
 
-**The aims are missed.** A fresh night gained nothing, and the stamps and the counts by day have made it dearer than at e68a9a18.
+**The aims are missed.** On a fresh night these stages have only won back what the stamps and the counts by day had added.
 
-Of the 84 bytes, 20 are the stamps, the counts by day and the census's samples, most of which do not grow with the graph. Another 12 are the second copy of what `read_last_night`
+Of the 84 bytes, 7 are the stamps, and 12 the counts by day and other samples, which do not grow with the graph. Another 12 are the second copy of what `read_last_night`
 recalls, and 6 that of `revise`. Twins could make both, if they covered scratch. The summaries, the identities and the outputs of `number` are 16.
 
 The limit of this design is about 0.55 µs, from the kernels' own times:
