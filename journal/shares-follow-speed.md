@@ -28,3 +28,39 @@ and only the slow machines' partitions move, each to one of its other three hold
 - **That alone left the first night at 26 s,** since the first step's puts met the slow link before any reading had. So the driver sends up to 16 idle stores a megabyte each as the night begins.
   The same probe ends a rest that was remembered. Without it, a slow link was tried with real tasks every third night, at a cost of 5 s.
 - A duplicate that lost a race at first counted against its machine. With one large partition that rested two sound machines.
+
+## One copy
+
+`stashed=True` now works on any step. The plan finds which of its outputs only their own partition reads. A reader that does not get one at once calls the step's function again, so the driver knows nothing of it.
+
+- **Stashing all such outputs, with no word,** was dropped. A stash keeps its step's inputs, and the plan does not know sizes: a few keys would have kept a whole shuffle on the disks.
+- **Having the driver make them again** was dropped too. That takes a failed task, an audit and a retry, which are the stalls that [one copy had before](scratch-on-the-workers.md).
+- What is made again is packed and unpacked, since packing rounds weights. Only the halo was stashed before, which has none.
+
+The kept arcs need two copies, since losing them means reading the lake again. Their second holder has last night's too, so it patches them itself, in a *twin* of `collect` that nothing waits for.
+That trades about 18 bytes an edge for a second `collect`, and for its shuffles, which are fetched twice. Its gain was not measured alone.
+
+A night waited 42 s or more for a silent store that had the last sound copy of a part of the cache. The reader now gives up once that store is late and misses a ping, and the driver once it misses another. The stall was 3 s.
+
+`referee/reclaim.py` gave 1.01 times the tasks after losing a quarter of the workers, 1.01 with notice, and 1.10 after losing all. Inputs that a reader makes again are no tasks, so the CPU says more: 1.12, 1.11 and 1.45.
+
+## What it gained
+
+All these are single runs on a machine that was busy with other work. Eight machines repeated a continued night of 6 M edges, and every night had the same digest.
+
+| Seconds | Before | Readings only | With the probe, on a busier machine |
+|---|---|---|---|
+| Calm | 9.9 | 11.5 to 13.9 | 17.3, 22.6 |
+| One machine off | 18.2 | 11.8 | 17.1, 25.2 |
+| Its link at 20 Mbit/s, the first night | 96.3 | 26.2 | 29.5, after the 25.2 |
+| ... the next | | 15.3 | 23.2 |
+| Its store paused nine tenths of the time | 40.9 | 19.4, 19.6 | 24.8, 24.4, before the 17.1 |
+
+So the slow link costs about 1.17 times the night without that machine, and then 0.92. **The paused store still costs 1.4 to 1.7 times,** where the target is 1.15. It usually passes the second probe, and the driver's own audits still wait for it.
+
+## What stands in the way
+
+- On 192 real machines the last tenth of a step was a fifth of the night, and a slower core explained under a tenth of that. Serving the others took their cores more often. Shares have not run on real machines.
+- A link that goes slow in mid-night costs about 14 s, because a put turns elsewhere only after 2 s and is no evidence against its store.
+- Machines that are faster than the usual get more only by taking waiting tasks.
+- The client that stores the snapshot, and exports and tables, know no speeds.
