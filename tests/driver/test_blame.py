@@ -312,6 +312,14 @@ def test_a_slow_machine_gets_the_share_of_its_speed_from_the_next_nights_start()
     assert night(1)[0] == 3 and not remembered
 
 
+@pytest.mark.parametrize("names", ["ad", "d"])
+def test_a_slow_machine_gets_no_homeless_task_for_being_idle_unless_it_is_the_fastest(names):
+    health = Health(2)
+    health.speeds.begin_night({"d": 0.3}, {}, 0)
+    bench = Bench(step("x", 3), workers=fleet(names), health=health)
+    assert {start.worker for start in bench.engine.submitted} == {names[0]}
+
+
 def test_a_share_is_a_whole_number_of_tasks_for_each_slot():
     speeds = Health().speeds
     speeds.begin_night({"0": 0.3, "1": 0.6, "2": 0.75}, {}, 0)

@@ -42,6 +42,7 @@ class Machines:
         """Those whose stores a task should use last, because they are resting or have gone."""
         self.speeds: dict[str, float] = {}
         """The shares of those that get less than the usual 1. The avoided ones have 0."""
+        self._best_speed = 1.0
         self.usual_tasks = 1
         """How many tasks most steps have."""
         self.load: Counter[str] = Counter()
@@ -85,6 +86,7 @@ class Machines:
         shunned = (*self._health.lossy, *self._health.silent_stores, *self._health.speeds.resting(now))
         stores = [name for name in shunned if name not in fit]
         self.avoided = tuple(dict.fromkeys([*resting, *self._gone, *stores]))[:MOST_AVOIDED]
+        self._best_speed = max(map(self.speed, self.usable), default=1)
         slots = {name: fit[name].slots for name in self.usable}
         self.speeds = self._health.speeds.shares(slots, self.usual_tasks) | dict.fromkeys(self.avoided, 0)
 
@@ -121,15 +123,18 @@ class Machines:
         return self._health.speeds.of(machine)
 
     def fullness(self, machine: str) -> float:
-        """Below 1 it has room for another's task. One that is slow or has failed gets none ahead of time."""
-        is_sound = machine not in self._health.strikes and self.speed(machine) == 1
-        return self.busyness(machine) / (CALLS_PER_SLOT if is_sound else 1)
+        """Below 1 it has room for another's task. One that has lately failed gets none ahead of time.
+
+        A slow machine is often idle, and counts as having as many tasks as it would be late by.
+        """
+        late_by = self._best_speed / self.speed(machine) - 1
+        return (self.busyness(machine) + late_by) / (1 if machine in self._health.strikes else CALLS_PER_SLOT)
 
     def least_busy(self) -> Iterator[str]:
         """The least busy of the usable machines, again and again, as the caller gives them calls."""
 
-        def rank(position: int, name: str) -> tuple[float, bool, float, int, str]:
-            return self.fullness(name), self._health.has_just_stalled(name), -self.speed(name), position, name
+        def rank(position: int, name: str) -> tuple[float, bool, int, str]:
+            return self.fullness(name), self._health.has_just_stalled(name), position, name
 
         heap = sorted(itertools.starmap(rank, enumerate(self.usable)))
         while True:

@@ -28,7 +28,9 @@ def lagging(seconds: Mapping[str, float], sizes: Mapping[str, int]) -> dict[str,
     """The stores that have lagged, of those that took so long for so many bytes."""
     work = {node: sizes.get(node, 0) + _BYTES_OF_A_REQUEST for node in seconds}
     usual_pace = statistics.median_low([seconds[node] / work[node] for node in seconds] or [0])
-    waits = {node: Wait(seconds[node], usual_pace * work[node]) for node in seconds}
+    # One that has far more to send than the others is probably sending it to the whole fleet.
+    most = 2 * statistics.median_high(work.values() or [0])
+    waits = {node: Wait(seconds[node], usual_pace * work[node]) for node in seconds if work[node] <= most}
     return {node: wait for node, wait in waits.items() if wait.seconds > RATIO * wait.usual + NOTICED_SECONDS}
 
 
