@@ -159,6 +159,18 @@ def test_an_erasure_makes_a_night(shop, name, how):
         assert run.night == "erasing" and shop.degrees() == shop.expected()
 
 
+@pytest.mark.parametrize("name", ["a", "rewritten"])
+def test_a_rewrite_of_the_oldest_file_is_no_expiry(tmp_path, name):
+    shop, oldest = Shop(tmp_path), "date=2027-01-07/a"
+    others = shop.files[oldest]
+    shop.write(oldest, others, purchases(9000, [1, 9], -4000))
+    shop.night()
+    shop.remove(oldest)
+    shop.write(f"date=2027-01-07/{name}", others)
+    with shop.step(run_id="erasing") as run:
+        assert run.night == "erasing" and shop.degrees() == shop.expected()
+
+
 def test_a_night_is_made_if_there_is_none_or_it_is_old_or_has_other_weights(tmp_path, monkeypatch):
     shop = Shop(tmp_path)
     cases = {

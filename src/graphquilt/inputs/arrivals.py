@@ -102,7 +102,8 @@ class Arrivals:
         }
         gone = {key for key in self._seen.keys() - present.keys() if is_recent(key[1])}
         gone -= {key for key in gone if self._seen[key].span.earliest >= self._seen[key].until}
-        gone -= set() if self._is_following else self._expired(gone, keys)
+        missing = set(gone)
+        gone -= self._expired(missing, keys, [])
         wanted = {id(file) for table in keys for file in table.files if file.holds == "edges"}
         faults, spool = [], Spool()
 
@@ -127,14 +128,21 @@ class Arrivals:
             filter(None, in_parallel(look_at, pending)),
             key=lambda each: (each.seen.span.latest, each.file.metadata.rows if each.file else 0, each.seen),
         )
-        return Found(arrivals, gone, sorted(faults))
+        return Found(arrivals, missing - self._expired(missing, keys, arrivals), sorted(faults))
 
-    def _expired(self, gone: set[FileKey], tables: dict[FoundTable, str]) -> set[FileKey]:
-        """Those that the window has left behind. Without one, those that are older than all that remain."""
+    def _expired(self, gone: set[FileKey], tables: dict[FoundTable, str], new: list[Arrival]) -> set[FileKey]:
+        """Those that the window has left behind. Without one, those that are older than all that remain.
+
+        A `new` file that is as old may be their rewrite.
+        """
+        if self._is_following:
+            return set()
         starts: dict[str, float] = {}
         for key, seen in self._seen.items():
             if key not in gone:
                 starts[seen.table] = min(starts.get(seen.table, math.inf), seen.span.earliest)
+        for seen, _ in new:
+            starts[seen.table] = min(starts.get(seen.table, -math.inf), seen.span.earliest)
         starts |= {key: since for table, key in tables.items() if (since := Window.of(table.settings).since)}
         return {key for key in gone if self._seen[key].span.latest < starts.get(key[0], -math.inf)}
 
