@@ -58,6 +58,14 @@ All these are single runs on a machine that was busy with other work. Eight mach
 
 So the slow link costs about 1.17 times the night without that machine, and then 0.92. **The paused store still costs 1.4 to 1.7 times,** where the target is 1.15. It usually passes the second probe, and the driver's own audits still wait for it.
 
+For the fleet's spread, `python -m benchmarks links --edges 2e6 --machines 8 --partitions 32 --mbit 50 --slow 2.3 3.8` ran both versions side by side, at a load of three to four times the cores.
+From the snapshot's end, the fresh night took 313 s before and 185 after, and the next 222 and 190, with the same digests. Two tries on a quiet machine were cut off by their time limits, and gave no figures.
+
+That second night showed two faults. **Their fixes were not timed.**
+
+- The slowest machine, being idle, was given a `parse` that had no home, and took 50 s over it. It now counts as having as many tasks as it would be late by.
+- Two sound machines got half the others' tasks, probably for holding the few large outputs that everyone read. A store that sends over twice the usual bytes of a reading no longer counts as lagging.
+
 ## What stands in the way
 
 - On 192 real machines the last tenth of a step was a fifth of the night, and a slower core explained under a tenth of that. Serving the others took their cores more often. Shares have not run on real machines.
