@@ -276,24 +276,39 @@ def test_a_file_that_may_not_be_read_may_have_late_rows():
         has_times(AccessDeniedError("403: AccessDenied"))
 
 
-@pytest.mark.parametrize(("day", "is_needed"), [("2026-03-01", False), ("2027-01-01", True), ("old", True)])
-def test_an_archived_object_is_passed_over_only_if_it_is_named_for_a_day_long_gone(
-    graph, rows_of, s3_url, monkeypatch, day, is_needed
-):
+@pytest.fixture
+def archive(monkeypatch):
     def get(store, key, *, get=S3Store.get, **options):
         if "archived" in key:
             raise PermissionDeniedError("403 Forbidden: <Code>InvalidObjectState</Code>")
         return get(store, key, **options)
 
+    monkeypatch.setattr(S3Store, "get", get)
+
+
+@pytest.mark.parametrize(("day", "is_needed"), [("2026-03-01", False), ("2027-01-01", True), ("old", True)])
+def test_an_archived_object_is_passed_over_only_if_it_is_named_for_a_day_long_gone(
+    graph, rows_of, s3_url, archive, day, is_needed
+):
     store, key = locate(s3_url)
     for name in f"{day}/archived.parquet", "2027-01-03/a.parquet":
         store.put(f"{key}/{name}", write(graph / name, rows_of_day(3)))
-    monkeypatch.setattr(S3Store, "get", get)
     if is_needed:
         with pytest.raises(BadInputError, match=r"archived\.parquet: it is in an archive"):
             rows_of(s3_url, **DAYS_2_AND_3)
     else:
         assert len(rows_of(s3_url, **DAYS_2_AND_3)) == 4
+
+
+def test_a_table_without_times_needs_its_archived_objects_whatever_their_names(
+    graph, rows_of, s3_url, archive
+):
+    store, key = locate(s3_url)
+    for name in "2026-03-01/archived.parquet", "2027-01-03/a.parquet":
+        store.put(f"{key}/{name}", write(graph / name, edges()))
+    tables = [Table(s3_url), Table(write(graph / "dated.parquet", rows_of_day(3)))]
+    with pytest.raises(BadInputError, match=r"archived\.parquet: it is in an archive"):
+        rows_of(tables, **DAYS_2_AND_3)
 
 
 def test_a_write_in_the_order_of_time_is_excused_only_far_from_the_window(graph, rows_of):

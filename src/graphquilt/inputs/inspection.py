@@ -179,6 +179,9 @@ def _open_tables(listings: Sequence[_Listing], known: KnownFiles) -> list[BoundF
                 opened = list(filter(None, in_parallel(open_file, found)))
             else:  # These are kept for the cache's sake.
                 opened = sorted(opened + outside, key=lambda file: file.source.name) if outside else opened
+        if any(file.source.holds == "edges" and "time" not in file.binding for file in opened):
+            names = {file.source.name for file in opened}
+            in_parallel(partial(open_file, is_dated=False), [f for f in found if f.name not in names])
         judged_by_rows = {file.source.flaw for file in opened}
         naming.refuse_flawed(file for file in found if file.flaw not in judged_by_rows)
         if not opened:
@@ -216,15 +219,20 @@ def _has_column(file: SourceFile, column: str, settings: InputSettings, known: K
     return False
 
 
-def opened_file(file: SourceFile, table: FoundTable, known: KnownFiles, spool: Spool) -> BoundFile | None:
-    """An empty file is left out, because writers give the columns of an empty table arbitrary types."""
+def opened_file(
+    file: SourceFile, table: FoundTable, known: KnownFiles, spool: Spool, *, is_dated: bool = True
+) -> BoundFile | None:
+    """An empty file is left out, because writers give the columns of an empty table arbitrary types.
+
+    So is an old one in an archive, unless its table has no times, and so is kept whole.
+    """
     try:
         file = _readable(file, table.settings, known, spool)
         metadata = file.metadata or (
             text.read_metadata(file, table.settings) if file.is_text else parquet.read_metadata(file)
         )
     except ArchivedError:
-        if file.holds == "edges" and windowing.is_named_long_before(file.name, table.settings):
+        if is_dated and file.holds == "edges" and windowing.is_named_long_before(file.name, table.settings):
             return None
         raise
     if not metadata.rows:
