@@ -15,15 +15,20 @@ They vary by a quarter, so only runs that were made side by side are compared. "
 |---|---|---|---|
 | Lake of 3 M rows, 8 partitions | µs | 2.7 | 1.1 |
 | | Gathers | 3.8 | 1.13 |
-| ... night 1, 7 and 30 | Recall | .2411, .2422, .2440 | .2395, **.2378**, .2413 † |
+| ... night 1, 7 and 30 | Recall | .2411, .2422, .2440 | .2395, **.2378**, .2431 |
+| ... night 8 † | Recall | .2427 | .2429 |
 | ... five days in one night, twice † | µs; recall | 2.8, 2.7; .2416, .2416 | 1.7, 2.0; .2399, .2417 |
 | Gowalla grows, night 1 and 4 | Recall | .1849, .1888 | .1857, .1895 |
 | Gowalla's validation split slides with no dates, night 1, 7 and 30 † | Recall | .1905, .1931, .1946 | .1895, .1921, .1953 |
 | Online retail, 14 nights; beauty, 12 † | The next days' recall | .1177; .1416 | .1191; .1434 |
-| Takeovers on Gowalla, two seeds | Fellows | .45 to .48 | .462, .514 |
+| Gowalla, 64 partitions, after ten nights | Recall | .1912 | .1908 |
+| Takeovers on Gowalla, three seeds | Fellows | .45 to .48, on other seeds | .462, .509, .514 |
 | Accounts erase a fifth of their edges | Share that comes back in a top 20 | .116 | .121 |
 
 † With an earlier bar of 0.15 for waking, a quiet step of 1.2 and four early epochs. Tuning used Gowalla's validation split, and the same lake as above.
+
+**The lake's seventh night is 1.8% lower, where the aim was 1%.** It fitted a bias of 0.138 where e68a9a18 fitted 0.121, and the eighth night is level. Whether that is the cause was not shown.
+On the night on which a new market arrives, its accounts have a recall of .043 against a fresh run's .050, and accounts that grow by half .094 against .101. Those two were not measured before.
 
 ## Each change by itself
 
@@ -31,7 +36,7 @@ They vary by a quarter, so only runs that were made side by side are compared. "
 |---|---|
 | A fresh night's stitch, for scale | 1.9 |
 | Awake and quiet nodes, one gather, no steadying, in four rounds | 1.35 |
-| Three rounds. The fourth gave .0005 of recall on Gowalla, and nothing for takeovers | −0.14 |
+| Three rounds. The fourth gave .0005 of recall on Gowalla, and nothing for takeovers | About −0.14 |
 | One kernel for smoothing, one for cosines, tables that are not cleared, and a faster unpacking that came with them | −0.27 |
 
 On the lake of 3 M, waking every node costs 1.56 against 1.05, so the rest of the gain is from the round, the gathers, the guards of erasure and steadying.
@@ -50,7 +55,7 @@ So no schedule is needed against staleness. On the lake's eighth night, with the
 | Every node is woken each week | .2424 | 1.22 | .13, and .86 on that night |
 | A seventh of them each night | .2428 | 1.18 | .24 |
 
-The temperature stays until the graph asks for one a tenth away, and then all are woken. On the lake and on Gowalla the wish stayed within 3% for 30 nights.
+On the fourteenth night they had .2448, .2456 and .2459, which is within the noise. The temperature stays until the graph asks for one a tenth away, and then all are woken. On the lake and on Gowalla the wish stayed within 3% for 30 nights.
 
 ## What failed
 
@@ -67,7 +72,7 @@ The temperature stays until the graph asks for one a tenth away, and then all ar
 
 ## What stands in the way
 
-The aim was a fifth of the old cost, and this is two fifths. Of 0.94 µs on the lake of 5 M:
+The aim was a fifth of the old cost, and this is two fifths. Of 0.94 µs on the lake of 5 M, roughly:
 
 | Softmaxes, steps and their batches | Reading, checking and writing blobs | Training alone, with its gate, besides those | Smoothing, poses, tables and tests |
 |---|---|---|---|
