@@ -28,7 +28,8 @@ They vary by a quarter, so only runs that were made side by side are compared. "
 † With an earlier bar of 0.15 for waking, a quiet step of 1.2 and four early epochs. Tuning used Gowalla's validation split, and the same lake as above.
 
 **The lake's seventh night is 1.8% lower, where the aim was 1%.** It fitted a bias of 0.138 where e68a9a18 fitted 0.121, and the eighth night is level. Whether that is the cause was not shown.
-On the night on which a new market arrives, its accounts have a recall of .043 against a fresh run's .050, and accounts that grow by half .094 against .101. Those two were not measured before.
+**Nodes that change greatly are served a little worse on that night.** In `benchmarks changes`, with one seed, a new market's accounts have a recall of .0429, where they had .0458, and a fresh run gives .0499.
+Accounts that gain many edges have .0943, against .0985 and .1008. They now get 10 epochs of the stitch and not 16, which is the likely cause, and was not tested.
 
 ## Each change by itself
 
