@@ -20,11 +20,12 @@ NAMES = [f"m{number:02}" for number in range(60)]
 
 
 @pytest.fixture
-def stores(tmp_path: Path, authority: Authority) -> Iterator[Stores]:
-    with closing(Stores(tmp_path, authority, 4)) as stores:
+def stores(request: pytest.FixtureRequest, tmp_path: Path, authority: Authority) -> Iterator[Stores]:
+    with closing(Stores(tmp_path, authority, getattr(request, "param", 4))) as stores:
         yield stores
 
 
+@pytest.mark.parametrize("stores", [3, 4], indirect=True)
 def test_reads_go_round_a_store_that_is_always_slow_and_never_late(stores: Stores) -> None:
     refs, blobs = put_some(stores.client(), count=40), stores.client(timing=Timing(*[FOREVER] * 3))
     slow, waited = stores.nodes[0], []
