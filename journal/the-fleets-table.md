@@ -127,3 +127,10 @@ So this lake had integer ids, and the home had two copies and `keep_runs = 1`.
 
 So 500 such machines might just hold the full size, and 250 of four cores would not. A byte cost the system 6 ns here, against 17 on 192 machines of one core, where requests are far smaller.
 [Last time](the-full-size.md), a fresh night took 4.7 times as long on 250 machines as on eight. By that, starting the machines, the lake and the fresh night alone would take 700 to 850 core-hours. That was not run.
+
+## After the new night
+
+**The question.** The new night computes about half as much, and has fewer steps that read from every store. Its twins, its kept halo and its shares by speed act only where the workers are the stores.
+On the fleet above, moving data cost nearly three times the computing, which one machine does not show. How much of the gain reaches such a fleet, and where does its time go now? The same 192 machines' load gives an exact before and after.
+
+**It is not answered yet.** No machines were to be had when we asked, so every figure above is of the old night.
