@@ -93,11 +93,6 @@ def has_direction(codes: U8) -> Mask:
     return scales > 0
 
 
-def coarsen_codes(codes: U8) -> U8:
-    """`coarsen` for codes, a few at a time so that their floats stay in the cache."""
-    return np.concatenate([coarsen(decode(some)) for some in np.array_split(codes, len(codes) // 512 + 1)])
-
-
 @kernel("u1[:, ::1](f4[:, ::1])")
 def coarsen(vectors: F32) -> U8:
     """Only the directions, in four bits a number. They move by a tenth, which a sum of many hides."""

@@ -238,11 +238,12 @@ class Submitter:
     def _poll(self, run_id: str) -> RunRecord:
         """Only a leader can end a run, so waiting without one needs a limit of its own."""
         with polling():
-            if self._ledger.catalog.get(LEADER) and (record := self._ledger.run(run_id)).state == "running":
+            record = self._ledger.run(run_id)
+            if record.state == "running" and self._ledger.catalog.get(LEADER):
                 return record
-        leader = self._ledger.catalog.get(LEADER)
+        lacks_leader = record.state == "running" and self._ledger.catalog.get(LEADER) is None
         record = self._ledger.run(run_id)
-        if record.state == "running" and leader is None:
+        if record.state == "running" and lacks_leader:
             raise UnavailableError(f"waiting for a coordinator; run {run_id} stays queued")
         return record
 

@@ -99,9 +99,6 @@ class MemberDisk:
         """The last that the member has entered. A folder of version 0.4 or before has none."""
         return read_checked(self._epoch) or ""
 
-    def epoch_of(self, slot: str) -> str:
-        return self._origin(slot)[0]
-
     def enter(self, epoch: str) -> None:
         """From now on, no slot of another epoch runs."""
         make_folder(self.folder)

@@ -30,11 +30,6 @@ MOST_RELATIONS = 4096
 """The catalog records a count for each. More than this usually means that a column of ids was taken."""
 
 
-def with_relation(nodes: I32 | I64, relations: I32) -> I64:
-    """One number for each pair of a node and a relation, which sorts by node."""
-    return nodes.astype(np.int64) * MOST_RELATIONS + relations
-
-
 class TypeUse(Frozen):
     """Where a type was first met, and whether its ids were strings there."""
 
