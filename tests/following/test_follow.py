@@ -16,7 +16,7 @@ from graphquilt.runs.windows import Input
 from graphquilt.settings import InputSettings
 from graphquilt.storage.bucket import Bucket
 from tests.earlier_homes import command
-from tests.following.shop import MIDNIGHT, Shop, hour, nodes_of, trade
+from tests.following.shop import MIDNIGHT, Shop, hour, nodes_of, purchases, trade
 
 TODAY = "date=2027-01-10"
 
@@ -200,6 +200,18 @@ def test_it_follows_a_night_that_has_no_list_of_its_files_by_the_times_alone(sho
     with shop.followed():
         shop.write(f"{TODAY}/0", hour(0))
         shop.wait_for(shop.expected(without=["date=2027-01-09/b"]))
+
+
+def test_without_that_list_it_doubles_no_row_whose_date_the_night_did_not_believe(tmp_path):
+    shop = Shop(tmp_path)
+    shop.write(f"{TODAY}/wrong-clock", purchases([1, 2, 3], 1, 400 * 1440))
+    shop.night()
+    shop.write(f"{TODAY}/0", hour(0))
+    shop.night("second")
+    command(shop.home, "rollback")
+    with shop.followed() as follower:
+        follower.says("step night.1")
+        assert shop.degrees() == shop.expected()
 
 
 def test_it_stops_after_two_days_without_a_night(shop, monkeypatch, tmp_path):

@@ -203,7 +203,8 @@ def test_many_rows_take_several_steps(shop, monkeypatch):
     assert shop.degrees() == shop.expected()
 
 
-def test_a_file_that_was_half_taken_is_finished_and_its_compaction_adds_nothing(shop, monkeypatch):
+@pytest.fixture
+def half_taken(shop, monkeypatch) -> str:
     def fail_at_the_second(name, reached=[]):  # noqa: B006
         reached.append(name)
         assert len(reached) != 2
@@ -213,11 +214,31 @@ def test_a_file_that_was_half_taken_is_finished_and_its_compaction_adds_nothing(
     shop.write(f"{TODAY}/0", hour(0, 1300))
     with pytest.raises(AssertionError):
         shop.step()
+    return f"{TODAY}/0"
+
+
+def test_a_file_that_was_half_taken_is_finished_and_its_compaction_adds_nothing(shop, half_taken):
     shop.step().close()
     assert shop.degrees() == shop.expected()
-    shop.write(f"{TODAY}/compacted", shop.files[f"{TODAY}/0"], hour(1))
+    shop.write(f"{TODAY}/compacted", shop.files[half_taken], hour(1))
     shop.step().close()
-    assert shop.degrees() == shop.expected(without=[f"{TODAY}/0"])
+    assert shop.degrees() == shop.expected(without=[half_taken])
+
+
+def test_an_erasure_in_a_file_that_was_half_taken_makes_a_night(shop, half_taken):
+    shop.write(half_taken, shop.files[half_taken][1:])
+    with shop.step(run_id="erasing") as run:
+        assert run.night == "erasing" and shop.degrees() == shop.expected()
+
+
+def test_a_follower_doubles_no_row_of_a_half_taken_file_that_was_compacted(shop, half_taken):
+    rows = shop.files[half_taken]
+    shop.remove(half_taken)
+    for part in range(4):
+        shop.write(f"{TODAY}/compacted-{part}", rows[part::4], hour(1 + part, 400))
+    with shop.followed() as running:
+        running.says("step night.3")
+        assert shop.degrees() == shop.expected()
 
 
 def test_the_next_night_takes_nothing_from_the_steps(shop, tmp_path):

@@ -122,7 +122,7 @@ class Follower:
     def _forget(self) -> None:
         night = self.night
         roster = read_roster(self._blobs, night.record.spec.snapshot.known_files)
-        self.arrivals = Arrivals(roster, night.end, is_following=self._is_following)
+        self.arrivals = Arrivals(roster, night.times, is_following=self._is_following)
         self._noted, self._facts = [], list[Facts]()
         self._earlier: Earlier = []
         self._types, self._relations = list(night.manifest.types), list(night.manifest.relations)
@@ -133,6 +133,7 @@ class Follower:
         self._facts.append(facts)
         self._earlier += facts.earlier(self._blobs)
         self._types, self._relations = facts.types, facts.relations
+        self.arrivals.begun.update(piece.file for piece in facts.pieces)
         for seen in facts.files:
             self.arrivals.note(seen)
 

@@ -5,6 +5,7 @@ from functools import cached_property
 import numpy as np
 
 from graphquilt.following.pages import PUBLISHED, Pages
+from graphquilt.inputs.arrivals import Times
 from graphquilt.kernels.columns import F32, F64, I32, I64
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.method import spring
@@ -31,6 +32,8 @@ class Night:
         self.manifest = Manifest.read(blobs, record.contents)
         self.edges = max(record.facts.edges if record.facts else 0, 1)
         self.end = record.newest_edge if self.manifest.has_queries else None
+        last = record.census.last_time if record.census else None
+        self.times = Times(self.end, last, record.snapshot_cost.started)
 
     def look_up(self, keys: Keys, hashes: I64, records: Records) -> Nodes:
         """Fill these blank records, and tie them to their springs. A new node has the row -1."""

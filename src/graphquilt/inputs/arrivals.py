@@ -61,14 +61,26 @@ class Found(NamedTuple):
     """Why some files cannot be read, at least for now."""
 
 
+class Times(NamedTuple):
+    """Those of a night."""
+
+    end: int | None
+    """Of its newest edge."""
+    last: int | None
+    """Of its latest, even if it did not believe that date."""
+    listed: float
+    """When it began to list its files."""
+
+
 class Arrivals:
-    def __init__(self, roster: list[Seen] | None, end: int | None, *, is_following: bool) -> None:
-        """`end` is the time of the night's newest edge."""
+    def __init__(self, roster: list[Seen] | None, times: Times, *, is_following: bool) -> None:
         self._is_following = is_following
         self.has_roster = roster is not None
         self._of_the_night = {seen[:3] for seen in roster or ()}
         self._seen = {seen[:3]: seen for seen in roster or ()}
-        self._end = math.inf if end is None else end
+        self._times, self._end = times, math.inf if times.end is None else times.end
+        self.begun: set[FileKey] = set()
+        """The files of which steps have taken rows, though perhaps not yet all."""
         self._latest_folder = self._look_further_at = -math.inf
 
     def note(self, seen: Seen) -> None:
@@ -128,7 +140,9 @@ class Arrivals:
             filter(None, in_parallel(look_at, pending)),
             key=lambda each: (each.seen.span.latest, each.file.metadata.rows if each.file else 0, each.seen),
         )
-        return Found(arrivals, missing - self._expired(missing, keys, arrivals), sorted(faults))
+        gone = missing - self._expired(missing, keys, arrivals)
+        gone |= {key for key in self.begun - self._seen.keys() - present.keys() if is_recent(key[1])}
+        return Found(arrivals, gone, sorted(faults))
 
     def _expired(self, gone: set[FileKey], tables: dict[FoundTable, str], new: list[Arrival]) -> set[FileKey]:
         """Those that the window has left behind. Without one, those that are older than all that remain.
@@ -173,6 +187,8 @@ class Arrivals:
             start = earlier.until
         elif not self._is_following:
             start = since
+        elif not self.has_roster and 0 < source.written < self._times.listed:
+            start = max(self._end, self._times.last or self._end) + 1
         else:  # If times are only dates or hours, the night's last goes on.
             goes_on = self._end % _HOUR == 0 and span.earliest >= self._end
             start = self._end + (not (goes_on and self._may_add_to(key[0], Span(self._end, math.inf), gone)))
