@@ -1,4 +1,4 @@
-"""The second copy of the kept arcs, which their second holder makes for itself."""
+"""The second copy of the kept arcs, which their second holder makes for itself. A kept halo has none."""
 
 from collections.abc import Iterator
 from contextlib import closing
@@ -10,7 +10,8 @@ import pytest
 
 from graphquilt.dataflow import twins
 from graphquilt.dataflow.tasks import Result, Step, Task
-from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
+from graphquilt.driver.chores import Repairer
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, SPARE
 from graphquilt.storage.shares import Shares
 from support.services import Authority, Stores
 from tests.driver.bench import Bench, ref, step
@@ -61,3 +62,15 @@ def test_a_twin_goes_to_the_other_holder_and_no_repair_copies_what_it_will_make(
     assert ref("x") not in bench.schedule.recovery.at_risk()
     bench.finish(bench.latest("x_again"))
     assert ref("x") in bench.schedule.recovery.at_risk()
+
+
+@pytest.mark.parametrize(("kind", "alarms"), [(SPARE, 0), (FOR_NEXT_RUN, 1)])
+def test_no_alarm_asks_for_a_copy_of_a_rotten_halo(stores: Stores, kind: str, alarms: int) -> None:
+    blobs = stores.client()
+    rotten = blobs.put_sections("run" + kind, [b"rows"], affinity=0)
+    for holder in stores.holders(rotten):
+        holder.file(rotten).write_bytes(b"?" * rotten.size)
+    assert blobs.audit([rotten], deep=True) == [0]
+    repairer = Repairer(Mock(blobs=blobs, engine=Mock(machines=dict)), lasting=lambda: [rotten], passing=list)
+    repairer.repair()
+    assert (repairer.short, repairer.lost) == (alarms, alarms)

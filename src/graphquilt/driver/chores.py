@@ -20,7 +20,7 @@ from graphquilt.runs.copies import in_need_of_repair, short_of_copies
 from graphquilt.runs.patience import PATIENCE_SECONDS
 from graphquilt.runs.records import TaskId
 from graphquilt.storage.blobs import BlobRef, is_scratch
-from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, SPARE
 from graphquilt.storage.grouping import grouped
 
 if TYPE_CHECKING:
@@ -184,8 +184,8 @@ class Repairer:
         """The precious blobs that still seemed damaged after that check."""
 
     def wanted(self) -> list[BlobRef]:
-        """Every blob that must have all its copies, listed afresh."""
-        self._lasting = self._list_lasting()
+        """Every blob that must have all its copies, listed afresh. Nothing could mend a spare."""
+        self._lasting = [ref for ref in self._list_lasting() if not ref.space.endswith(SPARE)]
         return self._lasting + self._passing()
 
     def repair(self) -> None:
