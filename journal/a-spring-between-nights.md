@@ -88,3 +88,19 @@ An hour by `--incremental` took 4.1 CPU s on the lake of 20 M, which is 0.036 of
 - **The first half hour of a huge night.** At 2.1 B nodes the copy takes about 50 minutes of one thread, and lookups are slow until it is whole. Several threads, or using the parts that are done, would mend that.
 - **A follower without its files** takes the day's steps again: up to four hours at the full rate. So does each `--incremental`. A second follower is the remedy.
 - Nothing here was measured with a table larger than memory.
+
+## A simulated week
+
+Seven nights of a lake of 300,000 rows ran on a local cluster of four stores, with a server, followers, rollbacks, a killed store and a deleted blob. A second run had the hourly recipe, an erasure and two restores.
+After each event every node's degree was compared with a count of the files, and each export of changes was applied to the last export. Those found nothing. Odd inputs found three bugs, all in which files count as new or gone:
+
+| Bug | Cause | Mend |
+|---|---|---|
+| Without a window, `--incremental` erased nothing if the oldest files were rewritten | They were older than all the *known* files that remained, so they had expired, and their rewrite was a late file | New files count among those that remain |
+| A file that a killed step had half taken could be rewritten unnoticed, and its compaction doubled rows | Only finished files could be gone | So can those that steps have begun |
+| After a rollback, `follow` doubled the rows whose dates the night had not believed | With no list of files it took all after the newest edge | Of a file from before the night, it takes only what is after the night's very last time |
+
+Two remain, as fw1 and fw2. A threshold on time must either double some copies or leave out some new rows. To know a copy by its last time would drop every file that has the same placeholder date.
+To know it by its having no new node would drop a closed population's files. An exact answer needs the hashes of the night's rows, or a read of its files that overlap the new one.
+
+At 15,000 rows a second on a night of 3 M rows, a new shopper was served 9 s after its file came on average, and 20 s at worst, over 40 files on a loaded machine. The follower was killed once.
