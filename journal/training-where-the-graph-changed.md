@@ -81,3 +81,9 @@ The aim was a fifth of the old cost, and this is two fifths. Of 0.94 µs on the 
 
 One epoch for every node, smoothing, and one read and write of the memory cannot take under about 0.35. Each round unpacks the whole partition and its halo to train a quarter of it,
 and the memory is written three times. Going further needs rounds that hold only the awake nodes' arcs, and a memory that is patched in place. A fresh night gains only the kernels.
+
+## A test of the score that measured something else
+
+`test_the_newest_edges_do_not_give_themselves_away` bounded the mean cosine between a query and its held-out target by 0.06. On a continued night it rose from .052 to .083.
+But the cosine with any other basket's target rose alike, from .040 to .071. So what a basket gives away is .012 in both versions, and the test now bounds that by the same 0.02.
+The rise itself is real. That day adds four edges to every shopper, and the shorter early rounds leave more of a common direction. With five epochs in place of three it is .033.

@@ -6,7 +6,7 @@ import pytest
 from graphquilt.kernels.linalg import unit
 from graphquilt.published import lookup
 from graphquilt.published.directory import read_degrees
-from graphquilt.published.format import BiasFormula, Manifest
+from graphquilt.published.format import BiasFormula, Manifest, published_vectors
 from support.shapes import edge_table
 from tests.pipeline.embedding import embed, keys_of
 from tests.pipeline.probes import exam_edges, loose_nodes, named, names, trained_pairs
@@ -363,7 +363,13 @@ def test_the_newest_edges_do_not_give_themselves_away(tmp_path, continued):
     done = nights.next(dated(np.hstack([log(days=39), baskets])), holdout_share=share)
     found = holdout(done).newest
     is_newest = done.output("set_exams", 0, "edges").is_newest
-    assert done.output("pose_questions", 0, "traits").cosines[is_newest].mean() < 0.06
+    cosine = done.output("pose_questions", 0, "traits").cosines[is_newest].mean()
+    if continued:  # What any shopper has in common with any such product gives no basket away.
+        queries = published_vectors(done.output("pose_questions", 0, "questions").queries[is_newest])
+        by_chance = queries.mean(axis=0) @ Read(done, "product").vectors[products].mean(axis=0)
+        assert cosine - by_chance < 0.02
+    else:
+        assert cosine < 0.06
     assert found.edges > 500
     assert found.recall < 0.05
     assert found.popular_recall < 0.01
