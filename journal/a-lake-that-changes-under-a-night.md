@@ -32,3 +32,5 @@ Arrow kept every exception that our reader raised, with its frames, so each foot
 ## Iceberg's deletion vectors
 
 PyIceberg's scan gives each delete file without bounds to every data file of its partition, so its cost is the product of their numbers. We now read the manifests' entries, and match each delete file by the paths that it names and by its sequence number.
+
+**An archived object** that is named for a day long gone was at first passed over in any table. But a table without times is kept whole, so its rows went unseen. Now the table's other files must have times.

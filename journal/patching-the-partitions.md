@@ -75,6 +75,8 @@ confirms that after training, since a second attempt trains every row. Only the 
 On the third night of a lake of 6 M rows in 32 partitions, the gather fell from 25.4 bytes a row to 3.8, and the answers grew by 1.5. It costs about 0.1 µs of computing,
 and real machines paid 31 ns for each byte. In a folder or a bucket nothing would be saved, so it is done only where the workers are the stores.
 
+One rotten spare at first made `cluster status` ask for more stores until the next night, so the leader's repairs now pass spares over. `verify` still reads them, since it promises every copy.
+
 | Not chosen | Why |
 |---|---|
 | Gather a hash of each row, and look it up among the kept ones | It needs no numbers and no promise of the stitch. But a gather costs more for each row than for each byte, and this would be a whole one |
