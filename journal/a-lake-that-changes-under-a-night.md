@@ -10,6 +10,7 @@
 | Some gone or rewritten, and no partition saved | Gives the snapshot up, and takes another under the same ID |
 | Some gone or rewritten, and a partition saved | Refuses, since saved work is never thrown away in silence |
 | Other tables | Refuses |
+| More files, and the run has ended and has no date | Refuses. A second reader saw that a job with a fixed ID would go stale with exit code 0 |
 
 A task that finds an object gone fails the run with bad input, which already freed the ID. So the client just submits again, up to three times.
 

@@ -34,7 +34,7 @@ def rewrite(cli):
     (cli.graph / "early.csv").rename(cli.graph / "compacted.csv")
 
 
-@pytest.mark.parametrize("point", ["after-submission", "before-publication", "after-publication"])
+@pytest.mark.parametrize("point", ["after-submission", "before-publication"])
 @pytest.mark.parametrize("late", ["src,dst\n7,8\n", "src,dst\n"], ids=["with rows", "just begun"])
 def test_a_repeated_run_goes_on_without_a_late_file_and_says_so(cli, point, late):
     cli.run("a", expect=KILLED, GRAPHQUILT_CRASH_AT=point)
@@ -43,6 +43,13 @@ def test_a_repeated_run_goes_on_without_a_late_file_and_says_so(cli, point, late
     assert ("it goes on without them" in repeated(cli)) == ("7" in late)
     assert cli.status()["digest"] == DIGEST
     assert all(cli.starts("a")[task] == 1 for task in finished)
+
+
+@pytest.mark.parametrize(("run_id", "code"), [("2027-01-05", 0), ("nightly", 2)])
+def test_once_it_has_ended_only_a_date_shows_that_the_files_are_late(cli, run_id, code):
+    cli.run(run_id)
+    (cli.graph / "late.csv").write_text("src,dst\n7,8\n")
+    cli.run(run_id, expect=code)
 
 
 def test_a_repeated_run_whose_files_were_rewritten_takes_a_new_snapshot(cli):

@@ -507,6 +507,8 @@ class Submitter:
                 return None
         except BadInputError as error:  # A late file may still be on its way.
             refusal = error
+        if not (record.is_resumable or record.date):  # Or a job with a fixed ID would go stale unseen.
+            raise refusal
         with suppress(BadInputError, BlobLostError, ValidationError):
             if found(only := files_of(self._blobs, snapshot)) == snapshot.fingerprint:
                 self._say(f"files have come since run {record.id} began, and it goes on without them")
