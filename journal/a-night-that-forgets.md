@@ -126,3 +126,8 @@ They replace the counts at the nodes. A stamp is a row's relation, its slot, and
 The published run is no smaller: by those bytes, the stamps take about 6.3 a row where the counts took 5.6. Fewer bits would hide no more losses in a small graph, but in one of billions they would flag most nodes.
 
 **The tests** are `test_an_erasure_between_busy_nodes_is_noticed_though_both_gain`, the two after it, and `tests/method/test_stamps.py`.
+
+**A second reader tried them** through `embed`, and found no erasure that was missed. A night was due after an erasure within a compaction under a window, of a row whose duplicate stayed, of an undated row beside a window, and of a row dated 1970.
+So it was after a blob of stamps was deleted or zeroed. None was due for the same compaction and window with no erasure, nor when the shards then changed.
+A night is due for nothing if an archive rounds its times, or a lake with no window rolls past rows dated 1970. That is the safe side, and the limits now say so.
+The limits' one loss in 270 is right: 2^28 over a million.

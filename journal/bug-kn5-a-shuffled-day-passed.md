@@ -71,3 +71,7 @@ The earlier proof failed because it gave no chance. This one does not cover stro
 It bounds every rule, but does not show that ours is the best. The second table is what we know of that.
 
 **The tests** are `test_a_shuffled_day_of_a_few_baskets_is_held` and `test_a_few_customers_of_one_taste_lead_by_nothing_and_pass`.
+
+**A second reader checked** the bound and its figures. It holds for weak habits, and the only safe default there would hold every night of a small shop.
+For strong habits, 3, 4, 5, 6 and 8 baskets of 20 rows were given other items, twice each, and all ten nights were held. With two baskets both passed, since a lead takes three sources, and the bound says nothing there.
+Two sources give no spread to judge or pool by, and no other rule was tried. So that much of kn5 is a known issue again, and `test_a_shuffled_day_of_two_large_baskets_is_held` is expected to fail.

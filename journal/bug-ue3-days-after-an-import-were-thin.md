@@ -6,7 +6,7 @@
 
 **The cause.** The usual day was the median of the current run's days, even if it had only one or two.
 
-**What was tried.** With so few, the usual day was made no larger than the busiest new one. That let [wrong times become current](bug-wd3-wrong-times-passed-in-a-short-log.md), so it was undone, and the bug is open. One `promote` settles it.
+**What was tried.** With so few, the usual day was made no larger than the busiest new one. That let [wrong times become current](bug-wd3-wrong-times-passed-in-a-short-log.md), so it was undone. One `promote` settles it.
 
 **No rule can tell them apart.** The home has one run, of 15,000 rows of one day. Five days later, the same command is given those and 1,000 for each of the next five days.
 
@@ -17,4 +17,4 @@
 
 The tables are equal, and so are the date and the clock. To hold is the safe default, and the reason now says that `promote` settles it.
 
-**The tests** are `test_ordinary_days_after_an_import_are_a_wrecks_very_rows_and_one_promotion_settles_it`, and `test_ordinary_days_after_an_import_are_not_thin`, which is expected to fail.
+**The test** is `test_ordinary_days_after_an_import_are_a_wrecks_very_rows_and_one_promotion_settles_it`. A second reader checked the pair, and it is now among [the limits](../docs/limits.md#what-the-checks-cannot-tell).

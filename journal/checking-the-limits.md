@@ -63,3 +63,14 @@ Another model that wrote none of them checked these.
 | Three members with a fourth machine that keeps its disk have neither limit | **False as worded.** The first three workers are the witnesses, whichever keep their disks. In the model, one witness that keeps its disk is safe, but one beside two that are emptied gives a stale answer. It now says that all must keep theirs. The rest is [zb3](bug-zb3-an-empty-worker-agrees-with-a-resumed-member.md), which stays a known issue. The proof for three machines is untouched |
 | What is lost holds up the runs that continue it until its disks are written off | Sound. A dead disk and a late volume leave the same folder for any length of time, and we also promise never to do without a blob that a missing disk may hold. Both promises cannot be kept, and waiting is the safe side. Runs take turns, so those behind wait too, as the row now says. This was read, and not run. kn29 stays a known issue |
 | Every port *of a cluster or a driver* demands credentials | No proof. The promise is back, and the gap is [au12](bug-au12-the-server-needs-no-token-on-loopback.md) |
+
+## Known issues without an id
+
+A later reader checked whether these could leave the README. None can.
+
+| Issue | Verdict |
+|---|---|
+| Text that is cut at a row's end | The pair is sound, but a safe default exists: demand a count, or a format with a footer |
+| `upload` stores unread columns | It cannot know them today, but could be told. That is a design, and no proof |
+| An export does not shut 0.5 out | It could, at the cost of upgrading the readers first. That is a trade, and no proof |
+| An open reader loses its run | The pair is sound, and it gets an error. But a reader that cannot write could be refused at once |

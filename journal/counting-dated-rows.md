@@ -121,5 +121,20 @@ Rounding is told by leaving fewer distinct times, so an archive may take a week 
 **A kernel for the sampler** made one pass, and halved each limit as soon as it had too many keys. For a million rows of five days and four relations it took `count` from 640 ns a row to 415 as one of 15 splits, and from about 280 to 235 as one of 100.
 That is half a per cent of a large fresh night, and less of a continued one, for 35 more lines. It was left out.
 
+**A second reader tried these rules** through `embed`. The replays below were not run again afterwards.
+
+| Found | Mended by |
+|---|---|
+| A day that came again in a table of another feed passed, with no proof for that | The relation's tables are also judged together |
+| In a log that writes each row twice, a day passed with four copies | The log's usual copies are the unit, where they were an excuse |
+| Only 2, 3, 5 and 7 copies were tried, so a day passed with eleven | Any number that enough rows have is tried |
+| A log that began to write each row twice would be held until half of its rows were such | Two of the last 14 days make a habit |
+| An archive that cut a day's times was taken for a second load, if each pair came twice a day | A day must have grown |
+| A weekly archive that cut sparse times to the minute was taken for a new zone, in a window of ten days. That left as many distinct times | Rounding also shows in a coarser unit with uneven shifts |
+
+An archive that cuts most of a window to the day at once is still held if its pairs recur within their days, since the relation's distinct rows fall by over a fifth.
+
+**A second reader checked** ue3 and ue4. Each pair has the same home, command and rows, so no rule passes the one and holds the other, and both are already held, which is the safe default.
+
 **After these changes,** `benchmarks replays` of Online Retail by the second and by the day, Beauty, Ta-Feng and the office reviews held 1 of 117 sound nights: the same first roll of a lake by arrival as above.
 `benchmarks holds` called nights sound in which 1% of the nodes got new ids, and those had been held since before these changes. It now keeps the ids.

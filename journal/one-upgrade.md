@@ -48,6 +48,7 @@ It gave ten commands of the real 0.5, `restore` and `adopt` among them, to a fol
 **What stays of yb4.** Of a run that 0.3 had deleted there is only a hash of its files, so the one safe default would be to hold every night for ever.
 A second reader found that this holds, since 0.3's `PastRun` has nothing else of the input. The excuse for a size that the current run has too did not: that is just the size of the rejected night's correction.
 Such a night is now held too. A graph of a fixed size takes a second `promote`, which ends the check for that size. The kept run's signatures might tell even then, and were not tried.
+Another reader checked both parts. The proof for a deleted run holds. For a kept one there is none, since its blobs do tell its rows from others, so that part is a known issue again, with an expected failure.
 
 **The other replaced tests** of shutting out are as strict. Two in `test_order.py` forged records of 0.3 in a current home. They now upgrade it, and assert the same.
 

@@ -11,6 +11,7 @@ import pytest
 import graphquilt
 from graphquilt import Table
 from graphquilt.errors import HeldError, UsageError
+from graphquilt.method.recency import DAY
 from support.inprocess import run
 from support.nights import shuffled
 from tests.earlier_homes import command
@@ -269,6 +270,51 @@ def test_a_day_that_was_loaded_twice_and_promoted_holds_no_later_night(shop):
     assert "of 2023-12-11 are there 2 times" in shop.night(joined(log([3000] * 13), again))
     shop.promote()
     assert not shop.night(joined(log([3000] * 14), again))
+
+
+def test_a_day_that_comes_again_in_another_table_is_held(shop):
+    assert not shop.night(log([1000] * 12))
+    assert "of 2023-12-11 are there 2 times" in shop.night(log([1000] * 13), log([0, 0, 1000]))
+
+
+def test_a_day_that_is_loaded_eleven_times_is_held(shop):
+    assert not shop.night(log([50] * 60))
+    assert "are there 11 times" in shop.night(joined(log([50] * 61), *[log([0, 0, 50])] * 10))
+
+
+def test_a_day_is_held_for_coming_again_in_a_log_that_writes_each_row_twice(shop):
+    assert not shop.night(joined(*[log([500] * 12)] * 2))
+    sound = joined(*[log([500] * 13)] * 2)
+    assert "of 2023-12-11 are there 2 times" in shop.night(joined(sound, *[log([0, 0, 500])] * 2))
+    assert not shop.night(sound)
+
+
+def test_a_log_that_begins_to_write_each_row_twice_is_believed_after_two_days(shop):
+    def until(today):
+        return joined(log([500] * today), log([0] * 12 + [500] * (today - 12)))
+
+    assert not shop.night(log([500] * 12))
+    for today in 13, 14:
+        assert "are there 2 times" in shop.night(until(today))
+        shop.promote()
+    assert not shop.night(until(15))
+
+
+@pytest.mark.parametrize(
+    "twice", [False, True], ids=["to the minute", "to the day, of pairs that come twice"]
+)
+def test_a_weekly_archive_may_round_its_times_in_a_short_window(shop, twice):
+    shoppers, products, days = purchases(0, 1600)
+    days, unit = days * 16, DAY if twice else 60
+    if twice:
+        shoppers, products = np.tile(shoppers, 2), np.tile(products, 2)
+        days = np.concatenate([(days + days // 1 + half) / 2 for half in (0, 1)])
+    rounded = (days * DAY // unit * unit + 0.5) / DAY
+    for today, archived in (13, 4), (14, 6 if twice else 13):
+        kept, is_old = (today - 10 <= days) & (days < today), days < archived
+        archive = edges(shoppers, products, rounded).filter(kept & is_old)
+        live = edges(shoppers, products, days).filter(kept & ~is_old)
+        assert not shop.night(Table(archive, feed="orders"), Table(live, feed="orders"))
 
 
 @pytest.mark.parametrize("copies", [1, 2], ids=["once", "each always twice"])

@@ -201,14 +201,14 @@ class Losses:
                 yield self._lost_day(place, lost / among, lost)
 
     def is_retimed(self) -> bool:
-        """A lake may round its times, which leaves fewer of them, or write each day again as it ages."""
+        """A lake may round its times, or write each day again as it ages."""
         days, then, now = self._before.pairs, self._pairs.times, self._now.times
         stays = self._is_judged & (self._now.rows == self._pairs.rows)
         has_moved = stays & (now != then)
         kept = days.by_day(stays)
         moved = np.count_nonzero(2 * days.by_day(has_moved) > kept)
-        is_rounded = count_distinct(now[has_moved]) < (1 - _NOTABLE) * count_distinct(then[has_moved])
-        return bool(moved > max(np.count_nonzero(kept) / 2, self._seconds / DAY)) and not is_rounded
+        is_most = moved > max(np.count_nonzero(kept) / 2, self._seconds / DAY)
+        return bool(is_most) and not _are_rounded(then[has_moved], now[has_moved])
 
     def _lost_day(self, place: int, share: float, count: int) -> LostDay:
         return LostDay(
@@ -243,6 +243,12 @@ class Losses:
             gone = is_gone[some]
             if share := max(_least_share(one[some], other[some], gone) for one, other in (ends, erasable)):
                 yield LostRows(table=self._feed.title, newest=len(gone), gone=gone.sum(), least_share=share)
+
+
+def _are_rounded(then: I64, now: I64) -> bool:
+    """That leaves fewer times, unless they are sparse. Then it shows in their unit, and in uneven shifts."""
+    is_coarser = np.gcd.reduce(now) > np.gcd.reduce(then) and count_distinct(now - then) >= FEWEST_NODES
+    return bool(is_coarser) or count_distinct(now) < (1 - _NOTABLE) * count_distinct(then)
 
 
 def _late_days(rows: I64, gone: F64) -> int:

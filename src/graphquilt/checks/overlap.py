@@ -134,6 +134,8 @@ def compare(tonight: Night, before: Night, all_feeds: Sequence[Feed], name: str)
         first = then.pairs.heads.days[then.pairs.heads.days != NO_DAY][0]
         if 0 < now.pairs.end < first * DAY and _is_known(feed, tonight.scope, before.scope):
             gone_back = gone_back or feed.title
+    if len(all_feeds) > 1:
+        doubled += doubled_days("all tables together", relation.before.rows, believed.samples().rows)
     overlap = Overlap(
         days=round(relation.seconds / DAY),
         thin_days=_thin_days(believed.samples().pairs.heads, relation.before.pairs.heads),

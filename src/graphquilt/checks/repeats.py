@@ -8,7 +8,7 @@ import numpy as np
 from graphquilt.checks.counts import NO_DAY, Counts
 from graphquilt.checks.days import Days, count_distinct
 from graphquilt.checks.findings import FEWEST_NODES, DoubledDay, RepeatedDay
-from graphquilt.kernels.columns import F64
+from graphquilt.kernels.columns import F64, I64, Mask
 
 _FEWEST_PAIRS: Final = 20
 _MOST_NEW_DAYS: Final = 32
@@ -16,8 +16,10 @@ _BY_CHANCE: Final = 1 / 2
 """A day that has over this share of most days' pairs is just busy, in a shop with little to choose from."""
 _A_HABIT: Final = 0.9
 """An old day that had this share in common with another shows that they recur, as subscriptions do."""
-_FACTORS: Final = 2, 3, 5, 7
+_PRIMES: Final = 2, 3, 5, 7
 _STANDARD_ERRORS: Final = 4
+_NEARLY_ALL: Final = 3 / 4
+_LATEST_DAYS: Final = 14
 
 
 def doubled_days(title: str, before: Days, tonight: Days) -> Iterator[DoubledDay]:
@@ -28,18 +30,45 @@ def doubled_days(title: str, before: Days, tonight: Days) -> Iterator[DoubledDay
     """
     rows = tonight.sampled
     then = before.find(rows).rows
-    is_judged = before.covers(rows) & (rows.days != NO_DAY)
-    for factor in _FACTORS:
-        if 2 * np.count_nonzero(before.sampled.rows % factor) < len(before.sampled.rows):
-            continue  # This log always writes its rows so.
-        is_copied = rows.rows % (factor * np.maximum(then, 1)) == 0
+    # A day that has not grown has only had its times rounded.
+    has_grown = tonight.heads.rows > before.rows_on(tonight.heads.days)
+    is_judged = before.covers(rows) & (rows.days != NO_DAY) & has_grown[tonight.places]
+    expected = np.lcm(np.maximum(then, 1), _usual_copies(before))
+    for factor in _factors(rows.rows // expected):
+        is_copied = rows.rows % (factor * expected) == 0
         for among in (is_judged & (then > 0), is_judged):
-            counts, copied = tonight.by_day(among), tonight.by_day(among & is_copied)
-            is_doubled = 2 * copied > counts + _STANDARD_ERRORS * np.sqrt(counts)
-            for place in np.flatnonzero(is_doubled).tolist():
+            shares = _shares_beyond_chance(tonight, among, is_copied)
+            for place in np.flatnonzero(shares).tolist():
                 if _has_several_nodes(rows.where(among & (tonight.places == place))):
-                    share = round(copied[place] / counts[place], 4)
+                    share = round(shares[place], 4)
                     yield DoubledDay(table=title, day=tonight.heads.days[place], times=factor, share=share)
+
+
+def _factors(copies: I64) -> list[int]:
+    """The small primes, and any number of copies that enough rows have and that none of them divides."""
+    values, counts = np.unique(copies, return_counts=True)
+    common = values[(values > 1) & (counts > _STANDARD_ERRORS**2)].tolist()
+    return [*_PRIMES, *(value for value in common if all(value % prime for prime in _PRIMES))]
+
+
+def _shares_beyond_chance(days: Days, among: Mask, is_copied: Mask) -> F64:
+    """For each day, that of the copied rows among these. It is 0 if chance could give so many."""
+    counts, copied = days.by_day(among), days.by_day(among & is_copied)
+    return np.asarray(
+        (2 * copied > counts + _STANDARD_ERRORS * np.sqrt(counts)) * copied / np.maximum(counts, 1)
+    )
+
+
+def _usual_copies(days: Days) -> int:
+    """How many times over the log writes its rows: nearly always, or on several of its latest days."""
+    rows, usual = days.sampled.rows, 1
+    for factor in _factors(rows):
+        while (is_copied := rows % (usual * factor) == 0).any():
+            latest = _shares_beyond_chance(days, days.sampled.days != NO_DAY, is_copied)[-_LATEST_DAYS:]
+            if is_copied.mean() <= _NEARLY_ALL and np.count_nonzero(latest > _NEARLY_ALL) <= 1:
+                break
+            usual *= factor
+    return usual
 
 
 def _has_several_nodes(keys: Counts) -> bool:
