@@ -47,7 +47,7 @@ def test_a_repeated_run_goes_on_without_a_late_file_and_says_so(cli, point, late
 
 @pytest.mark.parametrize(("run_id", "code"), [("2027-01-05", 0), ("nightly", 2)])
 def test_once_it_has_ended_only_a_date_shows_that_the_files_are_late(cli, run_id, code):
-    cli.run(run_id)
+    cli.run(run_id, expect=KILLED, GRAPHQUILT_CRASH_AT="after-publication")
     (cli.graph / "late.csv").write_text("src,dst\n7,8\n")
     cli.run(run_id, expect=code)
 
