@@ -27,9 +27,31 @@ They vary by a quarter, so only runs that were made side by side are compared. "
 
 † With an earlier bar of 0.15 for waking, a quiet step of 1.2 and four early epochs. Tuning used Gowalla's validation split, and the same lake as above.
 
-**The lake's seventh night is 1.8% lower, where the aim was 1%.** It fitted a bias of 0.138 where e68a9a18 fitted 0.121, and the eighth night is level. Whether that is the cause was not shown.
+**The lake's seventh night is 1.8% lower, where the aim was 1%.** It fitted a bias of 0.138 where e68a9a18 fitted 0.121, and the eighth night is level. Whether that is the cause was not shown. [Other seeds](#other-seeds-a-peak-day-and-a-rewritten-lake) do not have the loss.
 **Nodes that change greatly are served a little worse on that night.** In `benchmarks changes`, with one seed, a new market's accounts have a recall of .0429, where they had .0458, and a fresh run gives .0499.
 Accounts that gain many edges have .0943, against .0985 and .1008. They now get 10 epochs of the stitch and not 16, which is the likely cause, and was not tested.
+
+## Other seeds, a peak day and a rewritten lake
+
+This is 7b5bbc9e against e68a9a18, through the command with one worker, on lakes of 3 M rows in 8 partitions that had no part in the tuning. The score is the referee's Recall@20 of the next day's new views,
+for the 14,000 known shoppers of each lake who have any. The difference is paired by shopper, and its standard error is given. CPU seconds are of all the command's processes, of which about 11 are outside the tasks.
+
+| Night | Seeds | Recall before | Now | Difference | CPU s before | Now |
+|---|---|---|---|---|---|---|
+| Fresh | 11 to 13 | .1521 | .1524 | +0.2% ± 0.2 | 40 | 40 |
+| 1 | 11 to 13 | .1533 | .1527 | −0.4% ± 0.3 | 39 | 32 |
+| 7 | 11 to 13 | .1506 | .1506 | 0.0% ± 0.3 | 31 | 25 |
+| 8, which erases a few shoppers | 11 to 13 | .1539 | .1534 | −0.3% ± 0.3 | 41 | 35 |
+| 12, with five times the traffic, after a fresh night 10 | 14 | .1508 | .1503 | −0.3% ± 0.6 | 38 | 33 |
+| 13, with every day rewritten as one file | 14 | .1561 | .1545 | −1.0% ± 0.6 | 32 | 32 |
+
+- **The seventh night's loss does not repeat.** The seeds differ by +.0010, +.0001 and −.0011. A loss of 1.8% would be five standard errors away.
+- **A small loss is likely,** since no continued night is above zero. The runs' own recall, which covers every relation with only 2,200 edges, is 0.5% lower over nights 1 to 8, and 1.0% to 1.2% lower on nights 2 to 4.
+- **The rewritten lake is level in cost, and its recall is at the limit.** One seed cannot tell that from no loss. Its stitch takes 2.7 s in place of 6.3, and its index 11.6 in place of 7.2.
+- Each cost is of one run for each seed, on a machine whose load was two to four times its cores. Like nights differ by a fifth there.
+
+[The floors](../docs/quality.md#the-floors) of gowalla, its few landmarks, gowalla-14, yelp, blogcatalog and the market of 20 M edges were measured again on a fresh night, and no score moved by more than .0014.
+The market of seed 41 misses `link` as it did, with .7091. Beauty's forecast has .1441 over twelve nights. The rest were not run.
 
 ## Each change by itself
 
