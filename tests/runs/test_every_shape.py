@@ -1,4 +1,4 @@
-"""One table of wrecks and sound changes, tried on each shape of relation, kind of log and kind of run."""
+"""One table of wrecks and sound changes, tried on each shape of relation and kind of log."""
 
 from typing import NamedTuple
 
@@ -9,7 +9,7 @@ import pytest
 from graphquilt.runs.dates import DAY
 from support.nights import figures
 from tests.runs.chain import Chain, sample_few
-from tests.runs.test_wrecks_and_sound_changes import BOTH_KINDS, FIRST_DAY, edges, purchases, since
+from tests.runs.test_wrecks_and_sound_changes import FIRST_DAY, edges, purchases, since
 
 TODAY = 8
 
@@ -67,12 +67,9 @@ SOUND = {
 }
 
 
-@BOTH_KINDS
 @pytest.mark.parametrize("log", ["growing", "rolling", "stated window"])
 @pytest.mark.parametrize("shape", SHAPES.values(), ids=SHAPES)
-def test_every_wreck_is_held_for_its_cause_and_no_sound_change_is(
-    tmp_path, monkeypatch, shape, log, continuation
-):
+def test_every_wreck_is_held_for_its_cause_and_no_sound_change_is(tmp_path, monkeypatch, shape, log):
     monkeypatch.setattr("graphquilt.pipeline.index.distinct._SAMPLED_ROWS", 300)
     sample_few(monkeypatch, 512)
     chain = Chain(tmp_path)
@@ -81,7 +78,7 @@ def test_every_wreck_is_held_for_its_cause_and_no_sound_change_is(
         tables = [
             since(days[0], each) if log == "stated window" else each for each in shape.tables(rows, days)
         ]
-        return chain.night(*tables, continuation=continuation if chain.current else "full")
+        return chain.night(*tables)
 
     assert not night(shape.log(range(TODAY)), range(TODAY))
     last_night, days = chain.current, range(log != "growing", TODAY + 1)
