@@ -109,3 +109,4 @@ and the memory is written three times. Going further needs rounds that hold only
 `test_the_newest_edges_do_not_give_themselves_away` bounded the mean cosine between a query and its held-out target by 0.06. On a continued night it rose from .052 to .083.
 But the cosine with any other basket's target rose alike, from .040 to .071. So what a basket gives away is .012 in both versions, and the test now bounds that by the same 0.02.
 The rise itself is real. That day adds four edges to every shopper, and the shorter early rounds leave more of a common direction. With five epochs in place of three it is .033.
+A second reader found the new bound about 5% looser on leaks. The common direction now has a bound of its own, 0.08, which the old night would have passed with more room.

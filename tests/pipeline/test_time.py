@@ -368,6 +368,7 @@ def test_the_newest_edges_do_not_give_themselves_away(tmp_path, continued):
         queries = published_vectors(done.output("pose_questions", 0, "questions").queries[is_newest])
         by_chance = queries.mean(axis=0) @ Read(done, "product").vectors[products].mean(axis=0)
         assert cosine - by_chance < 0.02
+        assert by_chance < 0.08
     else:
         assert cosine < 0.06
     assert found.edges > 500
