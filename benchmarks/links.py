@@ -148,4 +148,5 @@ def main() -> None:
                     "sent": round(sent / status["edges"]),
                 }
             )
+            print(rows[-1], file=sys.stderr)
     print_table(rows)

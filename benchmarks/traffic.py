@@ -1,6 +1,7 @@
 """How many bytes, requests and CPU seconds does a cluster spend on each edge, on a fresh and a next night?
 
     python -m benchmarks traffic --edges 80e6 --partitions 128
+    python -m benchmarks traffic --edges 10e6 --partitions 64 --lake
 
 It runs a local cluster in a network namespace of its own (`unshare --net`), so the counters of that loopback
 device hold this cluster's traffic and nothing else: TLS, TCP, the catalog and the scheduler included.
@@ -17,7 +18,7 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -93,10 +94,19 @@ def synthesise(work: Path, edges: float) -> list[Path]:
     return graphs
 
 
+def lake_nights(lake: Path, edges: float) -> Iterator[Path]:
+    """One lake, which is moved on to each of three nights in turn."""
+    for night in range(3):
+        command = ["synth", lake, "--lake", f"--edges={edges}", f"--night={night}"]
+        subprocess.run([*GRAPHQUILT, *command], check=True, stdout=sys.stderr)
+        yield lake
+
+
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--edges", type=float, default=80e6, help="the size of the synthetic graph")
     parser.add_argument("--nights", type=Path, nargs="+", help="a graph for each night, in place of that")
+    parser.add_argument("--lake", action="store_true", help="three nights of a lake of that size")
     parser.add_argument("--work", type=Path, default=Path(".benchmarks"), help="a folder for scratch")
     parser.add_argument("--workers", type=int, default=10)
     parser.add_argument("--stores", type=int, default=4)
@@ -105,8 +115,9 @@ def main() -> None:
     enter_namespace()
 
     options.work.mkdir(parents=True, exist_ok=True)
-    graphs = options.nights or synthesise(options.work, options.edges)
     with tempfile.TemporaryDirectory(dir=options.work) as scratch:
+        lake = lake_nights(Path(scratch, "lake"), options.edges)
+        graphs = lake if options.lake else options.nights or synthesise(options.work, options.edges)
         warm_up(Path(scratch, "warm-up"))
         home = Path(scratch, "home")
         meter, size = (
