@@ -10,6 +10,7 @@ The aim was a night at a third of e68a9a18's CPU time and bytes. **It takes 0.64
 | The third night's bytes, with separate stores | 0.3 | 1.05 |
 | The second night's bytes, where the workers are the stores | 0.3 | 0.94, with ranges that overlap |
 | The second night's wall time on slow links | 0.35 | 0.88, with ranges that overlap |
+| Barriers, which were 21 | 15 | 19 |
 
 The two versions took turns, three times each, on an otherwise idle AMD EPYC of 32 virtual cores. The kernels were compiled beforehand, and no run was discarded.
 A cell has the three runs in their order, with the median in bold. Ratios are of medians.
@@ -73,3 +74,8 @@ We gave each run 180 s, which **cut off all six third nights.** Twins and the ke
 | Second, bytes an edge | 434, 423, **424** | 374, 435, **398** | 0.94 |
 
 A partition here has only 155,000 rows, so more arcs are cut than in production, and a task's fixed costs weigh more. The mean of nights 2 to 31 was not measured.
+
+## Barriers
+
+`benchmarks chain --edges 10e6` ran once, on another machine, for the new version alone. A fresh night has 44 barriers and 352 bytes a row, and the third has 19 and 201.
+The manual's figures, from 7a49ca97, were 44 and 304, and 21 and 207.
