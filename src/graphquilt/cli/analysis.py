@@ -19,6 +19,7 @@ from graphquilt.cli.options import (
     SchedulerOption,
     TimeUnit,
     Until,
+    Where,
     WorkersOption,
     input_settings,
 )
@@ -101,6 +102,7 @@ def explain(
     k: Annotated[int, Option("-k", min=1, help="How many neighbours and paths to list.")] = 10,
     column: Columns = None,
     default: Defaults = None,
+    where: Where = None,
     time_unit: TimeUnit = None,
     max_bad_rows: MaxBadRows = None,
     csv_ids: CsvIds = None,
@@ -112,7 +114,13 @@ def explain(
     """Name the rare neighbours that two nodes share, and the short paths between them."""
     text = {"csv_ids": csv_ids, "csv_header": csv_header, "csv_delimiter": csv_delimiter}
     reading = input_settings(
-        home.config.input, column, default, time_unit=time_unit, max_bad_rows=max_bad_rows, **text
+        home.config.input,
+        column,
+        default,
+        where=where,
+        time_unit=time_unit,
+        max_bad_rows=max_bad_rows,
+        **text,
     )
     from graphquilt.published.ids import id_from_text
 
@@ -142,6 +150,7 @@ def compare(
     exact: ExactOption = False,
     column: Columns = None,
     default: Defaults = None,
+    where: Where = None,
     time_unit: TimeUnit = None,
     max_bad_rows: MaxBadRows = None,
     csv_ids: CsvIds = None,
@@ -152,7 +161,13 @@ def compare(
     """Score two runs on the same later edges, and say whether they really differ."""
     text = {"csv_ids": csv_ids, "csv_header": csv_header, "csv_delimiter": csv_delimiter}
     reading = input_settings(
-        home.config.input, column, default, time_unit=time_unit, max_bad_rows=max_bad_rows, **text
+        home.config.input,
+        column,
+        default,
+        where=where,
+        time_unit=time_unit,
+        max_bad_rows=max_bad_rows,
+        **text,
     )
     with graphquilt.open(home.location, first) as run:
         found = run.compare(

@@ -52,6 +52,7 @@ Columns = Annotated[list[str] | None, _flag(metavar="src=NAME", says="What the f
 Defaults = Annotated[list[str] | None, _flag(metavar="src_type=TYPE", says="For files that lack the column.")]
 Since = Annotated[str | None, _flag(metavar="TIME", says="Leave out earlier edges, as in 2027-01-05.")]
 Until = Annotated[str | None, _flag(metavar="TIME", says="Leave out edges at this time or later.")]
+Where = Annotated[str | None, _flag(metavar="CONDITION", says="Keep only the edges that meet this, in SQL.")]
 TimeUnit = Annotated[str | None, _flag(metavar="s|ms|us|ns", says="For times that are numbers since 1970.")]
 MaxBadRows = Annotated[float | None, _flag(metavar="N", says="Skip so many bad rows; below 1, a share.")]
 CsvIds = Annotated[str | None, _flag(metavar="auto|int|string", says="What the ids in text files are.")]

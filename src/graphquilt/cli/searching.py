@@ -18,6 +18,7 @@ from graphquilt.cli.options import (
     MaxBadRows,
     RunOption,
     SchedulerOption,
+    Where,
     WorkersOption,
     input_settings,
 )
@@ -81,6 +82,7 @@ def recommend(
     only: OnlyOption = None,
     column: Columns = None,
     default: Defaults = None,
+    where: Where = None,
     csv_header: CsvHeader = None,
     csv_delimiter: CsvDelimiter = None,
     max_bad_rows: MaxBadRows = None,
@@ -97,12 +99,13 @@ def recommend(
         for_some={"an id": ids, "--ids": ids_file, "--exclude": exclude},
         for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
     )
-    if exclude_relation and exclude_edges is None:
-        raise UsageError("--exclude-relation needs --exclude-edges")
+    if (exclude_relation or where) and exclude_edges is None:
+        raise UsageError(f"{'--where' if where else '--exclude-relation'} needs --exclude-edges")
     reading = input_settings(
         home.config.input,
         column,
         default,
+        where=where,
         max_bad_rows=max_bad_rows,
         csv_header=csv_header,
         csv_delimiter=csv_delimiter,

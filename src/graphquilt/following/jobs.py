@@ -11,10 +11,18 @@ from pathlib import Path
 from typing import Final
 
 from graphquilt.children import keep_freed_memory
-from graphquilt.errors import BadInputError, BlobLostError, GraphquiltError, UnavailableError, UnknownRunError
+from graphquilt.errors import (
+    BadInputError,
+    BlobLostError,
+    GraphquiltError,
+    UnavailableError,
+    UnknownRunError,
+    brief,
+)
 from graphquilt.following.follower import Follower, OvertakenError
 from graphquilt.following.table import lock
 from graphquilt.home import Config, Home
+from graphquilt.inputs.tables import conditions_of
 from graphquilt.paths import private_folder
 from graphquilt.pin import connected
 from graphquilt.published.format import read_outline
@@ -66,6 +74,7 @@ def step_once(
 
 
 def _step(follower: Follower, tip: Tip, source: Input, run_id: str) -> str | None:
+    _require_same_conditions(tip.night, source)
     follower.come_to(tip)
     if not follower.arrivals.has_roster:
         return f"run {tip.night.id} has no list of its files"
@@ -76,6 +85,12 @@ def _step(follower: Follower, tip: Tip, source: Input, run_id: str) -> str | Non
         return found.faults[0]
     follower.take(found, run_id)
     return None
+
+
+def _require_same_conditions(night: RunRecord, source: Input) -> None:
+    """Or the rows that the night has left out would come back by day."""
+    if (given := conditions_of(*source)) != (had := night.spec.snapshot.where):
+        raise BadInputError(f"the `where` of run {night.id} is {brief(had)!r}, and not {brief(given)!r}")
 
 
 def _unfit_for_steps(night: RunRecord, blobs: Blobs) -> str | None:
@@ -176,6 +191,7 @@ def _follow(
                 audit_due = began + max(_AUDIT_SECONDS, (time.monotonic() - began) / _SHARE_FOR_AUDITS)
             if why := _unfit_for_steps(tip.night, blobs):
                 raise GraphquiltError(f"no further step is taken, since {why}: make a night")
+            _require_same_conditions(tip.night, source)
             follower.come_to(tip)
             if follower.night.end is None and not follower.arrivals.has_roster:
                 raise GraphquiltError(f"run {tip.night.id} has no times and no list of files: make a night")

@@ -31,6 +31,7 @@ parquet, text  decode the two formats
 pages          starts in the middle of a large row group
 values         turns a column into ids, labels, weights or times, with `times` and `casts`
 attributes     turns a column that describes nodes into edges
+conditions     finds the rows that meet a table's `where`
 rows           keeps the good rows, and counts the bad ones
 
 A step between nights takes no snapshot:

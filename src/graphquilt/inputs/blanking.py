@@ -24,7 +24,7 @@ def blanked(file: BoundFile, spool: Spool) -> BoundFile:
     source, metadata = file.source, file.metadata
     if source.deleted is None or source.pinned:
         return file
-    columns = sorted({field.stored_as for field in file.binding.values() if field.stored_as})
+    columns = sorted(file.read_columns)
     with as_bad_input(source.name), tempfile.TemporaryFile() as written:
         opened = parquet.open_rows(source)
         sizes = [opened.metadata.row_group(at).num_rows for at in range(opened.num_row_groups)]

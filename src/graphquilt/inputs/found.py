@@ -20,6 +20,11 @@ class FoundTable:
     files: list[SourceFile]
     asked_version: int | None
     declared: Declared
+    lists_nodes: bool = False
+
+    def condition_on(self, file: SourceFile) -> str | None:
+        """That of a folder with edges/ and nodes/ is about its edges."""
+        return self.settings.where if self.lists_nodes or file.holds == "edges" else None
 
     @property
     def versions(self) -> list[int]:
@@ -48,3 +53,16 @@ class BoundFile(NamedTuple):
     binding: schema.Binding
     deleted: dict[int, Deleted]
     """By block."""
+
+    @property
+    def tested(self) -> tuple[schema.Field, ...]:
+        """The columns that its table's condition reads."""
+        if not (condition := self.table.condition_on(self.source)):
+            return ()
+        fields = schema.fields_of(self.source, self.metadata, self.table.settings)
+        return schema.tested_by(condition, self.source.name, fields)
+
+    @property
+    def read_columns(self) -> set[str]:
+        """By the file's own names for them."""
+        return {field.stored_as for field in (*self.binding.values(), *self.tested) if field.stored_as}

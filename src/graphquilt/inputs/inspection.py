@@ -11,6 +11,7 @@ import xxhash
 
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs import id_kinds, naming, parquet, schema, sources, stored, text, windowing
+from graphquilt.inputs.conditions import columns_in
 from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import ArchivedError, FileKind, Metadata, SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
@@ -114,6 +115,7 @@ def list_tables(
     is_alone = len(described) == 1
     listings = []
     for index, (table, own_settings) in enumerate(described):
+        columns_in(own_settings.where)  # A mistake in it is told before any file is listed.
         name = "the table" if is_alone else f"table {index + 1}"
         holds: FileKind = "nodes" if table.lists_nodes else "edges"
         where = location(table)
@@ -156,7 +158,7 @@ def list_tables(
             keep=table.kept_seconds,
             is_closed=table.closed,
         )
-        found = FoundTable(name, where, own_settings, files, table.version, declared)
+        found = FoundTable(name, where, own_settings, files, table.version, declared, table.lists_nodes)
         listings.append(_Listing(found, folders, sieve.passed_over, all_files))
     return listings
 
@@ -229,7 +231,9 @@ def opened_file(
     try:
         file = _readable(file, table.settings, known, spool)
         metadata = file.metadata or (
-            text.read_metadata(file, table.settings) if file.is_text else parquet.read_metadata(file)
+            text.read_metadata(file, table.settings.model_copy(update={"where": table.condition_on(file)}))
+            if file.is_text
+            else parquet.read_metadata(file)
         )
     except ArchivedError:
         if is_dated and file.holds == "edges" and windowing.is_named_long_before(file.name, table.settings):

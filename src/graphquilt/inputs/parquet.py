@@ -241,7 +241,7 @@ def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.Chunk
         file = open_file(source)
     # A request for each column of each group costs less than fetching a wide table's other columns.
     start, stop = span_of(excerpt.blocks)
-    columns = sum(field.stored_as is not None for field in excerpt.binding.values())
+    columns = sum(field.stored_as is not None for field in {*excerpt.binding.values(), *excerpt.tested})
     requests = len(excerpt.blocks) * columns
     is_wide = len(file.schema) > 2 * columns and stop - start > requests * SECTION_BYTES
     is_sliced = excerpt.rows < sum(block.rows for block in excerpt.blocks.values())

@@ -1,6 +1,7 @@
 """Reading the rows of one split, counting those that are bad, and refusing a table that has too many."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -9,9 +10,9 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import attributes, parquet, text, values
+from graphquilt.inputs import attributes, conditions, parquet, text, values
 from graphquilt.inputs.files import ReadRange
-from graphquilt.inputs.schema import ENDS, as_bad_input, how_to_name
+from graphquilt.inputs.schema import ENDS, Field, as_bad_input, how_to_name
 from graphquilt.inputs.spans import Span, Window
 from graphquilt.inputs.splits import Declared, Excerpt, Snapshot, listed_split
 from graphquilt.settings import IGNORED, Frozen, InputColumn
@@ -19,7 +20,7 @@ from graphquilt.storage.blobs import Blobs
 
 
 class Tally(Frozen):
-    """The rows of a table, or of part of one, that are not outside the window on time."""
+    """The rows of a table, or of part of one, that neither its window nor its condition leaves out."""
 
     table: str
     rows: int
@@ -32,7 +33,7 @@ class Tally(Frozen):
     example: str | None
     """What was wrong with one of the skipped rows."""
     had_edges: bool = False
-    """Whether any rows were edges, be they bad or outside the window."""
+    """Whether any rows were edges, be they bad or left out."""
     declared: Declared = Declared()
 
     def describe(self) -> str:
@@ -76,15 +77,18 @@ def checked_rows(read: ReadRange, excerpt: Excerpt, *, keeps_undated: bool = Fal
         read_column = table.column
     else:
         read_column, malformed = parquet.column_reader(read, excerpt), []
-    given = {}
+
+    @cache
+    def values_of(field: Field) -> pa.ChunkedArray:
+        with as_bad_input(name, field.name):
+            if field.stored_as is None:
+                return pa.chunked_array([values.repeated(field.constant, excerpt.rows - len(malformed))])
+            return read_column(field.stored_as)
+
+    given = {column: values_of(field) for column, field in excerpt.binding.items()}
     usable = {}
     for column, field in excerpt.binding.items():
         with as_bad_input(name, field.name):
-            if field.stored_as is None:
-                constants = values.repeated(field.constant, excerpt.rows - len(malformed))
-                given[column] = pa.chunked_array([constants])
-            else:
-                given[column] = read_column(field.stored_as)
             if not (column == "dst" and excerpt.declared.is_attribute):
                 usable[column] = values.usable(
                     column, given[column], integer_ids=field.kind == "integer", settings=excerpt.settings
@@ -94,7 +98,8 @@ def checked_rows(read: ReadRange, excerpt: Excerpt, *, keeps_undated: bool = Fal
     if keeps_undated and "time" in usable:
         since, until = Window.of(excerpt.settings).bounds
         usable["time"] = usable["time"].fill_null(max(since, min(0, until - 1)))
-    kept, tally = _choose_rows(excerpt, written, usable, malformed)
+    wanted = _meeting(excerpt, excerpt.present_rows()[len(malformed) :], values_of)
+    kept, tally = _choose_rows(excerpt, wanted, written, usable, malformed)
     if excerpt.declared.is_attribute:
         with as_bad_input(name, excerpt.binding["dst"].name):
             rows, texts = attributes.values_of(given["dst"], excerpt.settings)
@@ -111,6 +116,21 @@ def checked_rows(read: ReadRange, excerpt: Excerpt, *, keeps_undated: bool = Fal
     return CheckedRows(excerpt, columns, tally, times, malformed)
 
 
+def _meeting(
+    excerpt: Excerpt, present: NDArray[np.bool_], values_of: Callable[[Field], pa.ChunkedArray]
+) -> NDArray[np.bool_]:
+    """Those of the rows that meet the condition. A deleted row is not tested, since its copy is blank."""
+    if excerpt.tested and excerpt.settings.where:
+        columns = {}
+        for field in excerpt.tested:
+            column = values_of(field) if present.all() else values_of(field).filter(present)
+            is_typed = field.kind == "integer" and not field.is_text and (field.constant or "")[-1:].isdigit()
+            columns[field.name] = column.cast(pa.string()).cast(pa.int64()) if is_typed else column
+        with as_bad_input(excerpt.file.name):
+            present[present.copy()] = conditions.meets(excerpt.settings.where, columns)
+    return present
+
+
 def _as_written(read: ReadRange, excerpt: Excerpt) -> dict[InputColumn, pa.ChunkedArray]:
     """The columns of text, with words such as NULL left in them, so that a message can quote one."""
     settings = excerpt.settings.model_copy(update={"csv_ids": "string"})
@@ -120,12 +140,12 @@ def _as_written(read: ReadRange, excerpt: Excerpt) -> dict[InputColumn, pa.Chunk
 
 def _choose_rows(
     excerpt: Excerpt,
+    wanted: NDArray[np.bool_],
     given: dict[InputColumn, pa.ChunkedArray],
     usable: dict[InputColumn, pa.ChunkedArray],
     malformed: Sequence[text.Malformed],
 ) -> tuple[NDArray[np.bool_], Tally]:
-    """Leave out the rows that are deleted or outside the window, and refuse or skip the other bad ones."""
-    wanted = excerpt.present_rows()[len(malformed) :]
+    """Of the wanted rows, leave out those outside the window, and refuse or skip the other bad ones."""
     if "time" in usable and excerpt.settings.has_window:
         wanted &= ~values.outside_window(usable["time"], excerpt.settings)
     rows = int(np.count_nonzero(wanted)) + len(malformed)
@@ -196,5 +216,6 @@ def check_tallies(tables: Iterable[Tally]) -> None:
             raise BadInputError(f"too many bad rows: {tally.describe()}. Its max_bad_rows allows {allowed:,}")
         if tally.rows == tally.skipped or (tally.had_edges and not tally.edges):
             raise BadInputError(
-                f"{tally.table}: no row is left, since all are bad or outside the window on time"
+                f"{tally.table}: no row is left, since all are bad or outside the window on time, "
+                "or do not meet its `where`"
             )

@@ -13,6 +13,7 @@ from urllib.parse import unquote
 import pyarrow as pa
 
 from graphquilt.errors import BadInputError
+from graphquilt.inputs.conditions import columns_in
 from graphquilt.inputs.files import FileKind, Metadata, SourceFile, failure_to_read
 from graphquilt.inputs.values import nulls_in_text
 from graphquilt.settings import IGNORED, InputColumn, InputSettings, Label
@@ -149,6 +150,14 @@ def bind_time(shape: Shape) -> Binding:
         return {}
     numbers = ("integer", "float", "decimal") if shape.settings.time_unit else ()
     return {"time": _find(shape, "time", kinds=("timestamp", "string", *numbers))}
+
+
+def tested_by(condition: str, file: str, fields: Mapping[str, Field]) -> tuple[Field, ...]:
+    if missing := [name for name in columns_in(condition) if name not in fields]:
+        raise BadInputError(
+            f"{file}: `where` needs the column '{missing[0]}', which is missing; it has {shown(fields)}"
+        )
+    return tuple(fields[name] for name in columns_in(condition))
 
 
 def _attribute(shape: Shape) -> Field:

@@ -41,7 +41,7 @@ from graphquilt.inputs.splits import (
     divide,
 )
 from graphquilt.inputs.spool import Spool
-from graphquilt.inputs.tables import Graph, canonical
+from graphquilt.inputs.tables import Graph, canonical, conditions_of
 from graphquilt.inputs.unread import without_unread
 from graphquilt.inputs.windowing import spans_of
 from graphquilt.settings import InputSettings
@@ -50,7 +50,7 @@ from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import Catalog
 
 SAMPLED_SPLITS = 32
-"""How many splits are read to learn what share of the rows a window on time keeps."""
+"""How many splits are read to learn what share of the rows a window or a condition keeps."""
 _LONGEST_ORIGINS = 1 << 16
 
 
@@ -132,7 +132,7 @@ def take_snapshot(
         fingerprint=_fingerprint(files, originals, earlier),
         fingerprint_in_0_2=_fingerprint_in_0_2(files, originals),
         content=_content(files, originals),
-        edge_rows=_rows(files, "edges") - _rows_outside_window(blobs, files, divided, excerpt, keeps_undated),
+        edge_rows=_rows(files, "edges") - _rows_left_out(blobs, files, divided, excerpt, keeps_undated),
         node_rows=_rows(files, "nodes"),
         splits=len(divided),
         listing=blobs.put_sections(space, sections),
@@ -144,6 +144,7 @@ def take_snapshot(
         has_times=bool(timed),
         since=_widest([settings.since for settings in timed], min),
         until=_widest([settings.until for settings in timed], max),
+        where=conditions_of(graph, settings),
     )
 
 
@@ -245,7 +246,7 @@ def _divide(files: Sequence[BoundFile]) -> list[list[RowRange]]:
     return divide([FileOutline(f.table.name, f.source.name, f.metadata.blocks, id_bytes(f)) for f in files])
 
 
-def _rows_outside_window(
+def _rows_left_out(
     blobs: Blobs,
     files: Sequence[BoundFile],
     divided: list[list[RowRange]],
@@ -256,6 +257,8 @@ def _rows_outside_window(
 
     def may_be_cut(rows: RowRange) -> bool:
         file = files[rows.file]
+        if file.table.settings.where and file.source.holds == "edges":
+            return True
         window = Window.of(file.table.settings)
         spans = spans_of(file)
         return bool(spans) and not all((span := spans[at]) and span.is_inside(window) for at in rows.blocks)
@@ -296,7 +299,7 @@ def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile], earlie
 
 def _fingerprint_in_0_2(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
     table, *others = {file.table for file in files}
-    if others or table.versions or table.settings.has_window:
+    if others or table.versions or table.settings.has_window or table.settings.where:
         return ""
     settings = table.settings.model_dump(
         include={"columns", "defaults", "csv_ids", "csv_header", "csv_delimiter"}
@@ -327,6 +330,7 @@ def _content(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
         }
         window = [settings.since, settings.until, settings.time_unit] if "time" in read else []
         left_out = [*map(str, window), *file.deleted.items()]
+        left_out += [settings.where, *tested] if (tested := file.tested) else []
         facts.append(repr([copy.size, copy.checksum or copy.name, sorted(read.items()), *left_out]))
     return hashlib.sha256(ascii(sorted(facts)).encode()).hexdigest()
 
@@ -350,6 +354,7 @@ def _excerpt(file: BoundFile, pinned: InputFile, rows: RowRange) -> Excerpt:
         settings=file.table.settings,
         file=pinned.within(start, stop, metadata.tail_bytes),
         binding=file.binding,
+        tested=file.tested,
         blocks=rows.blocks,
         deleted={at: file.deleted[at] for at in rows.blocks if at in file.deleted},
         pages={

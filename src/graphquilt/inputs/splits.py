@@ -53,7 +53,7 @@ class Snapshot(Frozen):
     asked: str = ""
     """The `place`, without the version of any table whose latest was wanted."""
     edge_rows: int
-    """This counts bad rows too. With a window on time, that of a large graph is estimated from a sample."""
+    """This counts bad rows too. If rows are left out, that of a large graph is estimated from a sample."""
     node_rows: int
     splits: int
     listing: BlobRef
@@ -73,6 +73,8 @@ class Snapshot(Frozen):
     since: int | None = None
     until: int | None = None
     """No table keeps an edge with a time before the first, or from the second on. Both count from 1970."""
+    where: str = ""
+    """The tables' conditions."""
 
 
 class Declared(Frozen):
@@ -108,6 +110,8 @@ class Excerpt(Frozen):
     """For those of the blocks that have such rows."""
     pages: dict[str, Page] = Field(default_factory=dict)
     """By column, one that starts shortly before the first row."""
+    tested: tuple[schema.Field, ...] = Field((), exclude_if=operator.not_)
+    """The columns of the settings' `where`, if that applies to this file."""
 
     def present_rows(self) -> NDArray[np.bool_]:
         """Which of the rows have not been deleted."""

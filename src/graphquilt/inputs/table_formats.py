@@ -22,6 +22,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError, UsageError
+from graphquilt.inputs.conditions import columns_in
 from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, failure_to_read, open_file
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
@@ -257,6 +258,7 @@ def memory_file(given: Any, name: str, holds: FileKind, settings: InputSettings)
     if not hasattr(given, "__arrow_c_stream__"):
         raise UsageError(f"expected a path, or a pandas, Polars or Arrow table; found {type(given).__name__}")
     wanted = {settings.columns.get(column, column) for column in get_args(InputColumn)}
+    wanted.update(columns_in(settings.where))
     is_pandas = hasattr(given, "convert_dtypes")
     is_frame = is_pandas or hasattr(given, "get_column_index")  # Polars too has types that Arrow lacks.
     with as_bad_input(name):

@@ -33,7 +33,7 @@ Bound: TypeAlias = Annotated[str | date | None, SkipValidation]
 
 
 _LONGEST_NAME = 60
-_NO_SETTINGS = ("source", "name", "kind", "feed", "keep", "closed", "version", "attributes")
+_NO_SETTINGS = ("source", "name", "kind", "feed", "keep", "closed", "version", "attributes", "where")
 _SAME_SCHEMES = {"s3a": "s3", "abfss": "abfs"}
 
 
@@ -79,6 +79,7 @@ class Table:
             a node too, whose type is the column's name. By them, a product is placed before it has sold.
         since: Edges before this time are left out.
         until: Edges at this time or later are left out.
+        where: A condition in SQL on the table's own columns, such as "not is_bot". Other rows are left out.
         time_unit: What the times count since 1970, if they are numbers.
         max_bad_rows: How many bad rows may be skipped or, if it is below 1, what share of the rows.
         version: The version of a Delta table, or the snapshot ID of an Iceberg table. By default, the latest.
@@ -106,6 +107,7 @@ class Table:
     attributes: Sequence[str] = ()
     since: Bound = None
     until: Bound = None
+    where: str | None = None
     time_unit: TimeUnit | None = None
     max_bad_rows: float | None = None
     version: int | None = None
@@ -237,6 +239,11 @@ def tables_of(graph: Graph, settings: InputSettings) -> list[tuple[Table, InputS
     return described
 
 
+def conditions_of(graph: Graph, settings: InputSettings) -> str:
+    """Those of all its tables, by which a step knows that it leaves out what its night did."""
+    return "; ".join(own.where for _, own in tables_of(graph, settings) if own.where)
+
+
 def ending_by(graph: Graph, settings: InputSettings, until: datetime) -> Graph:
     """The same graph, in which no table has an `until` of its own that is later than this one."""
     tables = tables_of(graph, settings)
@@ -258,6 +265,7 @@ def _attribute(nodes: Table, column: str, settings: InputSettings) -> AttributeT
         dst_type=column,
         weight=IGNORED,
         time=IGNORED,
+        where=nodes.where,
         max_bad_rows=nodes.max_bad_rows,
         version=nodes.version,
         csv_ids=nodes.csv_ids,
@@ -279,6 +287,9 @@ def _read_tables(path: Path) -> list[Table]:
 
 def _amended(settings: InputSettings, table: Table) -> InputSettings:
     chosen = settings.model_dump()
+    is_of_nodes = table.lists_nodes or isinstance(table, AttributeTable)
+    conditions = [each for each in (None if is_of_nodes else settings.where, table.where) if each]
+    chosen["where"] = "({}) and ({})".format(*conditions) if conditions[1:] else next(iter(conditions), None)
     for key, value in vars(table).items():
         if value is None or key in _NO_SETTINGS:
             continue

@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import id_kinds, values
+from graphquilt.inputs import conditions, id_kinds, values
 from graphquilt.inputs.files import (
     CODECS,
     DATA_SUFFIXES,
@@ -177,7 +177,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
             _refuse_second_top(file, lines, layout, ids, settings)
         blocks.append(Block(rows=len(table) + len(malformed), start=start, stop=start + len(lines)))
         start += len(lines)
-        if settings.max_bad_rows or settings.has_window:
+        if settings.max_bad_rows or settings.has_window or settings.where:
             table, all_seconds = _rows_that_are_used(file, table, ids, settings)
             for column, seconds in all_seconds.items():
                 if malformed or seconds.null_count:
@@ -355,7 +355,8 @@ def _unread(file: SourceFile, columns: Sequence[str], settings: InputSettings) -
     wanted: list[InputColumn] = [*ENDS[file.holds], *LABELS[file.holds]]
     if file.holds == "edges":
         wanted += ["weight", "time"]
-    return set(columns) - {settings.columns.get(column, column) for column in wanted}
+    named = {settings.columns.get(column, column) for column in wanted}
+    return set(columns) - named - set(conditions.columns_in(settings.where))
 
 
 def _refuse_stray_quotes(
@@ -481,7 +482,7 @@ def _refuse_second_top(
 def _rows_that_are_used(
     file: SourceFile, table: pa.Table, ids: set[str], settings: InputSettings
 ) -> tuple[pa.Table, dict[str, pa.ChunkedArray]]:
-    """A row that is bad, or outside the window, must not decide whether the ids are integers.
+    """A row that is bad, or is left out, must not decide whether the ids are integers.
 
     This also returns the times of all the rows, by their column's name.
     """
@@ -493,6 +494,9 @@ def _rows_that_are_used(
     given |= {name: table[name] for name in table.column_names}
     given.pop(IGNORED, None)  # pandas gives its index this name.
     used = np.ones(len(table), bool)
+    if settings.where and given.keys() >= set(conditions.columns_in(settings.where)):
+        with as_bad_input(file.name):
+            used = conditions.meets(settings.where, given)
     labels = {settings.columns.get(label, label) for label in LABELS[file.holds]}
     for name in (ids | labels) & given.keys():
         used &= given[name].is_valid().to_numpy()

@@ -31,7 +31,7 @@ _NOTES, _KEY, _TEXT, _ARROWS_NOTE = 5, 1, 2, b"ARROW:schema"
 
 def without_unread(file: BoundFile) -> SourceFile:
     source, metadata = file.source, file.metadata
-    read = {field.stored_as for field in file.binding.values() if field.stored_as}
+    read = file.read_columns
     if read.issuperset(metadata.columns):
         return source
     if metadata.delimiter:
