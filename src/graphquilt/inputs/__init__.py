@@ -32,6 +32,7 @@ pages          starts in the middle of a large row group
 values         turns a column into ids, labels, weights or times, with `times` and `casts`
 attributes     turns a column that describes nodes into edges
 conditions     finds the rows that meet a table's `where`
+erased         finds those of nodes that were erased
 rows           keeps the good rows, and counts the bad ones
 
 A step between nights takes no snapshot:

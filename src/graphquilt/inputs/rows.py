@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import attributes, conditions, parquet, text, values
+from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.files import ReadRange
 from graphquilt.inputs.schema import ENDS, Field, as_bad_input, how_to_name
 from graphquilt.inputs.spans import Span, Window
@@ -69,7 +70,9 @@ def read_excerpt(blobs: Blobs, excerpt: Excerpt, *, keeps_undated: bool = False)
     return checked_rows(excerpt.file.reader(blobs), excerpt, keeps_undated=keeps_undated)
 
 
-def checked_rows(read: ReadRange, excerpt: Excerpt, *, keeps_undated: bool = False) -> CheckedRows:
+def checked_rows(
+    read: ReadRange, excerpt: Excerpt, *, keeps_undated: bool = False, erased: Erased | None = None
+) -> CheckedRows:
     """With `keeps_undated`, a row that has no usable time is within the window, and is not bad."""
     name = excerpt.file.name
     if excerpt.delimiter:
@@ -113,7 +116,25 @@ def checked_rows(read: ReadRange, excerpt: Excerpt, *, keeps_undated: bool = Fal
     for column, field in excerpt.binding.items():
         with as_bad_input(name, field.name):
             columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
+    if erased and (are_erased := _touching(erased, columns, excerpt)).any():
+        columns = {
+            name: values.finished(pa.chunked_array([each.filter(~are_erased)]))
+            for name, each in columns.items()
+        }
     return CheckedRows(excerpt, columns, tally, times, malformed)
+
+
+def _touching(erased: Erased, columns: dict[InputColumn, pa.Array], excerpt: Excerpt) -> NDArray[np.bool_]:
+    """Which rows have an erased node."""
+    ends = ENDS[excerpt.file.holds]
+    found = np.zeros(len(columns[next(iter(ends))]), np.bool_)
+    for ids, label in ends.items():
+        for code, name in enumerate(columns[label].dictionary.to_pylist()):
+            if name in erased.types:
+                are_of_it = columns[label].indices.to_numpy() == code
+                some = columns[ids] if are_of_it.all() else columns[ids].filter(are_of_it)
+                found[are_of_it] |= erased.among(name, some)
+    return found
 
 
 def _meeting(

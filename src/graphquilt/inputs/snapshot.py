@@ -17,6 +17,7 @@ from itertools import accumulate
 from graphquilt.errors import brief
 from graphquilt.inputs import schema
 from graphquilt.inputs.blanking import blanked
+from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.files import (
     FileKind,
     InputFile,
@@ -201,14 +202,19 @@ def read_rows(
     yield from rows_of(files, keeps_undated=keeps_undated)
 
 
-def rows_of(files: Sequence[BoundFile], *, keeps_undated: bool = False) -> Iterator[CheckedRows]:
+def rows_of(
+    files: Sequence[BoundFile], *, keeps_undated: bool = False, erased: Erased | None = None
+) -> Iterator[CheckedRows]:
     """A split's worth at a time, from where the files lie."""
     for ranges in _divide(files):
         for rows in ranges:
             source = files[rows.file].source
             unpinned = InputFile(name=source.name, holds=source.holds, size=source.size, checksum="")
             yield checked_rows(
-                source.read, _excerpt(files[rows.file], unpinned, rows), keeps_undated=keeps_undated
+                source.read,
+                _excerpt(files[rows.file], unpinned, rows),
+                keeps_undated=keeps_undated,
+                erased=erased,
             )
 
 

@@ -75,6 +75,8 @@ class Snapshot(Frozen):
     """No table keeps an edge with a time before the first, or from the second on. Both count from 1970."""
     where: str = ""
     """The tables' conditions."""
+    erased: str = ""
+    """The digest of the list of erased nodes whose rows it leaves out."""
 
 
 class Declared(Frozen):

@@ -48,6 +48,8 @@ class Output(Frozen):
     """A hash of the run's ID and the options."""
     digest: str = ""
     forgot: bool = False
+    erased: str = ""
+    """The digest of a list of erased nodes, of which its files have no id."""
     with_run: bool = False
     after_rollback: bool = False
     state: OutputState = "writing"
