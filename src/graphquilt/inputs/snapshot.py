@@ -336,7 +336,7 @@ def _content(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
         }
         window = [settings.since, settings.until, settings.time_unit] if "time" in read else []
         left_out = [*map(str, window), *file.deleted.items()]
-        left_out += [settings.where, *tested] if (tested := file.tested) else []
+        left_out += [f"{settings.where} {tested}"] if (tested := file.tested) else []
         facts.append(repr([copy.size, copy.checksum or copy.name, sorted(read.items()), *left_out]))
     return hashlib.sha256(ascii(sorted(facts)).encode()).hexdigest()
 
