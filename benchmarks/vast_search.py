@@ -20,8 +20,7 @@ from graphquilt.published.cell_cache import Candidates, CellCache
 from graphquilt.published.format import BiasFormula
 from graphquilt.published.index import CACHED_NODES, TypeIndex
 from graphquilt.published.parts import read_cell_lists
-from graphquilt.published.router import Router
-from graphquilt.published.search import Cells, Search
+from graphquilt.published.search import Cells, Router, Search
 from graphquilt.settings import DIMENSION
 
 CHECKED = 100

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from benchmarks import phases, trace
-from graphquilt.driver.attempt_log import AttemptLog
+from graphquilt.driver.executor import AttemptLog
 from graphquilt.runs.records import TaskId
 
 

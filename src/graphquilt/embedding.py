@@ -27,8 +27,8 @@ from graphquilt.runs import forgetting
 from graphquilt.runs.copies import SNAPSHOT_LOST, warn_of_missing_extras
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportStatus
+from graphquilt.runs.keepers import sweep_local_scratch
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.local_scratch import sweep_local_scratch
 from graphquilt.runs.noted_end import require_noted_end
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline

@@ -48,8 +48,8 @@ from graphquilt.runs.exporting.exporter import in_this_process
 from graphquilt.runs.exporting.readers import ReadersWriter
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.exporting.writer import Exported
+from graphquilt.runs.keepers import sweep_local_scratch
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.local_scratch import sweep_local_scratch
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import SPACE_PREFIX

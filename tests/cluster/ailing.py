@@ -33,14 +33,14 @@ def raising(error):
 
 
 if sys.argv[1:2] == ["coordinator"]:
-    from graphquilt.cluster import failover, handicaps, processes, scheduler
+    from graphquilt.cluster import coordinator, failover, handicaps, processes
     from graphquilt.driver.fleet import Fleet
     from graphquilt.driver.loop import Loop
     from graphquilt.engines.dask import DaskEngine
     from graphquilt.errors import UnavailableError
 
     failover.RELIEVE_SECONDS = handicaps.JOIN_SECONDS = float(os.environ["RELIEVE_SECONDS"])
-    scheduler.SILENT_SECONDS = float(os.environ["SILENT_SECONDS"])
+    coordinator.SILENT_SECONDS = float(os.environ["SILENT_SECONDS"])
     infect(Loop, "turn", "blocked", lambda _: time.sleep(3600))
     infect(Loop, "later", "short of memory", raising(RuntimeError("can't start new thread")))
     infect(Fleet, "roster_of", "cut off from the stores", raising(UnavailableError("waiting for a store")))

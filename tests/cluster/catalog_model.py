@@ -17,7 +17,7 @@ from itertools import combinations
 from typing import Literal, NamedTuple
 
 from graphquilt.cluster.marks import Mark, highest_head
-from graphquilt.cluster.membership.panel import Panel
+from graphquilt.cluster.membership.witnesses import Panel
 from graphquilt.home.description import quorum_of
 from graphquilt.storage.catalog.head import Head
 

@@ -5,7 +5,7 @@ from typing import get_args
 
 import pytest
 
-from graphquilt.cluster.membership.panel import Panel
+from graphquilt.cluster.membership.witnesses import Panel
 from graphquilt.home.description import quorum_of
 from tests.cluster.catalog_model import DROPPED, LOST, OLD_VOTER, STALE, Model, Rule, Scene
 

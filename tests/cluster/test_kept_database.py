@@ -13,7 +13,7 @@ import pytest
 from graphquilt.cluster import restore
 from graphquilt.cluster.etcd_database import read_database
 from graphquilt.cluster.membership.etcd import etcd_alone, find_etcd, running_etcd
-from graphquilt.cluster.membership.kept_database import KeptDatabase
+from graphquilt.cluster.membership.member_disk import KeptDatabase
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Port
 from graphquilt.storage.catalog.etcd import key_span

@@ -7,10 +7,9 @@ from pydantic_core import to_json
 
 from graphquilt.cluster import local
 from graphquilt.cluster.backup import Backup, Key, _text
-from graphquilt.cluster.losses import possible_loss
 from graphquilt.cluster.marks import Mark
 from graphquilt.cluster.membership.witnesses import Witness
-from graphquilt.cluster.restore import may_be_a_copy
+from graphquilt.cluster.restore import may_be_a_copy, possible_loss
 from graphquilt.home import Home
 from graphquilt.pin import connected
 from graphquilt.published.export import places

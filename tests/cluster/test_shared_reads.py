@@ -4,14 +4,14 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
-from graphquilt.cluster import shared_reads
-from graphquilt.cluster.shared_reads import SharedReads
+from graphquilt.cluster import gateway
+from graphquilt.cluster.gateway import SharedReads
 
 READ = {"key": "bGVhZGVy"}
 
 
 def test_a_fleets_hints_cost_one_read_and_no_other_read_gets_their_answer(monkeypatch) -> None:
-    monkeypatch.setattr(shared_reads, "HINT_SECONDS", 600)
+    monkeypatch.setattr(gateway, "HINT_SECONDS", 600)
     shared = SharedReads(etcd := Mock(side_effect=[{"value": 1}, {"value": 2}]))
     assert all(shared.answer("kv/range", READ | {"serializable": True}) == {"value": 1} for _ in range(600))
     etcd.assert_called_once_with("kv/range", READ)
@@ -30,7 +30,7 @@ def test_those_who_come_during_a_read_share_the_next_and_not_that_one(monkeypatc
         have_come.wait(60)
         return latest(key)
 
-    monkeypatch.setattr(shared_reads, "_TURN_SECONDS", 60)
+    monkeypatch.setattr(gateway, "_TURN_SECONDS", 60)
     reads, has_begun, have_come = [], threading.Event(), threading.Barrier(21)
     shared = SharedReads(etcd)
     with ThreadPoolExecutor(21) as pool:

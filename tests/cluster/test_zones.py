@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from graphquilt.cluster import local
-from graphquilt.cluster.zones import weaknesses
+from graphquilt.cluster.health import weaknesses
 from graphquilt.driver.guest import _name_crowded_zone
 from graphquilt.engines import Machine
 from graphquilt.home import ClusterDescription, Home

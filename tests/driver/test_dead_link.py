@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.driver.dead_link import LEFT_OUT_SECONDS, WithoutDeadLink
+from graphquilt.driver.guest import LEFT_OUT_SECONDS, WithoutDeadLink
 from graphquilt.driver.requests import TaskFailure
 from graphquilt.engines import Machine, Report
 from graphquilt.errors import BlobLostError

@@ -13,7 +13,7 @@ import pytest
 from pydantic_core import to_json
 
 import graphquilt
-from graphquilt.driver import caller, election, giving_way
+from graphquilt.driver import caller, election, turns
 from graphquilt.driver.turns import Turns
 from graphquilt.engines.dask import DaskEngine
 from graphquilt.errors import UsageError
@@ -126,12 +126,12 @@ def test_a_job_on_dask_leaves_the_turn_to_others_while_it_waits_for_its_input(co
             Turns(Ledger(catalog), "another").announce()
             time.sleep(5)
             assert election.leader(catalog), "a name alone may be that of a dead command"
-            another = giving_way.GivingWay(catalog)
+            another = turns.GivingWay(catalog)
             eventually(lambda: another.ask() or election.leader(catalog) is None)
             assert engine.close.called
         raise UsageError("enough")
 
-    monkeypatch.setattr(giving_way, "IDLE_SECONDS", 1)
+    monkeypatch.setattr(turns, "IDLE_SECONDS", 1)
     engine = Mock(machines=dict)
     monkeypatch.setattr(caller, "join", lambda *given, **_: Mock(engine=engine, term=given[4]))
     monkeypatch.setattr(submission, "take_snapshot", wait_for_the_input)
@@ -195,25 +195,25 @@ def test_a_worker_whose_disk_is_full_leaves_once_it_is_released(tmp_path):
 
 
 def test_a_table_asks_for_the_turn_that_another_command_has(commands, monkeypatch):
-    monkeypatch.setattr(giving_way, "ASK_AFTER_SECONDS", 0)
-    monkeypatch.setattr(giving_way, "IDLE_SECONDS", 0)
+    monkeypatch.setattr(turns, "ASK_AFTER_SECONDS", 0)
+    monkeypatch.setattr(turns, "IDLE_SECONDS", 0)
     monkeypatch.setattr(caller.Caller, "_campaign", Mock(side_effect=[None, None, UsageError("enough")]))
     with closing(commands.home.catalog()) as catalog:
         term = election.campaign(catalog, "idle", "", seconds=600, is_dead=lambda _: False)
         table = caller.Caller(commands.home, Ledger(catalog), Mock(), print, run_id="", scheduler=Mock())
         with pytest.raises(UsageError, match="enough"):
             table.with_fleet(Mock())
-        giving_way.GivingWay(catalog).look(Mock(term=term), lambda: True)
+        turns.GivingWay(catalog).look(Mock(term=term), lambda: True)
         assert election.leader(catalog) is None
 
 
 def test_a_table_without_workers_gives_way(commands, monkeypatch):
     def wait_for_workers(_):
-        another = giving_way.GivingWay(catalog)
+        another = turns.GivingWay(catalog)
         eventually(lambda: another.ask() or election.leader(catalog) is None)
 
-    monkeypatch.setattr(giving_way, "ASK_AFTER_SECONDS", 0)
-    monkeypatch.setattr(giving_way, "IDLE_SECONDS", 0)
+    monkeypatch.setattr(turns, "ASK_AFTER_SECONDS", 0)
+    monkeypatch.setattr(turns, "IDLE_SECONDS", 0)
     monkeypatch.setattr(caller, "join", lambda *given, **_: Mock(engine=Mock(machines=dict), term=given[4]))
     monkeypatch.setattr(caller, "look_after", Mock())
     with closing(commands.home.catalog()) as catalog:

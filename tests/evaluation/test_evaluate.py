@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 import graphquilt
 from graphquilt.cli import app
 from graphquilt.errors import BadInputError
-from graphquilt.tools.evaluation.scores import MEANINGS, evaluate
+from graphquilt.tools.evaluation import MEANINGS, evaluate
 from graphquilt.tools.synth import Recipe, write_graph
 from tests.published_runs import degree_of, publish, random_nodes, unit
 

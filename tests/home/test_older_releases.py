@@ -215,7 +215,7 @@ def test_a_run_that_an_older_release_drives_is_left_to_end_unless_its_driver_is_
 
 
 def test_the_upgrade_is_refused_while_0_4_drives_a_run(scene, monkeypatch):
-    monkeypatch.setattr("graphquilt.cli.upgrading.PATIENCE_SECONDS", 0.01)
+    monkeypatch.setattr("graphquilt.cli.backups.PATIENCE_SECONDS", 0.01)
     home, _ = scene
     old = Home(home, is_reader=True).storage.new_log()
     lease = Lease(old, 5)

@@ -11,7 +11,7 @@ import pytest
 import graphquilt
 from graphquilt.kernels.quantization import decode, encode
 from graphquilt.kernels.top_k import Targets
-from graphquilt.published import index, router, search, stock
+from graphquilt.published import index, search, stock
 from graphquilt.published.cell_cache import Cached
 from graphquilt.published.scan import vectors_of
 from graphquilt.storage.blobs.folder import FolderBlobs
@@ -142,7 +142,7 @@ def test_the_most_promising_cells_are_found_however_many_there_are():
     rng = np.random.default_rng(0)
     centres = encode(rng.standard_normal((160_000, 128), np.float32))
     queries = rng.standard_normal((10, 128), np.float32)
-    chosen = router.Router(centres, np.zeros(len(centres), np.float32)).route(queries, 20, with_bias=False)
+    chosen = search.Router(centres, np.zeros(len(centres), np.float32)).route(queries, 20, with_bias=False)
     best = np.argsort(-queries @ decode(centres).T)[:, :10]
     assert all(set(some) <= set(found) for some, found in zip(best, chosen, strict=True))
 
@@ -153,7 +153,7 @@ def found_among(cell_count, best_cells):
     vectors = np.zeros((cell_count, 128), np.float32)
     vectors[:, 0], vectors[:, 1] = np.cos(angles), np.sin(angles)
     biases = np.zeros(cell_count, np.float32)
-    routes = router.Router(encode(vectors), biases)
+    routes = search.Router(encode(vectors), biases)
     vectors[best_cells] = query = np.eye(1, 128, dtype=np.float32)
     rows = np.arange(cell_count)
     ids = pa.array(rows)

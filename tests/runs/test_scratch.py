@@ -13,8 +13,8 @@ from graphquilt.driver.backlog import Backlog
 from graphquilt.home import Home
 from graphquilt.home.guest import guest_blobs, invite
 from graphquilt.runs import caches
+from graphquilt.runs.keepers import sweep_local_scratch
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.local_scratch import sweep_local_scratch
 from graphquilt.runs.records import TaskId
 from graphquilt.settings import RunSettings
 from tests.driver.bench import ref, step

@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 
 import graphquilt
-from graphquilt.serving.batching import Batcher
+from graphquilt.serving.app import Batcher
 from support.serving import expected_answer, items
 from tests.serving.scenes import HUGE_IDS, TERMS, metric, publish_night, serving
 

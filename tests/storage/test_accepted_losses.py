@@ -9,7 +9,7 @@ import pytest
 
 from graphquilt.cli import cluster as commands
 from graphquilt.errors import UsageError
-from graphquilt.runs import losses
+from graphquilt.runs import copies
 from graphquilt.runs.copies import Inventory, name_of
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.storage.catalog import given_up
@@ -56,7 +56,7 @@ class LastNight:
             eventually(Volume(node.folder).disk)
         blobs = self.blobs()
         eventually(lambda: all(blobs.disks().values()))
-        losses.forget_void(self.stores.catalog, blobs, lambda: self.refs)
+        copies.forget_void_losses(self.stores.catalog, blobs, lambda: self.refs)
 
     def lost(self):
         self._capsys.readouterr()
@@ -165,7 +165,7 @@ def test_a_blob_that_no_run_keeps_is_forgotten(last_night):
     last_night.replace(last_night.holders())
     last_night.accept()
     assert given_up.blobs(catalog) == {last_night.ref}
-    losses.forget_void(catalog, last_night.blobs(), list)
+    copies.forget_void_losses(catalog, last_night.blobs(), list)
     assert not given_up.blobs(catalog)
 
 

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from graphquilt.errors import BlobLostError
-from graphquilt.storage.blobs import mapped_rows
+from graphquilt.storage.blobs import parts
 from graphquilt.storage.blobs.folder import FolderBlobs
 
 LOOKUP_ON_A_BAD_SECTOR = """
@@ -45,9 +45,9 @@ def test_a_sparse_gather_of_more_rows_than_one_call_takes_gives_them_in_order():
     random = np.random.default_rng(0)
     table = random.integers(256, size=(50_000, 13), dtype=np.uint8)
     indices = random.integers(len(table), size=3000, dtype=np.uint32)
-    assert mapped_rows.take(table, indices) == table[indices].tobytes()
+    assert parts.take_mapped(table, indices) == table[indices].tobytes()
     with pytest.raises(IndexError):
-        mapped_rows.take(table, np.array([0, len(table)], np.uint32))
+        parts.take_mapped(table, np.array([0, len(table)], np.uint32))
 
 
 def test_a_few_rows_of_many_tables_are_not_given_if_one_table_is_cut_short(tmp_path):

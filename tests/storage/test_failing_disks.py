@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from graphquilt.errors import BlobLostError, UnavailableError
-from graphquilt.runs import losses
+from graphquilt.runs import copies
 from graphquilt.storage.blobs import BlobRef, disk
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.catalog import given_up
@@ -251,13 +251,13 @@ def test_stores_that_start_with_no_trace_of_their_volumes_have_lost_nothing(
     assert blobs.surely_lost([ref], overdue=False) == []
 
     later = [blobs.put_sections("later", [b"%d" % place], place) for place in range(3)]
-    losses.forget_void(stores.catalog, blobs, lambda: [ref, *later])
+    copies.forget_void_losses(stores.catalog, blobs, lambda: [ref, *later])
     for node in holders:
         node.folder.with_suffix(".aged").touch()
     for clock in (time.time, time.monotonic):
         monkeypatch.setattr(time, clock.__name__, lambda now=clock: now() + YEAR)
     blobs = stores.client(timing=PATIENT)
-    losses.forget_void(stores.catalog, blobs, lambda: [ref, *later])
+    copies.forget_void_losses(stores.catalog, blobs, lambda: [ref, *later])
     assert blobs.surely_lost([ref], overdue=True) == []
     for node in holders:
         node.restart()
@@ -279,7 +279,7 @@ def test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing(store
     for node in stores.nodes:
         shutil.copytree(node.folder, node.folder.with_suffix(".snapshot"))
     ref = blobs.put_sections("later", [b"confirmed"])
-    losses.forget_void(stores.catalog, blobs, lambda: [ref])
+    copies.forget_void_losses(stores.catalog, blobs, lambda: [ref])
     for node in stores.holders(ref):
         node.kill()
         node.folder.rename(node.folder.with_suffix(".away"))
@@ -287,7 +287,7 @@ def test_stores_that_start_from_snapshots_of_their_disks_have_lost_nothing(store
         node.restart()
     blobs = stores.client(timing=PATIENT)
     assert blobs.surely_lost([ref], overdue=True) == []
-    losses.forget_void(stores.catalog, blobs, lambda: [ref])
+    copies.forget_void_losses(stores.catalog, blobs, lambda: [ref])
     assert blobs.surely_lost([ref], overdue=True) == []
 
 
@@ -315,7 +315,7 @@ def test_a_disk_that_goes_back_under_its_running_store_proves_no_loss(stores: St
         flip_byte(second.file(ref), 30)
     else:
         second.file(ref).unlink()
-    losses.forget_void(stores.catalog, blobs, lambda: [ref])
+    copies.forget_void_losses(stores.catalog, blobs, lambda: [ref])
     assert blobs.surely_lost([ref], overdue=True) == []
     given_up.add(stores.catalog, [ref])
     assert blobs.surely_lost([ref], overdue=True) == [ref]
@@ -338,7 +338,7 @@ def test_a_disk_that_goes_back_to_before_a_repair_proves_no_loss(stores: Stores,
         blobs.repair([ref], deep=False)
         assert third.file(ref).exists()
         roll_back(third)
-    losses.forget_void(stores.catalog, blobs, lambda: [ref])
+    copies.forget_void_losses(stores.catalog, blobs, lambda: [ref])
     flip_byte(second.file(ref), 100)
     assert blobs.surely_lost([ref], overdue=True) == []
 

@@ -8,8 +8,8 @@ import pytest
 from graphquilt.errors import UsageError
 from graphquilt.tools.synth import Recipe, write_graph, write_truth
 from graphquilt.tools.synth import edges as synth_edges
-from graphquilt.tools.synth.drift import original_ranks
 from graphquilt.tools.synth.keyed_random import KeyedRandom
+from graphquilt.tools.synth.population import original_ranks
 
 
 class Graph:

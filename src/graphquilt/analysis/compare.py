@@ -13,9 +13,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from graphquilt.analysis.edges import IN_DOUBT, EdgeKind, Edges
+from graphquilt.analysis.edges import IN_DOUBT, EdgeKind, Edges, Reader, degrees_or_zero
 from graphquilt.analysis.leaks import Trained
-from graphquilt.analysis.reading import Reader, degrees_or_zero
 from graphquilt.errors import BadInputError
 from graphquilt.kernels.columns import Mask
 from graphquilt.kernels.keys import Keys

@@ -1,14 +1,14 @@
-"""Reading a graph's edges in this process, with the ids that a run has."""
+"""What the analyses read in this process: a run, and a graph's edges with that run's ids."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime
 from functools import cache
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple, Protocol
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import ArrayLike
 
-from graphquilt.analysis.reading import Reader
 from graphquilt.errors import BadInputError
 from graphquilt.home import Home
 from graphquilt.inputs.rows import by_table, check_tallies
@@ -16,14 +16,50 @@ from graphquilt.inputs.schema import LABELS, Assumed
 from graphquilt.inputs.snapshot import read_rows
 from graphquilt.inputs.table_formats import rereadable
 from graphquilt.inputs.tables import Graph
+from graphquilt.kernels.columns import F32, I64
 from graphquilt.pin import connected
 from graphquilt.published.filter_rule import as_ids_of
 from graphquilt.published.filters import warn_of_skipped
 from graphquilt.published.format import NodeType
+from graphquilt.published.ids import Ids
+from graphquilt.published.lookup import Published
+from graphquilt.published.rankings import Rankings
 from graphquilt.settings import InputSettings
 
 IN_DOUBT: Final = "(not named)"
 """The relation or a type of a table that names none, unless two runs would take it for the same."""
+
+
+class Reader(Published, Protocol):
+    """The part of `reader.Run` that is used here."""
+
+    id: str
+    types: dict[str, NodeType]
+    relations: tuple[str, ...]
+
+    def kind(self, type: str) -> NodeType: ...
+    def vectors(self, type: str, ids: Ids) -> F32: ...
+    def degrees(self, type: str, ids: Ids, relation: str | None = None) -> I64: ...
+    def find(self, type: str, ids: Ids, relation: str | None = None) -> Any: ...
+    def nearest(self, vectors: ArrayLike, among: str, k: int, *, exact: bool | None) -> Rankings: ...
+    def recommend(
+        self,
+        type: str,
+        ids: Ids,
+        among: str,
+        k: int,
+        *,
+        exclude: Iterable[Ids],
+        relation: str | None,
+        exact: bool | None,
+    ) -> Rankings: ...
+
+
+def degrees_or_zero(run: Reader, type: str, ids: Ids, relation: str | None = None) -> I64:
+    found = run.find(type, ids, relation)
+    degrees = np.zeros(len(found.known), np.int64)
+    degrees[found.known] = found.degrees
+    return degrees
 
 
 class EdgeKind(NamedTuple):

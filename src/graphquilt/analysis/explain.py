@@ -13,8 +13,7 @@ from typing import Final, NamedTuple, TypeAlias
 import numpy as np
 import pyarrow.compute as pc
 
-from graphquilt.analysis.edges import Edges
-from graphquilt.analysis.reading import Reader, degrees_or_zero
+from graphquilt.analysis.edges import Edges, Reader, degrees_or_zero
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.published.ids import Id, check_counts, id_array
 

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from graphquilt.analysis.reading import Reader, degrees_or_zero
+from graphquilt.analysis.edges import Reader, degrees_or_zero
 from graphquilt.kernels.columns import F32, F64
 from graphquilt.method import isolation
 from graphquilt.published.export import places

@@ -14,8 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from graphquilt.analysis.edges import EdgeKind, Edges
-from graphquilt.analysis.reading import Reader, degrees_or_zero
+from graphquilt.analysis.edges import EdgeKind, Edges, Reader, degrees_or_zero
 from graphquilt.errors import BadInputError, UsageError
 from graphquilt.kernels.columns import I64
 from graphquilt.kernels.compiling import kernel

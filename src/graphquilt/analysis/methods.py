@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Self, Unpack
 
 import xxhash
 
-from graphquilt.analysis.reading import Reader
+from graphquilt.analysis.edges import Reader
 from graphquilt.errors import UsageError
 from graphquilt.inputs.tables import Graph, Source
 from graphquilt.pin import Pin

@@ -12,8 +12,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from graphquilt.checks.counts import NO_DAY, Counts
-from graphquilt.checks.days import FEWEST_NEWEST, Days, count_distinct, degrees
+from graphquilt.checks.counts import FEWEST_NEWEST, NO_DAY, Counts, Days, count_distinct, degrees
 from graphquilt.checks.feeds import Feed, seconds_between
 from graphquilt.checks.findings import EDGES_PER_HUB, FEWEST_NODES, LostDay, LostRows
 from graphquilt.kernels.columns import F64, I64, Mask

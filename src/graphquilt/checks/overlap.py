@@ -1,16 +1,30 @@
-"""Setting one relation's counts against those of the last run."""
+"""Setting one relation's counts against those of the last run.
 
-from collections.abc import Iterable, Sequence
+That includes finding a day that was loaded again, with the same times or with later ones.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
 
-from graphquilt.checks.counts import EVENTS, HEAD, NO_DAY, PAIRS, ROWS, Counts, hash_of
-from graphquilt.checks.days import Days, count_distinct, degrees
+from graphquilt.checks.counts import (
+    EVENTS,
+    HEAD,
+    NO_DAY,
+    PAIRS,
+    ROWS,
+    Counts,
+    Days,
+    count_distinct,
+    degrees,
+    hash_of,
+)
 from graphquilt.checks.feeds import Feed, Scope
 from graphquilt.checks.findings import (
     EDGES_PER_HUB,
+    FEWEST_NODES,
     CommonDays,
     DoubledDay,
     Log,
@@ -21,7 +35,6 @@ from graphquilt.checks.findings import (
     Rewritten,
 )
 from graphquilt.checks.losses import Losses, Relation, Samples
-from graphquilt.checks.repeats import doubled_days, repeated_days
 from graphquilt.kernels.columns import F64, I64, Mask
 from graphquilt.method.recency import DAY, UNDATED
 
@@ -33,6 +46,16 @@ _THIN_DAY: Final = 1 / 4
 """As a share of the rows of a usual day."""
 _FEWEST_ROWS: Final = 10
 """Of the days that have lost over half, one that has lost more rows than this comes first."""
+_FEWEST_PAIRS: Final = 20
+_MOST_NEW_DAYS: Final = 32
+_BY_CHANCE: Final = 1 / 2
+"""A day that has over this share of most days' pairs is just busy, in a shop with little to choose from."""
+_A_HABIT: Final = 0.9
+"""An old day that had this share in common with another shows that they recur, as subscriptions do."""
+_PRIMES: Final = 2, 3, 5, 7
+_STANDARD_ERRORS: Final = 4
+_NEARLY_ALL: Final = 3 / 4
+_LATEST_DAYS: Final = 14
 
 
 class Night(NamedTuple):
@@ -231,3 +254,95 @@ def _expired_nodes(counts: Counts, is_expired: Mask, kind: str) -> tuple[int, in
 def beyond_hubs(degrees: I64 | F64, edges: int) -> int:
     """The sum of the edges that each node has beyond 1% of all."""
     return int((degrees - edges // EDGES_PER_HUB).clip(min=0).sum())
+
+
+def doubled_days(title: str, before: Days, tonight: Days) -> Iterator[DoubledDay]:
+    """By the rows that the last run had of each day, and by all of its rows.
+
+    Rows may recur at one time, above all in a log that is dated by the day. But then no more than about half
+    of them come an even number of times, however busy the day is.
+    """
+    rows = tonight.sampled
+    then = before.find(rows).rows
+    # A day that has not grown has only had its times rounded.
+    has_grown = tonight.heads.rows > before.rows_on(tonight.heads.days)
+    is_judged = before.covers(rows) & (rows.days != NO_DAY) & has_grown[tonight.places]
+    expected = np.lcm(np.maximum(then, 1), _usual_copies(before))
+    for factor in _factors(rows.rows // expected):
+        is_copied = rows.rows % (factor * expected) == 0
+        for among in (is_judged & (then > 0), is_judged):
+            shares = _shares_beyond_chance(tonight, among, is_copied)
+            for place in np.flatnonzero(shares).tolist():
+                if _has_several_nodes(rows.where(among & (tonight.places == place))):
+                    share = round(shares[place], 4)
+                    yield DoubledDay(table=title, day=tonight.heads.days[place], times=factor, share=share)
+
+
+def _factors(copies: I64) -> list[int]:
+    """The small primes, and any number of copies that enough rows have and that none of them divides."""
+    values, counts = np.unique(copies, return_counts=True)
+    common = values[(values > 1) & (counts > _STANDARD_ERRORS**2)].tolist()
+    return [*_PRIMES, *(value for value in common if all(value % prime for prime in _PRIMES))]
+
+
+def _shares_beyond_chance(days: Days, among: Mask, is_copied: Mask) -> F64:
+    """For each day, that of the copied rows among these. It is 0 if chance could give so many."""
+    counts, copied = days.by_day(among), days.by_day(among & is_copied)
+    return np.asarray(
+        (2 * copied > counts + _STANDARD_ERRORS * np.sqrt(counts)) * copied / np.maximum(counts, 1)
+    )
+
+
+def _usual_copies(days: Days) -> int:
+    """How many times over the log writes its rows: nearly always, or on several of its latest days."""
+    rows, usual = days.sampled.rows, 1
+    for factor in _factors(rows):
+        while (is_copied := rows % (usual * factor) == 0).any():
+            latest = _shares_beyond_chance(days, days.sampled.days != NO_DAY, is_copied)[-_LATEST_DAYS:]
+            if is_copied.mean() <= _NEARLY_ALL and np.count_nonzero(latest > _NEARLY_ALL) <= 1:
+                break
+            usual *= factor
+    return usual
+
+
+def _has_several_nodes(keys: Counts) -> bool:
+    return max(count_distinct(keys.sources), count_distinct(keys.targets)) >= FEWEST_NODES
+
+
+def repeated_days(title: str, before: Days, tonight: Days) -> Iterator[RepeatedDay]:
+    """A day is new if most of its rows are. Either it or the old one may have more than they share."""
+    heads = tonight.heads
+    is_new = (heads.days != NO_DAY) & (heads.rows > 2 * before.rows_on(heads.days))
+    for place in np.flatnonzero(is_new)[-_MOST_NEW_DAYS:].tolist():
+        day, pairs = int(heads.days[place]), tonight.sampled.where(tonight.places == place)
+        if not _has_several_nodes(pairs):
+            continue
+        of_old, of_new = _in_common(before, pairs, day)
+        for shares in (of_old, of_new):
+            if not (shares > _BY_CHANCE).any():
+                continue
+            at = int(np.nanargmax(shares))
+            earlier, its = int(before.heads.days[at]), before.sampled.where(before.places == at)
+            among_old = _in_common(before, its, earlier)
+            others = np.delete(of_old if shares is of_old else among_old[0], at)
+            others = others[~np.isnan(others)]
+            is_habit = (np.minimum(*among_old) > _A_HABIT).any()
+            if is_habit or (len(others) and np.median(others) > _BY_CHANCE):
+                continue
+            share = shares[at] if len(others) else np.minimum(of_old, of_new)[at]
+            yield RepeatedDay(table=title, day=day, earlier=earlier, share=round(np.nan_to_num(share), 4))
+
+
+def _in_common(days: Days, pairs: Counts, day: int) -> tuple[F64, F64]:
+    """For each other day, the share of its pairs that are among these, and of these that are among its.
+
+    It is not a number if too few can be compared.
+    """
+    both = days.by_day(np.isin(days.sampled.keys, pairs.keys))
+    theirs = days.by_day(days.sampled.keys <= pairs.limits.max(initial=0))
+    ours = pairs.keys.searchsorted(days.heads.limits, side="right")
+    is_other = (days.heads.days != day) & (days.heads.days != NO_DAY)
+    of_theirs, of_ours = (
+        np.where(is_other & (each >= _FEWEST_PAIRS), each, np.nan) for each in (theirs, ours)
+    )
+    return both / of_theirs, both / of_ours

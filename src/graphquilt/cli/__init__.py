@@ -15,18 +15,7 @@ import typer
 # Otherwise importing NumPy starts a thread for each core, and each spins for a tenth of a second.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from graphquilt.cli import (
-    analysis,
-    backups,
-    cluster,
-    graphs,
-    reading,
-    runs,
-    searching,
-    serving,
-    tools,
-    upgrading,
-)
+from graphquilt.cli import analysis, backups, cluster, graphs, reading, runs, searching, serving, tools
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 
 _BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
@@ -69,7 +58,7 @@ _COMMANDS: dict[str, list[Callable[..., None]]] = {
     "Analysis": [analysis.groups, analysis.explain, analysis.compare],
     "Graphs": [graphs.synth, graphs.upload, graphs.graphs],
     "Tools": [tools.demo, tools.plan, tools.evaluate, tools.report],
-    "Operating": [cluster.node, runs.metrics, backups.backup, backups.restore, runs.adopt, upgrading.upgrade],
+    "Operating": [cluster.node, runs.metrics, backups.backup, backups.restore, runs.adopt, backups.upgrade],
 }
 for panel, commands in _COMMANDS.items():
     for command in commands:

@@ -1,14 +1,16 @@
-"""`graphquilt backup` and `graphquilt restore`, for a folder or a bucket."""
+"""The commands `backup` and `restore`, for a folder or a bucket, and `upgrade`."""
 
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Final
 
 from typer import Argument, Option, echo
 
 from graphquilt.cli.options import HomeOption
+from graphquilt.errors import UsageError
 from graphquilt.home import Home
 
 if TYPE_CHECKING:
     from graphquilt.runs.backups import Copied
+
 
 # Saves what is left of a damaged home or backup; nothing was measured. Off, because the runs that lack a blob
 # cannot be read in full. Give it when there is no whole copy. See journal/restoring-under-new-names.md.
@@ -19,6 +21,8 @@ IsWhole = Annotated[bool, Option("--is-whole", help="Vouch for a copy that has n
 # Lets a home be opened again that lacks its last commits, or the note of them. Off, because a rollback that
 # it lacks is undone. Give it if there is no more to copy. See journal/sealing-backups.md.
 AcceptCut = Annotated[bool, Option("--accept-cut", help="Take a cut catalog as far as it goes.")]
+PATIENCE_SECONDS: Final = 60
+"""The lease of a driver that was just killed has ended by then."""
 
 
 def backup(
@@ -53,3 +57,16 @@ def _announce(copied: "Copied", what: str) -> None:
     echo(f"{what}: {copied.blobs:,} blob(s), and {current}.")
     if copied.missing:
         echo(f"warning: {copied.missing:,} blob(s) are missing; `graphquilt verify` names them", err=True)
+
+
+def upgrade(home: HomeOption) -> None:
+    """Bring a home of 0.4 or earlier up to date, and shut earlier releases out. Stop all of theirs first."""
+    from graphquilt.cluster import upgrades
+    from graphquilt.embedding import once_reached
+    from graphquilt.runs.noted_end import require_noted_end
+
+    if not home.exists():
+        raise UsageError(f"there is no home at {home.location}")
+    was_old = upgrades.upgrade(home) if home.cluster else once_reached(home.storage.upgrade, PATIENCE_SECONDS)
+    require_noted_end(home, "upgrade")
+    echo(f"Upgraded {home.location}." if was_old else f"{home.location} is up to date.")

@@ -89,8 +89,8 @@ def _zones_of_hosts(options: list[str], hosts: Collection[str]) -> dict[str, str
 
 
 def warn_of_a_weak_layout(home: Home) -> None:
-    from graphquilt.cluster.membership.panel import want_of_a_fourth
-    from graphquilt.cluster.zones import weaknesses
+    from graphquilt.cluster.health import weaknesses
+    from graphquilt.cluster.membership.witnesses import want_of_a_fourth
 
     if cluster := home.cluster:
         for weakness in filter(None, [want_of_a_fourth(cluster), *weaknesses(cluster)]):
@@ -152,13 +152,12 @@ def write_off(
 def lost(home: FolderOption) -> None:
     """Name the blobs that have no sound copy, one a line. Runs that need them wait for `accept-loss`."""
     from graphquilt.progress import say
-    from graphquilt.runs import losses
-    from graphquilt.runs.copies import absent_stores, name_of
+    from graphquilt.runs.copies import absent_stores, awaited_blobs, name_of
     from graphquilt.runs.ledger import Ledger
 
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
         absent = absent_stores(blobs, say)
-        refs = losses.awaited(ledger := Ledger(catalog), blobs, absent)
+        refs = awaited_blobs(ledger := Ledger(catalog), blobs, absent)
         runs = ledger.runs()
         away = [store for store, disk in blobs.disks().items() if not disk]
     for name in dict.fromkeys(map(name_of, refs)):
@@ -183,12 +182,11 @@ def accept_loss(
 ) -> None:
     """Let runs do without these blobs. Nothing is deleted, and a copy that returns is used."""
     from graphquilt.progress import say
-    from graphquilt.runs import losses
-    from graphquilt.runs.copies import absent_stores
+    from graphquilt.runs.copies import absent_stores, accept_losses
     from graphquilt.runs.ledger import Ledger
 
     with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
-        accepted = losses.accept(Ledger(catalog), blobs, names, absent_stores(blobs, say))
+        accepted = accept_losses(Ledger(catalog), blobs, names, absent_stores(blobs, say))
     for name in sorted(set(names) - accepted):
         echo(f"{name} has a sound copy, and is not given up")
     echo(f"Runs do without {len(accepted):,} blob(s), unless a copy returns.")

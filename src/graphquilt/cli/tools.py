@@ -19,7 +19,7 @@ from graphquilt.paths import local_path
 
 if TYPE_CHECKING:
     from graphquilt.reader import Run
-    from graphquilt.tools.evaluation.scores import Evaluation
+    from graphquilt.tools.evaluation import Evaluation
 
 PARTITIONS = 8
 
@@ -132,7 +132,7 @@ def evaluate(
     as_json: JsonOption = False,
 ) -> None:
     """Score a run against its graph's labels, held-out edges and fraud rings."""
-    from graphquilt.tools.evaluation.scores import evaluate
+    from graphquilt.tools.evaluation import evaluate
 
     with graphquilt.open(home.location, run_id) as run:
         evaluation = evaluate(run, graph)
@@ -140,7 +140,7 @@ def evaluate(
 
 
 def _describe(evaluation: "Evaluation") -> str:
-    from graphquilt.tools.evaluation.scores import MEANINGS, RING_MEANING
+    from graphquilt.tools.evaluation import MEANINGS, RING_MEANING
 
     lines = [f"{name:<16}{value:.3f}  {MEANINGS[name]}" for name, value in evaluation.scores.items()]
     lines += [f"{ring.type + ' rings':<16}{ring.recall:.3f}  {RING_MEANING}" for ring in evaluation.rings]

@@ -4,7 +4,6 @@ supervisor     `graphquilt node`, which starts a machine's roles and restarts th
 role_process   the process of a role that is written in Python, and the supervisor's handle on it
 coordinator    the role that runs Dask's scheduler and, once elected, `leader` and `upkeep`
 timekeeper     how a coordinator counts towards deadlines the time in which nobody led
-zones          whether the layout would outlast the loss of a zone
 worker         the role that runs Dask's worker for the leader
 membership/    the role that runs etcd, and the rules for when its disk may be trusted
 backup         `graphquilt cluster backup`, and how a catalog's keys are read out of etcd and into it

@@ -17,8 +17,7 @@ from pydantic import ValidationError, model_validator
 from graphquilt.cluster import reports
 from graphquilt.cluster.etcd_database import read_database
 from graphquilt.cluster.membership.etcd import Admin, etcd_alone
-from graphquilt.cluster.membership.kept_database import KeptDatabase
-from graphquilt.cluster.membership.member_disk import MemberDisk
+from graphquilt.cluster.membership.member_disk import KeptDatabase, MemberDisk
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen

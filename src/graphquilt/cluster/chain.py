@@ -4,14 +4,15 @@ What one member says of a commit counts for nothing. Whether its expectations ho
 and whether it was applied, are each read from a quorum. A group of commits is one link of the chain.
 """
 
+import threading
 import time
 from base64 import b64decode
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from typing import Final, NamedTuple
 
-from graphquilt.cluster.commit_groups import Commit, CommitGroups
 from graphquilt.cluster.gateway import LAST_READER_LEASE
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.storage.catalog import ABSENT
@@ -23,6 +24,87 @@ HEAD: Final = {"key": as_text(HEAD_KEY.encode())}
 """The request that reads the head."""
 NO_KEY: Final = {"key": as_text(b"\0")}
 """Deleting it adds an entry to etcd's log, which says that one was committed only with the next."""
+_PATIENCE_SECONDS: Final = 2.0
+"""No transaction is begun later than this, so that the client hears that none was before it gives up."""
+_MOST_CLAUSES: Final = 1000
+_MOST_BYTES: Final = 1 << 20
+"""A group stays within these two, which are below etcd's limits."""
+
+
+class Commit:
+    """One client's transaction, until it has its `reply`."""
+
+    def __init__(self, request: Json) -> None:
+        self.compare: list[Json] = request["compare"]
+        self.operations: list[Json] = request["success"]
+        self.deadline = time.monotonic() + _PATIENCE_SECONDS
+        self.reply: Future[Json] = Future()
+        changes = [change for operation in self.operations for change in operation.values()]
+        self.writes = {change["key"] for change in changes}
+        self.keys = self.writes | {each["key"] for each in self.compare}
+        self.share = max(
+            (len(self.compare) + len(changes)) / _MOST_CLAUSES,
+            sum(len(change.get("value", "")) for change in changes) / _MOST_BYTES,
+            any("range_end" in change for change in changes) * 2,
+        )
+        """How much of a group it takes up. One that deletes a range of keys goes alone."""
+
+
+class CommitGroups:
+    """Group commit: those that arrive while a transaction is under way share the next one.
+
+    One caller at a time has `settle` give a reply to each commit of a group. The others wait.
+    """
+
+    def __init__(self, settle: Callable[[list[Commit]], None]) -> None:
+        self._settle = settle
+        self._queue: list[Commit] = []
+        self._is_busy = False
+        self._changed = threading.Condition()
+
+    def commit(self, request: Json) -> Json:
+        commit = Commit(request)
+        with self._changed:
+            self._queue.append(commit)
+        while group := self._await_turn(commit):
+            try:
+                self._settle(group)
+            except Exception as error:
+                for each in group:
+                    if not each.reply.done():
+                        each.reply.set_exception(error)
+            with self._changed:
+                self._is_busy = False
+                self._changed.notify_all()
+        return commit.reply.result()
+
+    def _await_turn(self, commit: Commit) -> list[Commit]:
+        """The next group, or none once another caller has taken this commit."""
+        with self._changed:
+            seconds = commit.deadline - time.monotonic()
+            if not self._changed.wait_for(lambda: not self._is_busy or commit not in self._queue, seconds):
+                self._queue.remove(commit)
+                raise UnavailableError("waiting for earlier commits")
+            if commit not in self._queue:
+                return []
+            group = list(_independent(self._queue))
+            self._queue = [each for each in self._queue if each not in group]
+            self._is_busy = True
+            return group
+
+
+def _independent(queue: list[Commit]) -> Iterator[Commit]:
+    """The first, and others of which none writes a key of another. Any order of those has one outcome."""
+    keys: set[str] = set()
+    writes: set[str] = set()
+    share = 0.0
+    for commit in queue:
+        fits = commit is queue[0] or share + commit.share <= 1
+        if fits and writes.isdisjoint(commit.keys) and keys.isdisjoint(commit.writes):
+            keys |= commit.keys
+            writes |= commit.writes
+            share += commit.share
+            yield commit
 
 
 class Link(NamedTuple):

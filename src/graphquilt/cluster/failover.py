@@ -19,9 +19,8 @@ from contextlib import suppress
 from typing import Final
 
 from graphquilt.cluster.handicaps import Handicaps
-from graphquilt.driver.election import DeposedError, Leader, Term
+from graphquilt.driver.election import DeposedError, Leader, OrderedKey, Term
 from graphquilt.driver.heartbeat import Heartbeat
-from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.errors import UnavailableError, brief
 from graphquilt.runs.ledger import FAILOVERS, HEARTBEAT, LEADER, RELIEVED, Ledger
 from graphquilt.settings import Frozen

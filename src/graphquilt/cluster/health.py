@@ -1,24 +1,25 @@
 """`graphquilt cluster status`: the state of every node, reported promptly however broken the cluster is."""
 
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import Final
 
-from graphquilt.cluster import processes, reports, zones
+from graphquilt.cluster import processes, reports
 from graphquilt.cluster.local import LOOPBACK
-from graphquilt.cluster.membership.panel import want_of_a_fourth
+from graphquilt.cluster.membership.witnesses import want_of_a_fourth
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.driver import election
 from graphquilt.errors import LOST_ADVICE, UnavailableError
-from graphquilt.home import Home, Node, Port, Role
+from graphquilt.home import ClusterDescription, Home, Node, Port, Role
 from graphquilt.runs.ledger import AWAITED, COUNTED, RELIEVED, SHORT, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import value_of
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
+from graphquilt.storage.grouping import grouped
 
 _LEADER_SECONDS = 2.0
 _CUT_OFF_SECONDS: Final = 30.0
@@ -213,7 +214,7 @@ def concerns(home: Home, heard: Mapping[str, NodeReport], catalog: str | None) -
             "bring that catalog back, or start over with `graphquilt adopt`"
         )
 
-    yield from zones.weaknesses(home.require_cluster())
+    yield from weaknesses(home.require_cluster())
     yield from _broken_links(answers)
     yield from _catalog_concerns(home, answers)
 
@@ -268,3 +269,49 @@ def _broken_links(answers: Mapping[str, NodeReport]) -> Iterator[str]:
 def _some(names: list[str]) -> str:
     more = len(names) - _NAMES_LISTED
     return ", ".join(names[:_NAMES_LISTED]) + (f" and {more} more" if more > 0 else "")
+
+
+def weaknesses(cluster: ClusterDescription) -> Iterator[str]:
+    """Whether a cluster, as cluster.toml lays it out, would go on without any one of its zones.
+
+    A cluster that has no zones has none of these.
+    """
+    if not cluster.zones:
+        return
+    if unplaced := [node.name for node in cluster.nodes if not node.zone]:
+        yield (
+            f"{len(unplaced)} node(s), such as {unplaced[0]}, have no zone, "
+            "so each is taken to fail alone: give them one in cluster.toml"
+        )
+    zones = sorted(set(cluster.zones.values()))
+    harms = grouped((harm, zone) for zone in zones for harm in _harms_of_losing(cluster, zone))
+    for harm, some in harms.items():
+        yield f"losing the zone {' or '.join(some)} would {harm}"
+    stores = cluster.having("store")
+    [(largest, size)] = Counter(node.zone or node.name for node in stores).most_common(1)
+    if len(stores) / 2 < size < len(stores):
+        yield (
+            f"the zone {largest} has {size} of the {len(stores)} stores, so each of the others holds "
+            f"{size / (len(stores) - size):.1f} times as much: add stores to the other zones"
+        )
+
+
+def _harms_of_losing(cluster: ClusterDescription, zone: str) -> Iterator[str]:
+    left = {node.name for node in cluster.nodes if node.zone != zone}
+
+    def count(role: Role) -> int:
+        return sum(node.name in left for node in cluster.having(role))
+
+    if not cluster.etcd and count("catalog") < cluster.quorum:
+        yield (
+            f"stop the catalog, which needs {cluster.quorum} of its {len(cluster.gateways)} members: "
+            "put two in each of three zones, or one in each of four"
+        )
+    if not count("store"):
+        yield "destroy every copy of every run: put stores in three zones"
+    elif count("store") < 2:
+        yield "leave too few stores for 2 copies, so runs would wait: add stores elsewhere"
+    if not count("coordinator"):
+        yield "leave no coordinator: add one in another zone"
+    if not count("worker"):
+        yield "leave no worker: add some in another zone"

@@ -15,11 +15,10 @@ from graphquilt.cluster.upgrades import needs_no_older_release
 from graphquilt.cluster.upkeep import Upkeep
 from graphquilt.driver.drains import Drains
 from graphquilt.driver.driver import Driver
-from graphquilt.driver.election import DeposedError
+from graphquilt.driver.election import DeposedError, OrderedKey
 from graphquilt.driver.exports import export_while_due
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
-from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.engines import has_reached_any
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home

@@ -26,8 +26,7 @@ from graphquilt.cluster import forks, processes
 from graphquilt.cluster.gateway import Gateway, for_external_etcd
 from graphquilt.cluster.handicaps import LossMeter
 from graphquilt.cluster.membership.member import Member
-from graphquilt.cluster.membership.panel import want_of_a_fourth
-from graphquilt.cluster.membership.witnesses import MARK_PATH, Witness
+from graphquilt.cluster.membership.witnesses import MARK_PATH, Witness, want_of_a_fourth
 from graphquilt.cluster.reports import REPORT_PATH, THIS_PROCESS, NodeReport
 from graphquilt.cluster.restore_steps import RESTORE_PATH, RestoreSteps
 from graphquilt.cluster.role_process import RoleProcess

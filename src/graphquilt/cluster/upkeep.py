@@ -10,13 +10,12 @@ from prometheus_client import Gauge
 
 from graphquilt.cluster import reports
 from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
+from graphquilt.driver.election import OrderedKey
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
-from graphquilt.driver.ordered_key import OrderedKey
 from graphquilt.home import Home, Port
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
-from graphquilt.runs import losses
-from graphquilt.runs.copies import Inventory
+from graphquilt.runs.copies import Inventory, forget_void_losses
 from graphquilt.runs.ledger import AWAITED, COUNTED, LEADER, SCRUB, SHORT
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.catalog import value_of
@@ -104,7 +103,7 @@ class Upkeep:
                 blobs.repair(precious, deep=False)
 
     def _review_losses(self) -> None:
-        self._given_up = losses.forget_void(self._ledger.catalog, self._fleet.blobs, self._repairer.wanted)
+        self._given_up = forget_void_losses(self._ledger.catalog, self._fleet.blobs, self._repairer.wanted)
 
     def _confirm_graphs(self) -> None:
         StoredGraphs(self._ledger.catalog, self._fleet.blobs).confirm()

@@ -8,24 +8,20 @@ fleet        what it then works with: the engine, the blobs and the catalog
 guest        joins someone else's cluster, and follows its workers as they come and go
 drains       moves the scratch off workers that have been given notice
 parking      keeps that scratch in the home while no worker can take it
-giving_way   ends a turn that its command cannot use
-dead_link    leaves one of two workers out of that engine, if they cannot reach each other
 driver       follows the run's plan to its end, starting again when a step asks for another plan
 schedule     makes receipts of the results, and finds when the run ends
 dealing      starts the tasks that are ready, each on the machine that holds its blobs
 recovery     has lost blobs made again
 backlog      the state behind those: the tasks that are left, and the blobs that they need
-tally        what `status` shows of each step
 dispatcher   sees each task through on the engine, with retries
 board        its tasks, and their attempts
 racing       gives idle machines the calls that are queued or slow elsewhere
 machines     which of them are fit for a task, and how busy they are
 health       which of them are rested, for failing or for being slow
 speeds       how fast each is, which decides its share from night to night
-blame        whether a failure is the fault of the machine or of the task
-opinions     which result to believe, if machines differ or one of them would end the run
+blame        whether a failure is the machine's fault or the task's, and which result to believe
 requests     what a machine is sent, and what it answers
-executor     runs the task there, if `permits` allows it, and notes it in the `attempt_log`
+executor     runs the task there, if `permits` allows it, and notes it in its `AttemptLog`
 broadcast    fetches once for that machine what all of its tasks read
 bookkeeper   commits the receipts in batches, and then frees the scratch
 recorder     the fenced writes to the catalog: receipts, restarts and, in the end, publication

@@ -18,11 +18,10 @@ from typing import Literal, TypeAlias
 
 from pydantic_core import to_json
 
-from graphquilt.driver.blame import Trouble
+from graphquilt.driver.blame import Opinion, Opinions, Trouble
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.machines import Machines
-from graphquilt.driver.opinions import Opinion, Opinions
 from graphquilt.driver.requests import Request
 from graphquilt.engines import Call
 from graphquilt.runs.records import TaskId

@@ -14,13 +14,12 @@ from graphquilt.driver.driver import WATCH_SECONDS, Driver
 from graphquilt.driver.election import DeposedError, Term
 from graphquilt.driver.exports import export_while_due
 from graphquilt.driver.fleet import Fleet
-from graphquilt.driver.giving_way import GivingWay
 from graphquilt.driver.guest import Scheduler, join, look_after, serving
 from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Jobs
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.recorder import deadline_reason
-from graphquilt.driver.turns import Turns
+from graphquilt.driver.turns import GivingWay, Turns
 from graphquilt.engines.local import LocalEngine
 from graphquilt.engines.task_processes import TaskProcesses, Workplace
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError

@@ -8,11 +8,11 @@ from typing import Final
 
 from graphquilt.dataflow.tasks import Step
 from graphquilt.driver.backlog import Backlog, StepState
+from graphquilt.driver.blame import Opinion
 from graphquilt.driver.board import Assignment
 from graphquilt.driver.dispatcher import Dispatcher
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
-from graphquilt.driver.opinions import Opinion
 from graphquilt.driver.requests import StepRequest, TaskSuccess, excerpt, write_step_index
 from graphquilt.runs.records import RunRecord, TaskId
 from graphquilt.storage.blobs import SCRATCH, BlobRef

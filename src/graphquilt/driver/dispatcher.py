@@ -3,7 +3,7 @@
 A task is sent to its *home*, which is the machine that has its blobs. One whose home cannot take it goes to
 whichever machine runs short of work. Our tasks are pure, and a machine may be at fault. So a task that fails
 is tried on another machine, and one that is slow is *raced*: an idle machine is given a duplicate, and the
-first result counts, unless the other contradicts it. `opinions` says when to ask a second machine.
+first result counts, unless the other contradicts it. `blame` says when to ask a second machine.
 """
 
 import math
@@ -12,13 +12,12 @@ from functools import partial
 from typing import Final
 
 from graphquilt.driver import blame
-from graphquilt.driver.blame import Trouble
+from graphquilt.driver.blame import MOST_FROM_ONE_MACHINE, Opinion, Opinions, Trouble
 from graphquilt.driver.board import Assignment, Attempt, Board
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.health import Health
 from graphquilt.driver.loop import TICK_SECONDS, Loop
 from graphquilt.driver.machines import Machines
-from graphquilt.driver.opinions import MOST_FROM_ONE_MACHINE, Opinion, Opinions
 from graphquilt.driver.racing import LONG_TASK_MINUTES, Racer
 from graphquilt.driver.requests import Outcome, StepRequest, TaskFailure, TaskSuccess, read_outcome
 from graphquilt.engines import Report

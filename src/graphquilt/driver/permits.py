@@ -10,8 +10,7 @@ from collections.abc import Collection
 from functools import cached_property
 from typing import Final
 
-from graphquilt.driver.election import DeposedError
-from graphquilt.driver.ordered_key import OrderedKey
+from graphquilt.driver.election import DeposedError, OrderedKey
 from graphquilt.home import Home
 from graphquilt.runs.ledger import UNSAVED, Ledger
 from graphquilt.settings import Frozen

@@ -11,8 +11,7 @@ from typing import NamedTuple, Self
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec
-from graphquilt.driver.election import DeposedError
-from graphquilt.driver.ordered_key import OrderedKey
+from graphquilt.driver.election import DeposedError, OrderedKey
 from graphquilt.errors import BadInputError, GraphquiltError, brief
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import completion, promotion, receipt_batches

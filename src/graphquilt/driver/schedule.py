@@ -13,13 +13,13 @@ from typing import Final, NamedTuple
 from graphquilt.dataflow.tasks import Replan, Step
 from graphquilt.driver import chores
 from graphquilt.driver.backlog import Backlog
+from graphquilt.driver.blame import Opinion
 from graphquilt.driver.dealing import Dealer
 from graphquilt.driver.dispatcher import Dispatcher
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.health import Health
 from graphquilt.driver.heartbeat import Heartbeat
 from graphquilt.driver.loop import Loop
-from graphquilt.driver.opinions import Opinion
 from graphquilt.driver.recorder import End
 from graphquilt.driver.recovery import Recovery
 from graphquilt.driver.requests import Outcome, TaskSuccess

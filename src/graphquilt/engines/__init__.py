@@ -1,11 +1,9 @@
 """What the driver needs of an engine: someone else's program that queues calls and runs them on machines.
 
 local, dask, ray   the three adapters
-dask_exits         what holds a Dask worker back until it has handed over its scratch
 ray_process        what lets a driver outlast Ray's head
 call_queue         what each of them puts on a machine: its share of the calls
 task_processes     the processes in which those run
-lag                how a machine that is slow is noticed
 
 Requests and answers are short texts that name blobs. An engine never sees the data itself.
 """

@@ -8,9 +8,11 @@ starting one takes only milliseconds.
 import os
 import signal
 import socket
+import statistics
 import subprocess
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -22,7 +24,6 @@ import psutil
 
 from graphquilt import children
 from graphquilt.engines import LEAVING, STARTING, Machine, Report
-from graphquilt.engines.lag import LagMeter
 from graphquilt.errors import GraphquiltError, describe
 from graphquilt.hangs import HangDetector, HungError
 from graphquilt.home import Home
@@ -39,6 +40,27 @@ _POLL_SECONDS: Final = 0.2
 _CLOSE_SECONDS: Final = 10.0
 WARM_AGAIN_SECONDS: Final = 5.0
 SET_UP_AGAIN_SECONDS: Final = 2.0
+_TIMER_SECONDS: Final = 0.2
+_LAGS_KEPT: Final = 9
+
+
+class LagMeter:
+    """By how much a machine's timers are late, as they are on one that is throttled or swaps."""
+
+    def __init__(self, stopped: threading.Event) -> None:
+        self._lags = deque([0.0] * _LAGS_KEPT, _LAGS_KEPT)
+        threading.Thread(target=self._measure, args=[stopped], daemon=True).start()
+
+    @property
+    def seconds(self) -> float:
+        return round(statistics.median(self._lags.copy()), 2)
+
+    def _measure(self, stopped: threading.Event) -> None:
+        due = time.monotonic() + _TIMER_SECONDS
+        while not stopped.wait(_TIMER_SECONDS):
+            now = time.monotonic()
+            self._lags.append(now - due)
+            due = now + _TIMER_SECONDS
 
 
 class Workplace(Frozen):

@@ -15,7 +15,6 @@ from graphquilt.storage.catalog import (
     CatalogReplacedError,
     barrier,
     commit_log,
-    cuts,
     generations,
     log_end,
     ownership,
@@ -95,7 +94,7 @@ class OwnStorage:
             return bool(
                 self._generation or self._existing_log() or self.blobs().spaces() or self._restored_logs()
             )
-        except (CatalogDamagedError, UpgradeNeededError, cuts.CutShortError, put_back.PutBackError):
+        except (CatalogDamagedError, UpgradeNeededError, log_end.CutShortError, put_back.PutBackError):
             return True
 
     def peek(self) -> commit_log.State:
@@ -165,7 +164,7 @@ class OwnStorage:
                 put_back.record(self.files(), is_guarded=self._is_guarded)
 
     def require_whole(self) -> None:
-        cuts.require_whole(self._log_files(), self.new_log().peek)
+        log_end.require_whole(self._log_files(), self.new_log().peek)
 
     def require_readable(self) -> None:
         """For a command that reads every blob, and must not take one that is closed to us for a lost one."""
@@ -222,7 +221,7 @@ class OwnStorage:
 
     def _open_log(self) -> BucketCatalog:
         log = self.new_log()
-        cuts.require_whole(self._log_files(), log.peek)
+        log_end.require_whole(self._log_files(), log.peek)
         if logs.needs_the_command(self._log_files()):
             raise UpgradeNeededError(self._location)
         if self._bucket and not self._is_guarded:

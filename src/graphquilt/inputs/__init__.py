@@ -21,7 +21,7 @@ found          describes the tables and files on their way
 inspection     does all of the above but the copying, in order
 blanking       keeps deleted rows out of a copy
 spool          holds such copies, and unpacked text, for the time being
-unread         keeps the columns that are not read out of a copy, with `thrift`
+unread         keeps the columns that are not read out of a copy
 splits         divides the rows among tasks
 snapshot       pins the files, and records the splits
 
@@ -29,7 +29,7 @@ Then each task reads its split:
 
 parquet, text  decode the two formats
 pages          starts in the middle of a large row group
-values         turns a column into ids, labels, weights or times, with `times` and `casts`
+values         turns a column into ids, labels, weights or times
 attributes     turns a column that describes nodes into edges
 conditions     finds the rows that meet a table's `where`
 erased         finds those of nodes that were erased

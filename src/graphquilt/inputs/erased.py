@@ -19,7 +19,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 from pydantic import ConfigDict
 
-from graphquilt.inputs.casts import cast_or_null, matching
+from graphquilt.inputs.values import cast_or_null, matching
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry
 from graphquilt.storage.grouping import grouped

@@ -29,8 +29,8 @@ from graphquilt.inputs.files import InputFile, Metadata, Put, SourceFile, copy_f
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry
-from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.catalog.holds import BEGUN, Holds, space_key
+from graphquilt.storage.catalog.ownership import Decision
 from graphquilt.storage.formats import seal_sections
 
 SCHEME = "store://"

@@ -15,7 +15,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.inputs import thrift
+from graphquilt.inputs import pages
 from graphquilt.inputs.files import RangeFile, SourceFile
 from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.pages import bounds_of_chunk
@@ -66,7 +66,7 @@ class _ParquetCensor:
         length = int.from_bytes(file.read(file.size - TRAILER_BYTES, file.size)[:4], "little")
         start = file.size - TRAILER_BYTES - length
         footer = bytes(file.read(start, file.size))
-        fields = thrift.struct(io.BytesIO(footer))
+        fields = pages.thrift_struct(io.BytesIO(footer))
 
         def text(place: range) -> bytes:
             return footer[place.start : place.stop]

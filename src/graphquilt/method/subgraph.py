@@ -64,7 +64,7 @@ class Subgraph:
     last_night: U8 | None = None
     """If a full run continues another, each own node's code in that, or zeros if the node has changed."""
     waiting: Mask | None = None
-    """The rows that need not be trained until the stitch: see `controls`."""
+    """The rows that need not be trained until the stitch: see `with_controls`."""
 
     def objective(self, arcs: Arcs, usable: Mask | None = None) -> Objective:
         return Objective.of(self.handles, arcs, self.population, self.temperature, usable)

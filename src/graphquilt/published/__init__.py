@@ -7,7 +7,6 @@ ids        the ids that callers pass
 lookup     a few nodes, by their keys
 scan       all the nodes, as Arrow batches
 index      one type's cells, as a reader holds them
-router     which cells a query scans first
 cell_cache the cells that are in memory
 filters    the files and tables that give a search its exclusions or its stock, with `lines` for text
 filter_rule when those are obeyed, and when refused

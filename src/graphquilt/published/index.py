@@ -23,8 +23,7 @@ from graphquilt.published.directory import read_shard
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
 from graphquilt.published.ids import Id
 from graphquilt.published.parts import read_cell_lists, read_cells, read_first_rows
-from graphquilt.published.router import Router
-from graphquilt.published.search import Cells
+from graphquilt.published.search import Cells, Router
 from graphquilt.published.stock import Stock
 from graphquilt.storage.blobs import Blobs
 

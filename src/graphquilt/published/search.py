@@ -12,13 +12,12 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 
 from graphquilt.errors import UsageError
-from graphquilt.kernels.columns import F32, I32, I64, Mask
+from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import distinct, paired
-from graphquilt.kernels.top_k import NOBODY, TopK
+from graphquilt.kernels.top_k import NOBODY, Targets, TopK
 from graphquilt.published.cell_cache import Cached
 from graphquilt.published.ids import Id
 from graphquilt.published.rankings import Measure, Neighbour
-from graphquilt.published.router import Router
 
 MOST_TARGETS: Final = 4_000_000
 """Of a search that is exact by default. A reader keeps no more, so it would read them anew for each call."""
@@ -40,6 +39,29 @@ _LATE_SHARE: Final = 0.01
 _NODES_AT_ONCE: Final = 262_144
 _ENTRIES_AT_ONCE: Final = 262_144
 """In the lists of the queries that share a scan. Their heaps then stay in the processor's cache."""
+
+
+class Router:
+    """Choosing the cells that promise a query most: the cosine with their centre, plus their highest bias.
+
+    A query meets every centre. See journal/bug-k17-groups-of-centres-hid-the-best.md.
+    """
+
+    def __init__(self, centres: U8, top_biases: F32) -> None:
+        self._centres = Targets(centres, np.ascontiguousarray(top_biases), np.arange(len(centres)))
+
+    def __len__(self) -> int:
+        return len(self._centres.names)
+
+    def with_more(self, cells: Sequence[tuple[U8, F32]]) -> "Router":
+        """Each of these has the centres and the top biases of some further cells."""
+        return Router(*map(np.concatenate, zip(self._centres[:2], *cells, strict=True)))
+
+    def route(self, queries: F32, count: int, *, with_bias: bool) -> I64:
+        """So many cells for each query, or as many as there are, with the most promising first."""
+        chosen = TopK(queries, min(count, len(self)), with_bias=with_bias)
+        chosen.scan(self._centres)
+        return chosen.ranked()[0]
 
 
 def exactness(*, exact: bool | None, approximate: bool) -> bool | None:

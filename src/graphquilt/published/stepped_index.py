@@ -24,8 +24,7 @@ from graphquilt.published import index
 from graphquilt.published.cell_cache import Cached, Candidates, CellCache, places_of
 from graphquilt.published.format import BiasFormula, Manifest, NodeType
 from graphquilt.published.overlay import Overlay, Rows, Segment, View, night_of
-from graphquilt.published.router import Router
-from graphquilt.published.search import Cells
+from graphquilt.published.search import Cells, Router
 from graphquilt.published.stock import Stock
 from graphquilt.storage.blobs import Blobs
 

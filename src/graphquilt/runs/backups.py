@@ -2,7 +2,7 @@
 
 Both read the catalog as of one moment, copy and check the blobs into a new generation of the target, and then
 switch to it. Neither changes its source, nor anything that the target had, however late it wakes. The copy
-has a new identity, no leases, no cache and no open exports. A backup then gets its seal: see `seals`.
+has a new identity, no leases, no cache and no open exports. A backup then gets its `Seal`.
 """
 
 import hashlib
@@ -13,15 +13,19 @@ from contextlib import closing, suppress
 from datetime import UTC, datetime
 from functools import partial
 from itertools import compress
-from typing import Final, NamedTuple, TypeAlias, cast
+from pathlib import PurePosixPath
+from typing import Final, Literal, NamedTuple, Self, TypeAlias, cast
+
+from pydantic import ValidationError
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import SETTINGS_FILE, Home
-from graphquilt.runs import seals, sharing
+from graphquilt.runs import sharing
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.exporting import restores
 from graphquilt.runs.ledger import Ledger
+from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed, bucket_blobs, is_scratch
 from graphquilt.storage.blobs.disk import DAMAGED
 from graphquilt.storage.bucket import Bucket
@@ -34,7 +38,7 @@ from graphquilt.storage.catalog import (
     generations,
     value_of,
 )
-from graphquilt.storage.catalog.commit_log import State
+from graphquilt.storage.catalog.commit_log import Listing, State
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY
 
 TRIES: Final = 3
@@ -44,6 +48,9 @@ _LACKED_KEY: Final = "lacked-when-copied"
 
 Excused: TypeAlias = Callable[[Ledger, list[BlobRef]], set[str]]
 """Which of these blobs a copy may lack."""
+SEAL_FILE: Final = "seal.json"
+_LOCAL: Final = ("ballast", "last-ballast")
+"""A folder's log makes and deletes these as its disk has room."""
 
 
 class Copied(NamedTuple):
@@ -81,17 +88,17 @@ def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
     begun = (
         Home(backup.location, generation=name) for name in backup.storage.files().folders(generations.FOLDER)
     )
-    is_sealed = backup.top().get(seals.FILE) is not None
+    is_sealed = backup.top().get(SEAL_FILE) is not None
     if is_sealed or backup.exists() or any(each.storage.blobs().spaces() for each in begun):
         raise UsageError(f"{backup.location} holds a home, or the start of a backup: choose a new place")
     # The new seal would hide what the home lacks, if that is a copy itself.
     state = _read_catalog(home)
     home.storage.require_whole()
-    seals.check(home, state, allow_missing=allow_missing)
+    _check_seal(home, state, allow_missing=allow_missing)
     excused = partial(_done_without, home.storage.blobs())
     copied = _copy_and_switch(home, backup, [generations.FIRST], excused, allow_missing=allow_missing)
     crash_point("before-the-seal")
-    seals.put_on(Home(backup.location, generation=copied.generation), copied.catalog)
+    _put_seal_on(Home(backup.location, generation=copied.generation), copied.catalog)
     return copied
 
 
@@ -111,7 +118,7 @@ def restore(
     state = _read_catalog(backup)
     if not allow_missing:
         backup.storage.require_whole()
-    if doubt := seals.check(backup, state, allow_missing=allow_missing):
+    if doubt := _check_seal(backup, state, allow_missing=allow_missing):
         found = f"{backup.location} {doubt}. {_how_far_it_goes(backup, state)}"
         if not is_whole:
             raise UsageError(
@@ -339,3 +346,88 @@ def _require_all(source: Home, missing: Collection[str], how: str, excused: Excu
 
 def _name(ref: BlobRef) -> str:
     return f"{ref.space}/{ref.digest}"
+
+
+class Seal(Frozen):
+    """The last file of a backup, which shows that it is whole, and that nothing has changed it since."""
+
+    format: Literal["graphquilt-seal-1"]
+    generation: str
+    catalog: str
+    """The SHA-256 of the keys that last. The holds of the backup's readers are not among them."""
+    settings: str
+    """The SHA-256 of the settings."""
+    files: dict[str, int]
+    """The size of each. A blob's name is its SHA-256, and each object of the log has a checksum."""
+
+    @classmethod
+    def of(cls, backup: Home, state: State) -> Self:
+        """As the backup is now, if its catalog has this state."""
+        top = Bucket(backup.location)
+        folders = commit_log.FOLDER, generations.POINTERS, generations.prefix_of(backup.generation)
+        files = {
+            name: listed.size
+            for folder in folders
+            for name, listed in top.walk(folder.rstrip("/")).items()
+            if PurePosixPath(name).name not in _LOCAL
+        }
+        if settings := top.get(SETTINGS_FILE):
+            files[SETTINGS_FILE] = len(settings)
+        lasting = {key: entry for key, entry in sorted(state.entries.items()) if key not in state.lease_of}
+        catalog = hashlib.sha256()
+        for key, entry in lasting.items():
+            catalog.update(b"%s %d %d %s" % (key.encode(), entry.revision, len(entry.value), entry.value))
+        return cls(
+            format="graphquilt-seal-1",
+            generation=backup.generation,
+            catalog=catalog.hexdigest(),
+            settings=hashlib.sha256(settings or b"").hexdigest(),
+            files=files,
+        )
+
+
+def _put_seal_on(backup: Home, state: State) -> None:
+    """`state` is what its catalog began with."""
+    seal = Seal.of(backup, state)
+    log = generations.prefix_of(backup.generation) + commit_log.FOLDER
+    if not any(name.startswith(log) for name in seal.files):
+        raise GraphquiltError(f"{backup.location} was deleted while it was being written")
+    top, data = backup.top(), seal.model_dump_json(indent=1).encode()
+    if not top.create(SEAL_FILE, data, through=log) and bytes(top.get(SEAL_FILE) or b"") != data:
+        raise GraphquiltError(f"another backup has sealed {backup.location}: repeat this in a new place")
+
+
+def _check_seal(place: Home, state: State, *, allow_missing: bool) -> str | None:
+    """Say why no seal vouches for this place, whose catalog has this state, or else return None.
+
+    Raises if the seal is that of this catalog, and the place lacks a file that it lists.
+    """
+    if (data := place.top().get(SEAL_FILE)) is None:
+        return "has no seal"
+    try:
+        seal = Seal.model_validate_json(bytes(data))
+    except ValidationError:
+        return "has a damaged seal"
+    if place.generation != seal.generation or (now := Seal.of(place, state)).catalog != seal.catalog:
+        return "has been changed since it was sealed"
+    lacked = {name for name, size in seal.files.items() if now.files.get(name) != size}
+    lacked -= _pruned(place, seal) | (now.files.keys() & {SETTINGS_FILE})  # That may have been edited.
+    if lacked and not allow_missing:
+        raise UsageError(
+            f"{place.location} lacks {len(lacked):,} file(s) that its seal lists, or a part of them, such as "
+            f"{min(lacked)}, so nothing was copied. `--allow-missing` does without them"
+        )
+    if any(name.startswith(generations.POINTERS) for name in now.files.keys() - seal.files.keys()):
+        return "has had another backup copied over it"
+    if SETTINGS_FILE in now.files and now.settings != seal.settings:
+        return f"has another {SETTINGS_FILE} than it was sealed with"
+    return None
+
+
+def _pruned(place: Home, seal: Seal) -> set[str]:
+    """After many holds, a later checkpoint takes the place of the objects that the log began with."""
+    log = Listing(place.storage.files())
+    if log.checkpoints.keys().isdisjoint(log.commits):
+        return set()
+    numbered = f"{generations.prefix_of(seal.generation)}{commit_log.FOLDER}/0"
+    return {name for name in seal.files if name.startswith(numbered)}

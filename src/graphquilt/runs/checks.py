@@ -10,8 +10,7 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Final, Self
 
-from graphquilt.checks.findings import EDGES_PER_HUB, FEWEST_NODES, CommonDays
-from graphquilt.checks.reasons import reasons
+from graphquilt.checks.findings import EDGES_PER_HUB, FEWEST_NODES, CommonDays, reasons
 from graphquilt.pipeline.facts import (
     Census,
     Holdout,

@@ -2,19 +2,43 @@
 
 They are the workers of someone else's Dask or Ray, and any machine that ran it alone for a bucket. A driver
 notes them as it goes, and whoever clears one strikes it off. So `cancel` can tell what it has not reached.
+
+What a machine keeps for a bucket lies in its own temporary folder, where no other's retention looks.
 """
 
 import json
 import socket
 from collections.abc import Callable, Collection
+from contextlib import suppress
 
+from graphquilt.errors import GraphquiltError
 from graphquilt.runs.ledger import Ledger, keepers_key
-from graphquilt.runs.local_scratch import sweep_local_scratch
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.blobs.split import SplitBlobs
 from graphquilt.storage.catalog import ABSENT, value_of
+from graphquilt.storage.formats import CACHED
+
+
+def sweep_local_scratch(ledger: Ledger, blobs: Blobs) -> None:
+    """Delete all that no unfinished run or table needs. A task that misses a cached copy fetches it again."""
+    if not isinstance(blobs, SplitBlobs):
+        return
+    spaces = blobs.scratch.spaces()  # This comes first, so that the catalog knows the owner of each.
+    copies = {space for space in spaces if space.endswith(CACHED)}
+    for space in copies:
+        blobs.scratch.sweep(space)
+    if spaces == copies:
+        return
+    with suppress(GraphquiltError):
+        held = ledger.holds.spaces()
+        runs, unreadable = ledger.records()
+        in_use = held | {each.space for each in unreadable.values()} | {run.space for run, _ in runs}
+        in_use -= {run.space for run, _ in runs if not run.is_resumable}
+        for space in spaces - copies:
+            if not space.startswith(tuple(in_use)):
+                blobs.scratch.sweep(space)
 
 
 def of(ledger: Ledger, run: RunRecord) -> set[str]:

@@ -23,7 +23,7 @@ unsaved                        the partitions that may be trained now
 failing                        the workers that the leader has rested, and why
 scrub                          the seconds that leaders have counted since the last scrub
 short                          how many precious blobs the leader could not bring back to all their copies
-awaited                        how many of those have no copy, and are not given up; see `losses`
+awaited                        how many of those have no copy, and are not given up; see `copies`
 rosters                        which of someone else's workers keep each space; see `storage.guest_blobs`
 speeds                         the machines that were slower than the usual one; see `driver.speeds`
 keepers/SPACE                  the machines that may have its scratch outside the home; see `keepers`

@@ -27,8 +27,8 @@ from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
 from graphquilt.runs.unknown import held_work, preserve, stray_completions
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
 from graphquilt.storage.bucket import in_parallel
-from graphquilt.storage.catalog.decisions import Decision
 from graphquilt.storage.catalog.holds import BEGUN, FREED, HOLD_HOURS, space_key
+from graphquilt.storage.catalog.ownership import Decision
 from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
 
 log = logging.getLogger(__name__)

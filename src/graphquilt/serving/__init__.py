@@ -9,11 +9,9 @@ server       the server's process: it owns the port, keeps the workers alive, an
 watcher      which run and which stock lists should be served
 stock        reading a stock list, though someone may be writing it
 rollout      which editions the workers load, and when they switch
-crew         the workers, as the server's process knows them
 shared       the memory that they all share
 editions     a worker's loaded editions, and which of them is served
 answers      the answers of one edition, from the reader's calls
-batching     merging the requests that wait into one call of the reader
 api          the JSON of requests and answers, and their limits
 app          the routes, and how errors are answered
 guard        who may ask, and how much

@@ -14,9 +14,8 @@ from typing import Any, BinaryIO, Final, Self
 
 from graphquilt.errors import GraphquiltError, UsageError, describe
 from graphquilt.paths import memory_file
-from graphquilt.serving.crew import Worker
 from graphquilt.serving.options import ServerOptions, is_loopback
-from graphquilt.serving.rollout import Rollout
+from graphquilt.serving.rollout import Rollout, Worker
 from graphquilt.serving.shared import Shared
 from graphquilt.serving.stock import StockWatcher
 from graphquilt.serving.watcher import LOOK_SECONDS, RunWatcher, Watcher

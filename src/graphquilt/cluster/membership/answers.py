@@ -5,7 +5,7 @@ from contextlib import closing
 from typing import Final
 
 from graphquilt.cluster.chain import HEAD, NO_KEY, Chain, Link
-from graphquilt.cluster.membership.kept_database import KeptDatabase
+from graphquilt.cluster.membership.member_disk import KeptDatabase
 from graphquilt.cluster.membership.witnesses import Marker
 from graphquilt.home import Home, Node, Port
 from graphquilt.storage.catalog.etcd import FORMING, as_text, is_forming

@@ -10,7 +10,7 @@ from typing import Final
 
 import httpx
 
-from graphquilt.cluster.membership import copies, proxy
+from graphquilt.cluster.membership import etcd, proxy
 from graphquilt.cluster.membership.answers import Answers
 from graphquilt.cluster.membership.etcd import Admin
 from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
@@ -172,7 +172,7 @@ class Checkup:
     def _is_the_odd_one(self) -> bool:
         with suppress(UnavailableError):
             if slot := self._disk.slot():
-                found = copies.compare(
+                found = etcd.compare_copies(
                     self._http, self._node.url(SLOTS[slot]), self._me.identities(), self._node
                 )
                 return found.has_a_majority(len(self._names))

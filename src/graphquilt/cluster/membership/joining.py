@@ -9,11 +9,10 @@ import httpx
 
 from graphquilt.cluster import reports
 from graphquilt.cluster.marks import Mark
-from graphquilt.cluster.membership import copies
 from graphquilt.cluster.membership.checkup import RESTORE
-from graphquilt.cluster.membership.etcd import Admin, Identity, Process, while_running
+from graphquilt.cluster.membership.etcd import Admin, Identity, Process, compare_copies, while_running
 from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
-from graphquilt.cluster.membership.panel import Panel
+from graphquilt.cluster.membership.witnesses import Panel
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
@@ -86,7 +85,7 @@ class Joining:
                     break
         for _ in zip(range(_COMPARISONS), while_running(etcd, pause=1), strict=False):
             identities = leader.identities()
-            found = copies.compare(self._http, self._node.url(SLOTS[slot]), identities, self._node)
+            found = compare_copies(self._http, self._node.url(SLOTS[slot]), identities, self._node)
             if found.bears_out(leader.node.name, is_its_copy=self._disk.came_as_a_whole(slot)):
                 return
         if sources := [each for each in identities if each.node in found.others.keys() - {leader.node.name}]:

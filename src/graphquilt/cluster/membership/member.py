@@ -17,8 +17,7 @@ from graphquilt.cluster.membership.answers import Answers
 from graphquilt.cluster.membership.checkup import QUORUM, REPORT_SECONDS, RESTORE, Checkup
 from graphquilt.cluster.membership.etcd import Admin, Process, find_etcd, running_etcd, while_running
 from graphquilt.cluster.membership.joining import CATCHING_UP, Joining, find_leader
-from graphquilt.cluster.membership.kept_database import KeptDatabase
-from graphquilt.cluster.membership.member_disk import MemberDisk
+from graphquilt.cluster.membership.member_disk import KeptDatabase, MemberDisk
 from graphquilt.cluster.membership.starting import OTHERS, Evidence
 from graphquilt.cluster.membership.witnesses import WITNESSES, Marker
 from graphquilt.cluster.reports import RoleState

@@ -13,7 +13,7 @@ from graphquilt.cluster import reports
 from graphquilt.cluster.marks import Mark
 from graphquilt.cluster.membership.checkup import QUORUM, RESTORE
 from graphquilt.cluster.membership.member_disk import MemberDisk
-from graphquilt.cluster.membership.panel import Panel
+from graphquilt.cluster.membership.witnesses import Panel
 from graphquilt.cluster.reports import NodeReport
 from graphquilt.home import Home, Node
 from graphquilt.storage.catalog.ownership import Epoch

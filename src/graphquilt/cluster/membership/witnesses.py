@@ -7,23 +7,24 @@ whole machine, if that goes back to a snapshot. docs/catalog.md has the rules.
 import re
 import ssl
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
+from itertools import zip_longest
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple, Self
 
 from pydantic import TypeAdapter
 
 from graphquilt.cluster.marks import Mark
 from graphquilt.cluster.membership.member_disk import MemberDisk
-from graphquilt.cluster.membership.panel import Panel
 from graphquilt.errors import UnavailableError
 from graphquilt.home import ClusterDescription, Node, Port
+from graphquilt.storage.catalog.etcd_members import Poster
 from graphquilt.storage.catalog.head import Head
 from graphquilt.storage.catalog.ownership import Epoch
-from graphquilt.storage.catalog.posts import Poster
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
+from graphquilt.storage.grouping import grouped
 
 MARK_PATH: Final = "/mark"
 WITNESSES: Final = "its witnesses to hear of its commits"
@@ -33,6 +34,56 @@ _REQUEST_SECONDS: Final = 2.0
 _REPEAT_SECONDS: Final = 1.0
 _HEARING_SECONDS: Final = 3.0
 _STORE_SECONDS: Final = 0.5
+_MOST_STORES: Final = 3
+_ONLY_THREE: Final = (
+    "the catalog has three members, so it waits whenever one is down. To add a fourth: stop every node, "
+    "give another machine the `catalog` role in every cluster.toml, start the nodes, "
+    "and give `graphquilt cluster restore`"
+)
+
+
+class Panel(NamedTuple):
+    """Which of a member's witnesses must hear a mark, and which must answer before it starts from its disk.
+
+    The two sets always share a witness, so a disk that lacks a head which its member has shown is found out.
+
+    The witnesses of one member, by name.
+    """
+
+    members: frozenset[str]
+    stores: frozenset[str]
+    """The first that are no members. They can expose a disk, but nothing waits for them."""
+    quorum: int
+
+    @classmethod
+    def of(cls, cluster: ClusterDescription, member: Node) -> Self:
+        others = [node.name for node in cluster.having("catalog") if node.name != member.name]
+        apart = [node for node in cluster.having("store") if "catalog" not in node.roles]
+        by_zone = grouped((node.zone, node.name) for node in apart)
+        stores = [name for turn in zip_longest(*by_zone.values()) for name in turn if name]
+        return cls(frozenset(others), frozenset(stores[:_MOST_STORES]), cluster.quorum)
+
+    @property
+    def names(self) -> frozenset[str]:
+        return self.members | self.stores
+
+    @property
+    def needs_all(self) -> bool:
+        """Whether a quorum takes every member, as it does of three."""
+        return self.quorum > len(self.members)
+
+    def complete_a_quorum(self, names: Set[str]) -> bool:
+        """So many must hear a mark before the member answers, and answer before it starts."""
+        return len(self.members & names) + 1 >= self.quorum
+
+    def can_vouch(self, sound: Set[str]) -> bool:
+        """Whether one of these has heard every mark. If all must hear, one may have lost its disk since."""
+        return len(self.members & sound) + 1 >= self.quorum - self.needs_all
+
+
+def want_of_a_fourth(cluster: ClusterDescription) -> str | None:
+    """The warning for a catalog that cannot spare a member."""
+    return _ONLY_THREE if cluster.quorum == len(cluster.having("catalog")) else None
 
 
 class UnheardError(UnavailableError):

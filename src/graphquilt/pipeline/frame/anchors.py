@@ -41,7 +41,7 @@ def choose_anchors(
     links: Lookup[Links] | None,
     sizes: Sequence[ShardSize],
 ) -> Anchored:
-    """Last night's frame has no `links`. The partition then holds out nodes of its own: see `controls`."""
+    """Last night's frame has no `links`. The partition then holds out nodes of its own: see `starts`."""
     own_landmarks, boundary = _nearby_landmarks(nodes, arcs.heads, owned=arcs.nodes, sizes=sizes)
     # The partition's own landmarks test it best, so they come first.
     nearby = np.concatenate([own_landmarks, boundary, sample.landmarks])

@@ -10,7 +10,7 @@ from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import U8
 from graphquilt.kernels.linalg import multiply
-from graphquilt.method import controls, starts, tuning
+from graphquilt.method import starts, tuning
 from graphquilt.method.model import in_blocks
 from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
@@ -55,7 +55,7 @@ def train(
         last_night=codes if memory else None,
     ).alone()
     if task.spec.keeps_cut:
-        whole = controls.with_controls(whole, codes)
+        whole = starts.with_controls(whole, codes)
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
         return starts.from_frame(subgraph, codes, seed, anchors_fixed=attempt.recut)

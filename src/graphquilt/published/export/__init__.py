@@ -1,7 +1,6 @@
 """Writing a run's vectors as files, in a folder or a bucket.
 
 options    what the user asks for
-encoding   how each vector is written: its dimensions and its precision
 formats    which files an export has, and the bytes of each
 places     folders and buckets, and the claim that gives one to a single export
 stamps     how another machine knows that a place is the one that the client meant

@@ -7,8 +7,8 @@ partition, so they suit only small runs.
 import hashlib
 import io
 import re
-from collections.abc import Iterator, Sequence
-from functools import partial
+from collections.abc import Callable, Iterator, Sequence
+from functools import lru_cache, partial
 from typing import Any, Final, Literal
 from urllib.parse import quote
 
@@ -17,13 +17,16 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import UsageError
+from graphquilt.kernels import quantization
+from graphquilt.kernels.columns import U8
 from graphquilt.published import scan
+from graphquilt.published.axes import Axes
 from graphquilt.published.changes import Earlier, Removals
-from graphquilt.published.export.encoding import Encoding, scales_of
+from graphquilt.published.export.options import Precision
 from graphquilt.published.export.places import Claim
-from graphquilt.published.format import BiasFormula, Manifest, NodeType
+from graphquilt.published.format import BiasFormula, Manifest, NodeType, published_vectors
 from graphquilt.published.overlay import segments_in_common
-from graphquilt.settings import Frozen
+from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 Content = Literal[
@@ -52,6 +55,37 @@ _MOST_BYTES_OF_A_NODE: Final = 2560
 _LONG_ID = 1024
 _MOST_PADDING = 16
 """An array of ids is refused if one is over that long, and so many times as long as their mean."""
+_read_axes: Callable[..., Axes] = lru_cache(1)(Axes.read)
+
+
+class Encoding(Frozen):
+    """How an export writes each vector: in how many dimensions, and with what precision."""
+
+    precision: Precision
+    dimensions: int
+    manifest: BlobRef
+    """It has the axes."""
+
+    @property
+    def type(self) -> pa.DataType:
+        return pa.list_(pa.type_for_alias(self.precision), self.dimensions)
+
+    def encode(self, blobs: Blobs, codes: U8) -> pa.Array:
+        """In all 128 dimensions, int8 gives just the numbers that the run has stored."""
+        if self.dimensions < DIMENSION:
+            vectors = _read_axes(blobs, self.manifest).reduce(quantization.decode(codes), self.dimensions)
+            wide = quantization.encode(vectors).view(np.int8) if self.precision == "int8" else vectors
+        else:
+            wide = codes.view(np.int8) if self.precision == "int8" else published_vectors(codes)
+        numbers = pa.array(wide[:, : self.dimensions].reshape(-1))
+        return pa.FixedSizeListArray.from_arrays(numbers.cast(self.precision), self.dimensions)
+
+
+def scales_of(vectors: pa.Array) -> pa.Array:
+    """What gives each vector of int8 the length 1."""
+    integers = vectors.flatten().to_numpy().reshape(-1, vectors.type.list_size)
+    squares = np.einsum("ij,ij->i", integers, integers, dtype=np.int32)
+    return pa.array((1 / np.sqrt(squares.clip(min=1))).astype(np.float32))
 
 
 class File(Frozen):

@@ -23,7 +23,7 @@ from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.storage import formats
 from graphquilt.storage.blobs.disk import Copies
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows, Whole
-from graphquilt.storage.catalog.decisions import Decision
+from graphquilt.storage.catalog.ownership import Decision
 from graphquilt.storage.formats import SCRATCH, BlobRef, Bytes, Sealed, is_scratch
 from graphquilt.storage.laggards import Wait
 from graphquilt.storage.shares import Shares

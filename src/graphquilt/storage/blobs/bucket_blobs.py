@@ -15,8 +15,7 @@ from graphquilt.storage.blobs.late_deletions import digest_of
 from graphquilt.storage.blobs.parts import NOTHING
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows
 from graphquilt.storage.bucket import Bucket, in_parallel
-from graphquilt.storage.catalog.decisions import Decision
-from graphquilt.storage.catalog.ownership import no_catalog
+from graphquilt.storage.catalog.ownership import Decision, no_catalog
 from graphquilt.storage.formats import HEADER, OFFSET, is_scratch
 from graphquilt.storage.grouping import grouped
 

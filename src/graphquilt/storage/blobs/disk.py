@@ -22,7 +22,6 @@ from graphquilt.errors import UsageError
 from graphquilt.hangs import lock_within
 from graphquilt.paths import close_to_others
 from graphquilt.storage.blobs import removal
-from graphquilt.storage.blobs.failed_copies import FailedCopies
 from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.parts import PartReader
 from graphquilt.storage.catalog.ownership import OF_A_HOME, Stamp
@@ -45,6 +44,36 @@ DAMAGED: Final = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EISDIR)
 _ABSENT: Final = (FileNotFoundError, NotADirectoryError)
 _DIRECT_ALIGNMENT: Final = 256 << 10
 _HASHED_AT_ONCE: Final = 4 << 20
+_SLOTS: Final = 1 << 20
+
+
+class FailedCopies:
+    """What a store remembers of the copies that have failed it. Their sizes alone would have them counted.
+
+    A set of files, in memory that stays shared after a fork. The disk may be in no state to keep it.
+
+    A file that is written again is no longer in it. Two files rarely have the same slot, and a restart
+    forgets them all: such a copy is counted until it fails again.
+    """
+
+    def __init__(self) -> None:
+        self._slots = memoryview(mmap.mmap(-1, 8 * _SLOTS)).cast("q")
+
+    def __contains__(self, file: os.stat_result) -> bool:
+        key = _key(file)
+        return self._slots[key % _SLOTS] == key
+
+    def add(self, file: os.stat_result) -> None:
+        key = _key(file)
+        self._slots[key % _SLOTS] = key
+
+    def discard(self, file: os.stat_result) -> None:
+        if file in self:
+            self._slots[_key(file) % _SLOTS] = 0
+
+
+def _key(file: os.stat_result) -> int:
+    return hash((file.st_ino, file.st_size, file.st_mtime_ns)) or 1
 
 
 class Copies(NamedTuple):

@@ -10,8 +10,7 @@ from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch, removal
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk
 from graphquilt.storage.blobs.readings import Reading, Sections
-from graphquilt.storage.catalog.decisions import Decision
-from graphquilt.storage.catalog.ownership import no_catalog
+from graphquilt.storage.catalog.ownership import Decision, no_catalog
 from graphquilt.storage.grouping import grouped
 
 

@@ -1,5 +1,6 @@
 """Reads sections and rows from the files of blobs."""
 
+import ctypes
 import errno
 import functools
 import mmap
@@ -9,11 +10,12 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.storage.blobs import mapped_rows
+from graphquilt.paths import memory_file
 from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES
 
 _MOST_OPEN = 32
@@ -33,6 +35,11 @@ _MOST_TABLES = 4096
 """Each mapped table holds a file descriptor."""
 NOTHING = memoryview(b"")
 """What a read gives for a part that is missing or malformed. No stored part is empty."""
+_ROWS_PER_CALL: Final = os.sysconf("SC_IOV_MAX")
+# `os.pwritev` would need a Python object for each row.
+_pwritev: Final = ctypes.CDLL(None, use_errno=True).pwritev
+_pwritev.argtypes = ctypes.c_int, ctypes.c_void_p, ctypes.c_int, ctypes.c_int64
+_pwritev.restype = ctypes.c_ssize_t
 
 
 @dataclass(slots=True)
@@ -106,7 +113,7 @@ class PartReader:
                 return memoryview(rows) if len(rows) == stride * len(indices) else NOTHING
             # Huge pages are for a gather that would bring nearly every block from the disk anyway.
             table = self._table(space, digest, width, huge=span * width <= _BLOCK_BYTES * len(indices))
-            return mapped_rows.take(table, indices)
+            return take_mapped(table, indices)
         except (*_ABSENT, ValueError, IndexError):
             return NOTHING
 
@@ -170,3 +177,30 @@ def _cached_table(path: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
 @functools.lru_cache(_MOST_TABLES)
 def map_table_once(path: str, width: int, _version: tuple[int, int], *, huge: bool) -> NDArray[np.uint8]:
     return _map_table(path, width, huge=huge)
+
+
+def take_mapped(table: NDArray[np.uint8], indices: NDArray[np.uint32]) -> memoryview:
+    """Copies rows out of a mapped file without touching its pages.
+
+    If we touched a page that the disk cannot read, SIGBUS would end the process. The kernel gets only
+    an error. So it does the copying, as a write to a file in memory.
+
+    Raises `OSError` if one of the rows cannot be read, and `IndexError` if the table lacks one.
+    """
+    count, stride = table.shape
+    if indices.max() >= count:
+        raise IndexError(f"the table has only {count} rows")
+    spans = np.full((len(indices), 2), stride, np.int64)  # C's `struct iovec`: an address and a length.
+    spans[:, 0] = table.ctypes.data + spans[:, 1] * indices
+    rows = np.empty(len(indices) * stride, np.uint8).data
+    sink = memory_file("rows")
+    try:
+        for start in range(0, len(indices), _ROWS_PER_CALL):
+            some = spans[start : start + _ROWS_PER_CALL]
+            room = rows[start * stride : (start + len(some)) * stride]
+            if (written := _pwritev(sink, some.ctypes.data, len(some), 0)) != len(room):
+                raise OSError(ctypes.get_errno() if written < 0 else errno.EIO, "a row cannot be read")
+            os.preadv(sink, [room], 0)
+    finally:
+        os.close(sink)
+    return rows

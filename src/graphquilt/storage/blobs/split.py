@@ -12,7 +12,7 @@ from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, Fill
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.blobs.readings import Reading
-from graphquilt.storage.catalog.decisions import Decision
+from graphquilt.storage.catalog.ownership import Decision
 from graphquilt.storage.formats import CACHED, CHECKPOINT
 from graphquilt.storage.grouping import grouped
 from graphquilt.storage.laggards import Wait

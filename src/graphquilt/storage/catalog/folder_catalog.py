@@ -13,8 +13,8 @@ from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.catalog.bucket_catalog import Anchor, BucketCatalog
 from graphquilt.storage.catalog.commit_log import FOLDER, Delete, Listing, Uptime
 from graphquilt.storage.catalog.folder_files import FolderFiles
+from graphquilt.storage.catalog.holds import ReaderLocks
 from graphquilt.storage.catalog.log_end import LogEnd
-from graphquilt.storage.catalog.marks import Marks
 from graphquilt.storage.durable import make_folder, sync_folder
 
 T = TypeVar("T")
@@ -39,7 +39,7 @@ class FolderCatalog(BucketCatalog):
         self._home = home
         self._has_probed = True
         self._is_tidy = False
-        self.marks = Marks(home / MARKS, home)
+        self.marks = ReaderLocks(home / MARKS, home)
 
     def prepare(self) -> None:
         """Make the folders of a new catalog."""

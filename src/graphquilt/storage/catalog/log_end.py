@@ -1,23 +1,29 @@
-"""A log notes how far it has got, so that `cuts` can tell a plain copy that lacks its last commits.
+"""A log notes how far it has got, so that we can tell a plain copy that lacks its last commits.
 
 The start of a log is a sound log too, and `cp -r` goes in no useful order. But a copy either has this file,
 which names the last commit that changed anything lasting, or it lacks it. Once a restore has ended the log,
 the file names the fence, which no replay reaches.
+
+`require_whole` is the one check for that. Whoever opens a home makes it first.
+It writes nothing, and nothing is written before it. So the cut stays in sight, and the copy can be finished.
 """
 
 import re
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 from typing import TYPE_CHECKING, Final, NamedTuple, Self
 
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Listing, path_of
+from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Files, Listing, State, path_of
 from graphquilt.storage.catalog.folder_files import FolderFiles
 
 if TYPE_CHECKING:
     from obstore import UpdateVersion
+
 
 FILE: Final = f"{FOLDER}/last-commit"
 _NOTE: Final = re.compile(rb"([0-9]+) (\w*)( lasting)?\n")
@@ -100,3 +106,35 @@ class LogEnd:
                 self._seen = end, written
                 return
         bucket.put(FILE, end.encode())  # This store meets no such condition.
+
+
+class CutShortError(UsageError):
+    """The catalog shows that it once went further."""
+
+
+def require_whole(files: Files, peek: Callable[[], State]) -> None:
+    """`peek` replays the log that is in these files, and mends nothing.
+
+    The note is read first, since the home may be in use, and a writer notes a commit after making it.
+    """
+    noted, state = End.parse(files.get(FILE)), peek()
+    if state.notes_its_end and not noted:  # Its first writer may have come in between.
+        noted, state = End.parse(files.get(FILE)), peek()
+    if lack := _lack(noted, state):
+        raise CutShortError(
+            f"{files.url} lacks {lack}, as a copy does that was cut short. Finish the copying, with {FILE}. "
+            "If there is no more to be had, `graphquilt verify --accept-cut` takes it as far as it goes"
+        )
+
+
+def _lack(noted: End | None, state: State) -> str | None:
+    if state.revision == ABSENT:
+        return None
+    if noted is None:
+        return f"a sound {FILE}" if state.notes_its_end else None
+    if noted == RESTORED:
+        return "its home's last restore, and all that came after"
+    if noted.log != state.log:  # It came late, to a home that had been emptied.
+        return None
+    reached = state.last_to_note if noted.is_lasting else state.revision
+    return "its last commits" if noted.revision > reached else None

@@ -19,8 +19,7 @@ from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableErro
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, check_space
 from graphquilt.storage.blobs.readings import Reading, Whole
-from graphquilt.storage.catalog.decisions import Decision
-from graphquilt.storage.catalog.ownership import WrongOwnerError
+from graphquilt.storage.catalog.ownership import Decision, WrongOwnerError
 from graphquilt.storage.formats import SPARE, STASHED, copies_wanted, fewest_copies
 from graphquilt.storage.grouping import grouped
 from graphquilt.storage.laggards import Wait

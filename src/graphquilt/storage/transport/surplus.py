@@ -1,5 +1,5 @@
 """Removes the further copies that a late put, a store's absence or a move to another zone leaves behind,
-and the extra ones that must make `room`.
+and the extra ones that must make room.
 
 A request to delete may arrive long after it was decided, when that copy has become one of the last. So the
 store gives a *warrant* first, and deletes only within `WARRANT_SECONDS` of that, by its own clock. With the

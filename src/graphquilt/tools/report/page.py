@@ -15,7 +15,7 @@ from graphquilt.runs import promotion
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import HistoryEntry, RunRecord
 from graphquilt.runs.status import chosen_run, status
-from graphquilt.tools.evaluation.scores import MEANINGS, RING_MEANING, evaluate
+from graphquilt.tools.evaluation import MEANINGS, RING_MEANING, evaluate
 
 _MOST_INCIDENTS = 200
 

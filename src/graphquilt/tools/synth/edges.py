@@ -9,9 +9,8 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from graphquilt.inputs.values import repeated
-from graphquilt.tools.synth.drift import RESAMPLE_RATE
 from graphquilt.tools.synth.keyed_random import Ints, KeyedRandom
-from graphquilt.tools.synth.population import RING_SLOTS, Market, Population
+from graphquilt.tools.synth.population import RESAMPLE_RATE, RING_SLOTS, Market, Population
 from graphquilt.tools.synth.recipe import NodeType
 
 EDGES_PER_CHUNK = 1_000_000

@@ -4,6 +4,10 @@ The nodes of each type occupy numbered *slots*. A node's community, niche and po
 slot, so nothing is stored per node, and memory grows only with the number of communities. On any night the
 node in a slot may leave the market, and a new node with a new id then takes the slot. A shopper whose
 taste moves keeps its slot and its id, but from then on has the community and niche of another slot.
+
+Every rate of change is a probability for one night.
+The graph of a night is a record of recent behaviour. Each edge was drawn on some night, and reflects how
+popular the products were on that night. So a product rises or fades gradually, as new edges replace old ones.
 """
 
 import math
@@ -12,7 +16,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from graphquilt.tools.synth import drift
 from graphquilt.tools.synth.keyed_random import Floats, Ints, KeyedRandom
 from graphquilt.tools.synth.recipe import NodeType, Recipe
 
@@ -24,6 +27,35 @@ NICHES = 12
 its members to them in turn."""
 TYPE_SHARES: Final[dict[NodeType, float]] = {"shopper": 0.70, "product": 0.24, "term": 0.05, "seller": 0.01}
 RING_SLOTS: Final[dict[NodeType, int]] = {"shopper": 12, "product": 6, "term": 0, "seller": 1}
+TURNOVER: Final[dict[NodeType, float]] = {"shopper": 0.01, "product": 0.003, "term": 0.003, "seller": 0.003}
+"""A node leaves the market, and a new one takes its slot."""
+RESAMPLE_RATE: Final = 0.016
+"""A node has half of its edges drawn again."""
+NICHE_MOVE_RATE: Final = 0.007
+"""A shopper takes up a random niche of its community. The edges that followed from its old taste change."""
+COMMUNITY_MOVE_RATE: Final = 0.003
+"""A shopper takes up a random niche of any community."""
+RANK_SWAP_RATE: Final = 0.02
+"""A product swaps its rank in popularity with another. Most are obscure, so one rises and the other fades."""
+
+
+def original_ranks(ranks: Ints, sizes: Ints, rankings: KeyedRandom, nights: Ints) -> Ints:
+    """For each rank, return the rank on night 0 of the product that holds it on the given night.
+
+    Each element is one draw: a rank in a ranking of `sizes` products, whose generator is in `rankings`. Every
+    night pairs up all the ranks of a ranking and swaps a few of the pairs, and we undo those swaps from the
+    latest to the first. So each rank always has exactly one holder, and no table of ranks is needed.
+    """
+    ranks = ranks.copy()
+    for night in range(int(nights.max(initial=0)), 0, -1):
+        due = np.flatnonzero(nights >= night)
+        rank = ranks[due]
+        size = sizes[due]
+        ranking = rankings[due]
+        partner = (ranking.below(f"pairing on night {night}", size) - rank) % size
+        pair = ranking.fork("pair", np.minimum(rank, partner))
+        ranks[due] = np.where(pair.uniform(f"swap on night {night}") < RANK_SWAP_RATE, partner, rank)
+    return ranks
 
 
 class History(NamedTuple):
@@ -102,9 +134,7 @@ class Population:
         """A niche's ranking is numbered by its first slot, and the market's by the number of members."""
         if self.type != "product":
             return ranks
-        return drift.original_ranks(
-            ranks, sizes, KeyedRandom.of(self.recipe.seed, "ranking", rankings), nights
-        )
+        return original_ranks(ranks, sizes, KeyedRandom.of(self.recipe.seed, "ranking", rankings), nights)
 
     def ring_slot(self, ring: Ints, position: Ints | int) -> Ints:
         return self.members + ring * RING_SLOTS[self.type] + position
@@ -121,12 +151,12 @@ class Population:
         if self.type != "shopper":
             return History(arrived, moved, taste_slots)
 
-        night = self._last_night(slots, "community move", drift.COMMUNITY_MOVE_RATE)
+        night = self._last_night(slots, "community move", COMMUNITY_MOVE_RATE)
         far = night > arrived
         moved[far] = night[far]
         taste_slots[far] = self._random(slots[far]).fork("move", night[far]).below("slot", self.members)
 
-        night = self._last_night(slots, "niche move", drift.NICHE_MOVE_RATE)
+        night = self._last_night(slots, "niche move", NICHE_MOVE_RATE)
         near = night > np.maximum(arrived, moved)
         moved[near] = night[near]
         community = self.community(taste_slots[near])
@@ -136,7 +166,7 @@ class Population:
         return History(arrived, moved, taste_slots)
 
     def arrival(self, slots: Ints) -> Ints:
-        return self._last_night(slots, "arrival", drift.TURNOVER[self.type])
+        return self._last_night(slots, "arrival", TURNOVER[self.type])
 
     def _random(self, slots: Ints) -> KeyedRandom:
         return KeyedRandom.of(self.recipe.seed, f"{self.type} seat", slots)
