@@ -53,10 +53,10 @@ and a file in which under a third are probes passes. Permuted ids make targets s
 ## Which rows are new
 
 - **Files, and not times, say what has been taken.** Rows come out of order, so a mark in time would lose some. The night's snapshot lists its files in the cache, and each step records its own.
-  We did not put that list in the manifest, since it has inodes, and a task's result must not depend on those. So after a rollback, or with `low_disk`, `follow` goes by times and `--incremental` makes a night.
+  We did not put that list in the manifest, since it has inodes, and a task's result must not depend on those.
 - **A compaction often shows its copy before the originals go.** So "a file has gone" is no test for it. A set of all the day's rows would be one, at a random read for each row, and would drop true repeats.
   Instead each step records its rows' sorted hashes, and keeps 16 of each file's in memory. Only a file that overlaps another in time, and hits such a sample, has the hashes read.
-- **The night has no such hashes,** so `follow` leaves rows from before its end to the next night. `--incremental` takes them, since the next one makes a night if they were copies.
+- **The night has no such hashes,** so they are made from its files when needed: see the simulated week.
 
 ## The cost
 
@@ -100,7 +100,17 @@ After each event every node's degree was compared with a count of the files, and
 | A file that a killed step had half taken could be rewritten unnoticed, and its compaction doubled rows | Only finished files could be gone | So can those that steps have begun |
 | After a rollback, `follow` doubled the rows whose dates the night had not believed | With no list of files it took all after the newest edge | Of a file from before the night, it takes only what is after the night's very last time |
 
-Two remain, as fw1 and fw2. A threshold on time must either double some copies or leave out some new rows. To know a copy by its last time would drop every file that has the same placeholder date.
-To know it by its having no new node would drop a closed population's files. An exact answer needs the hashes of the night's rows, or a read of its files that overlap the new one.
+Two more came from one cause: `follow` told a compaction of the night's files from new rows by a threshold on time. That must either double some copies (a wrong clock, or no times) or leave out some new rows (one fast clock).
+
+| Option | Why not, or what it costs |
+|---|---|
+| Know a copy by its last time, or by its having no new node | It drops every file with the same placeholder date, or a closed population's files |
+| The night keeps a hash of each row | 320 GB at 40 B edges, and 11 GB more each night, for an event that most days lack |
+| The night keeps a sample of each file's hashes | It says that a file is in a compaction, but not which rows are |
+| **Read the night's files again, when new rows fall among their times** | Nothing for fresh rows. The rule that steps already had for their own files now covers the night's, and three cases by time went |
+
+A file is read from the lake, or else from the home's copy or its pinned object. So the snapshot's two lists now stay with the run, and a rollback keeps them.
+Against a whole night, true repeats are far likelier than against a day, so a file must now be nine tenths repeats to count as a copy, and not half.
+What cannot be read again (a deleted object, or over 100 M rows for one late file) makes the late rows among its times wait: a delay until the night, and never a doubled row.
 
 At 15,000 rows a second on a night of 3 M rows, a new shopper was served 9 s after its file came on average, and 20 s at worst, over 40 files on a loaded machine. The follower was killed once.

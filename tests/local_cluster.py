@@ -94,7 +94,8 @@ class LocalCluster:
 
     def corrupt(self, name: str, pattern: str = "*") -> None:
         """Garble the first 64 KiB of each matching file, in place."""
-        for path in filter(Path.is_file, self.home.data_dir(name).rglob(pattern)):
+        folders = [Path(folder) for folder, _, _ in os.walk(self.home.data_dir(name))]  # Some may be swept.
+        for path in [path for folder in folders for path in folder.glob(pattern) if path.is_file()]:
             with path.open("r+b") as file:
                 garbled = bytes(byte ^ 0x5A for byte in file.read(1 << 16))
                 file.seek(0)

@@ -193,16 +193,16 @@ def test_steps_whose_rows_are_damaged_are_made_again(shop):
         follower.says("made again")
 
 
-def test_it_follows_a_night_that_has_no_list_of_its_files_by_the_times_alone(shop):
+def test_after_a_rollback_it_takes_the_late_rows_of_the_night_that_was_left(shop):
     shop.write("date=2027-01-09/b", trade(100, -60, -30))
     shop.night("second")
     command(shop.home, "rollback")
     with shop.followed():
         shop.write(f"{TODAY}/0", hour(0))
-        shop.wait_for(shop.expected(without=["date=2027-01-09/b"]))
+        shop.wait_for()
 
 
-def test_without_that_list_it_doubles_no_row_whose_date_the_night_did_not_believe(tmp_path):
+def test_after_a_rollback_it_doubles_no_row_whose_date_the_night_did_not_believe(tmp_path):
     shop = Shop(tmp_path)
     shop.write(f"{TODAY}/wrong-clock", purchases([1, 2, 3], 1, 400 * 1440))
     shop.night()

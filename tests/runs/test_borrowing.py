@@ -100,10 +100,12 @@ def test_a_refreshs_lost_manifest_keeps_what_came_before_it_and_not_what_came_af
     shared = nights.blobs.put_sections(night.space_of("publish"), [b"vectors"])
     nights.complete(night)
     nights.complete(refresh_of_0_5(nights))
-    nights.complete(later := nights.submit("later"))
+    later = nights.submit("later")
+    _, copy = snapshot_blobs(nights.blobs, later.spec.snapshot)
+    nights.complete(later)
     nights.blobs.delete([nights.ledger.run("refresh").manifest])
     assert nights.clean_up(keep=2) == ["refresh", "later"]
-    assert is_there(nights, shared) and not is_there(nights, later.spec.snapshot.listing)
+    assert is_there(nights, shared) and not is_there(nights, copy)
 
 
 def test_verify_tells_of_a_part_of_the_cache_that_is_gone(nights, lent):

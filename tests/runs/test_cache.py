@@ -341,9 +341,10 @@ def test_copies_outlive_the_run_that_made_them_and_go_with_their_files(lake, tmp
 
 def test_a_backup_has_no_cache_and_a_rollback_does_without(lake, tmp_path):
     home, backup = tmp_path / "home", tmp_path / "backup"
-    night(lake, home)
+    snapshot = night(lake, home).spec.snapshot
     assert command("backup", backup, "--home", home).exit_code == 0
-    assert not [space for space in backup.rglob("run-*") if space.suffix == ".cache" or len(space.name) == 20]
+    [space] = [space for space in backup.rglob("run-*") if space.suffix == ".cache" or len(space.name) == 20]
+    assert {file.name for file in space.iterdir()} == {snapshot.listing.digest, snapshot.known_files.digest}
     assert command("verify", "--home", backup).exit_code == 0
     lake.slide()
     assert night(lake, home).facts.digest == night(lake, backup).facts.digest

@@ -74,12 +74,38 @@ class Batch:
         self.rows = 0
 
     @property
+    def strings(self) -> set[str]:
+        return {name for name, is_text in self.types.items() if is_text}
+
+    @property
     def pieces(self) -> list[Piece]:
         return [each.piece for each in self._read]
 
     def add(self, reading: Reading, checked: CheckedRows, recorded: Earlier) -> None:
-        columns, count = checked.columns, len(checked.columns["src"])
         types, relations = dict(self.types), list(self.relations)
+        keys, rows, whole, kept = self._parsed(checked, types, relations)
+        if not len(kept):
+            return
+        span = Span(int(rows.times.min()), int(rows.times.max())) if "time" in checked.columns else ANY_TIME
+        earlier = recorded + [(each.piece, each.hashes.view) for each in self._read]
+        kept = kept[~reading.copies(earlier, whole[kept], rows.times[kept], span)]
+        if not len(kept):
+            return
+        self.types, self.relations, self.rows = types, relations, self.rows + len(kept)
+        self._read.append(
+            _Read(reading.piece(span, whole[kept]), whole[kept], keys, rows.take(np.sort(kept)))
+        )
+
+    def hashes_of(self, checked: CheckedRows) -> I64:
+        """Those by which `add` would know these rows, in ascending order."""
+        _, _, whole, kept = self._parsed(checked, dict(self.types), list(self.relations))
+        return np.asarray(whole[kept])
+
+    def _parsed(
+        self, checked: CheckedRows, types: dict[str, bool], relations: list[str]
+    ) -> tuple[Keys, Rows, I64, I64]:
+        """The last two are each row's hash, and the useful rows in the order of those."""
+        columns, count = checked.columns, len(checked.columns["src"])
         keys = Keys.joined([_keys(checked, ids, label, types) for ids, label in ENDS["edges"].items()])
         names = columns["relation"].dictionary.to_pylist()
         relations += [name for name in sorted(names) if name not in relations and self._factors.get(name, 1)]
@@ -95,16 +121,8 @@ class Batch:
         for column in (*ends, logs, times):
             whole = hashes(0, whole ^ column)
         kept = np.flatnonzero(is_useful)
-        kept = kept[np.argsort(whole[kept])]
-        span = Span(int(times.min()), int(times.max())) if count and "time" in columns else ANY_TIME
-        earlier = recorded + [(each.piece, each.hashes.view) for each in self._read]
-        kept = kept[~reading.copies(earlier, whole[kept], span)]
-        if not len(kept):
-            return
-        self.types, self.relations, self.rows = types, relations, self.rows + len(kept)
         places = np.arange(2 * count, dtype=np.int32).reshape(2, -1)
-        rows = Rows(places[0], places[1], codes, logs, times).take(np.sort(kept))
-        self._read.append(_Read(reading.piece(span, whole[kept]), whole[kept], keys, rows))
+        return keys, Rows(places[0], places[1], codes, logs, times), whole, kept[np.argsort(whole[kept])]
 
     def joined(self) -> tuple[Keys, Rows, I32]:
         """The distinct keys, the rows in order of time, and the piece that each is of."""

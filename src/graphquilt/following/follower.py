@@ -4,6 +4,7 @@ So any number of followers may run, and any may be killed: one whose commit lose
 again for itself, and then looks for what is still new.
 """
 
+import math
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
@@ -16,12 +17,12 @@ import numpy as np
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BadInputError, BlobLostError, UnavailableError
 from graphquilt.following.batch import Batch, Facts
-from graphquilt.following.copies import Earlier, Reading
+from graphquilt.following.copies import Earlier, NightRows, Reading
 from graphquilt.following.night import Night
 from graphquilt.following.pages import PLACED, Pages
 from graphquilt.following.table import KEYED, NodeTable, lock
 from graphquilt.inputs.arrivals import Arrivals, Found
-from graphquilt.inputs.roster import FileKey, read_roster
+from graphquilt.inputs.roster import Entry, FileKey
 from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import group, inverse
 from graphquilt.kernels.keys import Keys
@@ -42,6 +43,8 @@ _RECORD = np.dtype([*KEYED, *PLACED, *spring.NODE])
 ROWS_OF_A_STEP = 400_000
 """At most. That bounds the memory of a step."""
 _ANSWER_SECONDS: Final = 5
+_SECONDS_FOR_OLD_FILES: Final = 5
+"""In each round, so that a large compaction does not hold up the fresh rows."""
 _SMALL_FILE: Final = 4 * tuning.FEWEST_PROBES_OF_A_FILE
 """Those with fewer rows are checked together."""
 
@@ -89,6 +92,7 @@ class Follower:
         # A copy of the night costs as much as to read its directory twice. A follower will need it for long.
         pages = Pages(folder, is_named=bool(locked), patience=0.02 if is_following else 2)
         self._pages = self._stack.enter_context(closing(pages))
+        self._folder, self._of_the_night = folder, self._stack.enter_context(ExitStack())
         self._night_key: object = None
         self._noted: list[Step] = []
         self._refused: dict[FileKey, str] = {}
@@ -121,12 +125,20 @@ class Follower:
 
     def _forget(self) -> None:
         night = self.night
-        roster = read_roster(self._blobs, night.record.spec.snapshot.known_files)
-        self.arrivals = Arrivals(roster, night.times, is_following=self._is_following)
+        snapshot = night.record.spec.snapshot
+        self.arrivals = Arrivals(snapshot, self._blobs, night.times, is_following=self._is_following)
+        self._of_the_night.close()
+        self._night_rows = self._of_the_night.enter_context(
+            closing(NightRows(self.arrivals, self._hashes_of, self._folder))
+        )
         self._noted, self._facts = [], list[Facts]()
         self._earlier: Earlier = []
         self._types, self._relations = list(night.manifest.types), list(night.manifest.relations)
         self._refused.clear()
+
+    def _hashes_of(self, entry: Entry) -> list[I64] | None:
+        batch = self._batch()
+        return self.arrivals.read_again(entry, batch.strings, batch.hashes_of)
 
     def _note(self, step: Step, facts: Facts) -> None:
         self._noted.append(step)
@@ -166,19 +178,21 @@ class Follower:
         return f"{self.night.name} {step.contents.digest}" if step else ""
 
     def find(self, source: Input) -> Found:
-        return self.arrivals.find(*source, self._blobs, self._ledger.catalog)
+        return self.arrivals.find(*source, self._ledger.catalog)
 
     def take(self, found: Found, run_id: str | None = None, should_stop: Callable[[], bool] = bool) -> None:
         """Take as many steps as the new rows need. The last gets the ID, and is then taken even if empty."""
         batch, faults = self._batch(), list(found.faults)
+        late = time.monotonic() + _SECONDS_FOR_OLD_FILES
         for arrival in found.arrivals:
-            reading = Reading(file := arrival.seen[:3], found.gone)
+            is_old = arrival.file and arrival.seen.span.latest <= self.arrivals.end < math.inf
+            if self._is_following and is_old and time.monotonic() > late:
+                continue
+            reading = Reading(file := arrival.seen[:3], found.gone, self._night_rows)
             try:
                 if file in self._refused:
                     raise BadInputError(self._refused[file])
-                for checked in arrival.rows(
-                    {name for name, is_text in batch.types.items() if is_text}, ROWS_OF_A_STEP
-                ):
+                for checked in arrival.rows(batch.strings, ROWS_OF_A_STEP):
                     if batch.rows + len(checked.columns["src"]) > ROWS_OF_A_STEP:
                         self._step(batch, None)
                         if should_stop():

@@ -106,7 +106,7 @@ def _needs_a_night(request: Submission, config: Config, night: RunRecord) -> str
     if request.backfill or request.reread or not request.promote:
         return "a step is neither held, nor a backfill, nor reread"
     if night.cache is None:
-        return f"run {night.id} has no list of its files"
+        return f"run {night.id} has no cache"
     for name in ("weights", "relation_weights"):
         if getattr(settings, name) != getattr(night.spec.settings, name):
             return f"run {night.id} has other {name}"

@@ -1,5 +1,6 @@
 """What a step needs of the night that it builds on."""
 
+import math
 from functools import cached_property
 
 import numpy as np
@@ -33,7 +34,11 @@ class Night:
         self.edges = max(record.facts.edges if record.facts else 0, 1)
         self.end = record.newest_edge if self.manifest.has_queries else None
         last = record.census.last_time if record.census else None
-        self.times = Times(self.end, last, record.snapshot_cost.started)
+        since = record.spec.snapshot.since
+        end = math.inf if self.end is None else self.end
+        self.times = Times(
+            -math.inf if since is None else since, end, end if last is None else max(end, last)
+        )
 
     def look_up(self, keys: Keys, hashes: I64, records: Records) -> Nodes:
         """Fill these blank records, and tie them to their springs. A new node has the row -1."""

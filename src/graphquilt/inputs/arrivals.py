@@ -1,26 +1,37 @@
 """Finding the files that have rows which neither the night nor a step has dealt with, and reading those.
 
-A night has every row up to its newest edge, but for those that came late. A follower cannot tell those from
-the copies that a compaction makes, so they wait. One step takes them, since a compaction brings it a night.
+A new file may repeat rows of the others. `following.copies` sees to that.
 """
 
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
-from graphquilt.errors import BadInputError
+from graphquilt.errors import BadInputError, BlobLostError, UnavailableError
 from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
 from graphquilt.inputs.inspection import bound, list_tables, opened_file, with_kinds_of_ids
 from graphquilt.inputs.known import KnownFiles
 from graphquilt.inputs.naming import period_in
-from graphquilt.inputs.roster import ANY_TIME, FileKey, Seen, key_of, period_of, span_of, table_keys
-from graphquilt.inputs.rows import CheckedRows, check_tallies
+from graphquilt.inputs.roster import (
+    ANY_TIME,
+    Entry,
+    FileKey,
+    Seen,
+    key_of,
+    period_of,
+    read_roster,
+    span_of,
+    table_keys,
+)
+from graphquilt.inputs.rows import CheckedRows, check_tallies, read_excerpt
 from graphquilt.inputs.snapshot import rows_of
 from graphquilt.inputs.spans import Span, Window
+from graphquilt.inputs.splits import Snapshot, listed_split
 from graphquilt.inputs.spool import Spool
 from graphquilt.inputs.tables import Graph
 from graphquilt.inputs.windowing import within_window
@@ -29,7 +40,9 @@ from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import Catalog
 
+T = TypeVar("T")
 _HOUR = 3600
+_INSTANT = 1e-3
 _SHARE_FOR_LISTING = 0.05
 _QUIET_SECONDS = 2
 """Text that is still being written has no flaw to show it, and its last line may be cut short."""
@@ -64,31 +77,57 @@ class Found(NamedTuple):
 class Times(NamedTuple):
     """Those of a night."""
 
-    end: int | None
-    """Of its newest edge."""
-    last: int | None
+    since: float
+    end: float
+    """Of its newest edge. Like the next, it is infinite if the edges had no times."""
+    last: float
     """Of its latest, even if it did not believe that date."""
-    listed: float
-    """When it began to list its files."""
 
 
 class Arrivals:
-    def __init__(self, roster: list[Seen] | None, times: Times, *, is_following: bool) -> None:
-        self._is_following = is_following
+    def __init__(self, snapshot: Snapshot, blobs: Blobs, times: Times, *, is_following: bool) -> None:
+        self._snapshot, self._blobs, self._is_following = snapshot, blobs, is_following
+        self._times, self.end = times, times.end
+        roster = read_roster(blobs, snapshot.known_files)
         self.has_roster = roster is not None
-        self._of_the_night = {seen[:3] for seen in roster or ()}
-        self._seen = {seen[:3]: seen for seen in roster or ()}
-        self._times, self._end = times, math.inf if times.end is None else times.end
+        self.roster = roster or [Entry(Seen("", "", "", ANY_TIME, math.inf), times.since, 1, [])]
+        """If it is lost, all that the night read stands there as one file that cannot be read again."""
+        self._seen = {each.seen[:3]: each.seen for each in roster or ()}
+        self._since = {each.seen.table: each.since for each in self.roster}
+        self._present: dict[FileKey, tuple[FoundTable, SourceFile]] = {}
         self.begun: set[FileKey] = set()
         """The files of which steps have taken rows, though perhaps not yet all."""
         self._latest_folder = self._look_further_at = -math.inf
+
+    def span_read(self, entry: Entry) -> Span:
+        """That of the rows that the night took from this file."""
+        span, until = entry.seen.span, entry.seen.until
+        return Span(max(span.earliest, entry.since), min(span.latest, until - _INSTANT, self._times.last))
+
+    def read_again(
+        self, entry: Entry, strings: set[str], digest: Callable[[CheckedRows], T]
+    ) -> list[T] | None:
+        """Those rows: from the input, or else as the snapshot pinned them. None if neither has them now."""
+        seen = entry.seen
+        with suppress(BadInputError):
+            if found := self._present.get(seen[:3]):
+                file = _opened(*found, entry.since, seen.until, Spool())
+                return list(map(digest, Arrival(seen, file).rows(strings, entry.rows)))
+        try:
+            splits = {at: listed_split(self._blobs, self._snapshot, at) for at, _ in entry.excerpts}
+            excerpts = [splits[at].excerpts[place] for at, place in entry.excerpts]
+            return [digest(read_excerpt(self._blobs, each)) for each in excerpts] or None
+        except (BadInputError, BlobLostError) as error:
+            if isinstance(error, BlobLostError) and error.unreached:
+                raise UnavailableError(str(error)) from error
+            return None
 
     def note(self, seen: Seen) -> None:
         self._seen[seen[:3]] = seen
         if period := period_in(seen.name):
             self._latest_folder = max(self._latest_folder, period.earliest)
 
-    def find(self, graph: Graph, settings: InputSettings, blobs: Blobs, catalog: Catalog) -> Found:
+    def find(self, graph: Graph, settings: InputSettings, catalog: Catalog) -> Found:
         """One that is following looks only into the folders since the night.
 
         If that is slow, it mostly looks only into those of the latest hours.
@@ -99,23 +138,21 @@ class Arrivals:
         def is_recent(name: str) -> bool:
             if is_quick and (period := period_in(name)) and period.latest < self._latest_folder - _HOUR:
                 return False
-            return not self._is_following or self._end == math.inf or period_of(name).latest >= self._end
+            return not self._is_following or self.end == math.inf or period_of(name).latest >= self.end
 
         listings = list_tables(
-            graph, settings, blobs, catalog, enters=is_recent if self._is_following else None
+            graph, settings, self._blobs, catalog, enters=is_recent if self._is_following else None
         )
         if self._is_following and not is_quick:
             self._look_further_at = began + (time.monotonic() - began) / _SHARE_FOR_LISTING
         keys = table_keys(listing.table for listing in listings)
-        present = {
+        self._present = present = {
             key_of(keys[table], file): (table, file)
             for table, _, passed_over, _ in listings
             for file in table.files + passed_over
         }
         gone = {key for key in self._seen.keys() - present.keys() if is_recent(key[1])}
         gone -= {key for key in gone if self._seen[key].span.earliest >= self._seen[key].until}
-        missing = set(gone)
-        gone -= self._expired(missing, keys, [])
         wanted = {id(file) for table in keys for file in table.files if file.holds == "edges"}
         faults, spool = [], Spool()
 
@@ -124,7 +161,7 @@ class Arrivals:
             try:
                 if file.flaw:
                     raise BadInputError(file.flaw)
-                return self._arrival(key, table, file, gone, spool)
+                return self._arrival(key, table, file, spool)
             except BadInputError as error:
                 faults.append(str(error))
                 return None
@@ -140,7 +177,7 @@ class Arrivals:
             filter(None, in_parallel(look_at, pending)),
             key=lambda each: (each.seen.span.latest, each.file.metadata.rows if each.file else 0, each.seen),
         )
-        gone = missing - self._expired(missing, keys, arrivals)
+        gone -= self._expired(gone, keys, arrivals)
         gone |= {key for key in self.begun - self._seen.keys() - present.keys() if is_recent(key[1])}
         return Found(arrivals, gone, sorted(faults))
 
@@ -166,42 +203,32 @@ class Arrivals:
         until = Window.of(table.settings).bounds[1]
         return seen.until < until and seen.span.latest >= seen.until and seen.span.earliest < until
 
-    def _arrival(
-        self,
-        key: FileKey,
-        table: FoundTable,
-        source: SourceFile,
-        gone: set[FileKey],
-        spool: Spool,
-    ) -> Arrival:
+    def _arrival(self, key: FileKey, table: FoundTable, source: SourceFile, spool: Spool) -> Arrival:
         since, until = Window.of(table.settings).bounds
         if (file := opened_file(source, table, KnownFiles(), spool)) is None:
             return Arrival(Seen(*key, ANY_TIME, math.inf), None)
         span = span_of(file)
         if "time" not in file.binding:
-            is_new = self._may_add_to(key[0], ANY_TIME, gone)
-            return Arrival(Seen(*key, span, math.inf), file if is_new else None)
-        if self._end == math.inf:
+            return Arrival(Seen(*key, span, math.inf), file)
+        if self.end == math.inf:
             raise BadInputError(f"{source.name}: its edges have times, and those of the night had none")
-        if earlier := self._seen.get(key):
-            start = earlier.until
-        elif not self._is_following:
-            start = since
-        elif not self.has_roster and 0 < source.written < self._times.listed:
-            start = max(self._end, self._times.last or self._end) + 1
-        else:  # If times are only dates or hours, the night's last goes on.
-            goes_on = self._end % _HOUR == 0 and span.earliest >= self._end
-            start = self._end + (not (goes_on and self._may_add_to(key[0], Span(self._end, math.inf), gone)))
-        seen = Seen(*key, span, until)
-        if max(start, since) > span.latest or max(start, since) >= until:
+        earlier, seen = self._seen.get(key), Seen(*key, span, until)
+        start = max(since, earlier.until if earlier else self._since.get(key[0], self._times.since))
+        if start > span.latest or start >= until or (not self.has_roster and span.latest <= self.end):
             return Arrival(seen, None)
-        if start > since:
-            narrowed = table.settings.model_copy(update={"since": datetime.fromtimestamp(start, UTC)})
-            file = opened_file(source, replace(table, settings=narrowed), KnownFiles(), spool)
-        return Arrival(seen, file and within_window(file, keeps_undated=False))
+        if start > max(since, span.earliest):
+            return Arrival(seen, _opened(table, source, start, until, spool))
+        return Arrival(seen, within_window(file, keeps_undated=False))
 
-    def _may_add_to(self, table: str, span: Span, gone: set[FileKey]) -> bool:
-        """Whether a new file's rows of these times are new, though the night has rows of them too."""
-        is_known = any(key[0] == table for key in self._of_the_night)
-        lost = (self._seen[key] for key in gone & self._of_the_night if key[0] == table or not is_known)
-        return self.has_roster and not any(seen.span.latest >= span.earliest for seen in lost)
+
+def _opened(
+    table: FoundTable, source: SourceFile, since: float, until: float, spool: Spool
+) -> BoundFile | None:
+    """With only the rows between those times."""
+    bounds = {
+        name: datetime.fromtimestamp(bound, UTC) if math.isfinite(bound) else None
+        for name, bound in (("since", since), ("until", until))
+    }
+    narrowed = replace(table, settings=table.settings.model_copy(update=bounds))
+    file = opened_file(source, narrowed, KnownFiles(), spool)
+    return file and within_window(file, keeps_undated=False)

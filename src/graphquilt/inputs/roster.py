@@ -1,20 +1,21 @@
-"""A night's *roster* lists the files that it saw, so that a step can tell which have come or gone."""
+"""A night's *roster* lists the files that it saw, so that a step can tell what is new, gone or copied."""
 
 import math
 import zlib
-from collections import Counter
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import NamedTuple, TypeAlias
 
 import xxhash
-from pydantic import ConfigDict, TypeAdapter
+from pydantic import ConfigDict, TypeAdapter, ValidationError
 
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
 from graphquilt.inputs.naming import period_in
 from graphquilt.inputs.spans import Span, Window
+from graphquilt.inputs.splits import RowRange
 from graphquilt.inputs.tables import canonical
 from graphquilt.inputs.windowing import spans_of
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -36,7 +37,16 @@ class Seen(NamedTuple):
     """Its rows before this time are dealt with, and so are those that have none."""
 
 
-_LIST = TypeAdapter(list[Seen], config=ConfigDict(ser_json_inf_nan="constants"))
+class Entry(NamedTuple):
+    seen: Seen
+    since: float
+    """Where its table's window began."""
+    rows: int
+    excerpts: list[tuple[int, int]]
+    """What the night read of it: each a split of the snapshot, and a place in that."""
+
+
+_LIST = TypeAdapter(list[Entry], config=ConfigDict(ser_json_inf_nan="constants"))
 
 
 def table_keys(tables: Iterable[FoundTable]) -> dict[FoundTable, str]:
@@ -76,20 +86,27 @@ def period_of(name: str) -> Span:
     return Span(period.earliest - _DAY, period.latest + _DAY) if period else ANY_TIME
 
 
-def roster_of(files: list[BoundFile]) -> bytes:
-    keys = table_keys(file.table for file in files)
+def roster_of(listed: list[BoundFile], read: list[BoundFile], splits: Sequence[list[RowRange]]) -> bytes:
+    keys = table_keys(file.table for file in listed)
+    excerpts = defaultdict(list)
+    for number, ranges in enumerate(splits):
+        for place, rows in enumerate(ranges):
+            if (file := read[rows.file]).source.holds == "edges":
+                excerpts[file.table, file.source.name].append((number, place))
     roster = []
-    for file in files:
+    for file in listed:
         span, name = span_of(file), file.source.name
-        until = Window.of(file.table.settings).bounds[1] if "time" in file.binding else math.inf
+        since, until = Window.of(file.table.settings).bounds if "time" in file.binding else ANY_TIME
         span = period_of(name) if span == ANY_TIME and "time" in file.binding else span
-        roster.append(Seen(*key_of(keys[file.table], file.source), span, until))
+        own = excerpts[file.table, name]
+        count = sum(splits[number][place].rows for number, place in own)
+        roster.append(Entry(Seen(*key_of(keys[file.table], file.source), span, until), since, count, own))
     return zlib.compress(_LIST.dump_json(roster), level=1)
 
 
-def read_roster(blobs: Blobs, known_files: BlobRef | None) -> list[Seen] | None:
-    """It goes with the run's cache. Runs before version 0.6 have none."""
-    with suppress(BlobLostError):
+def read_roster(blobs: Blobs, known_files: BlobRef | None) -> list[Entry] | None:
+    """It stays with the run, unless it is lost. Earlier versions wrote none."""
+    with suppress(BlobLostError, ValidationError):
         if known_files and known_files.count > 1:
             return _LIST.validate_json(zlib.decompress(blobs.read_sections([(known_files, 1)])[0]))
     return None

@@ -137,7 +137,7 @@ def take_snapshot(
         node_rows=_rows(files, "nodes"),
         splits=len(divided),
         listing=blobs.put_sections(space, sections),
-        known_files=write_known(blobs, space, known, roster_of(listed)),
+        known_files=write_known(blobs, space, known, roster_of(listed, files, divided)),
         written=_written(files),
         remarks=tuple(remarks),
         origins=origins if _fit_in_a_record(origins) else (),

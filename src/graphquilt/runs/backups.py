@@ -239,7 +239,7 @@ def _cached(ledger: Ledger, blobs: Blobs) -> set[str]:
     names: set[str] = set()
     for run in ledger.runs():
         with suppress(BlobLostError):
-            names.update(map(_name, sharing.cached(blobs, run)))
+            names.update(map(_name, set(sharing.cached(blobs, run)).difference(sharing.lists_of(run))))
     return names
 
 

@@ -56,6 +56,12 @@ def still_there(blobs: Blobs, cached: list[BlobRef], absent: Collection[str] = (
     return [ref for ref in cached if ref not in unfound or (ref.space, ref.digest) in listed]
 
 
+def lists_of(run: RunRecord) -> list[BlobRef]:
+    """A complete run keeps these two of its snapshot, from which its steps learn what it has read."""
+    snapshot = run.spec.snapshot
+    return [snapshot.listing, snapshot.known_files] if run.has_vectors and snapshot.known_files else []
+
+
 def by_space(blobs: Blobs, runs: Iterable[RunRecord]) -> dict[str, list[BlobRef]]:
     """All of them, for these runs. Raises `BlobLostError` if that cannot be known now."""
     return grouped((ref.space, ref) for ref in {ref for run in runs for ref in _of_run(blobs, run)})
@@ -77,4 +83,4 @@ def as_far_as_known(
 
 def _of_run(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
     borrowed = snapshot_blobs(blobs, run.spec.snapshot) if run.borrows_from and run.has_snapshot else []
-    return [*published_again(blobs, run), *cached(blobs, run), *borrowed]
+    return [*published_again(blobs, run), *cached(blobs, run), *borrowed, *lists_of(run)]
