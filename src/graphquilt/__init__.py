@@ -8,6 +8,7 @@
 # Every process of ours imports this module, so each function imports what it needs when it is called.
 
 import os
+from contextlib import ExitStack
 from typing import TYPE_CHECKING
 
 from graphquilt import forks as forks  # It must see a fork that comes before our first use.
@@ -31,6 +32,7 @@ if TYPE_CHECKING:
 
     from graphquilt.reader import Run
     from graphquilt.serving.server import Server
+    from graphquilt.tabulating import How
 
 __all__ = [
     "BadInputError",
@@ -104,6 +106,7 @@ def embed(
         RefusedError: A partition would not align, or the run differs too much from the last (`HeldError`).
         GraphquiltError: The run failed in another way, or was cancelled.
     """
+    from graphquilt.delivering import deliver
     from graphquilt.embedding import carried_out, once_reached, raise_unless_usable, settings_of
     from graphquilt.home import Home
     from graphquilt.inputs.table_formats import rereadable
@@ -137,7 +140,13 @@ def embed(
         raise_unless_usable(outcome.record, installation)
         if outcome.record.turned:
             say(f"run {outcome.record.id} {outcome.record.turned}")
-        return once_reached(lambda: open(named, outcome.record.id))
+        run = once_reached(lambda: open(named, outcome.record.id))
+    with ExitStack() as undo:
+        undo.callback(run.close)
+        how: How = {"scheduler": scheduler, "workers": workers, "progress": progress}
+        deliver(installation, outcome.record, say if progress else lambda _: None, how)
+        undo.pop_all()
+    return run
 
 
 def open(home: str | os.PathLike[str] | None = None, run: str | None = None) -> "Run":

@@ -9,7 +9,7 @@ from typer import Option
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
 from graphquilt.published.export.options import Precision
-from graphquilt.settings import DIMENSION, InputSettings, validated
+from graphquilt.settings import DIMENSION, InputSettings
 
 if TYPE_CHECKING:
     from graphquilt.runs.ledger import Ledger
@@ -64,11 +64,11 @@ def input_settings(
     configured: InputSettings, columns: Sequence[str] | None, defaults: Sequence[str] | None, **flags: object
 ) -> InputSettings:
     """The home's settings, overridden by the flags that were given."""
-    chosen = configured.model_dump()
-    chosen.update({name: value for name, value in flags.items() if value is not None})
-    chosen["columns"] |= dict(_assignment("--column", text) for text in columns or ())
-    chosen["defaults"] |= dict(_assignment("--default", text) for text in defaults or ())
-    return validated(InputSettings, chosen)
+    return configured.amended(
+        dict(_assignment("--column", text) for text in columns or ()),
+        dict(_assignment("--default", text) for text in defaults or ()),
+        **flags,
+    )
 
 
 def _assignment(flag: str, text: str) -> tuple[str, str]:

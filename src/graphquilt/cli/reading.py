@@ -74,7 +74,8 @@ def outputs(
 ) -> None:
     """List the exports, tables and groups that the catalog knows of, oldest first, and say which are live."""
     from graphquilt.cli.status import print_table
-    from graphquilt.runs.exporting.outputs import Outputs, latest_of, require_not_replaced
+    from graphquilt.runs.exporting import nightly
+    from graphquilt.runs.exporting.outputs import latest_of, require_not_replaced
 
     if abandon is not None:
         if latest is not None or as_json:
@@ -82,7 +83,7 @@ def outputs(
         _abandon(home, place_named(abandon, "{run}"))
         return
     with open_ledger(Home(home.location, is_reader=True)) as ledger:
-        listed = Outputs(ledger).listed()
+        listed = nightly.listed(ledger)
         current = ledger.current()
     if latest is not None:
         found = current and latest_of(listed, latest, current)

@@ -93,7 +93,9 @@ def run(
     csv_delimiter: options.CsvDelimiter = None,
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
+    from graphquilt.delivering import deliver
     from graphquilt.embedding import carried_out, settings_of
+    from graphquilt.progress import say
     from graphquilt.runs.dates import parse_date, parse_window
     from graphquilt.runs.submission import Submission, new_run_id
 
@@ -140,6 +142,7 @@ def run(
             _announce_export(exported, is_published=outcome.record.is_deliverable)
     if outcome.record.exit_code:
         raise Exit(outcome.record.exit_code)
+    deliver(home, outcome.record, say, {"scheduler": scheduler, "workers": workers})
 
 
 def follow(
@@ -304,8 +307,9 @@ def cancel(
     require_noted_end(home)
 
 
-def promote(run_id: RunArgument, home: HomeOption) -> None:
-    """Make a held run the current one, atomically, and export it if `run` was given --export."""
+def promote(run_id: RunArgument, home: HomeOption, scheduler: options.SchedulerOption = None) -> None:
+    """Make a held run the current one, atomically. Write its outputs, or finish those of the current run."""
+    from graphquilt.delivering import deliver
     from graphquilt.progress import say
     from graphquilt.runs.exporting.client import ExportClient
     from graphquilt.runs.noted_end import require_noted_end
@@ -332,6 +336,7 @@ def promote(run_id: RunArgument, home: HomeOption) -> None:
             stack.callback(patiently(lambda: ledger.hold(run_id)).release)
             _announce_export(exports.wait(export), is_published=True)
     require_noted_end(home)
+    deliver(home, promoted, say, {"scheduler": scheduler})
 
 
 def rollback(
@@ -339,6 +344,7 @@ def rollback(
     run_id: Annotated[str | None, Argument(help="By default, the one that was current before.")] = None,
 ) -> None:
     """Make an earlier run the current one, atomically. Name the outputs of those that it leaves."""
+    from graphquilt.delivering import warn_of_missing
     from graphquilt.progress import say
     from graphquilt.runs.exporting import restores
     from graphquilt.runs.exporting.rollbacks import refuse_unfinished_rollback, stop_rolled_back
@@ -362,6 +368,8 @@ def rollback(
             for under_way in ledger.queue():
                 echo(f"run {under_way.id} goes on, and will be held; `graphquilt cancel` would end it")
         stop_rolled_back(ledger, current, kept, say)
+        with suppress(GraphquiltError):
+            warn_of_missing(home, ledger, say)
     require_noted_end(home, f"rollback {current}")
 
 

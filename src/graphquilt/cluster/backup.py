@@ -170,10 +170,10 @@ class Backup(Frozen):
         return self.model_copy(update={"keys": (ours, *(key for key in self.keys if key.name != ours.name))})
 
     def with_holds_of(self, latest: "Backup") -> Self:
-        """Readers may have opened runs since the backup was made, and writers may have begun outputs."""
-        from graphquilt.runs.exporting.outputs import OF_WRITERS  # A supervisor must stay light.
+        """Since the backup was made, runs may have been opened, outputs begun, and nodes erased."""
+        from graphquilt.runs.exporting.restores import OUTLASTING  # A supervisor must stay light.
 
-        writers = latest.values(*OF_WRITERS)
+        writers = latest.values(*OUTLASTING)
         later = (key for key in latest.keys if key.is_a_hold or b64decode(key.name) in writers)
         keys = {key.name: key for key in (*self.keys, *later)}
         return self.model_copy(update={"keys": tuple(sorted(keys.values()))})

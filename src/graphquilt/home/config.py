@@ -6,6 +6,7 @@ from typing import Annotated, Self
 
 from pydantic import Field, ModelWrapValidatorHandler, field_validator, model_validator
 
+from graphquilt.home.outputs import NightlyOutput
 from graphquilt.settings import CheckSettings, Frozen, InputSettings, RunSettings, Seconds, validated
 from graphquilt.storage.catalog.holds import HOLD_HOURS
 
@@ -39,6 +40,7 @@ class Config(Frozen):
 
     run: RunSettings = Field(default_factory=RunSettings.model_construct)
     input: InputSettings = Field(default_factory=InputSettings.model_construct)
+    output: tuple[NightlyOutput, ...] = ()
     keep_runs: int = Field(default=3, ge=1, description="Published runs that retention keeps.")
     # Keeps a replaced run for a reader that may not write, and so cannot hold it; the gain was not measured.
     # Off, except in a bucket whose `keep_runs` is not lowered, because the runs take room. Set it if such
@@ -64,6 +66,13 @@ class Config(Frozen):
         config = validate({**given, "run": {name: run[name] for name in run if name not in _RETIRED}})
         config._retired = tuple(name for name in run if name in _RETIRED)
         return config
+
+    @field_validator("output")
+    @classmethod
+    def _distinct(cls, outputs: tuple[NightlyOutput, ...]) -> tuple[NightlyOutput, ...]:
+        if len({each.name for each in outputs}) + len({each.to for each in outputs}) < 2 * len(outputs):
+            raise ValueError("each needs a name and a place of its own")
+        return outputs
 
     @property
     def retired(self) -> tuple[str, ...]:

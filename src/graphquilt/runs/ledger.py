@@ -37,6 +37,7 @@ scratch-receipts/...           likewise, those that go once the run is over
 history/SPACE/BATCH            a list of HistoryEntry
 spaces/SPACE                   a note that lets retention sweep a space that no run owns
 holds/, lasting/, lapsed/      someone needs a run's blobs; see `storage.catalog.holds`
+restored-elsewhere             present if a cluster's catalog may be a copy, whose original goes on
 preserved                      the runs whose blobs stay for others that we do not know; see `unknown`
 """
 
@@ -84,6 +85,7 @@ from graphquilt.storage.catalog import ABSENT, Catalog, readable_values, value_o
 from graphquilt.storage.catalog.holds import FREED, Hold, Holds, space_key
 from graphquilt.upgrade import doubts
 
+RESTORED_ELSEWHERE: Final = "restored-elsewhere"
 CURRENT: Final = "current"
 SUCCESSION: Final = "succession"
 ORDER: Final = "order"

@@ -1,6 +1,7 @@
 """When an export, a table or groups are written, and by whom. `graphquilt.published.export` has the tasks.
 
 outputs    the catalog's record of each writer, which says what is live
+nightly    the names of those that graphquilt.toml asks of every night, and the deletion of old ones
 writer     the one way to write an output, whoever performs its tasks
 rollbacks  how a rollback names a run's outputs, and stops the unfinished ones
 readers    the writer of a client that asks no leader, and may be unable to record itself

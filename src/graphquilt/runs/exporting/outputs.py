@@ -23,14 +23,16 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.object_stores import is_object_url
 
-OutputState: TypeAlias = Literal["waiting", "writing", "marking", "complete", "stopped", "replaced"]
+OutputState: TypeAlias = Literal[
+    "waiting", "writing", "marking", "complete", "stopped", "deleted", "replaced"
+]
 """A writer cannot go from writing to marking once its run is rolled back. After that, only its place can
 stop it. The first and the last state are never stored."""
 
 OUTPUTS: Final = "outputs/"
+NIGHTLY: Final = "nightly/"
 _DELIVERIES: Final = "deliveries/"
 OF_WRITERS: Final = (OUTPUTS, _DELIVERIES)
-"""A restore takes these keys from the catalog that it replaces, since their writers outlast that."""
 REMEMBERED: Final = 500
 """So many finished outputs of deleted runs stay in the catalog."""
 SILENT_HOURS: Final = 6
@@ -157,6 +159,10 @@ def asked(options: ExportOptions, run_id: str) -> str:
     return hashed(f"{run_id} {options.model_dump_json()}")
 
 
+def nightly_key(space: str, place: str) -> str:
+    return NIGHTLY + hashed(f"{space} {place}")
+
+
 def output_key(token: str) -> str:
     return OUTPUTS + token
 
@@ -268,7 +274,12 @@ class Outputs:
         spaces = self._ledger.spaces()
         over = [each for each in standing if each.output.space not in spaces and each.output.may_be_dropped]
         over.sort(key=lambda each: each.output.changed)
-        self.drop(over[:-REMEMBERED])
+        named = self._catalog.scan(NIGHTLY)  # `keep` has yet to count these.
+        self.drop(
+            each
+            for each in over[:-REMEMBERED]
+            if nightly_key(each.output.space, each.output.place) not in named
+        )
 
 
 def _parsed(key: str, value: bytes) -> Output:

@@ -11,7 +11,8 @@ from pydantic import ValidationError
 
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
-from graphquilt.runs.exporting.outputs import OF_WRITERS, OUTPUTS, Output, output_key
+from graphquilt.inputs.erased import ERASED
+from graphquilt.runs.exporting.outputs import NIGHTLY, OF_WRITERS, OUTPUTS, Output, output_key
 from graphquilt.runs.exporting.records import EXPORTS, OPEN, ExportRecord
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry
@@ -19,6 +20,8 @@ from graphquilt.storage.catalog.commit_log import State
 
 Record = TypeVar("Record", bound=Frozen)
 
+OUTLASTING: Final = (*OF_WRITERS, NIGHTLY, ERASED)
+"""A restore takes these keys from the catalog that it replaces, since it undoes nothing that they tell of."""
 _REPLACED: Final = "writers-of/"
 
 
@@ -71,7 +74,7 @@ def before_the_switch(copy: State, replaced: Home) -> None:
         taken = {
             key: entry.value
             for key, entry in last.entries.items()
-            if key.startswith((*OF_WRITERS, _REPLACED))
+            if key.startswith((*OUTLASTING, _REPLACED))
         }
         if last.revision != ABSENT:
             taken[note] = str(last.revision).encode()
@@ -89,7 +92,7 @@ def after_the_switch(home: Home, catalog: Catalog) -> None:
             late = {
                 key: entry.value
                 for key, entry in last.entries.items()
-                if key.startswith(OF_WRITERS) and entry.revision > int(known.value)
+                if key.startswith(OUTLASTING) and entry.revision > int(known.value)
             }
         if late:
             catalog.commit(expect={note: known.revision}, put=late | in_doubt(late), delete=[note])

@@ -40,7 +40,7 @@ def stop_rolled_back(ledger: Ledger, current: str, kept: Collection[str], say: C
                 place, run_id = each.output.place, each.output.run_id
                 failures.append(f"{place} may yet be marked as the export of run {run_id} ({error})")
         for output, run in patiently(outputs.listed, PATIENCE_SECONDS):
-            if run and run.rolled_back and run.night in kept and output.state != "replaced":
+            if run and run.rolled_back and run.night in kept and output.state not in ("replaced", "deleted"):
                 say(_fate(output))
     except UnavailableError as error:
         failures.append(f"an export may yet be marked ({error})")

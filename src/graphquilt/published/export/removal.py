@@ -1,0 +1,52 @@
+"""Deleting one output's files, and no others that may lie beside them."""
+
+import re
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+from graphquilt.crashpoints import crash_point
+from graphquilt.published.export import places
+from graphquilt.published.export.places import CLAIM, SUCCESS
+from graphquilt.storage.bucket import in_parallel
+from graphquilt.storage.object_stores import is_object_url
+
+_UNTAGGED: Final = {
+    "parquet": r"_REPORT|groups\.parquet",
+    "npy": r"[^/]+/\w+\.npy",
+    "word2vec": r"vectors\.txt|biases\.tsv",
+}
+"""By format, the names of our files that lack the claim's tag."""
+
+
+def is_complete(place: str) -> bool:
+    return places.open_place(place).has(SUCCESS)
+
+
+def is_in_sight(place: str, run_id: str) -> bool:
+    """A folder that is missing has been deleted only if the one that all runs share is there."""
+    shared = (folder for folder in Path(place).parents if run_id not in str(folder))
+    return is_object_url(place) or next(shared, Path(place)).is_dir()
+
+
+def remove(name: str, run_id: str, digest: str) -> None:
+    """`_SUCCESS` goes first and the claim last, so that this can be repeated after any crash."""
+    place = places.open_place(name)
+    claim = places.read_claim(place)
+    if claim and (claim.run_id, claim.digest) != (run_id, digest):
+        return
+    ours = []
+    if claim:
+        pattern = re.compile(rf"[^/]+-{claim.tag}\.parquet|{_UNTAGGED[claim.format]}")
+        ours = [*filter(pattern.fullmatch, place.sizes()), *place.partials()]
+        place.remove(SUCCESS)
+        crash_point("while-deleting-output")
+        in_parallel(place.remove, ours)
+        place.remove(CLAIM)
+    for folder in (
+        []
+        if is_object_url(name)
+        else [*{Path(name, file).parent for file in ours if "/" in file}, Path(name)]
+    ):
+        with suppress(OSError):  # It has somebody's files.
+            folder.rmdir()
