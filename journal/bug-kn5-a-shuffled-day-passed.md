@@ -74,4 +74,6 @@ It bounds every rule, but does not show that ours is the best. The second table 
 
 **A second reader checked** the bound and its figures. It holds for weak habits, and the only safe default there would hold every night of a small shop.
 For strong habits, 3, 4, 5, 6 and 8 baskets of 20 rows were given other items, twice each, and all ten nights were held. With two baskets both passed, since a lead takes three sources, and the bound says nothing there.
-Two sources give no spread to judge or pool by, and no other rule was tried. So that much of kn5 is a known issue again, and `test_a_shuffled_day_of_two_large_baskets_is_held` is expected to fail.
+
+**Two sources** now have a lead too. They give no spread, so they are judged by the error that so many usually have, and are pooled as if all their lead were error. Taking that error for the judgement too let the test's wreck pass.
+A shuffle among n sources leaves each an n-th of its own rows, so the fall in cosine is scaled up by n / (n − 1). The test is `test_a_shuffled_day_of_two_large_baskets_is_held`. One source's rows cannot be shuffled.

@@ -48,7 +48,9 @@ It gave ten commands of the real 0.5, `restore` and `adopt` among them, to a fol
 **What stays of yb4.** Of a run that 0.3 had deleted there is only a hash of its files, so the one safe default would be to hold every night for ever.
 A second reader found that this holds, since 0.3's `PastRun` has nothing else of the input. The excuse for a size that the current run has too did not: that is just the size of the rejected night's correction.
 Such a night is now held too. A graph of a fixed size takes a second `promote`, which ends the check for that size. The kept run's signatures might tell even then, and were not tried.
-Another reader checked both parts. The proof for a deleted run holds. For a kept one there is none, since its blobs do tell its rows from others, so that part is a known issue again, with an expected failure.
+Another reader checked both parts. The proof for a deleted run holds. For a kept one there is none, since its blobs do tell its rows from others, so that part became a known issue again.
+Those blobs turned out to tell less than that. The signatures of 0.3 leave out the edges that it reserved, so equal rows differ by more than a small correction does, and a graph of a fixed size may well have fixed keys.
+So the size now stays in doubt for as long as the rejected run is kept, at the cost of a `promote` on each such night. Once it has gone, the choice is that of a run which 0.3 had deleted: hold such a graph for ever, or go by two promotions.
 
 **The other replaced tests** of shutting out are as strict. Two in `test_order.py` forged records of 0.3 in a current home. They now upgrade it, and assert the same.
 

@@ -474,9 +474,19 @@ def test_a_shuffled_day_of_a_few_baskets_is_held(shop, count, size, is_second_ni
     assert not shop.night(joined(past, today))
 
 
-def test_a_few_customers_of_one_taste_lead_by_nothing_and_pass(shop):
-    days = [log([300] * 20), baskets(20, 30, 20), baskets(21, 8, 20, groups=[3])]
-    assert not any(shop.night(joined(*days[:count])) for count in (1, 2, 3))
+@pytest.mark.parametrize("tastes", [(3, 4), (7, 15), (0, 19)])
+def test_a_shuffled_day_of_two_large_baskets_is_held(shop, tastes):
+    assert not shop.night(past := log([300] * 20))
+    assert not shop.night(past := joined(past, baskets(20, 30, 20)))
+    today = joined(*(baskets(21, 1, 40, groups=[taste]) for taste in tastes))
+    assert "fit their sources no better" in shop.night(joined(past, shuffled(today, share=1)))
+    assert not shop.night(joined(past, today))
+
+
+@pytest.mark.parametrize("count", [2, 3, 8])
+def test_a_few_customers_of_one_taste_lead_by_nothing_and_pass(shop, count):
+    days = [log([300] * 20), baskets(20, 30, 20), baskets(21, count, 20, groups=[3])]
+    assert not any(shop.night(joined(*days[:nights])) for nights in (1, 2, 3))
 
 
 def test_a_log_without_habits_needs_one_promotion(shop):

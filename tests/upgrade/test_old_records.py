@@ -140,7 +140,14 @@ def test_the_correction_of_rejected_rows_does_not_excuse_them_but_a_graph_may_ha
         with pytest.raises(HeldError, match="as many nodes and edges as a run that"):
             night(run_id, shopper)
     command(home, "promote", "next")
-    night("last", "c")
+    with pytest.raises(HeldError, match="as many nodes and edges as a run that"):
+        night("rewritten-again", "s82")  # The wreck is still kept.
+    (home / "graphquilt.toml").write_text("keep_runs = 2\n")
+    with pytest.raises(HeldError, match="as many nodes and edges as a run that"):
+        night("later", "c")
+    assert "wreck" not in rolled_back(home)
+    command(home, "promote", "later")
+    night("last", "d")
 
 
 def test_an_upgrade_may_be_killed_at_any_write_and_repeated(made_by_0_3, tmp_path):

@@ -138,10 +138,12 @@ def _should_beat_chance(ours: Foreseen, known: Foreseen | None, max_loss: float)
         return False
     # A few sources may agree by chance, so their error is at least what so many usually have.
     usual = theirs.standard_error * math.sqrt(_sources(theirs) / _sources(ours))
-    noise = _STANDARD_ERRORS * math.hypot(max(ours.standard_error, usual), theirs.standard_error)
+    seen = ours.standard_error if _sources(ours) > 2 else 0  # Two have no spread.
+    noise = _STANDARD_ERRORS * math.hypot(max(seen, usual), theirs.standard_error)
     fall = theirs.lead - max(ours.lead, 0)
     if _sources(ours) < _FEWEST_SOURCES or ours.edges < _FEWEST_NEWEST:
-        fall = min(fall, theirs.cosine - ours.cosine)  # They may all have one taste, which leads by nothing.
+        # They may all have one taste, which leads by nothing. A shuffle leaves each a share of its own rows.
+        fall = min(fall, (theirs.cosine - ours.cosine) / (1 - 1 / _sources(ours)))
         if known and not shows_nothing:  # So few have odd days. A stand-in is cautious already.
             noise *= 2
     return fall > _allowed_fall(theirs.lead, noise, max_loss)

@@ -17,8 +17,8 @@ from graphquilt.pipeline.facts import Foreseen, short_name
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.published.format import published_vectors
 
-_FEWEST_SOURCES: Final = 3
-"""Fewer give no standard error. `runs.recall` pools the nights that have only a few."""
+_FEWEST_SOURCES: Final = 2
+"""One source's rows cannot be shuffled. `runs.recall` pools the nights that have only a few."""
 
 
 class NewRows(Columns):
@@ -72,11 +72,14 @@ def _lead(rows: NewRows, ends: KnownEnds) -> Foreseen | None:
     chosen = np.zeros_like(asking)
     np.add.at(chosen, voters, vectors(targets) / counts[voters, None])
     leads = (_centred(asking) * _centred(chosen)).sum(axis=1)
+    lead = float(leads.sum()) / (len(leads) - 1)
+    # Two sources have equal leads, so theirs may be all error.
+    error = float(leads.std(ddof=1)) / math.sqrt(len(leads)) if len(leads) > 2 else abs(lead)
     return Foreseen(
         edges=len(targets),
         sources=len(sources),
-        lead=round(float(leads.sum()) / (len(leads) - 1), 4),
-        standard_error=round(float(leads.std(ddof=1)) / math.sqrt(len(leads)), 4),
+        lead=round(lead, 4),
+        standard_error=round(error, 4),
         cosine=round(float((asking * chosen).sum()) / len(leads), 4),
     )
 
