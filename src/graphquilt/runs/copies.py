@@ -149,11 +149,10 @@ def _verify_the_rest(
     inventory = Inventory(ledger, blobs, absent)
     refs = sorted(set(inventory.all_kept()).difference(verified))
     cached = set(inventory.refs()).difference(inventory.refs(with_caches=False))
-    problems = _problems(blobs, refs, absent)
-    still_kept = set(inventory.all_kept() if problems else ())  # Nothing was held, so some may be freed.
+    problems = _problems(blobs, refs, absent, among_kept=inventory.all_kept)
     notes = {digest: f" (run {run.id} did without it)" for run in ledger.runs() for digest in run.spec.lost}
     notes |= {ref.digest: " (it is only cached, and a run with --reread replaces it)" for ref in cached}
-    return Verdict(refs, [text + notes.get(ref.digest, "") for ref, text in problems if ref in still_kept])
+    return Verdict(refs, [text + notes.get(ref.digest, "") for ref, text in problems])
 
 
 def remarks(ledger: Ledger, blobs: Blobs, absent: Collection[str] = ()) -> list[str]:
@@ -171,14 +170,31 @@ def remarks(ledger: Ledger, blobs: Blobs, absent: Collection[str] = ()) -> list[
     return found
 
 
-def _problems(blobs: Blobs, refs: list[BlobRef], absent: Collection[str]) -> list[tuple[BlobRef, str]]:
+def _problems(
+    blobs: Blobs,
+    refs: list[BlobRef],
+    absent: Collection[str],
+    among_kept: Callable[[], list[BlobRef]] | None = None,
+) -> list[tuple[BlobRef, str]]:
+    """One look may meet a blob that is being written or deleted, or a store that cannot tell just then.
+
+    So a missing copy counts only if a second look misses it too. `among_kept` lists what has not been freed.
+    """
     examined = dict(zip(refs, blobs.examine(refs, without=absent), strict=True))
 
     def short() -> list[BlobRef]:
         return [ref for ref in examined if examined[ref].sound < copies_wanted(ref.space, blobs.copies)]
 
-    if not absent and (mended := _await_extra_copies(blobs, short())):
-        examined.update(zip(mended, blobs.examine(mended), strict=True))
+    def drop_freed() -> None:
+        if among_kept and (short() or any(found.corrupt for found in examined.values())):
+            for ref in examined.keys() - among_kept():
+                del examined[ref]
+
+    drop_freed()
+    mended = [] if absent else _await_extra_copies(blobs, short())
+    if doubtful := sorted({*mended, *(ref for ref in short() if not examined[ref].corrupt)}):
+        examined.update(zip(doubtful, blobs.examine(doubtful, without=absent), strict=True))
+        drop_freed()
     crowded = blobs.crowded_zones(short(), absent)
     problems = []
     for ref, (sound, corrupt) in examined.items():
