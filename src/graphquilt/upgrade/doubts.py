@@ -1,13 +1,12 @@
 """Holds the nights that may have rows which 0.3 rolled back. It kept no checksum to know them by."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import TYPE_CHECKING, Final
 
 from graphquilt.storage.catalog import Catalog
 
 if TYPE_CHECKING:
     from graphquilt.pipeline.facts import Census
-    from graphquilt.runs.records import RunRecord
 
 DOUBT: Final = "doubt"
 """While this key is there, every night with new input is held. Promoting one deletes it."""
@@ -34,17 +33,15 @@ def why_held(catalog: Catalog, tonight: "Census | None") -> str | None:
 
 
 def settled(
-    promoted: "RunRecord", current: "RunRecord | None", kept: "Callable[[], list[RunRecord]]"
+    concerns: Collection[str],
+    promoted: "Census | None",
+    current: "Census | None",
+    kept: "Iterable[Census | None]",
 ) -> list[str]:
     """The keys that a promotion deletes. Two sound runs of one size show that the graph's size is fixed.
 
-    That would end the check for the size, so it counts only once the rejected run is no longer `kept`.
+    That ends the check for the size, so it counts only once no run of it that 0.3 rejected is `kept`.
     """
-
-    def key(run: "RunRecord | None") -> str:
-        return size_key(run.census.nodes, run.census.edges) if run and run.census else ""
-
-    is_fixed = _SAME_SIZE in promoted.concerns and key(promoted) == key(current)
-    if is_fixed and all(key(run) != key(promoted) for run in kept() if run.rolled_back and not run.rows):
-        return [key(promoted)]
-    return [DOUBT] * (_IN_DOUBT in promoted.concerns)
+    ours, theirs, *rejected = (size_key(c.nodes, c.edges) if c else "" for c in (promoted, current, *kept))
+    is_fixed = _SAME_SIZE in concerns and ours == theirs and ours not in rejected
+    return [DOUBT] * (_IN_DOUBT in concerns) + [ours] * is_fixed
