@@ -6,7 +6,7 @@
 
 Each machine is a network namespace with a store and a worker, as in the runbook. `tc` holds its link to
 `--mbit` for each slot, in both directions. The catalog and the client are not held. All of it lies inside one
-more namespace, which no packet leaves. `sent` is the bytes that the machines send for each edge.
+more namespace, which no packet leaves. `sent` and `peak disk` are the machines' bytes for each edge.
 `--slow` divides the links of the last machines, and the time for which their processes may run.
 
 It runs a fresh night of `synth --lake`, and two more nights.
@@ -26,8 +26,11 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks import trace
 from benchmarks.common import make_parser, print_table
+from benchmarks.meter import Meter
 from benchmarks.traffic import enter_namespace
+from graphquilt.storage.grouping import grouped
 
 CATALOG = ["c0", "c1", "c2", "c3"]
 RUNS = ("fresh", "first", "second")
@@ -89,6 +92,23 @@ def sent_by(machines: list[str]) -> int:
     return sum(counters[name].bytes_recv for name in machines)
 
 
+def timeline(attempts: list[trace.Line]) -> list[dict[str, object]]:
+    """When each step ran, and for how many seconds its tasks computed, read and put, all told."""
+    began = min(attempt["time"] for attempt in attempts)
+    by_step = grouped((each["step"], each) for each in sorted(attempts, key=lambda each: each["time"]))
+    return [
+        {
+            "step": step,
+            "attempts": len(some),
+            "from": round(some[0]["time"] - began, 1),
+            "to": round(max(map(trace.end, some)) - began, 1),
+            "CPU": round(sum(each["user"] + each["system"] for each in some), 1),
+            **{use: round(sum(each[use][0] for each in some), 1) for use in ("reading", "putting")},
+        }
+        for step, some in by_step.items()
+    ]
+
+
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--edges", default="20e6")
@@ -99,6 +119,7 @@ def main() -> None:
     parser.add_argument("--partitions", type=int, help="a power of two; there are as many shards")
     parser.add_argument("--runs", type=int, default=len(RUNS), help="stop after so many")
     parser.add_argument("--python", default=sys.executable, help="has the version to measure")
+    parser.add_argument("--steps", action="store_true", help="say when each step of the last night ran")
     options = parser.parse_args()
     enter_namespace()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The machines must be ended too.
@@ -136,7 +157,8 @@ def main() -> None:
             moment = f"--edges={options.edges}", f"--night={night}"
             call(sys.executable, "-m", "graphquilt", "synth", scratch / "lake", "--lake", *moment)
             sent, began = sent_by(machines), time.perf_counter()
-            call(*graphquilt, "run", scratch / "lake", home)
+            meter = Meter(None, *(scratch / machine for machine in machines))
+            meter.run(*graphquilt, "run", scratch / "lake", home, f"--run-id={name}")
             sent, seconds = sent_by(machines) - sent, time.perf_counter() - began
             status = json.loads(subprocess.check_output([*graphquilt, "status", home, "--json"]))
             cpu = sum(stage["cpu_seconds"] for stage in status["stages"])
@@ -146,7 +168,11 @@ def main() -> None:
                     "seconds": round(seconds, 1),
                     "CPU s": round(cpu),
                     "sent": round(sent / status["edges"]),
+                    "peak disk": round(meter.peak_disk / status["edges"]),
                 }
             )
             print(rows[-1], file=sys.stderr)
+        if options.steps:
+            logs = (trace.read_lines(scratch / machine, "task-costs") for machine in machines)
+            print_table(timeline([line for log in logs for line in log if line["run"] == name]))
     print_table(rows)

@@ -23,16 +23,16 @@ class Cost:
 
 
 class Meter:
-    """Runs commands on the given number of cores, and keeps the peaks of memory and of a folder's size."""
+    """Runs commands on the given number of cores, and keeps the peaks of memory and of the folders' size."""
 
-    def __init__(self, cores: int | None, folder: Path) -> None:
+    def __init__(self, cores: int | None, *folders: Path) -> None:
         # A daemon then becomes our child when its parent exits, and its CPU time comes back to us.
         ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
         self.cores = sorted(os.sched_getaffinity(0))[:cores]
         self.peak_rss = self.peak_disk = 0
         self.peak_memory = 0
         """Of all the processes together, without mapped files. `peak_rss` is of the largest alone."""
-        self._folder = folder
+        self._folders = folders
 
     def run(self, *command: object) -> Cost:
         """Run a command. Its output goes to standard error, so that it does not mix with the results."""
@@ -72,7 +72,7 @@ class Meter:
                 elif process.pid != spare:
                     os.waitpid(process.pid, os.WNOHANG)  # An adopted daemon has ended.
         self.peak_memory = max(self.peak_memory, private + shared)
-        self.peak_disk = max(self.peak_disk, _disk_bytes(self._folder))
+        self.peak_disk = max(self.peak_disk, sum(map(_disk_bytes, self._folders)))
 
 
 def _disk_bytes(folder: Path) -> int:
