@@ -7,6 +7,7 @@ shuffle or a stitch. Each store is a process on this machine, and holds what as 
 """
 
 import ctypes
+import mmap
 import os
 import tempfile
 import time
@@ -20,6 +21,8 @@ import psutil
 
 from benchmarks.common import make_parser, print_table
 from benchmarks.storage import processor_seconds
+from graphquilt.driver import broadcast
+from graphquilt.driver.broadcast import InboxPool, shared_memory
 from graphquilt.storage import formats
 from graphquilt.storage.blobs import BlobRef, Sealed
 from graphquilt.storage.transport.placement import Ring
@@ -30,6 +33,7 @@ TASKS = 14
 """Production has 8,192 tasks on 600 machines."""
 
 reads: dict[str, Callable[[int], object]] = {}
+memory = shared_memory()
 
 
 def plant(stores: Stores, blobs: int, seal: Callable[[int], Sealed]) -> list[BlobRef]:
@@ -72,6 +76,7 @@ def measure(
 
     requests, before, began = count_requests(stores) + 1, clocks(), time.monotonic()
     for _ in range(repeats):
+        memory.obj.madvise(mmap.MADV_REMOVE)
         list(pool.map(read, [name] * TASKS, [computing] * TASKS, range(TASKS)))
     wall = (time.monotonic() - began) / repeats
     reader, store = (clocks() - before) * 1e3 / (repeats * len(pids))
@@ -123,6 +128,13 @@ def main() -> None:
         reads[f"{options.section_bytes} bytes"] = lambda n: blobs.read_sections(
             [(ref, 1 + n) for ref in sent]
         )
+
+        def pooled(number: int) -> object:
+            mates = range(1 + number % options.slots, 1 + TASKS, options.slots)
+            return InboxPool(blobs, memory, 0, 1, 1 + number, mates)(sent)
+
+        broadcast.SMALL_REPLY_BYTES *= options.stores  # The tasks are numbered as if on one machine.
+        reads["... as a machine's pool"] = pooled
         reads["one row"] = lambda n: blobs.gather_rows(list(zip(tables, picks[n, :, :1], strict=True)))
         reads[f"{options.rows} rows"] = lambda n: blobs.gather_rows(list(zip(tables, picks[n], strict=True)))
         print_table(

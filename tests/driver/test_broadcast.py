@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from graphquilt.driver import broadcast
-from graphquilt.driver.broadcast import BroadcastBlobs, shared_memory
+from graphquilt.driver.broadcast import BroadcastBlobs, InboxPool, shared_memory
 from tests.driver.fakes import MemoryBlobs
 
 SECTIONS = [b"prices", b"", b"labels"]
@@ -59,3 +59,32 @@ def test_a_cell_that_is_damaged_or_holds_another_reading_is_not_believed(store, 
     assert blobs.read_sections(wanted[::-1]) == SECTIONS[::-1]
     large = [bytes(broadcast.CELL_BYTES)]
     assert blobs.read_sections(all_of(store, large)) == large
+
+
+def shuffled(store, senders=3, receivers=12, size=1):
+    sections = [[b"%d to %d" % (a, b) * size for b in range(receivers)] for a in range(senders)]
+    return [store.put_sections("run", each) for each in sections], list(zip(*sections, strict=True))
+
+
+@pytest.mark.parametrize("order", [[1, 5, 9], [9, 5, 1], [5, 9, 1]])
+def test_the_first_of_a_slots_tasks_fetches_the_inboxes_of_the_others(store, order):
+    memory, (refs, inboxes) = shared_memory(), shuffled(store)
+    for number in order:
+        assert tuple(InboxPool(store, memory, 0, 4, number, [1, 5, 9])(refs)) == inboxes[number]
+    assert store.read_sections.call_count == 1
+    assert tuple(InboxPool(store, memory, 0, 4, 5, [1, 5, 9])(refs)) == inboxes[5]
+    assert store.read_sections.call_args.args == ([(ref, 5) for ref in refs],)
+
+
+def test_an_inbox_that_is_damaged_or_another_steps_is_not_believed(store):
+    memory, (refs, inboxes), (others, theirs) = shared_memory(), shuffled(store), shuffled(store, size=2)
+    InboxPool(store, memory, 0, 4, 1, [1, 5, 9])(refs)
+    memory[memory.obj.find(b"2 to 5", broadcast.CELLS * broadcast.CELL_BYTES)] ^= 1
+    assert tuple(InboxPool(store, memory, 0, 4, 5, [1, 5, 9])(refs)) == inboxes[5]
+    assert tuple(InboxPool(store, memory, 0, 4, 9, [1, 5, 9])(others)) == theirs[9]
+
+
+def test_large_inboxes_are_read_one_by_one(store):
+    refs, inboxes = shuffled(store, size=broadcast.SMALL_REPLY_BYTES)
+    assert tuple(InboxPool(store, shared_memory(), 0, 4, 1, [1, 5, 9])(refs)) == inboxes[1]
+    assert store.read_sections.call_args.args == ([(ref, 1) for ref in refs],)

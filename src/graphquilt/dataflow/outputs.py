@@ -1,7 +1,7 @@
 """Turning what a step returns into a `Result`, and results back into what a step takes."""
 
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import (
     Annotated,
     Any,
@@ -20,7 +20,7 @@ from graphquilt.dataflow.transport import Lookup, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.formats import CHECKPOINT, FOR_NEXT_RUN, SCRATCH, step_space
+from graphquilt.storage.formats import CHECKPOINT, FOR_NEXT_RUN, SCRATCH
 
 T = TypeVar("T")
 
@@ -84,7 +84,12 @@ def named(returned: object) -> dict[str, object]:
 
 
 def store(
-    task: Task, returned: object, checkpointed: Collection[str] = (), stashed: Collection[str] = ()
+    task: Task,
+    returned: object,
+    checkpointed: Collection[str] = (),
+    stashed: Collection[str] = (),
+    *,
+    keeps_all: bool = False,
 ) -> Result:
     """Write the blobs of whatever a step returned."""
     if isinstance(returned, Replan):
@@ -99,20 +104,24 @@ def store(
     if isinstance(returned, Refused):
         return Result(facts=returned.facts.model_dump(mode="json"), refusal=returned.reason)
     values = named(returned)
-    caching = replace(task, space=step_space(task.space) + FOR_NEXT_RUN)
-    writers = {field.name: caching if field.cached else task for field in fields_of(type(returned))}
+
+    def writer(field: Field) -> Task:
+        if field.cached:
+            return task.writing(FOR_NEXT_RUN)
+        if field.kept or keeps_all:
+            return task
+        return task.writing(CHECKPOINT if field.name in checkpointed else SCRATCH)
+
     blobs = {
-        name: _write(writers[name], value, is_checkpointed=name in checkpointed, is_stashed=name in stashed)
-        for name, value in values.items()
-        if not isinstance(value, Facts | None)
+        field.name: _write(writer(field), values[field.name], is_stashed=field.name in stashed)
+        for field in fields_of(type(returned))
+        if not isinstance(values[field.name], Facts | None)
     }
     facts = (value.model_dump(mode="json") for value in values.values() if isinstance(value, Facts))
     return Result(blobs=blobs, facts=next(facts, {}))
 
 
-def _write(task: Task, value: object, *, is_checkpointed: bool, is_stashed: bool) -> BlobRef:
-    if task.space.endswith(CHECKPOINT) and not is_checkpointed:
-        task = replace(task, space=step_space(task.space) + SCRATCH)
+def _write(task: Task, value: object, *, is_stashed: bool) -> BlobRef:
     match value:
         case BlobRef():
             return value

@@ -91,7 +91,7 @@ class Placeholder:
         if not made.space.endswith(STASHED):  # The step has passed on a blob that was there already.
             return transport.read_columns(task.blobs, self.field.kind, [made])
         if (found := transport.unstash_columns(task, self.field.kind, made)) is None:
-            again = replace(task, space=step_space(made.space) + SCRATCH)
+            again = replace(task, space=step_space(made.space) + SCRATCH, read_inbox=None)
             for name, value in outputs.named(self.call.invoke(self.call.step.function, again)).items():
                 if name in self.call.stashed and isinstance(value, Columns):
                     transport.stash_columns(again, value, remade=task.remade)
@@ -132,7 +132,7 @@ class StepCall:
         return self.store(task, self.invoke(self.step.function, task))
 
     def store(self, task: Task, returned: Any) -> Result:
-        return outputs.store(task, returned, self.checkpointed, self.stashed)
+        return outputs.store(task, returned, self.checkpointed, self.stashed, keeps_all=self.step.saved)
 
 
 class StepFunction(Generic[P, R]):

@@ -6,7 +6,7 @@ blobs. Their types are handled by `planning`, which builds these steps from ordi
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Annotated, Any, Final, Literal, NamedTuple, TypeAlias
 
 from pydantic import BeforeValidator, Field
@@ -15,6 +15,7 @@ from graphquilt.dataflow.debt import Debt
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.settings import Frozen, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.formats import step_space
 
 Stage: TypeAlias = Literal["snapshot", "index", "frame", "cut", "pack", "train", "align", "stitch", "publish"]
 Continuation: TypeAlias = Literal["incremental", "full", "forget", "space", "none"]
@@ -172,8 +173,14 @@ class Task:
     """How many cores it may use. The result must not depend on this."""
     broadcast: Blobs | None = None
     """The way to the sections that every task of the step reads, if there is a cheaper one."""
+    read_inbox: Callable[[Sequence[BlobRef]], list[memoryview]] | None = None
+    """Likewise, the way to this task's own section of each blob."""
     remade: dict[BlobRef, memoryview] = field(default_factory=dict)
     """The stashed inputs that it has had to make again, packed."""
+
+    def writing(self, suffix: str) -> "Task":
+        """The same task, whose blobs go to the step's space of this kind."""
+        return replace(self, space=step_space(self.space) + suffix)
 
 
 class Output(NamedTuple):

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import islice, pairwise
+from itertools import chain, islice, pairwise
 from typing import Any, Generic, TypeVar
 
 import numpy as np
@@ -199,8 +199,9 @@ class Inbox:
 
     def _take(self, at: int) -> list[memoryview]:
         if at not in self._arrived:
-            wanted = [(ref, self._task.index) for refs in self._expected for ref in refs]
-            sections = iter(self._task.blobs.read_sections(wanted))
+            task, wanted = self._task, list(chain(*self._expected))
+            read = task.read_inbox or (lambda refs: task.blobs.read_sections([(r, task.index) for r in refs]))
+            sections = iter(read(wanted))
             self._arrived = {
                 each: list(islice(sections, len(refs))) for each, refs in enumerate(self._expected)
             }

@@ -79,7 +79,7 @@ class StepState:
         is_precious = step.keeps or step.saved
         scratch = CHECKPOINT if step.checkpointed else SCRATCH
         self.space = run.space_of(step.name) + ("" if is_precious else scratch)
-        """A task writes all its outputs here, so they are all precious if one of them is."""
+        """A task writes here what it keeps, and any blob that it writes itself."""
         self.results: dict[int, Result] = {}
         self.receipts: dict[int, Receipt] = {}
         self.tally = Tally(step)

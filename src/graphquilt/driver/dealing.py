@@ -117,6 +117,7 @@ class Dealer:
             space=state.space,
             every={name: each.all_results() for name, each in state.reads_all.items() if name not in indexes},
             step_indexes=indexes,
+            slots=max(1, machines.slots // max(1, len(machines.usable))),
             # A task gets more than one core only if its step could not fill the cores otherwise.
             threads=max(1, machines.slots // step.tasks) if step.threaded else 1,
         )

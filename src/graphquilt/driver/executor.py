@@ -19,7 +19,7 @@ from graphquilt import logs
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
-from graphquilt.driver.broadcast import BroadcastBlobs, shared_memory
+from graphquilt.driver.broadcast import BroadcastBlobs, InboxPool, shared_memory
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.requests import (
     REQUEST,
@@ -153,13 +153,16 @@ class Executor:
         permits: Permits,
         data_dir: Path,
         memory: memoryview | None = None,
+        machine: str = "",
     ) -> None:
         """`memory` is shared with the machine's other task processes."""
         self._pipeline = pipeline
         self._permits = permits
         self._log = AttemptLog(data_dir, blobs)
         self._blobs = self._log.blobs
-        broadcast = BroadcastBlobs(self._blobs, memory or shared_memory(), data_dir / "broadcast.lock")
+        self._machine = machine
+        self._memory = memory or shared_memory()
+        broadcast = BroadcastBlobs(self._blobs, self._memory, data_dir / "broadcast.lock")
         self._broadcast = cast("Blobs", broadcast)
         self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, self._broadcast))
         self._spec: RunSpec | None = None
@@ -243,9 +246,20 @@ class Executor:
                 every=every,
                 own=request.own,
                 broadcast=self._broadcast if step.tasks > 1 else None,
+                read_inbox=self._pool(request, step),
                 threads=min(request.threads, usable_cores()),  # Slots may outnumber cores.
             )
             result = step.work(task)
         if any(is_scratch(ref.space) for name, ref in result.blobs.items() if name in step.keeps):
             raise BrokenPromiseError("it passed scratch on as an output to be kept, and must write it again")
         return result
+
+    def _pool(self, request: TaskRequest, step: Step) -> InboxPool | None:
+        """Only a task that runs at home knows which others will follow it."""
+        shares, number = self._blobs.shares_of(request.space, request.speeds), request.task.number
+        if not (shares.home(number) == self._machine and shares.machines > 1):
+            return None
+        stride = shares.machines * request.slots
+        mates = [n for n in range(number % stride, step.tasks, stride) if shares.home(n) == self._machine]
+        lane = list(self._steps).index(step.name)
+        return InboxPool(self._blobs, self._memory, lane, shares.machines, number, mates)

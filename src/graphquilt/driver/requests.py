@@ -73,6 +73,8 @@ class StepRequest(Request):
     """The results of the small steps that the task reads in full."""
     step_indexes: dict[str, BlobRef]
     """The step indexes of the large ones."""
+    slots: int = 1
+    """How many tasks a machine usually runs at once."""
 
 
 class TaskRequest(StepRequest):

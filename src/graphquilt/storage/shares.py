@@ -20,6 +20,7 @@ class Shares:
         self, roster: Sequence[str], holders_of: Callable[[int], Sequence[str]], speeds: Mapping[str, float]
     ) -> None:
         """`speeds` has the machines that are slower than the usual 1. One with 0 is to get nothing."""
+        self.machines = len(roster)
         self._roster = roster
         self._workers = set(roster)
         self._holders_of = holders_of

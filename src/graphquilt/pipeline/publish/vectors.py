@@ -35,7 +35,7 @@ from graphquilt.pipeline.train.leanings import OwnLeanings
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.parts import PartNodes, write_part
-from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.blobs import SCRATCH, BlobRef
 
 
 class Listings(Degrees):
@@ -114,10 +114,10 @@ def publish(
         queries=queries,
         memory=memory.write(task, part.order, turn.rotation if turn else None, has_edges),
         listings=Shuffle(listings, by_shard),
-        places=Lookup.write(task, Rows(rows)),
+        places=Lookup.write(task.writing(SCRATCH), Rows(rows)),
         likeness=likeness,
         damage=Damage.of(task, embedding, turn, has_edges, part.codes, rows),
-        tried=Lookup.write(task, tried),
+        tried=Lookup.write(task.writing(SCRATCH), tried),
     )
 
 
