@@ -61,7 +61,7 @@ def slow_down(stack: ExitStack, group: int, slowness: float) -> None:
     stack.callback(over.set)
 
 
-def plug_in(stack: ExitStack, name: str, address: str, mbit: int) -> list[str]:
+def plug_in(stack: ExitStack, name: str, address: str) -> list[str]:
     """Make a machine, and return the prefix that runs a command on it."""
     namespace = Path(f"/proc/{start(stack, 'unshare', '--net', 'sleep', 'infinity').pid}/ns/net")
     while namespace.readlink() == Path("/proc/self/ns/net").readlink():
@@ -72,11 +72,14 @@ def plug_in(stack: ExitStack, name: str, address: str, mbit: int) -> list[str]:
     call(*on_it, "ip", "address", "add", f"{address}/24", "dev", "eth0")
     for device in ("lo", "eth0"):
         call(*on_it, "ip", "link", "set", device, "up")
+    return on_it
+
+
+def hold(name: str, on_it: list[str], mbit: int) -> None:
     if mbit:
         bucket = ["root", "tbf", "rate", f"{mbit}mbit", "burst", "256kb", "latency", "100ms"]
         call("tc", "qdisc", "add", "dev", name, *bucket)
         call(*on_it, "tc", "qdisc", "add", "dev", "eth0", *bucket)
-    return on_it
 
 
 def add_addresses(description: Path, addresses: dict[str, str]) -> None:
@@ -118,6 +121,7 @@ def main() -> None:
     parser.add_argument("--slow", type=float, nargs="+", default=[], help="how many times as slow each is")
     parser.add_argument("--partitions", type=int, help="a power of two; there are as many shards")
     parser.add_argument("--runs", type=int, default=len(RUNS), help="stop after so many")
+    parser.add_argument("--held-from", type=int, default=0, help="the links are fast for so many nights")
     parser.add_argument("--python", default=sys.executable, help="has the version to measure")
     parser.add_argument("--steps", action="store_true", help="say when each step of the last night ran")
     options = parser.parse_args()
@@ -141,11 +145,11 @@ def main() -> None:
             memory = 1.5 * 200 * float(options.edges) / options.partitions / 2**30
             settings = f"[run]\npartitions = {options.partitions}\ntask_memory_gib = {memory}\n"
             (scratch / "home/graphquilt.toml").write_text(settings)
-        slow, groups = dict(zip(reversed(machines), options.slow, strict=False)), {}
+        slow, groups, on = dict(zip(reversed(machines), options.slow, strict=False)), {}, {}
         for name, address in addresses.items():
-            mbit = round(options.mbit * options.slots * (name in machines) / slow.get(name, 1))
+            on[name] = plug_in(stack, name, address)
             node = "node", home, "--name", name, "--data-dir", scratch / name
-            groups[name] = start(stack, *plug_in(stack, name, address, mbit), *graphquilt, *node).pid
+            groups[name] = start(stack, *on[name], *graphquilt, *node).pid
         while subprocess.run(
             [*graphquilt, "cluster", "status", home], capture_output=True, check=False
         ).returncode:
@@ -156,6 +160,8 @@ def main() -> None:
         for night, name in enumerate(RUNS[: options.runs]):
             moment = f"--edges={options.edges}", f"--night={night}"
             call(sys.executable, "-m", "graphquilt", "synth", scratch / "lake", "--lake", *moment)
+            for machine in machines * (night == options.held_from):
+                hold(machine, on[machine], round(options.mbit * options.slots / slow.get(machine, 1)))
             sent, began = sent_by(machines), time.perf_counter()
             meter = Meter(None, *(scratch / machine for machine in machines))
             meter.run(*graphquilt, "run", scratch / "lake", home, f"--run-id={name}")

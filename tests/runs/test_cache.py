@@ -31,6 +31,7 @@ from graphquilt.pipeline.held import RawArcs
 from graphquilt.published.format import Manifest
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
+from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.bucket import Bucket
 from tests.local_cluster import LocalCluster, eventually
 
@@ -521,3 +522,27 @@ def test_with_low_disk_no_cache_outlasts_its_readers_and_no_bit_changes(lake, tm
     assert command("verify", "--home", tight).exit_code == 0
     lake.slide()
     assert outcome(tight, night(lake, tight)) == outcome(usual, night(lake, usual))
+
+
+def test_without_room_for_both_last_nights_cache_goes_before_the_stitch(lake, tmp_path, monkeypatch):
+    usual, tight = tmp_path / "usual", tmp_path / "tight"
+    night(lake, usual)
+    arcs = cached(tight, night(lake, tight), "collect.arcs")
+    lake.slide()
+    expected = outcome(usual, night(lake, usual))
+    start_ready_tasks = Dealer._start_ready_tasks
+    give_up = time.monotonic() + 300
+
+    def once_it_is_gone(dealer, state, held_back):
+        assert time.monotonic() < give_up
+        if state.step.stage != "stitch" or not any(file_of(tight, ref).exists() for ref in arcs):
+            start_ready_tasks(dealer, state, held_back)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Dealer, "_start_ready_tasks", once_it_is_gone)
+        patch.setattr(FolderBlobs, "room", lambda _: sum(ref.size for ref in arcs))
+        assert outcome(tight, night(lake, tight)) == expected
+    assert command("verify", "--home", tight).exit_code == 0
+    lake.slide()
+    third = night(lake, tight)
+    assert third.spec.cache and outcome(tight, third) == outcome(usual, night(lake, usual))

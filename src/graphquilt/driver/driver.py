@@ -9,15 +9,15 @@ from functools import partial
 from typing import Final, TypeVar
 
 from graphquilt import logs
-from graphquilt.dataflow.tasks import Replan, RunSpec
+from graphquilt.dataflow.tasks import Replan, RunSpec, Stage
 from graphquilt.driver.bookkeeper import Bookkeeper
 from graphquilt.driver.election import DeposedError
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
 from graphquilt.driver.schedule import Retraction, Schedule
-from graphquilt.errors import GraphquiltError, UnavailableError, describe, tells_of_a_full_disk
-from graphquilt.runs import caches, promotion
+from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, describe, tells_of_a_full_disk
+from graphquilt.runs import caches, promotion, sharing
 from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -25,7 +25,7 @@ from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State, Ta
 from graphquilt.runs.retention import INTERRUPTED, free_abandoned, free_cache
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.blobs.split import SplitBlobs
-from graphquilt.storage.formats import CHECKPOINT
+from graphquilt.storage.formats import CHECKPOINT, FOR_NEXT_RUN, SPARE
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -33,6 +33,8 @@ log = logging.getLogger(__name__)
 ROOM_SECONDS: Final = 10.0
 LOOKS_FOR_ROOM: Final = 3
 """A run that is found waiting for room so often gives up its own cache and the last run's."""
+ROOM_IN_CACHES: Final = 12
+"""What follows the index writes up to this many times the size of a cache, with all the copies."""
 WATCH_SECONDS: Final = 0.5
 TRIES: Final = 3
 """How often to try driving a run when an unexpected error stops the driver."""
@@ -236,8 +238,9 @@ class Driver:
         bookkeeper.start()
         loop.repeat(self._watch, WATCH_SECONDS)
         loop.repeat(partial(self._free_room, schedule, loop), ROOM_SECONDS)
-        if self._run.spec.settings.low_disk:
-            loop.repeat(partial(self._free_last_cache, schedule), WATCH_SECONDS)
+        if self._run.continues:
+            stages: list[Stage] = ["index", "stitch"]
+            loop.repeat(partial(self._free_last_cache, schedule, self._run.continues, stages), WATCH_SECONDS)
         with closing(loop), closing(schedule.dispatcher):
             while schedule.end is None:
                 self._check_term()
@@ -271,10 +274,22 @@ class Driver:
         if self._run.continues:
             free_cache(self._fleet.ledger, self._fleet.blobs, self._run.continues, self._fleet.term.fence)
 
-    def _free_last_cache(self, schedule: Schedule) -> None:
-        is_read = not any(each.due for each in schedule.backlog.steps.values() if each.step.stage == "index")
-        if is_read and self._run.continues:
-            free_cache(self._fleet.ledger, self._fleet.blobs, self._run.continues, self._fleet.term.fence)
+    def _free_last_cache(self, schedule: Schedule, run_id: str, readers: list[Stage]) -> None:
+        """The index reads it, and the stitch its spares. If there is room the rest stays: we may yet fail."""
+        ledger, blobs = self._fleet.ledger, self._fleet.blobs
+        steps = schedule.backlog.steps.values()
+        if not readers or any(each.due for each in steps if each.step.stage == readers[0]):
+            return
+        with suppress(BlobLostError, UnavailableError):
+            last = ledger.stored(run_id)
+            cached = sharing.cached(blobs, last.record) if last else []
+            spares = {ref for ref in cached if ref.space.endswith(SPARE)}
+            size = sum(ref.size for ref in set(cached) - spares if ref.space.endswith(FOR_NEXT_RUN))
+            if readers[0] == "stitch":
+                blobs.delete(list(spares))
+            elif size and (self._run.spec.settings.low_disk or blobs.room() < ROOM_IN_CACHES * size):
+                free_cache(ledger, blobs, run_id, self._fleet.term.fence)
+            del readers[0]
 
     def _resume(self, loop: Loop) -> Schedule:
         run = self._run

@@ -3,12 +3,12 @@
 import hashlib
 import re
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest, xxh3_128
 
 from graphquilt.errors import UsageError
 
@@ -22,6 +22,8 @@ SECTION_CHECKSUM = struct.Struct("<Q")
 ROW_CHECKSUM_BYTES = 4
 
 _GOLDEN = 0x9E3779B97F4A7C15
+_OF_A_STASH = "0" * 32
+"""How the digest of a stash ends."""
 
 SCRATCH = ".scratch"
 """The end of the name of every space that holds scratch."""
@@ -140,6 +142,14 @@ def open_section(ref: BlobRef, index: int, stored: memoryview) -> memoryview | N
     return section if checksum == _bind(xxh3_64_intdigest(section), ref.salt, index) else None
 
 
+def hash_of(pieces: Iterable[memoryview], like: str) -> str:
+    """Their SHA-256. But a stash is only ever compared with itself, and has a hash that costs a tenth."""
+    running = xxh3_128() if like.endswith(_OF_A_STASH) else hashlib.sha256()
+    for piece in pieces:
+        running.update(piece)
+    return (running.hexdigest() + _OF_A_STASH)[:64]
+
+
 def _flat(section: Bytes) -> memoryview:
     if isinstance(section, np.ndarray):
         return np.ascontiguousarray(section).reshape(-1).view(np.uint8).data
@@ -159,6 +169,7 @@ def _bind(content_hash: int, salt: int, index: int) -> int:
 
 def _name(space: str, data: memoryview, affinity: int | None) -> Sealed:
     _, width, count, salt = HEADER.unpack_from(data)
-    digest = hashlib.sha256(data).hexdigest()
+    is_stash = space.endswith((STASHED, SPARE))
+    digest = hash_of([data], like=_OF_A_STASH if is_stash else "")
     ref = BlobRef(space, digest, size=len(data), salt=salt, count=count, width=width, affinity=affinity)
     return Sealed(ref, data)

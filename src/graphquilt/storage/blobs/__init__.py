@@ -12,6 +12,7 @@ The name of a blob's space says how well the blob must be kept. *Scratch* can be
 on a worker and is never synced to the disk. Every other blob is *precious*.
 """
 
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from typing import Protocol
@@ -238,6 +239,10 @@ class Blobs(Protocol):
         `may_trim` must be True only if no other call has been told so within `surplus.WARRANT_SECONDS`.
         """
         return
+
+    def room(self) -> float:
+        """How many more bytes would fit, if they were spread evenly over the disks that answer."""
+        return math.inf
 
     def is_cramped(self) -> bool:
         """Whether a disk is so full that `trim` would take its extra copies."""

@@ -1,6 +1,5 @@
 """Blobs in an object store, with one object for each. The store sees to their copies."""
 
-import hashlib
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING, Final
@@ -16,7 +15,7 @@ from graphquilt.storage.blobs.parts import NOTHING
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows
 from graphquilt.storage.bucket import Bucket, in_parallel
 from graphquilt.storage.catalog.ownership import Decision, no_catalog
-from graphquilt.storage.formats import HEADER, OFFSET, is_scratch
+from graphquilt.storage.formats import HEADER, OFFSET, hash_of, is_scratch
 from graphquilt.storage.grouping import grouped
 
 if TYPE_CHECKING:
@@ -118,7 +117,7 @@ class BucketBlobs(Blobs):
     def _scrub(self, ref: BlobRef) -> Copies:
         if (data := self._get(ref, ref.size)) is None:
             return MISSING
-        return SOUND if hashlib.sha256(data).hexdigest() == ref.digest else CORRUPT
+        return SOUND if hash_of([data], like=ref.digest) == ref.digest else CORRUPT
 
     def _read_sections(self, reading: Sections, ref: BlobRef, items: list[int]) -> None:
         """The first request fetches the offsets, and with them all of a small blob."""

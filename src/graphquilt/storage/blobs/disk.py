@@ -1,7 +1,6 @@
 """Keeps one copy of each blob as a file. Both a storage node and the embedded store are built on this."""
 
 import errno
-import hashlib
 import mmap
 import os
 import re
@@ -26,7 +25,7 @@ from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.parts import PartReader
 from graphquilt.storage.catalog.ownership import OF_A_HOME, Stamp
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.formats import CHECKPOINT, BlobRef, Sealed, holds_input, is_scratch
+from graphquilt.storage.formats import CHECKPOINT, BlobRef, Sealed, hash_of, holds_input, is_scratch
 from graphquilt.storage.volume import Volume
 
 SPACE: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
@@ -223,7 +222,7 @@ class Disk:
                 return Condition.CORRUPT
             if not deep:
                 return Condition.CORRUPT if file in self._failed else Condition.SOUND
-            if _sha256(path, from_disk=not is_scratch(space)) != digest:
+            if _digest(path, from_disk=not is_scratch(space)) != digest:
                 self._failed.add(file)
                 return Condition.CORRUPT
             if file in self._failed:
@@ -332,29 +331,27 @@ class Disk:
         return f"{self.root}/{space}/{digest}"
 
 
-def _sha256(path: Path, *, from_disk: bool) -> str:
+def _digest(path: Path, *, from_disk: bool) -> str:
     """The page cache would hide a bad sector, so `from_disk` goes around it where the file system can."""
     if from_disk:
         try:
-            return _sha256_with(path, os.O_DIRECT)
+            return hash_of(_pieces(path, os.O_DIRECT), like=path.name)
         except OSError as error:
             if error.errno != errno.EINVAL:
                 raise
-    return _sha256_with(path, 0)
+    return hash_of(_pieces(path, 0), like=path.name)
 
 
-def _sha256_with(path: Path, flags: int) -> str:
-    running = hashlib.sha256()
+def _pieces(path: Path, flags: int) -> Iterator[memoryview]:
     descriptor = os.open(path, os.O_RDONLY | flags)
     try:
         left = os.fstat(descriptor).st_size
         aligned = memoryview(mmap.mmap(-1, _HASHED_AT_ONCE, flags=mmap.MAP_PRIVATE))
         while left > 0 and (got := os.readv(descriptor, [aligned[: left + -left % _DIRECT_ALIGNMENT]])):
-            running.update(aligned[:got])
+            yield aligned[:got]
             left -= got
     finally:
         os.close(descriptor)
-    return running.hexdigest()
 
 
 def _move(draft: Path, target: Path, *, is_shared: bool) -> bool:

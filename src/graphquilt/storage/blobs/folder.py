@@ -137,6 +137,10 @@ class FolderBlobs(Blobs):
         self._disk.stamp.claim(self._catalog_identity(), take_over=True)
         return []
 
+    def room(self) -> float:
+        free, total = self._disk.room()
+        return free if total else super().room()
+
     def spaces(self) -> set[str]:
         return self._disk.spaces()
 

@@ -1,6 +1,5 @@
 """What a caller wants to read: sections, rows or a whole blob. A reading checks each part as it arrives."""
 
-import hashlib
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
 
@@ -161,4 +160,4 @@ class Whole(Reading):
 
     def _accept(self, item: int, stored: memoryview) -> bool:
         self.data = stored
-        return hashlib.sha256(stored).hexdigest() == self.refs[0].digest
+        return formats.hash_of([stored], like=self.refs[0].digest) == self.refs[0].digest

@@ -100,6 +100,9 @@ class SplitBlobs(Blobs):
         elif isinstance(self._home, FolderBlobs):  # An embedded run keeps all its scratch there.
             self._home.sweep(space, keep)
 
+    def room(self) -> float:
+        return self._home.room()
+
     def adopt(self) -> list[str]:
         return self._home.adopt()
 

@@ -436,6 +436,10 @@ class ReplicatedBlobs(Blobs):
             self.repair(share, deep=False, without=[node], patient=False)  # Another disk may have room.
         surplus.trim(self._stores, self._ring, refs, in_the_way, self._catalog_identity(), may_trim)
 
+    def room(self) -> float:
+        rooms = room.ask(self._stores, self._ring.names).values()
+        return min((each.free * len(rooms) for each in rooms), default=super().room())
+
     def is_cramped(self) -> bool:
         return bool(room.shortages(self._stores, self._ring))
 

@@ -30,16 +30,19 @@ class _Room(NamedTuple):
 
 
 def _ask(stores: StoreConnections, ring: Ring) -> dict[str, _Room]:
-    """A ring with no extra copies has nothing to ask. Nor does a file system that reports no size."""
+    """A ring with no extra copies has nothing to ask."""
+    return ask(stores, ring.names if ring.copies > fewest_copies(ring.copies) else ())
+
+
+def ask(stores: StoreConnections, nodes: Collection[str]) -> dict[str, _Room]:
+    """A file system that reports no size is left out."""
     rooms: dict[str, _Room] = {}
 
     def note(node: str, part: memoryview) -> None:
         rooms[node] = _Room(*map(int, bytes(part).split()))
 
-    if ring.copies > fewest_copies(ring.copies):
-        body = wire.request_body([])
-        nodes = set(ring.names) - stores.silent()
-        stores.broadcast((node, HttpRequest("POST", "/room", body, partial(note, node))) for node in nodes)
+    body, nodes = wire.request_body([]), set(nodes) - stores.silent()
+    stores.broadcast((node, HttpRequest("POST", "/room", body, partial(note, node))) for node in nodes)
     return {node: room for node, room in rooms.items() if room.total}
 
 

@@ -27,7 +27,7 @@ from graphquilt.storage.blobs.removal import Finder, sizes_in
 from graphquilt.storage.catalog.disk_list import OwnDisk
 from graphquilt.storage.catalog.ownership import IDENTITY_PATTERN, WrongOwnerError, check_epoch
 from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, KnownFormat, OutdatedError, require_format
-from graphquilt.storage.formats import BlobRef, is_scratch
+from graphquilt.storage.formats import SCRATCH, SPARE, BlobRef, is_scratch
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.doubts import Doubts
 from graphquilt.storage.transport.filling import filling
@@ -223,7 +223,8 @@ class _Answer:
             if self._store.own_disk and not is_scratch(space):
                 self._store.own_disk.require_listed()
             # Scratch is not hashed again. TLS has guarded it so far, and its readers check each part.
-            body = self._session.body() if is_scratch(space) else _checked(self._session.body(), digest)
+            body = self._session.body()
+            body = body if space.endswith((SCRATCH, SPARE)) else _checked(body, digest)
             self._disk.write(space, digest, body)
         except (ConnectionError, TimeoutError, ssl.SSLError):
             raise
