@@ -540,7 +540,7 @@ def test_without_room_for_both_last_nights_cache_goes_before_the_stitch(lake, tm
 
     with monkeypatch.context() as patch:
         patch.setattr(Dealer, "_start_ready_tasks", once_it_is_gone)
-        patch.setattr(FolderBlobs, "room", lambda _: sum(ref.size for ref in arcs))
+        patch.setattr(FolderBlobs, "free_bytes", lambda _: sum(ref.size for ref in arcs))
         assert outcome(tight, night(lake, tight)) == expected
     assert command("verify", "--home", tight).exit_code == 0
     lake.slide()

@@ -208,3 +208,24 @@ def test_a_store_syncs_a_checkpoint(tmp_path, monkeypatch):
     file = tmp_path / f"run{CHECKPOINT}" / ("0" * 64)
     Disk(tmp_path, "store-0").write(file.parent.name, file.name, [memoryview(b"arcs")])
     assert {file.stat().st_ino, file.parent.stat().st_ino} <= set(synced)
+
+
+def test_a_worker_that_is_no_store_reads_its_cache_over_the_network_at_most_once(fleet: Stores) -> None:
+    worker, stranger = fleet.nodes[3], fleet.client()
+    home = fleet.client(here=worker)
+    written, read = (
+        each.put_sections("run.cache", [b"arcs" * n], 1) for n, each in enumerate([home, stranger], 1)
+    )
+    assert worker in fleet.holders(written) and worker not in fleet.holders(read)
+    assert home.read_sections([(read, 0)]) == [b"arcsarcs"]
+    assert stranger.audit([written, read], deep=True) == [2, 2]
+
+    worker.file(written).write_bytes(bytes(written.size))
+    assert home.read_sections([(written, 0)]) == [b"arcs"]
+    for ref in (written, read):
+        for store in set(fleet.holders(ref)) - {worker}:
+            store.file(ref).unlink()
+    assert home.read_sections([(written, 0), (read, 0)]) == [b"arcs", b"arcsarcs"]
+    stranger.delete([written])
+    stranger.sweep("run.cache")
+    assert not fleet.holders(written) + fleet.holders(read)

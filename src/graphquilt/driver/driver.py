@@ -287,7 +287,7 @@ class Driver:
             size = sum(ref.size for ref in set(cached) - spares if ref.space.endswith(FOR_NEXT_RUN))
             if readers[0] == "stitch":
                 blobs.delete(list(spares))
-            elif size and (self._run.spec.settings.low_disk or blobs.room() < ROOM_IN_CACHES * size):
+            elif size and (self._run.spec.settings.low_disk or blobs.free_bytes() < ROOM_IN_CACHES * size):
                 free_cache(ledger, blobs, run_id, self._fleet.term.fence)
             del readers[0]
 

@@ -41,7 +41,7 @@ log = logging.getLogger(__name__)
 
 LONGEST_OUTCOME_BYTES: Final = 1 << 20
 """Outcomes are limited because a result goes into the catalog, which refuses large values."""
-_STEP_INDEXES_CACHED: Final = 8
+_STEP_INDEXES_CACHED: Final = 16
 _MOST_WAITS: Final = 4
 _FILE_BYTES: Final = 64 << 20
 _PUTS: Final = {

@@ -240,7 +240,7 @@ class Blobs(Protocol):
         """
         return
 
-    def room(self) -> float:
+    def free_bytes(self) -> float:
         """How many more bytes would fit, if they were spread evenly over the disks that answer."""
         return math.inf
 

@@ -137,9 +137,9 @@ class FolderBlobs(Blobs):
         self._disk.stamp.claim(self._catalog_identity(), take_over=True)
         return []
 
-    def room(self) -> float:
+    def free_bytes(self) -> float:
         free, total = self._disk.room()
-        return free if total else super().room()
+        return free if total else super().free_bytes()
 
     def spaces(self) -> set[str]:
         return self._disk.spaces()

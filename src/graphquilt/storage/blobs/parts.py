@@ -31,6 +31,8 @@ _DENSE = 8
 _FEW_ROWS = 256
 """So many reads take as long as making a new map and touching its pages. That adds up only if a request
 visits many tables."""
+_FEWER_ROWS = 32
+"""Likewise, as copying rows out of a map that is there."""
 _MOST_TABLES = 4096
 """Each mapped table holds a file descriptor."""
 NOTHING = memoryview(b"")
@@ -105,7 +107,7 @@ class PartReader:
             if span <= _DENSE * len(indices):
                 table = self._read_table(space, digest, width, first, span)
                 return table.take(indices - first, axis=0).data.cast("B")
-            if len(indices) <= _FEW_ROWS and self._has_mapped_anew:
+            if len(indices) <= (_FEW_ROWS if self._has_mapped_anew else _FEWER_ROWS):
                 file, stride = self._file(space, digest).descriptor, width + ROW_CHECKSUM_BYTES
                 rows = b"".join(
                     [os.pread(file, stride, HEADER.size + stride * at) for at in indices.tolist()]

@@ -100,8 +100,8 @@ class SplitBlobs(Blobs):
         elif isinstance(self._home, FolderBlobs):  # An embedded run keeps all its scratch there.
             self._home.sweep(space, keep)
 
-    def room(self) -> float:
-        return self._home.room()
+    def free_bytes(self) -> float:
+        return self._home.free_bytes()
 
     def adopt(self) -> list[str]:
         return self._home.adopt()

@@ -4,6 +4,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
+from itertools import groupby
 
 import numpy as np
 
@@ -48,10 +49,7 @@ def fetch(
     # from crowding the page cache. The readers of only a few blobs share the load between both copies.
     second_copy_first = len(reading.refs) < _FEW_FOR_EACH_NODE * len(ring.names) and random.random() < 0.5
 
-    def next_nodes(item: int) -> Sequence[str]:
-        ref = reading.refs[item]
-        tried = tries[item]
-        tries[item] += 1
+    def next_nodes(ref: BlobRef, tried: int) -> Sequence[str]:
         likely = ring.preferred(ref, stores.speeds)
         if suspects:
             likely = tuple(node for node in likely if node not in suspects)
@@ -64,14 +62,20 @@ def fetch(
         return (likely[tried],)
 
     def move_on(items: Iterable[int]) -> None:
-        for item in items:
-            while item in reading.missing and (nodes := next_nodes(item)):
+        """Items that follow each other are often of one blob, and then go together."""
+        missing = filter(reading.missing.__contains__, items)
+        for (ref, tried), alike in groupby(missing, lambda item: (reading.refs[item], tries[item])):
+            together = list(alike)
+            while nodes := next_nodes(ref, tried):
+                tried += 1
                 nodes = [node for node in nodes if node in among] if among else nodes
                 for node in nodes:
                     if node not in failures:
-                        gathered[node].append(item)
+                        gathered[node] += together
                 if not stalled.issuperset(nodes):
                     break
+            for item in together:
+                tries[item] = tried
 
     def receive(node: str, item: int, part: memoryview) -> None:
         sizes[node] += len(part)

@@ -85,6 +85,15 @@ class Ring:
             return likely
         return self.shares(ref.space, speeds).in_order(likely, ref.affinity)
 
+    def worker_apart(self, ref: BlobRef) -> str:
+        """The usual home of the tasks with the blob's affinity, if that is no storage node."""
+        worker = (
+            self.workers[ref.affinity % len(self.workers)]
+            if self.workers and ref.affinity is not None
+            else ""
+        )
+        return "" if worker in self._numbers else worker
+
     def zone_of(self, node: str) -> str:
         return self.zones.get(node) or f"node {node}"
 

@@ -18,9 +18,17 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, check_space
-from graphquilt.storage.blobs.readings import Reading, Whole
+from graphquilt.storage.blobs.readings import Reading, Sections, Whole
 from graphquilt.storage.catalog.ownership import Decision, WrongOwnerError
-from graphquilt.storage.formats import SPARE, STASHED, copies_wanted, fewest_copies
+from graphquilt.storage.formats import (
+    FOR_NEXT_RUN,
+    HEADER,
+    OFFSET,
+    SPARE,
+    STASHED,
+    copies_wanted,
+    fewest_copies,
+)
 from graphquilt.storage.grouping import grouped
 from graphquilt.storage.laggards import Wait
 from graphquilt.storage.shares import Shares
@@ -155,12 +163,18 @@ class ReplicatedBlobs(Blobs):
             if least < copies and len(silent) == 1:
                 nodes = [node for node in nodes if node not in silent]
         self._store(blob, nodes, copies, least=least)
+        if self._keeps_at_hand(blob.ref):
+            self._put_if_roomy(blob)
         crash_point("put-before-return")
         return blob.ref
 
     def read(self, reading: Reading, among: Collection[str] = ()) -> None:
         failed = self._read_here(self._here, reading) if self._here else set()
         try:
+            if reading.missing and self._is_worth_keeping(reading):
+                self._fetch(whole := Whole(reading.refs), among, on_bad_part=failed.add)
+                self._put_if_roomy(Sealed(whole.refs[0], whole.data))
+                reading.offer(0, whole.data[HEADER.size + 2 * OFFSET.size :])
             if reading.missing:
                 self._fetch(reading, among, on_bad_part=failed.add)
         except BlobLostError as error:
@@ -169,6 +183,22 @@ class ReplicatedBlobs(Blobs):
             raise
         finally:
             report(self._stores, failed)
+
+    def _keeps_at_hand(self, ref: BlobRef) -> bool:
+        """A worker that is no store keeps a copy of its tasks' cache. It counts for nothing."""
+        if not (self._here and ref.space.endswith(FOR_NEXT_RUN)):
+            return False
+        return self._ring.worker_apart(ref) == self._here.name
+
+    def _is_worth_keeping(self, reading: Reading) -> bool:
+        ref, *others = reading.refs[:2]
+        is_whole = isinstance(reading, Sections) and ref.count == 1 and not others
+        return is_whole and self._keeps_at_hand(ref) and not ref.space.endswith(SPARE)
+
+    def _put_if_roomy(self, blob: Sealed) -> None:
+        with suppress(OSError, UnavailableError):
+            if self._here and shutil.disk_usage(self._here.root).free > _ROOM_TO_STASH * blob.ref.size:
+                _put_directly(self._here, blob, self._catalog_identity())
 
     def _fetch(
         self, reading: Reading, among: Collection[str], on_bad_part: Callable[[tuple[str, BlobRef]], None]
@@ -201,11 +231,12 @@ class ReplicatedBlobs(Blobs):
         failed = set()
         with closing(here.parts()) as parts:
             for item in sorted(reading.missing):
-                if here.name in self._ring.likely_holders(ref := reading.refs[item]):
+                is_holder = here.name in self._ring.likely_holders(ref := reading.refs[item])
+                if is_holder or self._keeps_at_hand(ref):
                     with suppress(OSError):
                         if reading.offer(item, reading.stored_on(parts, item)):
                             continue
-                    if not is_scratch(ref.space):
+                    if is_holder and not is_scratch(ref.space):
                         failed.add(ref)
         present = (
             ref for ref in failed if here.inspect(ref.space, ref.digest, deep=False) is Condition.SOUND
@@ -215,11 +246,11 @@ class ReplicatedBlobs(Blobs):
     def stash(self, blob: Sealed) -> None:
         """A task that runs away from its home sends the blob there, for the tasks that follow it."""
         for home in self._sound_holders(blob.ref)[:1]:
-            with suppress(OSError, UnavailableError):
-                if not (self._here and self._here.name == home):
+            if self._here and self._here.name == home:
+                self._put_if_roomy(blob)
+            else:
+                with suppress(OSError, UnavailableError):
                     self._tell([(home, self._put_request(blob))])
-                elif shutil.disk_usage(self._here.root).free > _ROOM_TO_STASH * blob.ref.size:
-                    _put_directly(self._here, blob, self._catalog_identity())
 
     def unstash(self, reading: Reading) -> None:
         with suppress(BlobLostError, UnavailableError):
@@ -262,7 +293,8 @@ class ReplicatedBlobs(Blobs):
     def delete(self, refs: Sequence[BlobRef]) -> None:
         def holders(ref: BlobRef) -> Iterable[str]:
             rings = (self._ring, *self._former_rings)
-            return dict.fromkeys(node for ring in rings for node in ring.likely_holders(ref))
+            nodes = (node for ring in rings for node in (*ring.likely_holders(ref), ring.worker_apart(ref)))
+            return filter(None, dict.fromkeys(nodes))
 
         pairs = ((node, (ref.space, ref.digest)) for ref in refs for node in holders(ref))
         with suppress(UnavailableError):
@@ -436,9 +468,9 @@ class ReplicatedBlobs(Blobs):
             self.repair(share, deep=False, without=[node], patient=False)  # Another disk may have room.
         surplus.trim(self._stores, self._ring, refs, in_the_way, self._catalog_identity(), may_trim)
 
-    def room(self) -> float:
+    def free_bytes(self) -> float:
         rooms = room.ask(self._stores, self._ring.names).values()
-        return min((each.free * len(rooms) for each in rooms), default=super().room())
+        return min((each.free * len(rooms) for each in rooms), default=super().free_bytes())
 
     def is_cramped(self) -> bool:
         return bool(room.shortages(self._stores, self._ring))
