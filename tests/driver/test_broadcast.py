@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from graphquilt.driver import broadcast
-from graphquilt.driver.broadcast import BroadcastBlobs, InboxPool, shared_memory
+from graphquilt.driver.broadcast import BroadcastBlobs, InboxPool, SharingBlobs, shared_memory
 from tests.driver.fakes import MemoryBlobs
 
 SECTIONS = [b"prices", b"", b"labels"]
@@ -88,3 +88,20 @@ def test_large_inboxes_are_read_one_by_one(store):
     refs, inboxes = shuffled(store, size=broadcast.SMALL_REPLY_BYTES)
     assert tuple(InboxPool(store, shared_memory(), 0, 4, 1, [1, 5, 9])(refs)) == inboxes[1]
     assert store.read_sections.call_args.args == ([(ref, 1) for ref in refs],)
+
+
+def test_a_runs_documents_are_fetched_once_and_its_scratch_and_large_inputs_each_time(store, tmp_path):
+    shared = BroadcastBlobs(store, shared_memory(), tmp_path / "lock")
+    blobs = SharingBlobs(store, shared)
+
+    def fetches(wanted):
+        before = store.read_sections.call_count
+        assert blobs.read_sections(wanted) == blobs.read_sections(wanted)
+        return store.read_sections.call_count - before
+
+    manifest = all_of(store)
+    assert [fetches(manifest), fetches(manifest)] == [1, 0]
+    shared.run = "the next"
+    assert fetches(manifest) == 1
+    assert fetches(all_of(store, [bytes(broadcast.DOCUMENT_BYTES + 1)])) == 2
+    assert fetches([(store.put_sections("run.scratch", SECTIONS), 0)]) == 2

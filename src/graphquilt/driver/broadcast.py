@@ -13,18 +13,19 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from itertools import accumulate, pairwise
 from pathlib import Path
-from typing import Final, cast
+from typing import Any, Final, cast
 
 from pydantic_core import to_json
 from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
 
-CELLS: Final = 32
+CELLS: Final = 128
 CELL_BYTES: Final = 8 << 20
 """A larger reading is not kept. Only the bytes that are used take memory."""
 WAIT_SECONDS: Final = 2.0
 """For another process that is fetching. It may be paused, or wait for a store that is."""
+DOCUMENT_BYTES: Final = 2 << 20
 LANES: Final = 4
 LANE_BYTES: Final = 256 << 20
 """Steps that run side by side leave their inboxes in different lanes, and fill half of one at most."""
@@ -47,9 +48,11 @@ class BroadcastBlobs:
         self._blobs = blobs
         self._memory = memory
         self._lock_file = lock_file
+        self.run = ""
+        """No run is given what another has read, which may have been lost or erased since."""
 
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
-        key = xxh3_128_digest(to_json(wanted))
+        key = xxh3_128_digest(to_json((self.run, wanted)))
         with self._cell(xxh3_64_intdigest(key) % CELLS) as cell:
             if (sections := _find(cell, key, len(wanted))) is None:
                 _leave(cell, key, sections := self._blobs.read_sections(wanted))
@@ -68,6 +71,27 @@ class BroadcastBlobs:
                         break
                     time.sleep(_POLL_SECONDS)
             yield self._memory[number * CELL_BYTES : (number + 1) * CELL_BYTES]
+
+
+class SharingBlobs:
+    """Blobs that broadcast small readings of the documents that a run is given, such as the last manifest.
+
+    Thousands of tasks each look several things up in those, and would all ask the same few stores.
+    """
+
+    def __init__(self, blobs: Blobs, broadcast: BroadcastBlobs) -> None:
+        self._blobs = blobs
+        self._broadcast = broadcast
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._blobs, name)
+
+    def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
+        ref = wanted[0][0] if wanted else None
+        is_document = ref and not (ref.affinity or is_scratch(ref.space)) and ref == wanted[-1][0]
+        if ref and is_document and len(wanted) * ref.size <= DOCUMENT_BYTES * ref.count:
+            return self._broadcast.read_sections(wanted)
+        return self._blobs.read_sections(wanted)
 
 
 @dataclass

@@ -19,7 +19,7 @@ from graphquilt import logs
 from graphquilt.cores import usable_cores
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec, Step, Task
-from graphquilt.driver.broadcast import BroadcastBlobs, InboxPool, shared_memory
+from graphquilt.driver.broadcast import BroadcastBlobs, InboxPool, SharingBlobs, shared_memory
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.requests import (
     REQUEST,
@@ -36,6 +36,7 @@ from graphquilt.runs.copies import short_of_copies
 from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import Stopwatch
 from graphquilt.storage.blobs import Blobs, is_scratch
+from graphquilt.storage.shares import Shares
 
 log = logging.getLogger(__name__)
 
@@ -162,9 +163,11 @@ class Executor:
         self._blobs = self._log.blobs
         self._machine = machine
         self._memory = memory or shared_memory()
-        broadcast = BroadcastBlobs(self._blobs, self._memory, data_dir / "broadcast.lock")
-        self._broadcast = cast("Blobs", broadcast)
-        self._step_index = lru_cache(_STEP_INDEXES_CACHED)(partial(read_step_index, self._broadcast))
+        self._broadcast = BroadcastBlobs(self._blobs, self._memory, data_dir / "broadcast.lock")
+        self._sharing = cast("Blobs", SharingBlobs(self._blobs, self._broadcast))
+        self._step_index = lru_cache(_STEP_INDEXES_CACHED)(
+            partial(read_step_index, cast("Blobs", self._broadcast))
+        )
         self._spec: RunSpec | None = None
         self._steps: dict[str, Step] = {}
         self.catalog = ""
@@ -225,6 +228,8 @@ class Executor:
             self._spec = request.spec
         step = self._steps[request.task.step]
         number = request.task.number
+        shares = self._blobs.shares_of(request.space, request.speeds)
+        self._broadcast.run = request.work_space
         # The start was timed before this check, so a pause between the two cannot log a late one.
         if step.saved and not self._permits.allow(request.work_space, number):
             raise UnavailableError(f"waiting for the driver to permit the training of partition {number}")
@@ -241,12 +246,12 @@ class Executor:
             task = Task(
                 spec=request.spec,
                 index=number,
-                blobs=self._blobs,
+                blobs=self._sharing if shares.home(number) else self._blobs,
                 space=request.space,
                 every=every,
                 own=request.own,
-                broadcast=self._broadcast if step.tasks > 1 else None,
-                read_inbox=self._pool(request, step),
+                broadcast=cast("Blobs", self._broadcast) if step.tasks > 1 else None,
+                read_inbox=self._pool(request, step, shares),
                 threads=min(request.threads, usable_cores()),  # Slots may outnumber cores.
             )
             result = step.work(task)
@@ -254,9 +259,9 @@ class Executor:
             raise BrokenPromiseError("it passed scratch on as an output to be kept, and must write it again")
         return result
 
-    def _pool(self, request: TaskRequest, step: Step) -> InboxPool | None:
+    def _pool(self, request: TaskRequest, step: Step, shares: Shares) -> InboxPool | None:
         """Only a task that runs at home knows which others will follow it."""
-        shares, number = self._blobs.shares_of(request.space, request.speeds), request.task.number
+        number = request.task.number
         if not (shares.home(number) == self._machine and shares.machines > 1):
             return None
         stride = shares.machines * request.slots

@@ -78,7 +78,7 @@ class PartReader:
         self._open_table = _cached_table if cache_tables else _map_table
         self._files: dict[tuple[str, str], _File] = {}
         self._tables: dict[tuple[str, str, int], NDArray[np.uint8]] = {}
-        self._has_mapped_anew = False
+        self._few_rows = 0
 
     def section(self, space: str, digest: str, index: int) -> memoryview:
         try:
@@ -107,7 +107,7 @@ class PartReader:
             if span <= _DENSE * len(indices):
                 table = self._read_table(space, digest, width, first, span)
                 return table.take(indices - first, axis=0).data.cast("B")
-            if len(indices) <= (_FEW_ROWS if self._has_mapped_anew else _FEWER_ROWS):
+            if len(indices) <= self._few_rows:
                 file, stride = self._file(space, digest).descriptor, width + ROW_CHECKSUM_BYTES
                 rows = b"".join(
                     [os.pread(file, stride, HEADER.size + stride * at) for at in indices.tolist()]
@@ -141,7 +141,7 @@ class PartReader:
     def _table(self, space: str, digest: str, width: int, *, huge: bool) -> NDArray[np.uint8]:
         if (table := self._tables.get((space, digest, width))) is None:
             table = self._open_table(self._path_of(space, digest), width, huge=huge)
-            self._has_mapped_anew = self._open_table is _map_table
+            self._few_rows = _FEW_ROWS if self._open_table is _map_table else _FEWER_ROWS
             if self._open_table is _cached_table and len(self._tables) < _MOST_OPEN:
                 self._tables[space, digest, width] = table
         return table

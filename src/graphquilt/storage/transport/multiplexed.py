@@ -26,8 +26,8 @@ FRAME: Final = struct.Struct("<IIQ")
 HEARTBEAT_SECONDS: Final = 0.5
 _SILENT_SECONDS: Final = 5.0
 _SHUNNED_SECONDS: Final = 30.0
-_OWN_CONNECTIONS: Final = 4
-"""How many a task process keeps for its puts, while its reads need none."""
+_OWN_CONNECTIONS: Final = 32
+"""How many a task process keeps for its puts, while its reads need none. Each partition has other holders."""
 
 
 class Event(IntEnum):
