@@ -9,6 +9,7 @@ import sys
 import threading
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import Final
 
@@ -108,9 +109,8 @@ def pid_namespace() -> str:
 
     Two machines may have one host name, and the root namespace has the same number on all of them.
     """
-    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
     namespace = Path("/proc/self/ns/pid").stat().st_ino
-    return f"{socket.gethostname()}:{boot}:{namespace}"
+    return f"{socket.gethostname()}:{boot_id()}:{namespace}"
 
 
 def start_of(pid: int) -> str | None:
@@ -146,3 +146,9 @@ def keep_freed_memory() -> None:
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_MMAP_MAX, 0)
         mallopt(_M_TRIM_THRESHOLD, 1 << 30)
+
+
+@cache
+def boot_id() -> str:
+    """It differs for each machine, and after each start of one."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

@@ -1,13 +1,14 @@
 """Paths on this machine: telling them from URLs, and keeping other users out of them."""
 
 import ctypes
+import fcntl
 import itertools
 import os
 import re
 import stat
 import sys
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from typing import Final
@@ -133,3 +134,26 @@ def memory_file(label: str) -> int:
     if descriptor < 0:
         raise OSError(number := ctypes.get_errno(), os.strerror(number))
     return descriptor
+
+
+@contextmanager
+def opened(path: str | Path, flags: int = os.O_RDONLY, mode: int = 0o600) -> Iterator[int]:
+    descriptor = os.open(path, flags, mode)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def locked(folder: Path) -> Iterator[None]:
+    """Take turns with other threads and processes, however long that takes."""
+    with opened(folder) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+
+
+def own_like(descriptor: int, model: os.stat_result) -> None:
+    """Give a file the model's group and, if we are root, its user. Some file systems have neither."""
+    with suppress(OSError):
+        os.fchown(descriptor, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)

@@ -95,14 +95,14 @@ class Pin:
         with ExitStack() as undo:
             undo.callback(self._connections.close)
             self._hold: Lease | None = None
-            self._mark: ExitStack | None = None
+            self._reader_lock: ExitStack | None = None
             if isinstance(run, Chosen):
                 self._open_blobs()
                 self.record = run.record
             else:
                 ledger = self.ledger
                 self._open_blobs()
-                self.record, self._hold, self._mark = _hold_published(ledger, self.blobs, run)
+                self.record, self._hold, self._reader_lock = _hold_published(ledger, self.blobs, run)
             undo.pop_all()
         self._heirs = Heirs()
         """The forked children that still count on our hold."""
@@ -131,8 +131,8 @@ class Pin:
         with self._changing:
             self.closed.set()
             self._leave_forebears()
-            if self._mark:
-                self._mark.close()
+            if self._reader_lock:
+                self._reader_lock.close()
             has_heirs = self._heirs.close()
             if self._hold and has_heirs:
                 self._hold.let_lapse()
@@ -195,8 +195,11 @@ class Pin:
                         vars(self._connections).pop("ledger", None)
                         continue
                     except (AccessDeniedError, NotWrittenError):
-                        # The file of marks may have been replaced.
-                        earlier, self._mark = self._mark, self.ledger.holds.mark(self.record.space)
+                        # The file of locks may have been replaced.
+                        earlier, self._reader_lock = (
+                            self._reader_lock,
+                            self.ledger.holds.lock(self.record.space),
+                        )
                         if earlier:
                             earlier.close()
                         continue
@@ -221,22 +224,26 @@ def _hold_published(
                 hold = ledger.hold(record.night)
             except (AccessDeniedError, UnavailableError) as error:
                 if has_failed or isinstance(error, AccessDeniedError | NotWrittenError):
-                    return record, None, _mark(ledger, record)  # We may only read, or the catalog is full.
+                    return (
+                        record,
+                        None,
+                        _lock_alone(ledger, record),
+                    )  # We may only read, or the catalog is full.
                 has_failed = True  # Or else our link was down for a while.
                 continue
-            return record, hold, ledger.holds.mark(record.space)  # Unlike a hold, that outlasts a pause.
+            return record, hold, ledger.holds.lock(record.space)  # Unlike a hold, that outlasts a pause.
         except UnknownRunError:  # Retention deleted it between the two calls, so look again.
             continue
 
 
-def _mark(ledger: Ledger, record: RunRecord) -> ExitStack | None:
-    """Retention retires a run before it last looks for marks. So ours counts unless it is retired.
+def _lock_alone(ledger: Ledger, record: RunRecord) -> ExitStack | None:
+    """Retention retires a run before it last looks for locks. So ours counts unless it is retired.
 
     The last look also fails if we got no hold because we are cut off, while retention is not.
     """
     with ExitStack() as undo:
-        if mark := ledger.holds.mark(record.space):
-            undo.enter_context(mark)
+        if lock := ledger.holds.lock(record.space):
+            undo.enter_context(lock)
         ledger.find(record.night)
         undo.pop_all()
-    return mark
+    return lock

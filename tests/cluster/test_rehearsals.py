@@ -6,7 +6,7 @@ import shutil
 from pydantic_core import to_json
 
 from graphquilt.cluster import local
-from graphquilt.cluster.backup import Backup, Key, _text
+from graphquilt.cluster.backup import Backup, Key
 from graphquilt.cluster.marks import Mark
 from graphquilt.cluster.membership.witnesses import Witness
 from graphquilt.cluster.restore import may_be_a_copy, possible_loss
@@ -18,6 +18,7 @@ from graphquilt.runs.exporting.records import ExportRecord, Exports
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.storage.catalog.etcd import as_text
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 from tests.cluster.test_warnings import report
 from tests.local_cluster import LocalCluster, eventually
@@ -29,7 +30,7 @@ __all__ = ["nights"]
 
 def test_only_the_marks_of_our_own_members_tell_of_a_later_epoch(idle_cluster, tmp_path):
     cluster, epoch = idle_cluster.description, Epoch.draw(1)
-    backup = Backup(keys=(Key(1, _text(IDENTITY_KEY), _text(str(epoch)), 0),))
+    backup = Backup(keys=(Key(1, as_text(IDENTITY_KEY), as_text(str(epoch)), 0),))
     disks = dict.fromkeys(cluster.member_addresses, backup)
     store = Witness(tmp_path, cluster.member_addresses, lambda: [str(epoch)])
 
@@ -76,7 +77,7 @@ def test_a_rehearsal_writes_nothing_to_the_place_of_the_originals_export(tmp_pat
 
 def test_a_catalog_remembers_that_it_was_restored_elsewhere(nights):
     export = ExportRecord.of(nights.submit("night"), ExportOptions(place="/place"), with_run=True)
-    keys = tuple(Key(1, _text(name), _text(value.decode()), 0) for name, value in export.entry().items())
+    keys = tuple(Key(1, as_text(name), as_text(value.decode()), 0) for name, value in export.entry().items())
     original = Backup(keys=keys)
     assert not original.was_restored_elsewhere
     assert original.with_exports_left_to_clients().was_restored_elsewhere
@@ -84,7 +85,7 @@ def test_a_catalog_remembers_that_it_was_restored_elsewhere(nights):
 
 def test_a_rehearsal_is_known_whatever_it_restored_first():
     def catalog(name):
-        return Backup(keys=(Key(1, _text(IDENTITY_KEY), _text(str(Epoch.draw(1, name))), 0),))
+        return Backup(keys=(Key(1, as_text(IDENTITY_KEY), as_text(str(Epoch.draw(1, name))), 0),))
 
     original = catalog("0123456789abcdef")
     assert not may_be_a_copy({"sound", "empty"}, original, original)

@@ -80,7 +80,7 @@ def test_a_reader_that_is_cut_off_as_it_opens_gets_no_unheld_run(tmp_path, monke
 
     publish(tmp_path, random_nodes(product=[1, 2, 3]))
     monkeypatch.setattr(Ledger, "hold", cut_off)
-    monkeypatch.setattr(Holds, "mark", lambda *_: None)  # Only a folder has marks.
+    monkeypatch.setattr(Holds, "lock", lambda *_: None)  # Only a folder has locks.
     with pytest.raises(UnavailableError, match="no member answers"):
         graphquilt.open(tmp_path).close()
 

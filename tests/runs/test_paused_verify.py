@@ -28,7 +28,7 @@ def test_in_a_folder_it_keeps_its_run(nights, paused):
 
 
 def test_where_it_can_lock_nothing_it_does_not_call_a_deleted_run_sound(nights, paused, monkeypatch):
-    monkeypatch.setattr(Holds, "mark", lambda *_: None)
+    monkeypatch.setattr(Holds, "lock", lambda *_: None)
     verified = nights.command("verify", "--run", "a")
     assert "is sound" not in verified.stdout
     assert "deleted while" in str(verified.exception)

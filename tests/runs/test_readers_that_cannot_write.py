@@ -119,7 +119,7 @@ def test_in_a_bucket_it_gets_an_error_once_retention_has_taken_its_run(s3_url, m
 
 def test_a_reader_that_can_lock_nothing_is_taken_for_dead_after_a_day(nights, monkeypatch):
     """A bucket and a cluster have no marks."""
-    monkeypatch.setattr(Holds, "mark", lambda *_: None)
+    monkeypatch.setattr(Holds, "lock", lambda *_: None)
     monkeypatch.setattr(Pin, "_keep_holding", lambda _: None)
     nights.publish("a")
     with closing(Pin(nights.folder / "home", None)):
@@ -131,7 +131,7 @@ def test_a_reader_that_can_lock_nothing_is_taken_for_dead_after_a_day(nights, mo
 
 def test_a_hold_that_the_catalog_still_honours_is_kept_until_there_is_another(nights, monkeypatch):
     """After an outage of the catalog, a lease that seems to have run out has all its time again."""
-    monkeypatch.setattr(Holds, "mark", lambda *_: None)
+    monkeypatch.setattr(Holds, "lock", lambda *_: None)
     monkeypatch.setattr("graphquilt.pin._CHECK_SECONDS", 0.01)
     nights.publish("a")
     hold, kept = Holds.take, []

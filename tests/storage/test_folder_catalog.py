@@ -80,7 +80,7 @@ def test_a_step_of_the_wall_clock_ends_no_lease(leased, tmp_path, monkeypatch, s
 
 def boot_another(monkeypatch, *, seconds_ago):
     """A kernel with our host name, which is this machine after a reboot, or else its namesake."""
-    monkeypatch.setattr("graphquilt.storage.catalog.folder_catalog._boot", lambda: "another")
+    monkeypatch.setattr("graphquilt.storage.catalog.folder_catalog.boot_id", lambda: "another")
     monkeypatch.setattr(time, "clock_gettime", lambda _: seconds_ago)
 
 
@@ -103,7 +103,7 @@ def test_another_machine_with_our_host_name_ends_no_lease(leased, tmp_path, monk
 def test_a_lease_that_ran_out_during_a_reboot_is_not_waited_for(leased, tmp_path, monkeypatch):
     _, lease = leased
     age_the_log(tmp_path, 700)
-    monkeypatch.setattr("graphquilt.storage.catalog.folder_catalog._boot", lambda: "another")
+    monkeypatch.setattr("graphquilt.storage.catalog.folder_catalog.boot_id", lambda: "another")
     catalog = Home(tmp_path).catalog()
     assert catalog.get("key") is None
     assert not catalog.renew(lease)
@@ -113,7 +113,7 @@ def test_where_each_machine_stamps_its_own_files_a_lease_is_timed_on_one_machine
     leased, tmp_path, monkeypatch
 ):
     age_the_log(tmp_path, 86_400)
-    monkeypatch.setattr("graphquilt.storage.catalog.folder_catalog._boot", lambda: "another")
+    monkeypatch.setattr("graphquilt.storage.catalog.folder_catalog.boot_id", lambda: "another")
     monkeypatch.setattr("socket.gethostname", lambda: "a day ahead")
     assert Home(tmp_path).catalog().commit(expect={}, put={"other": b"1"})
     assert Home(tmp_path).catalog().get("key")

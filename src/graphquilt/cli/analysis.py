@@ -7,20 +7,12 @@ from typer import Argument, Option, echo
 
 import graphquilt
 from graphquilt.cli.options import (
-    Columns,
-    CsvDelimiter,
-    CsvHeader,
-    CsvIds,
-    Defaults,
     HomeOption,
     JsonOption,
-    MaxBadRows,
     RunOption,
     SchedulerOption,
-    TimeUnit,
-    Until,
-    Where,
     WorkersOption,
+    input_flags,
     input_settings,
 )
 from graphquilt.cli.searching import (
@@ -35,6 +27,7 @@ _SURE = 2
 """A gain of so many standard errors is called real."""
 
 
+@input_flags("column", "max_bad_rows")
 def groups(
     type: TypeArgument,
     home: HomeOption,
@@ -51,14 +44,13 @@ def groups(
         str | None,
         Option(metavar="PLACE", help="For a table of suspects: a new place that workers can reach."),
     ] = None,
-    column: Columns = None,
-    max_bad_rows: MaxBadRows = None,
     approximate: ApproximateOption = False,
     exact: ExactOption = False,
     scheduler: SchedulerOption = None,
     workers: WorkersOption = None,
     run_id: RunOption = None,
     as_json: JsonOption = False,
+    **flags: Any,
 ) -> None:
     """List tight, isolated groups of nodes, such as fraud rings."""
     with graphquilt.open(home.location, run_id) as run:
@@ -73,7 +65,7 @@ def groups(
             exact=exact or None,
             scheduler=scheduler,
             workers=workers,
-            reading=input_settings(home.config.input, column, None, max_bad_rows=max_bad_rows),
+            reading=input_settings(home.config.input, **flags),
         )
     if found.approximate:
         warn_of_overlap(found.overlap)
@@ -93,6 +85,7 @@ def groups(
     echo(f"wrote {counts} to {out.replace('{run}', run.id)}" if out else f"found {counts}", err=not out)
 
 
+@input_flags(but=["since", "until"])
 def explain(
     type: TypeArgument,
     a: Annotated[str, Argument(help="One node's id. If an id is negative, put -- before the type.")],
@@ -100,28 +93,12 @@ def explain(
     edges: Annotated[str, Option(metavar="GRAPH", help="The edges, as `run` takes them.")],
     home: HomeOption,
     k: Annotated[int, Option("-k", min=1, help="How many neighbours and paths to list.")] = 10,
-    column: Columns = None,
-    default: Defaults = None,
-    where: Where = None,
-    time_unit: TimeUnit = None,
-    max_bad_rows: MaxBadRows = None,
-    csv_ids: CsvIds = None,
-    csv_header: CsvHeader = None,
-    csv_delimiter: CsvDelimiter = None,
     run_id: RunOption = None,
     as_json: JsonOption = False,
+    **flags: Any,
 ) -> None:
     """Name the rare neighbours that two nodes share, and the short paths between them."""
-    text = {"csv_ids": csv_ids, "csv_header": csv_header, "csv_delimiter": csv_delimiter}
-    reading = input_settings(
-        home.config.input,
-        column,
-        default,
-        where=where,
-        time_unit=time_unit,
-        max_bad_rows=max_bad_rows,
-        **text,
-    )
+    reading = input_settings(home.config.input, **flags)
     from graphquilt.published.ids import id_from_text
 
     with graphquilt.open(home.location, run_id) as run:
@@ -137,6 +114,7 @@ def explain(
             echo("\n  ".join([heading, *(f"{a} {path} {b}" for path in paths)]))
 
 
+@input_flags(but=["since"])
 def compare(
     first: Annotated[str, Argument(metavar="RUN", help="A run's ID.")],
     second: Annotated[str, Argument(metavar="RUN", help="Another's.")],
@@ -145,30 +123,14 @@ def compare(
     home: HomeOption,
     k: Annotated[int, Option("-k", min=1, help="How long each list is.")] = 20,
     sources: Annotated[int, Option(min=1, help="How many sources of each type to draw.")] = 20_000,
-    until: Until = None,
     approximate: ApproximateOption = False,
     exact: ExactOption = False,
-    column: Columns = None,
-    default: Defaults = None,
-    where: Where = None,
-    time_unit: TimeUnit = None,
-    max_bad_rows: MaxBadRows = None,
-    csv_ids: CsvIds = None,
-    csv_header: CsvHeader = None,
-    csv_delimiter: CsvDelimiter = None,
     as_json: JsonOption = False,
+    **flags: Any,
 ) -> None:
     """Score two runs on the same later edges, and say whether they really differ."""
-    text = {"csv_ids": csv_ids, "csv_header": csv_header, "csv_delimiter": csv_delimiter}
-    reading = input_settings(
-        home.config.input,
-        column,
-        default,
-        where=where,
-        time_unit=time_unit,
-        max_bad_rows=max_bad_rows,
-        **text,
-    )
+    until = flags.pop("until")
+    reading = input_settings(home.config.input, **flags)
     with graphquilt.open(home.location, first) as run:
         found = run.compare(
             second,

@@ -1,8 +1,9 @@
 """What several commands share."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import closing, contextmanager
-from typing import TYPE_CHECKING, Annotated, Any
+from inspect import Parameter, Signature, signature
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 from typer import Option
 
@@ -13,6 +14,8 @@ from graphquilt.settings import DIMENSION, InputSettings
 
 if TYPE_CHECKING:
     from graphquilt.runs.ledger import Ledger
+
+Command = TypeVar("Command", bound=Callable[..., None])
 
 _HOME = Option(
     "--home", envvar="GRAPHQUILT_HOME", parser=Home, metavar="HOME", help="A folder or an s3:// URL."
@@ -44,29 +47,51 @@ def open_ledger(home: Home) -> Iterator["Ledger"]:
         yield Ledger(catalog)
 
 
-def _flag(*names: str, metavar: str | None = None, says: str) -> Any:
-    return Option(*names, metavar=metavar, help=says, rich_help_panel="Input")
+def _flag(kind: Any, metavar: str | None, says: str, *names: str) -> Any:
+    return Annotated[kind | None, Option(*names, metavar=metavar, help=says, rich_help_panel="Input")]
 
 
-Columns = Annotated[list[str] | None, _flag(metavar="src=NAME", says="What the files call it, if anything.")]
-Defaults = Annotated[list[str] | None, _flag(metavar="src_type=TYPE", says="For files that lack the column.")]
-Since = Annotated[str | None, _flag(metavar="TIME", says="Leave out earlier edges, as in 2027-01-05.")]
-Until = Annotated[str | None, _flag(metavar="TIME", says="Leave out edges at this time or later.")]
-Where = Annotated[str | None, _flag(metavar="CONDITION", says="Keep only the edges that meet this, in SQL.")]
-TimeUnit = Annotated[str | None, _flag(metavar="s|ms|us|ns", says="For times that are numbers since 1970.")]
-MaxBadRows = Annotated[float | None, _flag(metavar="N", says="Skip so many bad rows; below 1, a share.")]
-CsvIds = Annotated[str | None, _flag(metavar="auto|int|string", says="What the ids in text files are.")]
-CsvHeader = Annotated[bool | None, _flag("--csv-header/--no-csv-header", says="Whether text has a header.")]
-CsvDelimiter = Annotated[str | None, _flag(says="The character between fields.")]
+_INPUT_FLAGS = {
+    "column": _flag(list[str], "src=NAME", "What the files call it, if anything."),
+    "default": _flag(list[str], "src_type=TYPE", "For files that lack the column."),
+    "since": _flag(str, "TIME", "Leave out earlier edges, as in 2027-01-05."),
+    "until": _flag(str, "TIME", "Leave out edges at this time or later."),
+    "where": _flag(str, "CONDITION", "Keep only the edges that meet this, in SQL."),
+    "time_unit": _flag(str, "s|ms|us|ns", "For times that are numbers since 1970."),
+    "max_bad_rows": _flag(float, "N", "Skip so many bad rows; below 1, a share."),
+    "csv_ids": _flag(str, "auto|int|string", "What the ids in text files are."),
+    "csv_header": _flag(bool, None, "Whether text has a header.", "--csv-header/--no-csv-header"),
+    "csv_delimiter": _flag(str, None, "The character between fields."),
+}
+
+
+def input_flags(*only: str, but: Collection[str] = ()) -> Callable[[Command], Command]:
+    """Gives a command these options for reading files, or else all, which it gets as its `**flags`."""
+
+    def declare(command: Command) -> Command:
+        *own, _ = signature(command).parameters.values()
+        added = [
+            Parameter(name, Parameter.KEYWORD_ONLY, default=None, annotation=_INPUT_FLAGS[name])
+            for name in only or _INPUT_FLAGS
+            if name not in but
+        ]
+        vars(command)["__signature__"] = Signature([*own, *added])
+        command.__annotations__ |= {each.name: each.annotation for each in added}
+        return command
+
+    return declare
 
 
 def input_settings(
-    configured: InputSettings, columns: Sequence[str] | None, defaults: Sequence[str] | None, **flags: object
+    configured: InputSettings,
+    column: Sequence[str] | None,
+    default: Sequence[str] | None = None,
+    **flags: object,
 ) -> InputSettings:
     """The home's settings, overridden by the flags that were given."""
     return configured.amended(
-        dict(_assignment("--column", text) for text in columns or ()),
-        dict(_assignment("--default", text) for text in defaults or ()),
+        dict(_assignment("--column", text) for text in column or ()),
+        dict(_assignment("--default", text) for text in default or ()),
         **flags,
     )
 

@@ -7,7 +7,7 @@ import threading
 import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 from typer import Argument, Exit, Option, echo
 
@@ -21,6 +21,7 @@ from graphquilt.cli.options import (
     PrecisionOption,
     RelationOption,
     RunOption,
+    input_flags,
     open_ledger,
 )
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
@@ -38,6 +39,7 @@ PROBLEMS_LISTED = 20
 RunArgument = Annotated[str, Argument(metavar="RUN", help="The run's ID.")]
 
 
+@input_flags()
 def run(
     graph: Annotated[str, Argument(help="A file, a folder, a URL, or a .toml file of tables.")],
     home: HomeOption,
@@ -81,16 +83,7 @@ def run(
     relation: RelationOption = None,
     scheduler: options.SchedulerOption = None,
     workers: options.WorkersOption = None,
-    column: options.Columns = None,
-    default: options.Defaults = None,
-    since: options.Since = None,
-    until: options.Until = None,
-    where: options.Where = None,
-    time_unit: options.TimeUnit = None,
-    max_bad_rows: options.MaxBadRows = None,
-    csv_ids: options.CsvIds = None,
-    csv_header: options.CsvHeader = None,
-    csv_delimiter: options.CsvDelimiter = None,
+    **flags: Any,
 ) -> None:
     """Give every node of a graph a vector, and publish them."""
     from graphquilt.delivering import deliver
@@ -99,21 +92,9 @@ def run(
     from graphquilt.runs.dates import parse_date, parse_window
     from graphquilt.runs.submission import Submission, new_run_id
 
-    reading = options.input_settings(
-        settings_of(home, deadline).input,
-        columns=column,
-        defaults=default,
-        since=since,
-        until=until,
-        where=where,
-        time_unit=time_unit,
-        max_bad_rows=max_bad_rows,
-        csv_ids=csv_ids,
-        csv_header=csv_header,
-        csv_delimiter=csv_delimiter,
-    )
+    reading = options.input_settings(settings_of(home, deadline).input, **flags)
     home.config = home.config.model_copy(update={"input": reading})
-    flags = {
+    settings = {
         "partitions": partitions,
         "seed": seed,
         "max_alignment_error": max_alignment_error,
@@ -122,7 +103,7 @@ def run(
     request = Submission(
         source=graph,
         run_id=new_run_id() if run_id is None else run_id,
-        overrides={name: value for name, value in flags.items() if value is not None},
+        overrides={name: value for name, value in settings.items() if value is not None},
         fresh=fresh,
         forget=forget,
         incremental=incremental,
@@ -145,6 +126,7 @@ def run(
     deliver(home, outcome.record, say, {"scheduler": scheduler, "workers": workers})
 
 
+@input_flags(but=["since", "until"])
 def follow(
     graph: Annotated[str, Argument(help="A folder, a URL, or a .toml file of tables.")],
     home: HomeOption,
@@ -152,14 +134,7 @@ def follow(
     state: Annotated[
         Path | None, Option(help="A folder on a fast disk for the day's nodes, which then outlast a stop.")
     ] = None,
-    column: options.Columns = None,
-    default: options.Defaults = None,
-    where: options.Where = None,
-    time_unit: options.TimeUnit = None,
-    max_bad_rows: options.MaxBadRows = None,
-    csv_ids: options.CsvIds = None,
-    csv_header: options.CsvHeader = None,
-    csv_delimiter: options.CsvDelimiter = None,
+    **flags: Any,
 ) -> None:
     """Lay new rows over the current night as their files come, until it is stopped."""
     stop = threading.Event()
@@ -171,17 +146,7 @@ def follow(
     from graphquilt.runs.windows import Input
     from graphquilt.settings import validated
 
-    reading = options.input_settings(
-        settings_of(home, None).input,
-        columns=column,
-        defaults=default,
-        where=where,
-        time_unit=time_unit,
-        max_bad_rows=max_bad_rows,
-        csv_ids=csv_ids,
-        csv_header=csv_header,
-        csv_delimiter=csv_delimiter,
-    )
+    reading = options.input_settings(settings_of(home, None).input, **flags)
     jobs.follow(Input(graph, reading), home, validated(jobs.Pace, {"every": every}).every, state, stop, say)
 
 
@@ -399,8 +364,8 @@ def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = F
         if record:
             with suppress(AccessDeniedError, NotWrittenError):
                 stack.callback(ledger.hold(record.night).release)
-            if mark := ledger.holds.mark(record.space):  # Unlike a hold, that outlasts a pause.
-                stack.enter_context(mark)
+            if lock := ledger.holds.lock(record.space):  # Unlike a hold, that outlasts a pause.
+                stack.enter_context(lock)
             verdict = copies.verify(ledger, blobs, record, absent)
             if ledger.stored(record.night) is None:
                 raise GraphquiltError(f"run {record.id} was deleted while it was being verified")

@@ -3,23 +3,18 @@
 import json
 import os
 from collections.abc import Iterator, Sequence
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 from typer import Argument, Option, echo
 
 import graphquilt
 from graphquilt.cli.options import (
-    Columns,
-    CsvDelimiter,
-    CsvHeader,
-    Defaults,
     HomeOption,
     JsonOption,
-    MaxBadRows,
     RunOption,
     SchedulerOption,
-    Where,
     WorkersOption,
+    input_flags,
     input_settings,
 )
 from graphquilt.errors import UsageError
@@ -59,6 +54,7 @@ ApproximateOption = Annotated[
 ExactOption = Annotated[bool, Option("--exact", help="Stay exact, however much that costs.")]
 
 
+@input_flags(but=["since", "until", "time_unit", "csv_ids"])
 def recommend(
     type: TypeArgument,
     among: Annotated[str, Option(help="The type to recommend.")],
@@ -80,18 +76,13 @@ def recommend(
         Option(metavar="NAME", help="Exclude only edges of this relation, or of `any`. It may be repeated."),
     ] = None,
     only: OnlyOption = None,
-    column: Columns = None,
-    default: Defaults = None,
-    where: Where = None,
-    csv_header: CsvHeader = None,
-    csv_delimiter: CsvDelimiter = None,
-    max_bad_rows: MaxBadRows = None,
     approximate: ApproximateOption = False,
     exact: ExactOption = False,
     scheduler: SchedulerOption = None,
     workers: WorkersOption = None,
     run_id: RunOption = None,
     as_json: JsonOption = False,
+    **flags: Any,
 ) -> None:
     """List what each node is most likely to have an edge to next."""
     _check_mode(
@@ -99,17 +90,9 @@ def recommend(
         for_some={"an id": ids, "--ids": ids_file, "--exclude": exclude},
         for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
     )
-    if (exclude_relation or where) and exclude_edges is None:
-        raise UsageError(f"{'--where' if where else '--exclude-relation'} needs --exclude-edges")
-    reading = input_settings(
-        home.config.input,
-        column,
-        default,
-        where=where,
-        max_bad_rows=max_bad_rows,
-        csv_header=csv_header,
-        csv_delimiter=csv_delimiter,
-    )
+    if (exclude_relation or flags["where"]) and exclude_edges is None:
+        raise UsageError(f"{'--where' if flags['where'] else '--exclude-relation'} needs --exclude-edges")
+    reading = input_settings(home.config.input, **flags)
     with graphquilt.open(home.location, run_id) as run:
         if out is not None:
             report = run.recommend_all(
@@ -161,6 +144,7 @@ def recommend(
         return _print(rankings, as_json=as_json)
 
 
+@input_flags("column", "max_bad_rows")
 def similar(
     type: TypeArgument,
     home: HomeOption,
@@ -171,14 +155,13 @@ def similar(
     among: Annotated[str | None, Option(help="The type to search. By default, their own.")] = None,
     k: CountOption = 10,
     only: OnlyOption = None,
-    column: Columns = None,
-    max_bad_rows: MaxBadRows = None,
     approximate: ApproximateOption = False,
     exact: ExactOption = False,
     scheduler: SchedulerOption = None,
     workers: WorkersOption = None,
     run_id: RunOption = None,
     as_json: JsonOption = False,
+    **flags: Any,
 ) -> None:
     """List the nodes that are most like each node, however popular they are."""
     _check_mode(
@@ -186,7 +169,7 @@ def similar(
         for_some={"an id": ids, "--ids": ids_file},
         for_all={"--out": out, "--scheduler": scheduler, "--workers": workers},
     )
-    reading = input_settings(home.config.input, column, None, max_bad_rows=max_bad_rows)
+    reading = input_settings(home.config.input, **flags)
     with graphquilt.open(home.location, run_id) as run:
         if out is not None:
             report = run.similar_all(

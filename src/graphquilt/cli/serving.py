@@ -3,17 +3,18 @@
 import signal
 from contextlib import suppress
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 from typer import Option, echo
 
 import graphquilt
 from graphquilt import logs
-from graphquilt.cli.options import HomeOption, MaxBadRows
+from graphquilt.cli.options import HomeOption, input_flags
 from graphquilt.cli.searching import ApproximateOption
 from graphquilt.errors import UsageError
 
 
+@input_flags("max_bad_rows")
 def serve(
     home: HomeOption,
     port: Annotated[int, Option(help="0 takes any free port.")] = 8000,
@@ -23,7 +24,6 @@ def serve(
         list[str] | None,
         Option(metavar="TYPE=FILE", help="Searches offer only these ids. It is read again when it changes."),
     ] = None,
-    max_bad_rows: MaxBadRows = None,
     # Spares searches their cold reads; the gain was not measured in the server. Off, because each worker then
     # holds the whole type, at 160 bytes a node. Turn it on if that fits. See journal/one-search-index.md.
     preload: Annotated[
@@ -35,6 +35,7 @@ def serve(
     ] = None,
     tls_certificate: Annotated[Path | None, Option(help="A PEM file, with which to serve HTTPS.")] = None,
     tls_key: Annotated[Path | None, Option(help="Its key, unless that is in the same file.")] = None,
+    **flags: Any,
 ) -> None:
     """Answer lookups and searches over HTTP, from whichever run is current."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -47,7 +48,7 @@ def serve(
             host=host,
             workers=workers,
             only=_stock_files(only or []),
-            max_bad_rows=max_bad_rows or 0,
+            max_bad_rows=flags["max_bad_rows"] or 0,
             preload=preload or (),
             approximate=approximate,
             token=token_file.read_text("utf-8-sig", errors="replace").strip() if token_file else None,

@@ -21,7 +21,7 @@ from graphquilt.cluster.membership.member_disk import KeptDatabase, MemberDisk
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog.etcd import FORMING, is_forming, key_span
+from graphquilt.storage.catalog.etcd import FORMING, as_text, is_forming, key_span
 from graphquilt.storage.catalog.etcd_members import Json
 from graphquilt.storage.catalog.head import HEAD_KEY, Head
 from graphquilt.storage.catalog.holds import (
@@ -156,7 +156,7 @@ class Backup(Frozen):
         return Head.parse(self.get(HEAD_KEY))
 
     def get(self, name: str) -> bytes:
-        wanted = _text(name)
+        wanted = as_text(name)
         return next((b64decode(key.value) for key in self.keys if key.name == wanted), b"")
 
     def unleased(self) -> tuple[Key, ...]:
@@ -166,7 +166,7 @@ class Backup(Frozen):
         """An earlier release's backup must not let that release in again. Its records are mended later."""
         stated = self.get(FORMAT_KEY)
         require_format(int(stated or FORMAT), "that backup's cluster")
-        ours = Key(0, _text(FORMAT_KEY), _text(str(FORMAT)), 0)
+        ours = Key(0, as_text(FORMAT_KEY), as_text(str(FORMAT)), 0)
         return self.model_copy(update={"keys": (ours, *(key for key in self.keys if key.name != ours.name))})
 
     def with_holds_of(self, latest: "Backup") -> Self:
@@ -215,7 +215,7 @@ class Backup(Frozen):
         return {name.decode(): b64decode(value) for name, value in found}
 
     def _with(self, put: dict[str, bytes]) -> Self:
-        changed = {_text(name): _text(value.decode()) for name, value in put.items()}
+        changed = {as_text(name): as_text(value.decode()) for name, value in put.items()}
         keys = [key._replace(value=changed.pop(key.name, key.value)) for key in self.keys]
         added = (Key(0, name, value, 0) for name, value in changed.items())
         return self.model_copy(update={"keys": (*added, *keys)})
@@ -237,9 +237,12 @@ class Founding(Frozen):
 
         What had only begun may have been confirmed since, so its note must not let it be deleted.
         """
-        own = {_text(IDENTITY_KEY): _text(str(self.epoch)), _text(FORMING): _text(" ".join(self.members))}
+        own = {
+            as_text(IDENTITY_KEY): as_text(str(self.epoch)),
+            as_text(FORMING): as_text(" ".join(self.members)),
+        }
         if not self.backup.keys:
-            own |= {_text(FORMAT_KEY): _text(str(FORMAT)), _text(MENDED): _text("1")}
+            own |= {as_text(FORMAT_KEY): as_text(str(FORMAT)), as_text(MENDED): as_text("1")}
         keys = [Key(0, name, value, 0) for name, value in own.items()]
         keys += (key for key in self.backup.unleased() if key.name not in own and not key.notes_a_beginning)
         with etcd_alone(home, node, folder, slot=slot, is_a_copy=False) as etcd:
@@ -286,7 +289,3 @@ def back_up(home: Home, file: Path) -> Backup:
     except OSError as error:
         raise UsageError(f"cannot write {file}: {error.strerror}") from error
     return backup
-
-
-def _text(text: str) -> str:
-    return b64encode(text.encode()).decode()

@@ -176,7 +176,7 @@ class Supervisor:
             marks=marks,
             loss=self.loss.share,
             store_catalog=owner.catalog if owner else "",
-            store_start=f"{THIS_PROCESS}.{self._starts.get('store', 0)}.{self._stamp.mark()}",
+            store_start=f"{THIS_PROCESS}.{self._starts.get('store', 0)}.{self._stamp.disk_id()}",
             credentials_expire=self._credentials_expire,
             unreachable={role: state.seconds_unreachable() for role, state in states.items()},
         )

@@ -228,9 +228,8 @@ def _numba_can_cache(function: Callable[..., object]) -> bool:
         Path(numba.config.CACHE_DIR or os.devnull),
     ):
         return True
-    return folder.is_absolute() and is_safe_from_others(
-        folder
-    )  # An empty XDG_CACHE_HOME gives a relative one.
+    # An empty XDG_CACHE_HOME gives a relative one.
+    return folder.is_absolute() and is_safe_from_others(folder)
 
 
 def _private_temporary_folder() -> Path | None:

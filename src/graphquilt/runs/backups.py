@@ -22,7 +22,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import SETTINGS_FILE, Home
 from graphquilt.runs import sharing
-from graphquilt.runs.copies import Inventory
+from graphquilt.runs.copies import Inventory, name_of
 from graphquilt.runs.exporting import restores
 from graphquilt.runs.ledger import Ledger
 from graphquilt.settings import Frozen
@@ -194,7 +194,7 @@ def _copy(source: Home, target: Home, replaced: Home, excused: Excused, *, allow
     blobs = source.storage.blobs()
     lasting = Inventory(ledger, blobs).refs(with_caches=False)
     needed = _needed(ledger, lasting, excused)
-    cached = _cached(ledger, blobs).difference(map(_name, lasting))
+    cached = _cached(ledger, blobs).difference(map(name_of, lasting))
     files = {
         name: file
         for name, file in _precious_files(source.storage.files(), blobs).items()
@@ -212,7 +212,7 @@ def _copy(source: Home, target: Home, replaced: Home, excused: Excused, *, allow
     # A list of blobs that could not be read just then may have been copied since.
     lasting += Inventory(ledger, copies).refs(with_caches=False)
     needed = _needed(ledger, lasting, excused)
-    missing = set(map(_name, lasting)) - sound
+    missing = set(map(name_of, lasting)) - sound
     if needed - sound and (not allow_missing or _was_overtaken(source, moment, needed - sound)):
         for space in copies.spaces():
             copies.sweep(space)
@@ -239,7 +239,7 @@ def _cached(ledger: Ledger, blobs: Blobs) -> set[str]:
     names: set[str] = set()
     for run in ledger.runs():
         with suppress(BlobLostError):
-            names.update(map(_name, set(sharing.cached(blobs, run)).difference(sharing.lists_of(run))))
+            names.update(map(name_of, set(sharing.cached(blobs, run)).difference(sharing.lists_of(run))))
     return names
 
 
@@ -252,12 +252,12 @@ def _done_without(blobs: Blobs, ledger: Ledger, lasting: list[BlobRef]) -> set[s
     runs, current = ledger.runs(), ledger.current()
     if current is None:
         return set()
-    in_use = set(map(_name, ledger.kept(current)))
+    in_use = set(map(name_of, ledger.kept(current)))
     with suppress(BlobLostError):  # Its manifest is needed anyway.
-        in_use.update(map(_name, sharing.published_again(blobs, current)))
+        in_use.update(map(name_of, sharing.published_again(blobs, current)))
     orders = {digest: run.order for run in runs if run.order <= current.order for digest in run.spec.lost}
     return {
-        _name(ref)
+        name_of(ref)
         for ref in lasting
         if ref.digest in orders
         and not any(run.order >= orders[ref.digest] and run.owns(ref.space) for run in runs)
@@ -270,7 +270,7 @@ def _never_copied(ledger: Ledger, _: list[BlobRef]) -> set[str]:
 
 
 def _needed(ledger: Ledger, lasting: list[BlobRef], excused: Excused) -> set[str]:
-    return set(map(_name, lasting)) - excused(ledger, lasting)
+    return set(map(name_of, lasting)) - excused(ledger, lasting)
 
 
 def _read_catalog(home: Home) -> State:
@@ -300,8 +300,8 @@ def _precious_files(files: Bucket, blobs: Blobs) -> dict[str, tuple[str, BlobRef
         if not is_scratch(space) and not space.startswith(DIRECTIONS):
             folder = f"{bucket_blobs.FOLDER}/{space}"
             for name, listed in files.list(folder).items():
-                ref = BlobRef(space, name[:_DIGEST_LENGTH], listed.size, salt=0, count=0, width=0)
-                found[_name(ref)] = (f"{folder}/{name}", ref)
+                ref = BlobRef.listed(space, name[:_DIGEST_LENGTH], listed.size)
+                found[name_of(ref)] = (f"{folder}/{name}", ref)
     return found
 
 
@@ -327,7 +327,7 @@ def _was_overtaken(source: Home, moment: State, missing: set[str]) -> bool:
     if now.revision == moment.revision:
         return False
     lasting = Inventory(Ledger(cast(Catalog, _Moment(now))), source.storage.blobs()).refs(with_caches=False)
-    return not missing.issubset(map(_name, lasting))
+    return not missing.issubset(map(name_of, lasting))
 
 
 def _require_all(source: Home, missing: Collection[str], how: str, excused: Excused) -> None:
@@ -342,10 +342,6 @@ def _require_all(source: Home, missing: Collection[str], how: str, excused: Excu
             f"such as {min(lost)}, so nothing was copied. `--allow-missing` does without them"
         )
     raise _OvertakenError
-
-
-def _name(ref: BlobRef) -> str:
-    return f"{ref.space}/{ref.digest}"
 
 
 class Seal(Frozen):

@@ -63,9 +63,8 @@ def concerns(tonight: Figures, last_night: Figures, limits: CheckSettings) -> li
         found += lower_foresight(
             ours.foreseen, last_night.leads.including(theirs.foreseen), limits.max_recall_loss
         )
-    elif ours or not (
-        theirs and theirs.dated
-    ):  # The snapshot gives the first warning, unless rows may expire.
+    elif ours or not (theirs and theirs.dated):
+        # The snapshot gives the first warning, unless rows may expire.
         found = list(
             _shrinkage("rows of edges", limits, before=last_night.edge_rows, after=tonight.edge_rows)
         )
@@ -191,9 +190,8 @@ def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator
             share_before = common.distinct_before / max(rows_before - common.expired, common.distinct_before)
             if common.distinct / rows >= (1 - limits.max_shrink) * share_before:
                 continue
-            if (
-                share := common.sampled_share
-            ):  # The sample of the whole graph may have none of a small relation.
+            # The sample of the whole graph may have none of a small relation.
+            if share := common.sampled_share:
                 expected = rows * min(share_before, common.distinct_before / common.rows_before)
                 noise = math.sqrt(
                     (expected**2 / common.distinct_before + common.distinct) * (1 - share) / share

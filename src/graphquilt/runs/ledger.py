@@ -12,7 +12,7 @@ rollback                       what `order` was at the last rollback
 rollbacks/REVISION             the token of the rollback that moved `current` on from that revision
 past/ID                        a PastRun, from when the ID is first submitted
 repeats/ID                     what `order` became when the ID was last submitted again
-rejected/MARK                  present if a rollback rejected this input, until a run of it is current again
+rejected/HASH                  present if a rollback rejected this input, until a run of it is current again
 doubt, doubted-sizes/          present if 0.3 rejected an input; see `upgrade.doubts`
 queue/ID                       present while the run's state is "running"
 leader                         the elected driver, whose every commit expects this key's revision
@@ -83,6 +83,7 @@ from graphquilt.runs.records import (
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.catalog import ABSENT, Catalog, readable_values, value_of
 from graphquilt.storage.catalog.holds import FREED, Hold, Holds, space_key
+from graphquilt.storage.grouping import batched
 from graphquilt.upgrade import doubts
 
 RESTORED_ELSEWHERE: Final = "restored-elsewhere"
@@ -179,8 +180,8 @@ def _night_key(run_id: str) -> str:
     return f"nights/{run_id}"
 
 
-def _rejected_keys(marks: set[str]) -> list[str]:
-    return [f"rejected/{mark}" for mark in sorted(marks)]
+def _rejected_keys(hashes: set[str]) -> list[str]:
+    return [f"rejected/{each}" for each in sorted(hashes)]
 
 
 def _ending_with(succession: list[str], run_id: str) -> list[str]:
@@ -342,8 +343,8 @@ class Ledger:
 
     def _rejections(self, run: RunRecord) -> list[str]:
         """Version 0.4 added a hash of the files' footers to the key of the rows."""
-        marks = run.marks() | {run.spec.snapshot.fingerprint_in_0_2} - {""}
-        return [key for prefix in _rejected_keys(marks) for key in self.catalog.scan(prefix)]
+        hashes = run.input_hashes() | {run.spec.snapshot.fingerprint_in_0_2} - {""}
+        return [key for prefix in _rejected_keys(hashes) for key in self.catalog.scan(prefix)]
 
     def take_order(self, run_id: str, source: str) -> int:
         """Take the next number from the counter that puts runs in order.
@@ -747,32 +748,31 @@ class Ledger:
         line, expect[line_key(run)] = self.line(run)
         if line.ends:
             put[line_key(run)] = line.back_to(step).model_dump_json().encode()
-        inputs = [erased[each].marks() for each in left if each in erased]
+        inputs = [erased[each].input_hashes() for each in left if each in erased]
         for record, revision in (runs[each] for each in left if each in runs):
             rejected = record.changed(rolled_back=True, exit_code=RefusedError.exit_code)
             expect[run_key(record.id)] = revision
             put[run_key(record.id)] = rejected.model_dump_json().encode()
-            inputs.append(record.marks())
-        for marks in filter(run.marks().isdisjoint, inputs):
-            put |= dict.fromkeys(_rejected_keys(marks), b"1")
+            inputs.append(record.input_hashes())
+        for hashes in filter(run.input_hashes().isdisjoint, inputs):
+            put |= dict.fromkeys(_rejected_keys(hashes), b"1")
         return self.change(
             target, expect=expect, make_current=True, also_put=put, rolled_back=False, exit_code=0
         )
 
     def _reject(self, left: Stored, target: RunRecord, expect: Mapping[str, int]) -> bool:
-        marks = left.record.marks()
-        put = dict.fromkeys(_rejected_keys(marks) if marks.isdisjoint(target.marks()) else [], b"1")
+        hashes = left.record.input_hashes()
+        put = dict.fromkeys(_rejected_keys(hashes) if hashes.isdisjoint(target.input_hashes()) else [], b"1")
         return self.change(
             left, expect=expect, also_put=put, rolled_back=True, exit_code=RefusedError.exit_code
         )
 
     def _reject_removed(self, left: list[PastRun], target: RunRecord, expect: Mapping[str, int]) -> bool:
-        inputs = (each.marks() for each in left if each.published)
-        keys = _rejected_keys(set().union(*filter(target.marks().isdisjoint, inputs)))
-        batches = (keys[at : at + _KEYS_PER_COMMIT] for at in range(0, len(keys), _KEYS_PER_COMMIT))
+        inputs = (each.input_hashes() for each in left if each.published)
+        keys = _rejected_keys(set().union(*filter(target.input_hashes().isdisjoint, inputs)))
         return all(
             self.catalog.commit(expect=expect, put=dict.fromkeys(batch, b"1")) is not None
-            for batch in batches
+            for batch in batched(keys, _KEYS_PER_COMMIT)
         )
 
     def hold(self, run_id: str) -> Hold:

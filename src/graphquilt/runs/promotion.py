@@ -202,7 +202,7 @@ def _why_earlier(run: RunRecord, tonight: Census | None, current: RunRecord) -> 
 def _why_input_is_old(
     ledger: Ledger, run: RunRecord, tonight: Census | None, current: RunRecord
 ) -> str | None:
-    if run.marks() & current.marks():
+    if run.input_hashes() & current.input_hashes():
         return None
     if ledger.is_rejected(run):
         return "a rollback rejected a run of the same input"
@@ -221,7 +221,7 @@ def _why_input_is_old(
 
 def _data_order(run: RunRecord, known: Sequence[PastRun]) -> int:
     """When its data was first submitted, even if that was in other files."""
-    orders = [past.data_order for past in known if run.rows and run.rows in past.marks()]
+    orders = [past.data_order for past in known if run.rows and run.rows in past.input_hashes()]
     return min(filter(None, [run.data_order, *orders]))
 
 

@@ -161,7 +161,7 @@ class PastRun(Frozen):
             published=run.state == "published",
         )
 
-    def marks(self) -> set[str]:
+    def input_hashes(self) -> set[str]:
         """Version 0.4 added a hash of the files' footers to that of the rows."""
         return {self.fingerprint, self.content, self.rows[:_CHECKSUM_DIGITS]} - {""}
 
@@ -441,7 +441,7 @@ class RunRecord(Frozen):
         """A hash of its input that no format or order changes. It is empty until the run is complete."""
         return self.census.checksum if self.census else ""
 
-    def marks(self) -> set[str]:
+    def input_hashes(self) -> set[str]:
         """Hashes of its input. Two runs with one in common have the same data. Older ones have only one."""
         return {self.spec.snapshot.fingerprint, self.spec.snapshot.content, self.rows} - {""}
 

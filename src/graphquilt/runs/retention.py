@@ -160,7 +160,7 @@ def _sparing(shared: Mapping[str, Sequence[BlobRef]], sweep: Sweep) -> Sweep:
 
 
 def _is_read(ledger: Ledger, record: RunRecord, needed: set[str], runs: Sequence[Stored]) -> bool:
-    return ledger.holds.is_marked(record.space) or _is_wanted(record, needed | ledger.holds.kept(), runs)
+    return ledger.holds.is_locked(record.space) or _is_wanted(record, needed | ledger.holds.kept(), runs)
 
 
 def _give_up_caches(ledger: Ledger, fence: int) -> None:
@@ -302,7 +302,7 @@ def _retire(ledger: Ledger, fence: int, *, keep_runs: int, keep_hours: float) ->
         if record.id in spared or record.state == "running" or _is_wanted(record, needed, runs):
             continue
         # Either of these may be for a reader that cannot write a hold.
-        if not (ledger.holds.is_marked(record.space) or ledger.was_current_within(record, keep_hours)):
+        if not (ledger.holds.is_locked(record.space) or ledger.was_current_within(record, keep_hours)):
             ledger.change(stored, expect={LEADER: fence, CURRENT: pointer}, retired=True)
             crash_point("after-retiring")
 

@@ -46,8 +46,8 @@ def why_earlier(ledger: Ledger, run: RunRecord, current: RunRecord) -> str | Non
 def first_submitted(ledger: Ledger, new: RunRecord) -> RecordChanges:
     """The orders of the earliest submissions that had this input, this ID or this source."""
     earlier = ledger.submitted()
-    marks = new.marks()
-    same_data = [past for _, past in earlier if marks & past.marks()]
+    hashes = new.input_hashes()
+    same_data = [past for _, past in earlier if hashes & past.input_hashes()]
     same = same_data + [past for past_id, past in earlier if past_id == new.id]
     spellings = _spellings(new)
     same_source = [past for _, past in earlier if past.source in spellings]

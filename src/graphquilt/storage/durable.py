@@ -6,14 +6,13 @@ import zlib
 from contextlib import suppress
 from pathlib import Path
 
+from graphquilt.paths import opened
+
 
 def sync_folder(folder: Path) -> None:
     """A file that was created, renamed or removed is durable only once its folder has been synced."""
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
+    with opened(folder) as descriptor:
         os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def sync_parents(folder: Path) -> None:
@@ -73,12 +72,10 @@ def create_checked(path: Path, text: str, mode: int) -> None:
 def overwrite_checked(path: Path, text: str) -> None:
     """Like `write_checked`, but for a short text that changes often. It writes a single sector in place."""
     if not path.exists():
-        return write_checked(path, text)
-    descriptor = os.open(path, os.O_WRONLY | os.O_DSYNC)
-    try:
+        write_checked(path, text)
+        return
+    with opened(path, os.O_WRONLY | os.O_DSYNC) as descriptor:
         os.pwrite(descriptor, _with_checksum(text.encode()), 0)
-    finally:
-        os.close(descriptor)
 
 
 def read_checked(path: Path) -> str | None:

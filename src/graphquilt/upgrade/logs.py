@@ -42,9 +42,8 @@ def move_old_file(folder: Path) -> None:
     if old.exists():
         if state := old.state_unless_moved(log.peek()):
             old.freeze(state)
-            if state := old.state_unless_moved(
-                log.peek()
-            ):  # The earlier version may have made one more commit.
+            # The earlier version may have made one more commit.
+            if state := old.state_unless_moved(log.peek()):
                 old.move(state)
         old.remove()
     old.tidy()

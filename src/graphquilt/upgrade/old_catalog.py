@@ -15,7 +15,7 @@ from typing import Final
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.catalog import ABSENT, CatalogDamagedError
 from graphquilt.storage.catalog.commit_log import CHECKPOINT, FOLDER, NotWrittenError, State, path_of
-from graphquilt.storage.catalog.folder_catalog import MARKS, NOTE, OLD_FILE
+from graphquilt.storage.catalog.folder_catalog import LOCKS_FILE, NOTE, OLD_FILE
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, OF_A_HOME, Stamp
 
@@ -62,7 +62,7 @@ class OldCatalog:
                 f"{self._home} has two catalogs, {OLD_FILE} of an earlier version and {FOLDER}/: "
                 "move away the one that is out of date"
             )
-        if is_frozen and not (self._home / MARKS).exists():  # That is made before the file is frozen.
+        if is_frozen and not (self._home / LOCKS_FILE).exists():  # That is made before the file is frozen.
             advice = "put it back, or start over with `graphquilt adopt`"
             raise CatalogDamagedError(f"{self._home / FOLDER} is gone: {advice}")
         if identity := state.entries.get(IDENTITY_KEY):
@@ -81,7 +81,7 @@ class OldCatalog:
         if "leader" in state.entries:
             raise NotWrittenError(f"waiting for an earlier version's run in {self._home} to end")
         self._files.make_folder(FOLDER, like=self._file)
-        self._files.create(MARKS, b"")
+        self._files.create(LOCKS_FILE, b"")
         try:
             if self.exists():
                 sqlite.freeze(self._file)

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import threading
 import time
-from base64 import b64decode, b64encode
+from base64 import b64decode
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -24,7 +24,7 @@ from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home, Node, Port
 from graphquilt.home.authority import issue_for_host
-from graphquilt.storage.catalog.etcd import FORMING, is_forming
+from graphquilt.storage.catalog.etcd import FORMING, as_text, is_forming
 
 log = logging.getLogger(__name__)
 
@@ -266,18 +266,18 @@ class Admin:
         return value.split() if is_forming(value.encode()) else []
 
     def get(self, key: str) -> str:
-        found = self.call("kv/range", key=_text(key)).get("kvs", [{}])
+        found = self.call("kv/range", key=as_text(key)).get("kvs", [{}])
         return b64decode(found[0].get("value", "")).decode()
 
     def put(self, key: str, value: str = "") -> None:
-        self.call("kv/put", _COMMIT_SECONDS, key=_text(key), value=_text(value))
+        self.call("kv/put", _COMMIT_SECONDS, key=as_text(key), value=as_text(value))
 
     def delete(self, key: str) -> None:
-        self.call("kv/deleterange", _COMMIT_SECONDS, key=_text(key))
+        self.call("kv/deleterange", _COMMIT_SECONDS, key=as_text(key))
 
     def delete_if(self, key: str, value: str) -> None:
-        is_same = {"key": _text(key), "target": "VALUE", "result": "EQUAL", "value": _text(value)}
-        deletion = {"request_delete_range": {"key": _text(key)}}
+        is_same = {"key": as_text(key), "target": "VALUE", "result": "EQUAL", "value": as_text(value)}
+        deletion = {"request_delete_range": {"key": as_text(key)}}
         self.call("kv/txn", _COMMIT_SECONDS, compare=[is_same], success=[deletion])
 
     def identities(self) -> list[Identity]:
@@ -346,10 +346,6 @@ class Admin:
         raise UnavailableError(f"{self.node.name} declined {method}: {response.text}")
 
 
-def _text(key: str) -> str:
-    return b64encode(key.encode()).decode()
-
-
 def _identities(answer: dict[str, Any]) -> list[Identity]:
     return [Identity.model_validate(member) for member in answer["members"]]
 
@@ -372,9 +368,7 @@ class Comparison(NamedTuple):
 
 
 def compare_copies(http: httpx.Client, peer_url: str, identities: Sequence[Identity], me: Node) -> Comparison:
-    """Compares a member's copy of the catalog with the others'. etcd itself never notices that one has
-    rotted.
-    """
+    """A member's copy of the catalog beside the others'. etcd itself never notices that one has rotted."""
     own = Peer(http, peer_url).fingerprint()
     others: dict[str, Fingerprint | None] = {}
     for voter in (each for each in identities if not each.is_learner and each.node != me.name):

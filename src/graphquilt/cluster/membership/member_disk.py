@@ -218,7 +218,7 @@ class KeptDatabase:
     etcd takes a whole database from any leader, even one that has gone back in time, and renames it over its
     own. The name moves to the new file only once that is seen to have all that the member has marked.
 
-    That of one slot. Safe to share between threads.
+    Safe to share between threads.
     """
 
     def __init__(self, slot: Path) -> None:

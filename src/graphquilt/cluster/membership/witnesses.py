@@ -46,8 +46,6 @@ class Panel(NamedTuple):
     """Which of a member's witnesses must hear a mark, and which must answer before it starts from its disk.
 
     The two sets always share a witness, so a disk that lacks a head which its member has shown is found out.
-
-    The witnesses of one member, by name.
     """
 
     members: frozenset[str]

@@ -19,7 +19,7 @@ from typing import Final, NamedTuple, Protocol
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UsageError
 from graphquilt.hangs import lock_within
-from graphquilt.paths import close_to_others
+from graphquilt.paths import close_to_others, opened, own_like
 from graphquilt.storage.blobs import removal
 from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.parts import PartReader
@@ -343,15 +343,12 @@ def _digest(path: Path, *, from_disk: bool) -> str:
 
 
 def _pieces(path: Path, flags: int) -> Iterator[memoryview]:
-    descriptor = os.open(path, os.O_RDONLY | flags)
-    try:
+    with opened(path, os.O_RDONLY | flags) as descriptor:
         left = os.fstat(descriptor).st_size
         aligned = memoryview(mmap.mmap(-1, _HASHED_AT_ONCE, flags=mmap.MAP_PRIVATE))
         while left > 0 and (got := os.readv(descriptor, [aligned[: left + -left % _DIRECT_ALIGNMENT]])):
             yield aligned[:got]
             left -= got
-    finally:
-        os.close(descriptor)
 
 
 def _move(draft: Path, target: Path, *, is_shared: bool) -> bool:
@@ -373,8 +370,7 @@ def _keep_for_writers(file: int, root: Path) -> None:
     """Close a blob to those who may only read the home."""
     with suppress(OSError):  # Some file systems have no modes.
         model = root.stat()
-        with suppress(OSError):
-            os.fchown(file, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)
+        own_like(file, model)
         may_write = model.st_mode & 0o022
         os.fchmod(file, os.fstat(file).st_mode & (0o600 | may_write | may_write << 1))
 
@@ -384,10 +380,6 @@ def _give_to_the_homes_users(space: Path) -> None:
     with suppress(OSError):  # Some file systems have no modes, and a sweep may have removed the folder.
         if (model := space.parent.stat()).st_mode & stat.S_ISVTX:  # There, each deletes only their own.
             return
-        made = os.open(space, os.O_DIRECTORY | os.O_NOFOLLOW)  # The home's owner could swap it.
-        try:
-            with suppress(OSError):
-                os.fchown(made, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)
+        with opened(space, os.O_DIRECTORY | os.O_NOFOLLOW) as made:  # The home's owner could swap it.
+            own_like(made, model)
             os.fchmod(made, stat.S_IMODE(model.st_mode) | stat.S_IRWXU)
-        finally:
-            os.close(made)

@@ -75,17 +75,10 @@ class ReadOnly:
     def list(self, folder: str, *, after: str = "") -> dict[str, Listed]:
         return self._files.list(folder, after=after)
 
-    def create(self, name: str, data: bytes, *, through: str = "") -> NoReturn:
-        self._refuse()
-
-    def delete(self, names: Sequence[str]) -> NoReturn:
-        self._refuse()
-
-    def make_folder(self, name: str) -> NoReturn:
-        self._refuse()
-
-    def _refuse(self) -> NoReturn:
+    def _refuse(self, *arguments: object, **options: object) -> NoReturn:
         raise AccessDeniedError(f"{self.url} is only being read")
+
+    create = delete = make_folder = _refuse
 
 
 class WithoutFence(ReadOnly):

@@ -4,8 +4,6 @@ A disk is listed before it takes a precious blob. So a store that starts before 
 wait for it, and writes nothing that the volume would hide.
 """
 
-import fcntl
-import os
 import random
 import time
 from collections.abc import Callable
@@ -13,6 +11,7 @@ from contextlib import closing, suppress
 from typing import Final
 
 from graphquilt.errors import AccessDeniedError, UnavailableError
+from graphquilt.paths import locked
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import Catalog
 from graphquilt.storage.volume import Volume
@@ -75,14 +74,10 @@ class OwnDisk:
     def require_listed(self) -> None:
         """Only a disk that is new, or is mounted in a new place, needs the catalog for this."""
         if not self.volume.disk():
-            lock = os.open(self.volume.folder, os.O_RDONLY)
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX)
+            with locked(self.volume.folder):
                 if not self.volume.disk():
                     with closing(self._open_catalog()) as catalog:
                         self._list(catalog)
-            finally:
-                os.close(lock)
 
     def _list(self, catalog: Catalog) -> None:
         entry = catalog.get(_PREFIX + self._store)

@@ -182,7 +182,7 @@ class EtcdCatalog:
         return entry.revision
 
     def _key(self, key: str) -> str:
-        return as_text((self._prefix + key).encode())
+        return as_text(self._prefix + key)
 
     def _name(self, pair: Json) -> str:
         """A key that is not UTF-8 is not ours, and must not stop us from reading the others."""
@@ -214,6 +214,6 @@ def key_span(prefix: str) -> Json:
     return {"key": as_text(prefix.encode() or b"\0"), "range_end": as_text(prefix.encode() + b"\xff")}
 
 
-def as_text(raw: bytes) -> str:
+def as_text(raw: bytes | str) -> str:
     """As the protocol has each key and value."""
-    return b64encode(raw).decode()
+    return b64encode(raw.encode() if isinstance(raw, str) else raw).decode()

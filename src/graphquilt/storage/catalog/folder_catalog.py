@@ -5,10 +5,10 @@ import socket
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
-from functools import cache
 from pathlib import Path
 from typing import Final, TypeVar
 
+from graphquilt.children import boot_id
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.catalog.bucket_catalog import Anchor, BucketCatalog
 from graphquilt.storage.catalog.commit_log import FOLDER, Delete, Listing, Uptime
@@ -20,7 +20,7 @@ from graphquilt.storage.durable import make_folder, sync_folder
 T = TypeVar("T")
 Item = TypeVar("Item")
 
-MARKS: Final = f"{FOLDER}/readers"
+LOCKS_FILE: Final = f"{FOLDER}/readers"
 OLD_FILE: Final = "catalog.sqlite"
 NOTE: Final = b"The catalog is in catalog/. This file keeps graphquilt 0.3, and earlier, out of this home.\n"
 _IDLE_SECONDS: Final = 1.0
@@ -39,7 +39,7 @@ class FolderCatalog(BucketCatalog):
         self._home = home
         self._has_probed = True
         self._is_tidy = False
-        self.marks = ReaderLocks(home / MARKS, home)
+        self.reader_locks = ReaderLocks(home / LOCKS_FILE, home)
 
     def prepare(self) -> None:
         """Make the folders of a new catalog."""
@@ -51,7 +51,7 @@ class FolderCatalog(BucketCatalog):
         with suppress(OSError):  # Whoever made the home may not have synced it.
             sync_folder(home.parent)
         self._folder.make_folder(FOLDER)
-        self._folder.create(MARKS, b"")
+        self._folder.create(LOCKS_FILE, b"")
         self._folder.create(OLD_FILE, NOTE)
         self._folder.tidy()
 
@@ -65,7 +65,7 @@ class FolderCatalog(BucketCatalog):
             (self._home / FOLDER).rename(self._home / f"{FOLDER}-damaged-{secrets.token_hex(4)}")
 
     def _uptime(self) -> Uptime:
-        return Uptime(socket.gethostname(), _boot(), time.monotonic())
+        return Uptime(socket.gethostname(), boot_id(), time.monotonic())
 
     def _each(self, request: Callable[[Item], T], items: Sequence[Item]) -> list[T]:
         return list(map(request, items))
@@ -84,8 +84,3 @@ class FolderCatalog(BucketCatalog):
             with suppress(UnavailableError, AccessDeniedError):
                 self._store_time = self._folder.now()
         return applied
-
-
-@cache
-def _boot() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

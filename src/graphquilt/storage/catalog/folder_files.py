@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
+from graphquilt.paths import opened, own_like
 from graphquilt.storage.bucket import Listed
 from graphquilt.storage.catalog.commit_log import (
     CHECKPOINT,
@@ -124,16 +125,12 @@ class FolderFiles:
         with self._errors(), suppress(FileExistsError):
             model = (like or self._root).stat()
             folder.mkdir()
-            made = os.open(folder, os.O_DIRECTORY | os.O_NOFOLLOW)  # The home's owner could swap it.
-            try:
-                with suppress(OSError):
-                    os.fchown(made, model.st_uid if os.geteuid() == 0 else -1, model.st_gid)
+            with opened(folder, os.O_DIRECTORY | os.O_NOFOLLOW) as made:  # The home's owner could swap it.
+                own_like(made, model)
                 with suppress(OSError):
                     if like:
                         may_enter = (model.st_mode & 0o444) >> 2
                         os.fchmod(made, model.st_mode & 0o666 | may_enter)
-            finally:
-                os.close(made)
             sync_folder(self._root)
 
     def tidy(self) -> None:
@@ -205,7 +202,7 @@ def _write(path: Path, data: bytes) -> None:
         with suppress(OSError):  # Some file systems have no modes.
             folder = path.parent.stat()
             os.fchmod(file.fileno(), folder.st_mode & 0o666)
-            os.fchown(file.fileno(), folder.st_uid if os.geteuid() == 0 else -1, folder.st_gid)
+            own_like(file.fileno(), folder)
         if data:
             file.write(data)
             file.flush()

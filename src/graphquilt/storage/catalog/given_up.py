@@ -1,11 +1,12 @@
 """The catalog's list of the blobs whose loss an operator has accepted."""
 
 import json
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Final
 
 from graphquilt.storage.catalog import Catalog
 from graphquilt.storage.formats import BlobRef
+from graphquilt.storage.grouping import batched
 
 _PREFIX: Final = "given-up/"
 _BLOBS_PER_COMMIT: Final = 100
@@ -18,20 +19,15 @@ def blobs(catalog: Catalog) -> set[BlobRef]:
 
 
 def add(catalog: Catalog, refs: Sequence[BlobRef]) -> None:
-    for some in _shares(refs):
+    for some in batched(refs, _BLOBS_PER_COMMIT):
         catalog.commit(expect={}, put={_key(ref): b"" for ref in some})
 
 
 def remove(catalog: Catalog, refs: Sequence[BlobRef]) -> None:
-    for some in _shares(refs):
+    for some in batched(refs, _BLOBS_PER_COMMIT):
         catalog.commit(expect={}, delete=list(map(_key, some)))
 
 
 def _key(ref: BlobRef) -> str:
     """It has the whole ref, since two tasks may have put the same bytes on different stores."""
     return _PREFIX + json.dumps(ref)
-
-
-def _shares(refs: Sequence[BlobRef]) -> Iterator[Sequence[BlobRef]]:
-    for start in range(0, len(refs), _BLOBS_PER_COMMIT):
-        yield refs[start : start + _BLOBS_PER_COMMIT]

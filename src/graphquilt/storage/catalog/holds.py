@@ -17,14 +17,16 @@ import hashlib
 import os
 import re
 import struct
-from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Collection, Mapping, Sequence
+from contextlib import ExitStack, suppress
 from datetime import datetime
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError
+from graphquilt.paths import opened
 from graphquilt.storage.catalog import ABSENT, Catalog, Lease
+from graphquilt.storage.grouping import batched
 
 BEGUN: Final = b"begun"
 FREED: Final = b"freed"
@@ -44,7 +46,7 @@ _FLOCK: Final = struct.Struct("hhqqi4x")
 
 
 class ReaderLocks:
-    """A reader *marks* its run in a folder, by a shared lock on one byte, in case it is paused or may not
+    """A reader *locks* its run in a folder, by sharing a lock on one byte, in case it is paused or may not
     write.
 
     That needs only the right to read the file. Nobody waits for such a lock, and retention only asks if there
@@ -59,33 +61,24 @@ class ReaderLocks:
         self._file = file
         self._places = (file, home)
 
-    def mark(self, space: str) -> ExitStack:
-        """Returns what to close in order to remove the mark. Some filesystems have no locks."""
-        mark = ExitStack()
+    def take(self, space: str) -> ExitStack:
+        """Returns what to close in order to release it. Some filesystems have no locks."""
+        locks = ExitStack()
         for place in self._places:
             with suppress(OSError):
-                descriptor = mark.enter_context(_opened(place))
+                descriptor = locks.enter_context(opened(place))
                 fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, _lock(fcntl.F_RDLCK, space))
-        return mark
+        return locks
 
     def has(self, space: str) -> bool:
         with suppress(OSError):
             self._file.touch(exist_ok=False)  # Such a reader cannot make it.
         for place in self._places:
-            with suppress(OSError), _opened(place) as descriptor:
+            with suppress(OSError), opened(place) as descriptor:
                 in_the_way = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, _lock(fcntl.F_WRLCK, space))
                 if _FLOCK.unpack(in_the_way)[0] != fcntl.F_UNLCK:
                     return True
         return False
-
-
-@contextmanager
-def _opened(path: Path) -> Iterator[int]:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
 
 
 def _lock(kind: int, space: str) -> bytes:
@@ -141,7 +134,7 @@ class _Lapsed(NamedTuple):
 class Holds:
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
-        self._marks: ReaderLocks | None = getattr(catalog, "marks", None)
+        self._locks: ReaderLocks | None = getattr(catalog, "reader_locks", None)
         """Only a folder has them."""
 
     def take(self, space: str, expect: Mapping[str, int]) -> Hold | None:
@@ -206,12 +199,12 @@ class Holds:
             self._catalog.revoke(hold.lease)
         return {hold.space for hold in ended}
 
-    def mark(self, space: str) -> ExitStack | None:
+    def lock(self, space: str) -> ExitStack | None:
         """Keep a space without writing, until the result is closed. Returns None if that cannot be done."""
-        return self._marks.mark(space) if self._marks else None
+        return self._locks.take(space) if self._locks else None
 
-    def is_marked(self, space: str) -> bool:
-        return bool(self._marks and self._marks.has(space))
+    def is_locked(self, space: str) -> bool:
+        return bool(self._locks and self._locks.has(space))
 
     def note_begun(self, space: str) -> None:
         """Note that this space is about to be written, so that it can be deleted if no record follows."""
@@ -219,9 +212,8 @@ class Holds:
 
     def note_freed(self, spaces: Sequence[str]) -> None:
         """Note that these spaces can be deleted as soon as no record owns them."""
-        for start in range(0, len(spaces), _NOTES_AT_ONCE):
-            keys = map(space_key, spaces[start : start + _NOTES_AT_ONCE])
-            self._catalog.commit(expect={}, put=dict.fromkeys(keys, FREED))
+        for some in batched(spaces, _NOTES_AT_ONCE):
+            self._catalog.commit(expect={}, put=dict.fromkeys(map(space_key, some), FREED))
 
     def notes(self) -> dict[str, bytes]:
         """The note for each space, which is BEGUN or FREED, oldest first."""

@@ -7,8 +7,6 @@ be first. A restore gives a cluster's catalog a later *epoch*, which is part of 
 that too only from its own catalog. journal/identity.md and journal/epochs.md give the reasons.
 """
 
-import fcntl
-import os
 import re
 import secrets
 from collections.abc import Callable
@@ -17,7 +15,7 @@ from pathlib import Path
 from typing import Final, NamedTuple, Self
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError, UsageError
-from graphquilt.paths import close_to_others
+from graphquilt.paths import close_to_others, locked
 from graphquilt.storage.catalog import ABSENT, Catalog
 from graphquilt.storage.durable import create_checked, make_folder, read_checked, sync_parents, write_checked
 
@@ -123,7 +121,7 @@ class Stamp:
     def exists(self) -> bool:
         return self._file.exists()
 
-    def mark(self) -> str:
+    def disk_id(self) -> str:
         """It differs once the disk has been swapped or emptied, even if the hidden files were left."""
         canary = self._folder / _CANARY
         if self.is_readable():
@@ -183,16 +181,12 @@ class Stamp:
         if not is_due():
             return
         make_folder(self._folder)
-        lock = os.open(self._folder, os.O_RDONLY)
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX)
+        with locked(self._folder):
             if is_due():
                 self.check()
                 write_checked(self._file, f"{self.store} {catalog}")
                 self.share()
                 sync_parents(self._folder)
-        finally:
-            os.close(lock)
 
 
 class Decision:

@@ -55,18 +55,9 @@ def write_truth(out: str | os.PathLike[str], recipe: Recipe, threads: int | None
 
 
 def store_part(
-    graphs: StoredGraphs,
-    url: str,
-    recipe: Recipe,
-    index: int = 0,
-    of: int = 1,
-    threads: int | None = None,
-    new_share: float = 1,
+    graphs: StoredGraphs, url: str, recipe: Recipe, index: int = 0, of: int = 1, threads: int | None = None
 ) -> Written:
-    """Put one part of the graph into storage. All the parts hold the very files that `write_graph` makes.
-
-    Only the first `new_share` of the files are of the recipe's night. The others are still night 0's.
-    """
+    """Put one part of the graph into storage. All the parts hold the very files that `write_graph` makes."""
     own = chunks(_market(recipe))[index::of]
     workers = worker_count(len(own), threads)
     counts: list[Written] = []
@@ -75,9 +66,7 @@ def store_part(
         files: list[StoredFile] = []
 
         def store(chunk: Chunk) -> Written:
-            night = recipe.night if chunk.number < new_share * chunk.of else 0
-            of_chunk = recipe.model_copy(update={"night": night})
-            written, encoded = pool.submit(_encode_chunk, of_chunk, chunk).result()
+            written, encoded = pool.submit(_encode_chunk, recipe, chunk).result()
             for holds, data in encoded.items():
                 file = SourceFile.of_bytes(f"{holds}/{_file_name(chunk)}", holds, memoryview(data))
                 files.extend(copy([file]))
