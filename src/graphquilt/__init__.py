@@ -40,6 +40,7 @@ __all__ = [
     "HeldError",
     "NodesLostError",
     "RefusedError",
+    "Run",
     "Table",
     "UnavailableError",
     "UnknownNodeError",
@@ -51,6 +52,14 @@ __all__ = [
 
 _HOME_VARIABLE = "GRAPHQUILT_HOME"
 _DEFAULT_HOME = "graphquilt-home"
+
+
+def __getattr__(name: str) -> object:
+    if name != "Run":
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    from graphquilt.reader import Run
+
+    return Run
 
 
 def embed(

@@ -52,6 +52,8 @@ _COMMANDS: dict[str, list[Callable[..., None]]] = {
         runs.cancel,
         runs.promote,
         runs.rollback,
+        runs.pin,
+        runs.unpin,
         runs.verify,
     ],
     "Reading": [reading.export, reading.outputs, searching.recommend, searching.similar, serving.serve],

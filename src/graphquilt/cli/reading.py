@@ -76,6 +76,7 @@ def outputs(
     from graphquilt.cli.status import print_table
     from graphquilt.runs.exporting import nightly
     from graphquilt.runs.exporting.outputs import latest_of, require_not_replaced
+    from graphquilt.runs.records import Dates
 
     if abandon is not None:
         if latest is not None or as_json:
@@ -102,6 +103,7 @@ def outputs(
             "current": current is not None and each.output.space == current.space,
             "rolled_back": each.output.is_left(each.run),
             "forgot": each.run.forgot if each.run else each.output.forgot,
+            **(each.run.dates if each.run else each.output.model_dump(include=set(Dates.__annotations__))),
             "changed": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(each.output.changed)),
             "place": each.output.place,
         }

@@ -338,6 +338,40 @@ def rollback(
     require_noted_end(home, f"rollback {current}")
 
 
+def pin(
+    home: HomeOption,
+    run_id: Annotated[
+        str | None, Argument(help="By default, the current one. Any other is rolled back to.")
+    ] = None,
+) -> None:
+    """Keep a run current until `unpin`. Later nights are held meanwhile, and no step is taken."""
+    from graphquilt.delivering import warn_of_missing
+    from graphquilt.progress import say
+    from graphquilt.runs.exporting import restores
+    from graphquilt.runs.exporting.rollbacks import stop_rolled_back
+    from graphquilt.runs.noted_end import require_noted_end
+    from graphquilt.runs.steps import Steps
+
+    with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
+        restores.after_the_switch(home, ledger.catalog)
+        kept = {run.id for run in ledger.runs() if not run.rolled_back}
+        pinned = ledger.pin(Steps(ledger).find(run_id, blobs) if run_id else None)
+        echo(f"run {pinned} is current, and pinned until `graphquilt unpin`")
+        stop_rolled_back(ledger, pinned, kept, say)
+        with suppress(GraphquiltError):
+            warn_of_missing(home, ledger, say)
+    require_noted_end(home, f"pin {pinned}")
+
+
+def unpin(home: HomeOption) -> None:
+    """Let nights and steps become current again. Those that were held meanwhile stay so."""
+    from graphquilt.runs.noted_end import require_noted_end
+
+    with open_ledger(home) as ledger:
+        echo(f"run {pinned} is no longer pinned" if (pinned := ledger.unpin()) else "no run is pinned")
+    require_noted_end(home)
+
+
 def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = False) -> None:
     """Read every copy of all that the home keeps, or of one run's blobs. Exits 0 only if all are sound."""
     from graphquilt.inputs.stored import StoredGraphs

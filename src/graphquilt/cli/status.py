@@ -19,6 +19,8 @@ def print_status(status: RunStatus) -> None:
     saved = sum(partition.saved for partition in status.partitions)
     errors = [p.alignment_error for p in status.partitions if p.alignment_error is not None]
     echo(f"run {status.run_id}: {status.state}" + (f" ({status.reason})" if status.reason else ""))
+    if status.pinned:
+        echo("it is pinned, so nights are held and no step is taken until `graphquilt unpin`")
     if status.rolled_back:
         echo("it was rolled back")
     if step := status.step:

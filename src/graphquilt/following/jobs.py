@@ -15,6 +15,7 @@ from graphquilt.errors import (
     BadInputError,
     BlobLostError,
     GraphquiltError,
+    HeldError,
     UnavailableError,
     UnknownRunError,
     brief,
@@ -57,6 +58,8 @@ def step_once(
                 return None
             if not (tip := steps.tip()):
                 return None
+            if tip.is_pinned and request.promote and not request.backfill:
+                raise HeldError(_while_pinned(tip))
             try:
                 why = _unfit_for_steps(tip.night, blobs) or _needs_a_night(request, config, tip.night)
                 if not (why or follower.drop_if_lost(tip)):
@@ -91,6 +94,10 @@ def _require_same_conditions(night: RunRecord, source: Input) -> None:
     """Or the rows that the night has left out would come back by day."""
     if (given := conditions_of(*source)) != (had := night.spec.snapshot.where):
         raise BadInputError(f"the `where` of run {night.id} is {brief(had)!r}, and not {brief(given)!r}")
+
+
+def _while_pinned(tip: Tip) -> str:
+    return f"run {tip.record.id} is pinned, so no step is taken until `graphquilt unpin`"
 
 
 def _unfit_for_steps(night: RunRecord, blobs: Blobs) -> str | None:
@@ -183,6 +190,9 @@ def _follow(
         due = time.monotonic() + every
         if not (tip := steps.tip()):
             tell("waiting for the first night to be published")
+            continue
+        if tip.is_pinned:
+            tell(_while_pinned(tip))
             continue
         try:
             if (began := time.monotonic()) >= audit_due:

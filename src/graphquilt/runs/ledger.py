@@ -2,6 +2,7 @@
 
 runs/ID                        the RunRecord
 current                        the ID of the run that readers get
+pinned                         the same, or that of its step, while nothing may take its place; else empty
 line/SPACE                     the Line of a night's steps; see `steps`
 following/LEASE                a `follow` that is alive
 steps/ID                       a Step that was given this ID, until its night goes
@@ -88,6 +89,7 @@ from graphquilt.upgrade import doubts
 
 RESTORED_ELSEWHERE: Final = "restored-elsewhere"
 CURRENT: Final = "current"
+PINNED: Final = "pinned"
 SUCCESSION: Final = "succession"
 ORDER: Final = "order"
 ROLLBACK: Final = "rollback"
@@ -291,6 +293,32 @@ class Ledger:
     def current(self) -> RunRecord | None:
         stored = self.pointer().run
         return stored.record if stored else None
+
+    def pinned(self) -> tuple[str, int]:
+        """The ID of the pinned run, if any, and the revision that whatever moves readers must expect."""
+        entry = self.catalog.get(PINNED)
+        return (entry.value.decode(), entry.revision) if entry else ("", ABSENT)
+
+    def pin(self, run: RunRecord | None = None) -> str:
+        """Keep the current run, or this night or step, current until `unpin`. Returns its ID."""
+        while True:
+            (current, pointer), (_, revision) = self.pointer(), self.pinned()
+            if current is None:
+                raise UsageError("no run is current, so there is none to pin")
+            line, of_line = self.line(current.record)
+            run_id = (line.last or current.record).id
+            if run and run.id != run_id:
+                return self.roll_back(run.night, run.step, pin=True)
+            expect = {CURRENT: pointer, PINNED: revision, line_key(current.record): of_line}
+            if self.catalog.commit(expect=expect, put={PINNED: run_id.encode()}):
+                return run_id
+
+    def unpin(self) -> str:
+        """Returns the ID of the run that was pinned. The key stays, so that no late commit pins it again."""
+        while True:
+            pinned, revision = self.pinned()
+            if not pinned or self.catalog.commit(expect={PINNED: revision}, put={PINNED: b""}):
+                return pinned
 
     def succession(self) -> list[str]:
         """The runs that readers were given in turn, ending with the current one. Some may be gone."""
@@ -500,10 +528,11 @@ class Ledger:
         return self.catalog.commit(expect=expect, put=put, delete=delete) is not None
 
     def publish(self, completed: Stored, *, expect: Mapping[str, int]) -> bool:
-        """End a run whose record now has its manifest, and make it current."""
-        return self.change(
+        """End a run whose record now has its manifest, and make it current, unless another is pinned."""
+        pinned, revision = self.pinned()
+        return not pinned and self.change(
             completed,
-            expect=expect,
+            expect={PINNED: revision, **expect},
             make_current=True,
             state="published",
             reason=completed.record.restarted,
@@ -667,7 +696,8 @@ class Ledger:
 
         def promote() -> None:
             while (stored := self.find(run_id)).record.state == "held":
-                if self.change(stored, expect={}, make_current=True, **published):
+                expect, _ = self._pinning(run_id, pin=False)
+                if self.change(stored, expect=expect, make_current=True, **published):
                     return
 
         if (state := self.run(run_id).state) == "held":
@@ -676,7 +706,14 @@ class Ledger:
             hint = f"; `graphquilt rollback {run_id}` returns to it" if state == "published" else ""
             raise UsageError(f"run {run_id} is {state}: only a held run can be promoted{hint}")
 
-    def roll_back(self, run_id: str | None = None, step: Step | None = None) -> str:
+    def _pinning(self, run_id: str, *, pin: bool) -> tuple[dict[str, int], dict[str, bytes]]:
+        """What a command's commit must expect and put, if it is to give readers this run."""
+        pinned, revision = self.pinned()
+        if not pin and pinned not in ("", run_id):
+            raise UsageError(f"run {pinned} is pinned: give `graphquilt unpin` first")
+        return {PINNED: revision}, {PINNED: run_id.encode()} if pin else {}
+
+    def roll_back(self, run_id: str | None = None, step: Step | None = None, *, pin: bool = False) -> str:
         """Make a published run the current one, without its steps or at this one, and return the ID of that.
 
         By default it undoes the last `run`: the steps if that made one, and otherwise the night.
@@ -690,9 +727,9 @@ class Ledger:
                 hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
                 raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
             try:
-                is_done = self._roll_back(target, step, current, token)
+                is_done = self._roll_back(target, step, current, token, pin)
             except OutcomeUnknownError:
-                is_done = self._settle_rollback(target, step, current, token)
+                is_done = self._settle_rollback(target, step, current, token, pin)
             if is_done:
                 return (step or target.record).id
 
@@ -701,13 +738,15 @@ class Ledger:
         last = night and self.line(night)[0].last
         return night if night and last and not last.followed else self.before_current()
 
-    def _settle_rollback(self, target: Stored, step: Step | None, current: int, token: bytes) -> bool:
+    def _settle_rollback(
+        self, target: Stored, step: Step | None, current: int, token: bytes, pin: bool
+    ) -> bool:
         """Every try expects the same revisions, so at most one takes effect. Returns whether one has."""
         run_id, named = target.record.id, (step or target.record).id
 
         def settle() -> bool:
             while self.pointer().revision == current and self.find(run_id).revision == target.revision:
-                self._roll_back(target, step, current, token)
+                self._roll_back(target, step, current, token, pin)
             return value_of(self.catalog, _rollback_key(current)) == token
 
         try:
@@ -716,10 +755,11 @@ class Ledger:
             advice = f"To be sure, use `graphquilt rollback {named}`: a plain one might go back once more"
             raise UnavailableError(f"the rollback may have taken effect ({error}). {advice}") from error
 
-    def _roll_back(self, target: Stored, step: Step | None, current: int, token: bytes) -> bool:
+    def _roll_back(self, target: Stored, step: Step | None, current: int, token: bytes, pin: bool) -> bool:
         """One commit also sees that neither the runs which it leaves nor their inputs come back."""
         begun, revision = self._begun()
-        expect = {ORDER: revision, CURRENT: current}
+        expect, put = self._pinning((step or target.record).id, pin=pin)
+        expect |= {ORDER: revision, CURRENT: current}
         runs = {stored.record.id: stored for stored in self.all_stored()}
         succession = self.succession()
         removed = {each: past for each, past in self.past().items() if each not in runs}
@@ -743,7 +783,7 @@ class Ledger:
         for stored in (runs[each] for each in dropped & runs.keys()):
             if stored.record.is_accepted and not self._reject(stored, run, expect):
                 return False
-        put = {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept).encode()}
+        put |= {ROLLBACK: b"%d" % begun, SUCCESSION: " ".join(kept).encode()}
         put[_rollback_key(current)] = token
         line, expect[line_key(run)] = self.line(run)
         if line.ends:

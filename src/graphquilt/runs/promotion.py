@@ -147,6 +147,8 @@ def _ends_too_late(run: RunRecord, tonight: Census | None, current: RunRecord | 
 
 
 def _begun_too_early(ledger: Ledger, run: RunRecord, current: RunRecord) -> Iterator[str]:
+    if run.terms.promote and (pinned := ledger.pinned()[0]):
+        yield f"run {pinned} is pinned, until `graphquilt unpin`"
     if run.order <= ledger.last_rollback():
         yield "it was begun before the last rollback"
     if run.order < current.order:

@@ -15,7 +15,7 @@ from pydantic import Field, ValidationError
 from graphquilt.dataflow.tasks import Result, RunSpec, Stage
 from graphquilt.errors import RefusedError, brief
 from graphquilt.pipeline.facts import Census, Foreseen, RunFacts
-from graphquilt.runs.dates import Date, date_of_id, parse_date
+from graphquilt.runs.dates import Date, date_of_id, moment, parse_date
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.formats import OVERLAY, STEP_INPUT
@@ -241,6 +241,14 @@ class Line(Frozen):
         return Line(last=step, dropped=dropped, turns=self.turns + 1)
 
 
+class Dates(TypedDict):
+    """What an output says of the times that its run knew."""
+
+    date: str | None
+    window: str | None
+    newest_edge: str | None
+
+
 class RunRecord(Frozen):
     """Everything about one run, apart from its receipts, its history and its progress."""
 
@@ -385,6 +393,17 @@ class RunRecord(Frozen):
         if self.step and self.newest_edge is not None:
             return max(self.newest_edge, self.step.latest)
         return self.newest_edge
+
+    @property
+    def dates(self) -> Dates:
+        """A step goes beyond its night's date and window."""
+        since, until = self.spec.snapshot.since, None if self.step else self.spec.snapshot.until
+        window = "/".join(".." if end is None else str(moment(end)) for end in (since, until))
+        return Dates(
+            date=str(self.date) if self.date and not self.step else None,
+            window=None if since is None and until is None else window,
+            newest_edge=None if self.reach is None else str(moment(self.reach)),
+        )
 
     @property
     def moment(self) -> int | None:

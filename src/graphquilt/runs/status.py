@@ -54,6 +54,7 @@ class RunStatus(Frozen):
     reason: str | None
     """Why it was not made current, what it is waiting for, or why it was started again."""
     current: bool
+    pinned: bool
     rolled_back: bool
     date: str | None
     """The date that was stated, by `--date` or by the run's ID."""
@@ -118,6 +119,7 @@ def status(ledger: Ledger, run_id: str | None = None, blobs: Blobs | None = None
         state=run.state,
         reason=reason,
         current=current is not None and run.id in (current.id, current.night),
+        pinned=run.id == ledger.pinned()[0],
         rolled_back=run.rolled_back,
         date=str(run.date) if run.date else None,
         newest_edge=None if run.reach is None else str(moment(run.reach)),

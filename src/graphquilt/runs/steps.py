@@ -17,7 +17,7 @@ from typing import Final, NamedTuple
 from pydantic import TypeAdapter
 
 from graphquilt.errors import BlobLostError, UnknownRunError
-from graphquilt.runs.ledger import CURRENT, Ledger, line_key, named_step_key, run_key
+from graphquilt.runs.ledger import CURRENT, PINNED, Ledger, line_key, named_step_key, run_key
 from graphquilt.runs.records import Line, RunRecord, Step
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT
@@ -35,6 +35,7 @@ class Tip(NamedTuple):
     night: RunRecord
     line: Line
     fence: dict[str, int]
+    is_pinned: bool = False
 
     @property
     def step(self) -> Step | None:
@@ -55,7 +56,9 @@ class Steps:
         if current is None:
             return None
         line, revision = self._ledger.line(current.record)
-        return Tip(current.record, line, {CURRENT: pointer, line_key(current.record): revision})
+        pinned, of_pin = self._ledger.pinned()
+        fence = {CURRENT: pointer, PINNED: of_pin, line_key(current.record): revision}
+        return Tip(current.record, line, fence, is_pinned=bool(pinned))
 
     def current(self) -> RunRecord | None:
         """The current night, at its last step."""
@@ -78,7 +81,7 @@ class Steps:
         return records
 
     def is_followed(self) -> bool:
-        return bool(self._catalog.scan(FOLLOWING))
+        return bool(self._catalog.scan(FOLLOWING)) and not self._ledger.pinned()[0]
 
     def named(self, run_id: str) -> Step | None:
         """The step that was given this ID."""
@@ -123,7 +126,7 @@ class Steps:
     def _swap(self, tip: Tip, line: Line, expect: dict[str, int], also: dict[str, Step]) -> Tip | None:
         key = line_key(tip.night)
         put = {name: value.model_dump_json().encode() for name, value in ((key, line), *also.items())}
-        revision = self._catalog.commit(expect=tip.fence | expect, put=put)
+        revision = not tip.is_pinned and self._catalog.commit(expect=tip.fence | expect, put=put)
         return Tip(tip.night, line, tip.fence | {key: revision}) if revision else None
 
 

@@ -50,6 +50,9 @@ class Output(Frozen):
     """A hash of the run's ID and the options."""
     digest: str = ""
     forgot: bool = False
+    date: str | None = None
+    window: str | None = None
+    newest_edge: str | None = None
     erased: str = ""
     """The digest of a list of erased nodes, of which its files have no id."""
     with_run: bool = False

@@ -65,11 +65,11 @@ class Writer:
         axes = run.axes_from.digest if run.axes_from else ""
         self._claim = Claim.of(
             export.options, run_id=run.id, digest=run.facts.digest, forgot=run.forgot, axes=axes
-        )
+        ).model_copy(update=run.dates)
         self._outputs = Outputs(ledger)
         self._key = output_key(secrets.token_hex(8))
         self._output = Output.of(
-            export, digest=run.facts.digest, forgot=run.forgot, writer=children.own_name()
+            export, digest=run.facts.digest, forgot=run.forgot, writer=children.own_name(), **run.dates
         )
         self.is_recorded = not export.options.is_for_suspects
         self.was_late = False

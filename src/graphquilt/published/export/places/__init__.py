@@ -17,7 +17,7 @@ import hashlib
 import uuid
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import Annotated, Self
+from typing import Annotated, Final, Self
 
 from pydantic import Field, ValidationError
 
@@ -48,6 +48,9 @@ from graphquilt.storage.object_stores import is_object_url
 
 __all__ = ["CLAIM", "SUCCESS", "Bucket", "Content", "Folder", "OutOfReachError", "TooLargeError"]
 
+_ADDED_LATER: Final = {"has_run_column", "date", "window", "newest_edge"}
+"""An export that an earlier version began without these is still the same one."""
+
 
 class Claim(Frozen):
     """What `_EXPORT` holds. Two exports with equal claims have the same files."""
@@ -68,6 +71,10 @@ class Claim(Frozen):
     """An export that version 0.4 or an earlier one began is finished without that column."""
     forgot: Annotated[bool, Field(exclude_if=lambda forgot: not forgot)] = False
     """Whether the run was trained from nothing, so that every vector has moved."""
+    date: str | None = None
+    window: str | None = None
+    newest_edge: str | None = None
+    """These are the run's: see `RunRecord.dates`."""
 
     @classmethod
     def of(
@@ -80,7 +87,7 @@ class Claim(Frozen):
     @property
     def tag(self) -> str:
         """Part of each file's name. If a place is emptied and used again, no late file of ours will pass."""
-        return hashlib.sha256(self.model_dump_json(exclude={"has_run_column"}).encode()).hexdigest()[:12]
+        return hashlib.sha256(self.model_dump_json(exclude=_ADDED_LATER).encode()).hexdigest()[:12]
 
 
 Place = Folder | Bucket
@@ -228,7 +235,7 @@ def require_same(place: Place, found: Claim, wanted: Claim) -> None:
     if found.run_id != wanted.run_id:
         raise _taken(place, f"the export of run {found.run_id}")
     for field in Claim.model_fields:
-        if (value := getattr(found, field)) != getattr(wanted, field) and field != "has_run_column":
+        if (value := getattr(found, field)) != getattr(wanted, field) and field not in _ADDED_LATER:
             raise _taken(place, f"an export of run {found.run_id} with {field}={value!r}")
 
 
